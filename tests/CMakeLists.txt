@@ -1,0 +1,23 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# One program for each folder of unit/, which mirrors the layers.
+function(tickgrid_unit_tests folder)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${folder}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${folder}_tests ${sources})
+  target_include_directories(${folder}_tests PRIVATE .)
+  target_compile_definitions(${folder}_tests PRIVATE TICKGRID_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${folder}_tests PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST)
+endfunction()
+
+tickgrid_unit_tests(base tickgrid_base)
+tickgrid_unit_tests(grid tickgrid_models tickgrid_grid)
+tickgrid_unit_tests(partition tickgrid_partition)
+tickgrid_unit_tests(protocol tickgrid_models tickgrid_protocol)
+tickgrid_unit_tests(io tickgrid_io)
+tickgrid_unit_tests(cli tickgrid_models tickgrid_cli)
+tickgrid_unit_tests(models tickgrid_models tickgrid_grid)
