@@ -1,0 +1,63 @@
+// Time and space, as a model sees them.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+
+namespace tickgrid {
+
+/// A run is ticks 0, 1, 2 and so on. Before tick 0 no cell is active.
+using Tick = std::int64_t;
+
+/// Positions are 0 .. kMapSide-1 on each axis. x grows eastwards and y southwards.
+inline constexpr std::int64_t kMapSide = std::int64_t{1} << 31;
+
+/// Cells are stored, stepped, moved and saved in aligned squares of this side, called tiles.
+inline constexpr int kTileSide = 64;
+
+struct Point {
+  std::uint32_t x = 0;
+  std::uint32_t y = 0;
+
+  friend constexpr bool operator==(Point, Point) = default;
+};
+
+/// A square of the map. Its side is a power of two, at least a tile's, and divides x and y.
+struct Square {
+  std::int64_t x = 0;
+  std::int64_t y = 0;
+  std::int64_t side = 0;
+};
+
+/// The position along the Z-order curve, with x in the even bits. The cells of a Square are one run of the curve.
+constexpr std::uint64_t morton(Point point) {
+  constexpr auto spread = [](std::uint64_t bits) {
+    bits = (bits | bits << 16) & 0x0000ffff0000ffff;
+    bits = (bits | bits << 8) & 0x00ff00ff00ff00ff;
+    bits = (bits | bits << 4) & 0x0f0f0f0f0f0f0f0f;
+    bits = (bits | bits << 2) & 0x3333333333333333;
+    return (bits | bits << 1) & 0x5555555555555555;
+  };
+  return spread(point.x) | spread(point.y) << 1;
+}
+
+/// One field of a tile's cells: plane[row][column].
+template <class T>
+using Plane = std::array<std::array<T, kTileSide>, kTileSide>;
+
+/// A set of a tile's cells: bit `column` of mask[row].
+using Mask = std::array<std::uint64_t, kTileSide>;
+
+constexpr int count(const Mask& mask) {
+  int cells = 0;
+  for (const std::uint64_t row : mask) cells += std::popcount(row);
+  return cells;
+}
+
+/// Calls visit(column) for each cell in one row of a mask, from west to east.
+constexpr void for_each_column(std::uint64_t row, auto&& visit) {
+  for (; row != 0; row &= row - 1) visit(std::countr_zero(row));
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,87 @@
+// The seam between a model's types and the runtime, which sees only bytes. Models need nothing from this file:
+// model.hpp derives a Kernel from a model's declarations.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tickgrid/geometry.hpp"
+#include "tickgrid/schema.hpp"
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid {
+
+enum class Number : std::uint8_t { unsigned_integer, signed_integer, floating };
+
+struct FieldLayout {
+  std::string name;
+  std::string unit;
+  Number number = Number::unsigned_integer;
+  std::size_t value_bytes = 0;
+  std::size_t offset = 0;  ///< of its plane, in a tile's cells
+  Visibility visibility = Visibility::own;
+};
+
+struct Schema {
+  std::vector<FieldLayout> fields;
+  std::vector<Total> totals;
+  std::size_t cells_bytes = 0;
+  Neighbourhood neighbourhood = Neighbourhood::four;
+  std::size_t far_words = 0;  ///< 32-bit words in a far message; 0 if the model has none
+  std::uint32_t reach = 0;    ///< how far one flies, in cells along each axis
+};
+
+/// Where a neighbouring tile lies. Opposite directions differ in their lowest bit.
+enum class Direction : std::uint8_t { west, east, north, south, north_west, south_east, north_east, south_west };
+inline constexpr std::size_t kDirections = 8;
+
+/// The near messages from one neighbouring tile: 64 along a side, or one from a corner.
+struct Strip {
+  std::uint64_t senders = 0;
+  /// For each near field in turn, its values. Never null: zeros where nothing was sent.
+  const std::byte* values = nullptr;
+};
+
+/// All that goes into and comes out of one step of one tile.
+struct TileStep {
+  Tick tick = 0;
+  Point origin;
+  Mask* active = nullptr;
+  std::byte* cells = nullptr;
+  std::array<Strip, kDirections> strips;
+  /// For each far message: a word with its cell in the low 12 bits, then its payload.
+  std::span<const std::uint32_t> far_received;
+  /// For each far message: x, y, then its payload. The first `far_sent_words` are in use.
+  std::vector<std::uint32_t> far_sent;
+  std::size_t far_sent_words = 0;
+  std::array<std::uint64_t, kMaxTotals> totals = {};
+  bool sleeps = false;
+  /// The cells of the tile that will be stepped next, or of this one.
+  const std::byte* next_cells = nullptr;
+};
+
+class Kernel {
+ public:
+  virtual ~Kernel() = default;
+
+  virtual const Schema& schema() const = 0;
+  virtual std::unique_ptr<Kernel> clone() const = 0;
+  virtual void add_input(const Settings& input, Tick tick) = 0;
+  virtual bool ignites(Square square, Tick tick) = 0;
+  virtual bool habitable(Square square, Tick tick) = 0;
+  virtual void step(TileStep& step) = 0;
+};
+
+/// A model that a program offers, under the name that scenarios use.
+struct ModelEntry {
+  std::string_view name;
+  std::unique_ptr<Kernel> (*create)(const Setup&) = nullptr;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,143 @@
+// What makes a class a model. models/life/life.cpp is a short example, and docs/writing-a-model.md a tutorial.
+//
+// A model is a copyable class with:
+//
+//   static constexpr std::string_view name;          what scenarios call it
+//   struct Cells { Plane<T> ...; };                  a tile's state
+//   static constexpr std::tuple fields{Field{...}};  one Field for each plane of Cells
+//   static constexpr Neighbourhood neighbourhood;
+//   static constexpr std::array totals{Total{...}};
+//   explicit Model(const Setup&);
+//   bool ignites(Square, Tick);   might a cell in the square become active in that tick with no message?
+//   void step(Tile<Model>&);      or step(Tile<Model>&, auto simd), with a type from simd.hpp
+//
+// and, if it needs them:
+//
+//   using Far = ...;  std::uint32_t reach() const;   far messages, and how many cells they fly along each axis
+//   bool habitable(Square, Tick);   might a cell in the square be active in that tick? If not, messages to empty
+//                                   land there are applied with no effect, and without making a tile
+//   void add_input(const Settings&, Tick);   a live input. It may affect that tick and later ones, never earlier ones
+//
+// Each worker has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
+// every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
+// Keep libm's exp, pow and the like out of anything that cells depend on, as their results vary with the processor.
+#pragma once
+
+#include <concepts>
+#include <memory>
+#include <tuple>
+#include <type_traits>
+
+#include "tickgrid/kernel.hpp"
+#include "tickgrid/simd.hpp"
+#include "tickgrid/tile.hpp"
+
+namespace tickgrid {
+
+template <class M>
+concept Model = std::copy_constructible<M> && std::constructible_from<M, const Setup&> &&
+                std::is_trivially_copyable_v<typename M::Cells> && M::totals.size() <= kMaxTotals &&
+                requires(M model, Square square, Tick tick) {
+                  { M::name } -> std::convertible_to<std::string_view>;
+                  { M::neighbourhood } -> std::convertible_to<Neighbourhood>;
+                  { model.ignites(square, tick) } -> std::same_as<bool>;
+                  std::get<0>(M::fields);
+                };
+
+namespace detail {
+
+template <class Cells, class T>
+FieldLayout layout_of(const Field<Cells, T>& field) {
+  static_assert(std::is_arithmetic_v<T> && !std::is_same_v<T, bool> && sizeof(T) <= 8);
+  const auto cells = std::make_unique<Cells>();
+  const auto offset = reinterpret_cast<std::byte*>(&(*cells.*field.plane)) - reinterpret_cast<std::byte*>(cells.get());
+  const Number number = std::is_floating_point_v<T> ? Number::floating
+                        : std::is_signed_v<T>       ? Number::signed_integer
+                                                    : Number::unsigned_integer;
+  return {std::string(field.name), std::string(field.unit), number, sizeof(T), std::size_t(offset), field.visibility};
+}
+
+template <Model M>
+Schema schema_of(const M& model) {
+  Schema schema{
+      .fields = std::apply([](const auto&... field) { return std::vector{layout_of(field)...}; }, M::fields),
+      .totals = {M::totals.begin(), M::totals.end()},
+      .cells_bytes = sizeof(typename M::Cells),
+      .neighbourhood = M::neighbourhood,
+  };
+  if constexpr (requires { typename M::Far; }) {
+    using Far = typename M::Far;
+    static_assert(std::is_trivially_copyable_v<Far> && sizeof(Far) % 4 == 0 && sizeof(Far) <= kMaxFarBytes,
+                  "a far message is 4, 8, 12 or 16 plain bytes, without padding");
+    schema.far_words = sizeof(Far) / 4;
+    schema.reach = model.reach();
+  }
+  return schema;
+}
+
+template <Model M>
+class KernelOf final : public Kernel {
+ public:
+  explicit KernelOf(const Setup& setup) : model_(setup), schema_(schema_of(model_)) {}
+
+  const Schema& schema() const override { return schema_; }
+  std::unique_ptr<Kernel> clone() const override { return std::make_unique<KernelOf>(*this); }
+  bool ignites(Square square, Tick tick) override { return model_.ignites(square, tick); }
+
+  void add_input(const Settings& input, Tick tick) override {
+    if constexpr (requires { model_.add_input(input, tick); }) {
+      model_.add_input(input, tick);
+    } else {
+      input.refuse("this model takes no live inputs");
+    }
+  }
+
+  bool habitable(Square square, Tick tick) override {
+    if constexpr (requires { model_.habitable(square, tick); }) {
+      return model_.habitable(square, tick);
+    } else {
+      return true;
+    }
+  }
+
+  void step(TileStep& step) override {
+    switch (level_) {
+      case simd::Level::avx512:
+        return step_avx512(step);
+      case simd::Level::avx2:
+        return step_avx2(step);
+      case simd::Level::sse2:
+        return step_sse2(step);
+    }
+  }
+
+ private:
+  // Flattening copies the model's code into each of these, where it is compiled for that instruction set.
+  [[TICKGRID_AVX512, gnu::flatten]] void step_avx512(TileStep& step) { step_with(step, simd::Avx512{}); }
+  [[TICKGRID_AVX2, gnu::flatten]] void step_avx2(TileStep& step) { step_with(step, simd::Avx2{}); }
+  [[gnu::flatten]] void step_sse2(TileStep& step) { step_with(step, simd::Sse2{}); }
+
+  void step_with(TileStep& step, auto vectors) {
+    Tile<M> tile(step);
+    if constexpr (requires { model_.step(tile, vectors); }) {
+      model_.step(tile, vectors);
+    } else {
+      model_.step(tile);
+    }
+  }
+
+  M model_;
+  Schema schema_;
+  simd::Level level_ = simd::level();
+};
+
+}  // namespace detail
+
+/// Offers a model to tickgrid::main().
+template <Model M>
+ModelEntry model() {
+  return {M::name,
+          [](const Setup& setup) -> std::unique_ptr<Kernel> { return std::make_unique<detail::KernelOf<M>>(setup); }};
+}
+
+}  // namespace tickgrid

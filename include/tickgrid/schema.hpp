@@ -1,0 +1,43 @@
+// What a model declares about itself.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "tickgrid/geometry.hpp"
+
+namespace tickgrid {
+
+/// Which cells hear a cell's near message: the four that share an edge with it, or the eight that touch it.
+enum class Neighbourhood : std::uint8_t { four, eight };
+
+enum class Visibility : std::uint8_t {
+  own,   ///< Only the cell's own tile reads the field.
+  near,  ///< Each tick, every active cell sends the field's value to its neighbours.
+};
+
+/// One plane of a model's `Cells`. T is an integer of up to 64 bits, float or double.
+template <class Cells, class T>
+struct Field {
+  std::string_view name;
+  Plane<T> Cells::*plane;
+  Visibility visibility = Visibility::own;
+  std::string_view unit = {};
+};
+
+template <class Cells, class T, class... Rest>
+Field(std::string_view, Plane<T> Cells::*, Rest...) -> Field<Cells, T>;
+
+/// A sum over all tiles, modulo 2^64, that is published with each tick.
+struct Total {
+  enum class Format : std::uint8_t { decimal, hex };
+
+  std::string_view name;
+  Format format = Format::decimal;
+};
+
+inline constexpr std::size_t kMaxTotals = 12;
+inline constexpr std::size_t kMaxFarBytes = 16;
+
+}  // namespace tickgrid

@@ -1,0 +1,175 @@
+// A model's view of the tile that it is stepping.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <tuple>
+#include <type_traits>
+
+#include "tickgrid/kernel.hpp"
+
+namespace tickgrid {
+
+/// A far message that has reached its cell.
+template <class Far>
+class Arrival {
+ public:
+  int row() const { return static_cast<int>(place_ / kTileSide % kTileSide); }
+  int column() const { return static_cast<int>(place_ % kTileSide); }
+  Far message() const { return std::bit_cast<Far>(words_); }
+
+ private:
+  std::uint32_t place_;
+  std::array<std::uint32_t, sizeof(Far) / 4> words_;
+};
+
+/// A near field as it was at the end of the tick before, with the rim of the tiles around it. Rows and columns run
+/// from -1 to 64. A rim cell that sent nothing reads as zero.
+template <class T>
+class Before {
+ public:
+  Before(const Plane<T>& plane, const std::array<Strip, kDirections>& strips, std::size_t bytes_before) {
+    const auto side = [&](Direction from) { return strips[std::size_t(from)].values + bytes_before * kTileSide; };
+    const auto corner = [&](Direction from) { return strips[std::size_t(from)].values + bytes_before; };
+    const auto copy = [&](int r, int c, const void* from, int n) {
+      std::memcpy(&rows_[r + 1][kPad + c], from, n * sizeof(T));
+    };
+    copy(-1, 0, side(Direction::north), kTileSide);
+    copy(kTileSide, 0, side(Direction::south), kTileSide);
+    for (int r = 0; r < kTileSide; ++r) {
+      copy(r, -1, side(Direction::west) + r * sizeof(T), 1);
+      copy(r, 0, plane[r].data(), kTileSide);
+      copy(r, kTileSide, side(Direction::east) + r * sizeof(T), 1);
+    }
+    copy(-1, -1, corner(Direction::north_west), 1);
+    copy(-1, kTileSide, corner(Direction::north_east), 1);
+    copy(kTileSide, -1, corner(Direction::south_west), 1);
+    copy(kTileSide, kTileSide, corner(Direction::south_east), 1);
+  }
+
+  /// before[row][column]. Column 0 of each row is aligned for any vector.
+  const T* operator[](int row) const { return &rows_[row + 1][kPad]; }
+
+ private:
+  static constexpr int kPad = 64 / sizeof(T);
+  alignas(64) T rows_[kTileSide + 2][kPad + kTileSide + kPad];
+};
+
+/// One tile in one tick. The model turns the last tick's cells into this tick's, in place, and leaves zero in every
+/// field of a cell that is not active. A new tile is all zeros; a tile with no active cell is dropped.
+template <class Model>
+class Tile {
+ public:
+  using Cells = typename Model::Cells;
+
+  explicit Tile(TileStep& step) : step_(step) {}
+
+  Tick tick() const { return step_.tick; }
+  /// The position of the cell in row 0, column 0.
+  Point origin() const { return step_.origin; }
+  Square square() const { return {step_.origin.x, step_.origin.y, kTileSide}; }
+
+  Cells& cells() { return *reinterpret_cast<Cells*>(step_.cells); }
+  Mask& active() { return *step_.active; }
+
+  /// Makes active exactly the cells in which `plane` is not zero.
+  template <class T>
+  void activate_where(const Plane<T>& plane) {
+    for (int r = 0; r < kTileSide; ++r) {
+      std::uint64_t row = 0;
+      for (int c = 0; c < kTileSide; ++c) row |= std::uint64_t{plane[r][c] != T{}} << c;
+      active()[r] = row;
+    }
+  }
+
+  /// A copy of a near field and its rim. Take it before changing the field.
+  template <class T>
+  Before<T> before(Plane<T> Cells::*plane) {
+    return {cells().*plane, step_.strips, near_bytes_before(plane)};
+  }
+
+  /// The cells with a neighbour that sent a near message. Take it before changing active().
+  Mask reached() const {
+    const auto from = [&](Direction direction) { return step_.strips[std::size_t(direction)].senders; };
+    const auto row = [&](int r) {
+      return r < 0 ? from(Direction::north) : r == kTileSide ? from(Direction::south) : (*step_.active)[r];
+    };
+    const auto sideways = [&](int r) {
+      const auto rim = [&](Direction above, Direction side, Direction below) {
+        return (r < 0 ? from(above) : r == kTileSide ? from(below) : from(side) >> r) & 1;
+      };
+      return row(r) << 1 | rim(Direction::north_west, Direction::west, Direction::south_west) | row(r) >> 1 |
+             rim(Direction::north_east, Direction::east, Direction::south_east) << (kTileSide - 1);
+    };
+    Mask heard;
+    for (int r = 0; r < kTileSide; ++r) {
+      heard[r] = sideways(r) | row(r - 1) | row(r + 1);
+      if constexpr (Model::neighbourhood == Neighbourhood::eight) heard[r] |= sideways(r - 1) | sideways(r + 1);
+    }
+    return heard;
+  }
+
+  /// The far messages that were sent to this tile in the tick before: by row, then by column, then by the message's
+  /// bytes read as one unsigned little-endian integer.
+  auto arrivals() const {
+    using Received = Arrival<typename Model::Far>;
+    const std::span words = step_.far_received;
+    return std::span(reinterpret_cast<const Received*>(words.data()), words.size_bytes() / sizeof(Received));
+  }
+
+  /// Sends a far message, which arrives in the next tick. `to` must be within the model's reach of this tile, or the
+  /// run halts. A message that leaves the map is not sent.
+  template <class Far>
+    requires std::is_same_v<Far, typename Model::Far>
+  void send(Point to, const Far& message) {
+    constexpr std::size_t kWords = 2 + sizeof(Far) / 4;
+    if (step_.far_sent_words + kWords > step_.far_sent.size()) [[unlikely]]
+      grow();
+    std::uint32_t* words = step_.far_sent.data() + step_.far_sent_words;
+    words[0] = to.x;
+    words[1] = to.y;
+    std::memcpy(words + 2, &message, sizeof message);
+    step_.far_sent_words += kWords;
+  }
+
+  /// Adds to the total at this index of the model's `totals`.
+  void add(std::size_t total, std::uint64_t amount) { step_.totals.at(total) += amount; }
+
+  /// The tile sends no near messages in this tick, and is not stepped again until a message or an ignition reaches
+  /// it. Meanwhile it keeps its cells, and counts towards each tick's totals as it did in this one.
+  void sleep() { step_.sleeps = true; }
+
+  /// Optional. Called for each row while computing, this fetches the next tile from memory at no cost in time.
+  void look_ahead(int row) const {
+    constexpr std::size_t kShare = sizeof(Cells) / kTileSide;
+    for (std::size_t line = 0; line < kShare; line += 64)
+      __builtin_prefetch(step_.next_cells + row * kShare + line, 0, 2);
+  }
+
+ private:
+  [[gnu::noinline]] void grow() { step_.far_sent.resize(2 * step_.far_sent.size() + 1024); }
+
+  /// The size of one cell's near fields that are declared before this one.
+  template <class T>
+  static std::size_t near_bytes_before(Plane<T> Cells::*wanted) {
+    std::size_t bytes = 0;
+    const auto is_wanted = [&]<class U>(const Field<Cells, U>& field) {
+      if (field.visibility != Visibility::near) return false;
+      if constexpr (std::is_same_v<T, U>) {
+        if (field.plane == wanted) return true;
+      }
+      bytes += sizeof(U);
+      return false;
+    };
+    if (!std::apply([&](const auto&... field) { return (is_wanted(field) || ...); }, Model::fields)) {
+      throw std::logic_error("before() takes a field that is declared with Visibility::near");
+    }
+    return bytes;
+  }
+
+  TileStep& step_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,15 @@
+// The models that come with tickgrid.
+#pragma once
+
+#include <vector>
+
+#include "tickgrid/kernel.hpp"
+
+namespace tickgrid::models {
+
+ModelEntry hotspot();
+ModelEntry life();
+
+inline std::vector<ModelEntry> bundled() { return {hotspot(), life()}; }
+
+}  // namespace tickgrid::models
