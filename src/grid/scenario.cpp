@@ -1,0 +1,58 @@
+#include "grid/scenario.hpp"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "base/document.hpp"
+#include "base/hash.hpp"
+
+namespace tickgrid {
+namespace {
+
+const ModelEntry& find_model(const Settings& name, std::span<const ModelEntry> models) {
+  std::vector<std::string_view> names;
+  for (const ModelEntry& model : models) {
+    if (model.name == name.text()) return model;
+    names.push_back(model.name);
+  }
+  name.refuse(fmt::format("this program has no model \"{}\"; use one of: {}", name.text(), fmt::join(names, ", ")));
+}
+
+u64 fingerprint_of(const Scenario& scenario) {
+  u64 fingerprint = hash_text(scenario.text);
+  for (const auto& [path, contents] : scenario.files) fingerprint = hash_pair(fingerprint, hash_text(contents));
+  return fingerprint;
+}
+
+}  // namespace
+
+Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
+                       const FileReader& read_file) {
+  const Document document = Document::from_toml(source, text);
+  const Settings root = document.root();
+  const ModelEntry& model = find_model(root["model"], models);
+  Scenario scenario{.model = std::string(model.name),
+                    .ticks = root["ticks"].integer(1, std::numeric_limits<std::int32_t>::max()),
+                    .text = std::move(text)};
+  const auto read_and_keep = [&](const Settings& path) {
+    const auto contents = read_file(path.text());
+    if (!contents) path.refuse(fmt::format("cannot read \"{}\"; paths are relative to the scenario", path.text()));
+    return scenario.files[path.text()] = *contents;
+  };
+  scenario.kernel = model.create({.seed = u32(root["seed"].integer(0, std::numeric_limits<u32>::max())),
+                                  .ticks = scenario.ticks,
+                                  .settings = root[model.name],
+                                  .read_file = read_and_keep});
+  document.refuse_unread_keys();
+  scenario.fingerprint = fingerprint_of(scenario);
+  return scenario;
+}
+
+void add_input(Kernel& kernel, std::string_view json, Tick tick) {
+  const Document document = Document::from_json("input", json);
+  kernel.add_input(document.root(), tick);
+  document.refuse_unread_keys();
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/basics.hpp"
+#include "tickgrid/kernel.hpp"
+
+namespace tickgrid {
+
+/// A scenario that has been read and found valid.
+struct Scenario {
+  std::string model;
+  Tick ticks = 0;
+  /// The scenario's own text, and the files that it names, by the paths that it uses for them.
+  std::string text;
+  std::map<std::string, std::string> files;
+  /// The same for two scenarios exactly if their text and files are.
+  u64 fingerprint = 0;
+  /// The model with no live input yet. Each user steps a clone.
+  std::shared_ptr<const Kernel> kernel;
+};
+
+/// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.
+using FileReader = std::function<std::optional<std::string>(const std::string& path)>;
+
+/// Throws a UserError that names `source`, the key and the mend.
+Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
+                       const FileReader& read_file);
+
+/// Gives a model a live input. After a UserError the model may hold part of it, so try a doubtful input on a clone.
+void add_input(Kernel& kernel, std::string_view json, Tick tick);
+
+}  // namespace tickgrid

@@ -1,0 +1,49 @@
+// What workers measure, in a size that does not grow with the number of cells.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "partition/table.hpp"
+
+namespace tickgrid {
+
+/// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last.
+struct Piece {
+  Range range;
+  u64 cost_ns = 0;  ///< to step them once, on the worker that measured it; 0 for sleeping tiles
+  u64 bytes = 0;    ///< to hold them, and to ship them
+};
+
+inline constexpr std::size_t kProfilePieces = 64;
+
+/// Merges pieces (ascending and disjoint, typically one for each tile) into about `limit`, keeping the most detail
+/// where cost and bytes are. No merged piece spans two of `ranges`, so there may be one more for each of those.
+std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Range> ranges, std::size_t limit);
+
+/// One worker's load in one tick.
+struct Profile {
+  WorkerId worker{};
+  /// How fast its processor did a fixed piece of work lately. Only ratios between workers mean anything; 0 is unknown.
+  double speed = 0;
+  /// Its whole working time for a tick, smoothed. This exceeds the pieces' costs by mail, and by time stolen from it.
+  u64 busy_ns = 0;
+  std::vector<Piece> pieces;
+};
+
+/// The profiles of all the workers that stepped one tick.
+struct Survey {
+  Tick tick = 0;
+  std::vector<Profile> profiles;
+};
+
+/// A worker, as something to put load on.
+struct Seat {
+  WorkerId worker{};
+  u32 machine = 0;         ///< equal for workers that share one
+  u64 capacity_bytes = 0;  ///< the most that its pieces may ever add up to
+  u64 slice_bytes = 0;     ///< the most that it can send, and the most that it can receive, between two ticks
+  bool leaving = false;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,224 @@
+#include "protocol/codec.hpp"
+
+#include <fmt/format.h>
+#include <msgpuck.h>
+
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <utility>
+
+namespace tickgrid {
+namespace {
+
+template <class T, template <class...> class Template>
+constexpr bool is_a = false;
+template <template <class...> class Template, class... Arguments>
+constexpr bool is_a<Template<Arguments...>, Template> = true;
+
+class Writer {
+ public:
+  std::string take() { return std::move(text_); }
+
+  template <class T>
+  void write(const T& value) {
+    if constexpr (std::is_same_v<T, Bytes>) {
+      put(mp_encode_nil);
+    } else if constexpr (std::is_enum_v<T>) {
+      write(raw(value));
+    } else if constexpr (std::is_same_v<T, Duration>) {
+      write(value.count());
+    } else if constexpr (std::is_same_v<T, bool>) {
+      put(mp_encode_bool, value);
+    } else if constexpr (std::is_same_v<T, double>) {
+      put(mp_encode_double, value);
+    } else if constexpr (std::is_integral_v<T>) {
+      std::cmp_less(value, 0) ? put(mp_encode_int, value) : put(mp_encode_uint, value);
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      put(mp_encode_strl, value.size());
+      text_ += value;
+    } else if constexpr (is_a<T, std::optional>) {
+      put(mp_encode_array, value ? 1 : 0);
+      if (value) write(*value);
+    } else if constexpr (is_a<T, std::variant>) {
+      put(mp_encode_array, 2);
+      write(value.index());
+      std::visit([this](const auto& alternative) { this->write(alternative); }, value);
+    } else if constexpr (std::ranges::range<T>) {
+      put(mp_encode_array, value.size());
+      for (const auto& element : value) write(element);
+    } else {
+      put(mp_encode_array, boost::pfr::tuple_size_v<T>);
+      boost::pfr::for_each_field(value, [this](const auto& member) { this->write(member); });
+    }
+  }
+
+ private:
+  void put(auto encoder, auto... value) {
+    std::array<char, 9> item;
+    text_.append(item.data(), encoder(item.data(), value...));
+  }
+
+  std::string text_;
+};
+
+/// Trusts nothing in its bytes, and allocates only for elements that are really there.
+class Reader {
+ public:
+  explicit Reader(std::string_view bytes) : at_(bytes.data()), end_(at_ + bytes.size()) {}
+
+  template <class T>
+  std::optional<T> next() {
+    try {
+      std::optional<T> value(std::in_place);
+      read(*value);
+      return value;
+    } catch (const Malformed&) {
+      return std::nullopt;
+    }
+  }
+
+  bool finished() const { return at_ == end_; }
+
+ private:
+  struct Malformed : std::exception {};
+
+  static void require(bool holds) {
+    if (!holds) throw Malformed();
+  }
+
+  bool next_is(mp_type type) const { return at_ < end_ && mp_typeof(*at_) == type; }
+
+  void require_scalar(mp_type type) const {
+    const char* probe = at_;
+    require(next_is(type) && mp_check(&probe, end_) == 0);
+  }
+
+  std::size_t array(std::size_t least, std::size_t most) {
+    require(next_is(MP_ARRAY) && mp_check_array(at_, end_) <= 0);
+    const std::size_t size = mp_decode_array(&at_);
+    require(least <= size && size <= most);
+    return size;
+  }
+
+  template <std::integral T>
+  T integer() {
+    const auto narrow = [](auto wide) {
+      require(std::in_range<T>(wide));
+      return static_cast<T>(wide);
+    };
+    const bool negative = next_is(MP_INT);
+    require_scalar(negative ? MP_INT : MP_UINT);
+    return negative ? narrow(mp_decode_int(&at_)) : narrow(mp_decode_uint(&at_));
+  }
+
+  std::string text() {
+    require(next_is(MP_STR) && mp_check_strl(at_, end_) <= 0);
+    const std::size_t size = mp_decode_strl(&at_);
+    require(std::cmp_less_equal(size, end_ - at_));
+    return {std::exchange(at_, at_ + size), size};
+  }
+
+  template <class T>
+  void read(T& value) {
+    if constexpr (std::is_same_v<T, Bytes>) {
+      require_scalar(MP_NIL);
+      mp_decode_nil(&at_);
+    } else if constexpr (std::is_enum_v<T>) {
+      value = T{integer<std::underlying_type_t<T>>()};
+    } else if constexpr (std::is_same_v<T, Duration>) {
+      value = Duration{integer<i64>()};
+    } else if constexpr (std::is_same_v<T, bool>) {
+      require_scalar(MP_BOOL);
+      value = mp_decode_bool(&at_);
+    } else if constexpr (std::is_same_v<T, double>) {
+      require_scalar(MP_DOUBLE);
+      value = mp_decode_double(&at_);
+    } else if constexpr (std::is_integral_v<T>) {
+      value = integer<T>();
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      value = text();
+    } else if constexpr (is_a<T, std::optional>) {
+      if (array(0, 1) == 1) read(value.emplace());
+    } else if constexpr (is_a<T, std::variant>) {
+      array(2, 2);
+      const auto index = integer<std::size_t>();
+      require(index < std::variant_size_v<T>);
+      boost::mp11::mp_with_index<std::variant_size_v<T>>(index,
+                                                         [&](auto i) { this->read(value.template emplace<i>()); });
+    } else if constexpr (is_a<T, std::vector>) {
+      for (std::size_t left = array(0, SIZE_MAX); left > 0; --left) read(value.emplace_back());
+    } else if constexpr (std::ranges::range<T>) {
+      array(value.size(), value.size());
+      for (auto& element : value) read(element);
+    } else {
+      array(boost::pfr::tuple_size_v<T>, boost::pfr::tuple_size_v<T>);
+      boost::pfr::for_each_field(value, [this](auto& member) { this->read(member); });
+    }
+  }
+
+  const char* at_;
+  const char* end_;
+};
+
+Bytes* body_of(Message& message) {
+  if (auto* frame = std::get_if<Frame>(&message)) return &frame->parcels;
+  if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
+  if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
+  return nullptr;
+}
+
+}  // namespace
+
+EncodedMessage encode_message(Message message) {
+  Writer head;
+  head.write(message);
+  Bytes* body = body_of(message);
+  return {head.take(), body != nullptr ? std::move(*body) : Bytes{}};
+}
+
+std::optional<Message> decode_message(std::string_view head, Bytes body) {
+  Reader reader(head);
+  std::optional<Message> message = reader.next<Message>();
+  if (!message || !reader.finished()) return std::nullopt;
+  if (Bytes* slot = body_of(*message)) {
+    *slot = std::move(body);
+  } else if (!body.empty()) {
+    return std::nullopt;
+  }
+  return message;
+}
+
+template <class Stored>
+std::string encode(const Stored& value) {
+  Writer writer;
+  writer.write(kStorageVersion);
+  writer.write(value);
+  return writer.take();
+}
+
+template <class Stored>
+Stored decode(std::string_view bytes) {
+  Reader reader(bytes);
+  const auto version = reader.next<u32>();
+  if (version && *version != kStorageVersion) {
+    throw Violation(
+        fmt::format("the run was stored in format {}, and this build reads only format {}", *version, kStorageVersion));
+  }
+  auto value = version ? reader.next<Stored>() : std::nullopt;
+  ensure(value && reader.finished(), "a stored value is damaged");
+  return std::move(*value);
+}
+
+#define TICKGRID_STORED(Type)               \
+  template std::string encode(const Type&); \
+  template Type decode(std::string_view)
+
+TICKGRID_STORED(Head);
+TICKGRID_STORED(Entry);
+TICKGRID_STORED(RunImage);
+TICKGRID_STORED(Input);
+TICKGRID_STORED(ArchiveRef);
+TICKGRID_STORED(Archive);
+TICKGRID_STORED(LogPosition);
+
+}  // namespace tickgrid

@@ -1,0 +1,48 @@
+// Messages and stored values as MessagePack: a struct is an array of its members, a variant is [index, value].
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/messages.hpp"
+
+namespace tickgrid {
+
+/// Raised with every change to a message. Processes of different versions refuse each other.
+inline constexpr u32 kWireVersion = 1;
+/// Raised with every change to what is kept in etcd or in a chunk.
+inline constexpr u32 kStorageVersion = 1;
+
+/// The value of "head" in etcd: who leads, and where the log ends.
+struct Head {
+  Term term{};
+  CoordinatorId leader{};
+  Incarnation incarnation{};
+  /// Counts the term's writes, so that no two heads are alike, and a standby can see that the leader lives.
+  u64 beat = 0;
+  /// How many processes the leader hears. A standby that hears more takes over.
+  u32 heard = 0;
+  LogPosition position;
+  u64 scenario = 0;  ///< its fingerprint
+};
+
+/// A message's bulk data travels after its head, so that it is never copied.
+struct EncodedMessage {
+  std::string head;
+  Bytes body;
+};
+
+EncodedMessage encode_message(Message message);
+/// Nothing if the bytes are not a message.
+std::optional<Message> decode_message(std::string_view head, Bytes body);
+
+/// For Head, Entry, RunImage, Input, ArchiveRef, Archive and LogPosition. The encoding starts with kStorageVersion.
+template <class Stored>
+std::string encode(const Stored& value);
+
+/// Throws a Violation that says whether the bytes are damaged or of another version.
+template <class Stored>
+Stored decode(std::string_view bytes);
+
+}  // namespace tickgrid

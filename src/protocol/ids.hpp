@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+
+#include "base/basics.hpp"
+#include "partition/table.hpp"
+
+namespace tickgrid {
+
+enum class CoordinatorId : u32 {};
+enum class StoreId : u32 {};
+
+/// Random, and new each time that a process starts.
+enum class Incarnation : u64 {};
+
+/// Rises with each new leader.
+enum class Term : u64 {};
+/// Rises with each rollback, after which tick numbers recur. The first is 1.
+enum class Generation : u64 {};
+/// A table's number. Never reused, not even after a rollback. The first is 1.
+enum class Epoch : u64 {};
+/// An entry's place in the log. The first is 1.
+enum class LogIndex : u64 {};
+
+/// The end of a log. The hash covers every entry up to it.
+struct LogPosition {
+  LogIndex index{};
+  u64 hash = 0;
+
+  friend bool operator==(LogPosition, LogPosition) = default;
+};
+
+/// Where a process listens: "host:port".
+using Address = std::string;
+
+/// Stands for "before tick 0": nothing is published, saved or sealed yet.
+inline constexpr Tick kNoTick = -1;
+
+}  // namespace tickgrid

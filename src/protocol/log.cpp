@@ -1,0 +1,100 @@
+#include "protocol/log.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/hash.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Bounds the books of a run that never saves. A replay of an older tick is checked through the ticks after it.
+constexpr std::size_t kMostOriginals = 32'768;
+
+}  // namespace
+
+u64 fingerprint(const Tally& tally) {
+  static_assert(std::has_unique_object_representations_v<Tally>);
+  return hash_bytes(std::as_bytes(std::span(&tally, 1)));
+}
+
+RunState::RunState(RunImage image)
+    : position_(image.position), schedule_(std::move(image.schedule)), books_(std::move(image.books)) {}
+
+RunImage RunState::image() const { return {position_, schedule_.image(), books_}; }
+
+void RunState::apply(const Entry& entry) {
+  ensure(entry.index == successor(position_.index) && entry.previous_hash == position_.hash, "the log has forked");
+  for (const BookChange& change : entry.books) apply(change);
+  for (const ScheduleChange& change : entry.schedule) {
+    if (std::holds_alternative<Restart>(change)) note_restart();
+    schedule_.apply(change);
+  }
+  position_ = {entry.index, hash_text(encode(entry))};
+}
+
+std::optional<u64> RunState::original(Tick tick) const {
+  const Tick age = books_.highest_recorded - tick;
+  if (age < 0 || age >= std::ssize(books_.originals)) return std::nullopt;
+  return books_.originals.rbegin()[age];
+}
+
+void RunState::apply(const BookChange& change) {
+  std::visit(Overloaded{
+                 [&](const Records& published) {
+                   for (const TickRecord& one : published.records) record(one);
+                 },
+                 [&](const Manifest& manifest) { save(manifest); },
+                 [&](Previous fate) {
+                   if (fate == Previous::restored) books_.saved = books_.previous;
+                   books_.previous.reset();
+                 },
+                 [&](const ArchiveRef& archive) { books_.archives.push_back(archive); },
+                 [&](const StoreLocation& store) {
+                   std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == store.id; });
+                   books_.stores.push_back(store);
+                 },
+                 [&](const Rehome& move) { rehome(move); },
+                 [&](Intent intent) { books_.intent = intent; },
+                 [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
+             },
+             change);
+}
+
+void RunState::record(const TickRecord& record) {
+  books_.last_tally = record.tally;
+  if (record.tick <= books_.highest_recorded) return;
+  ensure(record.tick == books_.highest_recorded + 1, "a tick's record is missing");
+  books_.highest_recorded = record.tick;
+  books_.originals.push_back(fingerprint(record.tally));
+  if (books_.originals.size() > 2 * kMostOriginals) {
+    books_.originals.erase(books_.originals.begin(), books_.originals.end() - kMostOriginals);
+  }
+}
+
+void RunState::save(const Manifest& manifest) {
+  ensure(manifest.tick <= books_.highest_recorded, "a tick is saved before it is recorded");
+  books_.previous = std::exchange(books_.saved, manifest);
+  const Tick oldest_needed = books_.previous ? books_.previous->tick : kNoTick;
+  const Tick needed = std::min<Tick>(books_.highest_recorded - oldest_needed, std::ssize(books_.originals));
+  books_.originals.erase(books_.originals.begin(), books_.originals.end() - needed);
+}
+
+void RunState::rehome(const Rehome& rehome) {
+  const auto repoint = [&](ChunkRef& chunk) {
+    if (std::ranges::count(chunk.stores, rehome.to) == 0) std::ranges::replace(chunk.stores, rehome.from, rehome.to);
+  };
+  for (auto* manifest : {&books_.saved, &books_.previous}) {
+    if (!*manifest) continue;
+    for (CheckpointChunk& chunk : (*manifest)->chunks) repoint(chunk.ref);
+  }
+  for (ArchiveRef& archive : books_.archives) repoint(archive.chunk);
+}
+
+void RunState::note_restart() {
+  books_.replay_through = std::max(books_.replay_through, schedule_.horizon() - 1);
+  books_.last_tally = books_.saved ? books_.saved->tally : Tally{};
+}
+
+}  // namespace tickgrid

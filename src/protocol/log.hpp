@@ -1,0 +1,128 @@
+// The log in etcd, and the state of a run that follows from it. docs/formats.md describes how it is stored.
+#pragma once
+
+#include "protocol/schedule.hpp"
+
+namespace tickgrid {
+
+/// A published tick.
+struct TickRecord {
+  Tick tick = 0;
+  Epoch epoch{};
+  Generation generation{};
+  bool replay = false;
+  Tick saved_tick = kNoTick;
+  Tally tally;
+  u64 cross_worker = 0;
+  u64 moved_bytes = 0;
+};
+
+/// Ticks that were published since the entry before, in order, each in the generation that it names.
+struct Records {
+  std::vector<TickRecord> records;
+};
+
+/// A stretch of the log that has left etcd for the stores. Its chunk holds an encoded Archive.
+struct ArchiveRef {
+  ChunkRef chunk;
+  /// It holds the first record of each tick, and the start of each epoch, above the archive before and up to these.
+  Tick last_tick = kNoTick;
+  Epoch last_epoch{};
+};
+
+/// Every chunk that belonged on one store now belongs on another.
+struct Rehome {
+  StoreId from{};
+  StoreId to{};
+};
+
+/// What happens to the older of the two checkpoints that are kept.
+enum class Previous : u8 {
+  released,  ///< the saved one has all its copies
+  restored,  ///< a chunk of the saved one is gone from all its stores, so the previous one, or none, takes its place
+};
+
+/// What the operator has asked for.
+enum class Intent : u8 { run, pause, stop };
+
+/// A promise was about to be broken. The run stays halted until all its processes are started again.
+struct Alarm {
+  std::string reason;
+};
+
+/// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
+using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Intent, Alarm>;
+
+struct Entry {
+  LogIndex index{};
+  Term term{};
+  u64 previous_hash = 0;
+  /// Applied first, so that ticks are recorded in their generation before a restart ends it.
+  std::vector<BookChange> books;
+  std::vector<ScheduleChange> schedule;
+};
+
+/// What the leader and the gateways know beyond the schedule.
+struct Books {
+  std::optional<Manifest> saved;
+  std::optional<Manifest> previous;
+  /// The tally of the schedule's recorded tick, against which the next tick's ledger must balance.
+  Tally last_tally;
+  /// The highest tick with a record, in any generation.
+  Tick highest_recorded = kNoTick;
+  /// The highest tick that an earlier generation may have published.
+  Tick replay_through = kNoTick;
+  /// Fingerprints of the tallies of the ticks up to highest_recorded that a rollback may run again.
+  std::vector<u64> originals;
+  std::vector<ArchiveRef> archives;
+  std::vector<StoreLocation> stores;
+  Intent intent = Intent::run;
+  std::string alarm;
+};
+
+struct RunImage {
+  LogPosition position;
+  ScheduleImage schedule;
+  Books books;
+};
+
+/// The contents of an archive's chunk. Manifests, which nobody needs again, are left out, and the image has only what
+/// its schedule needs to follow the entries.
+struct Archive {
+  ScheduleImage before;
+  std::vector<Entry> entries;
+};
+
+u64 fingerprint(const Tally& tally);
+
+/// The log, folded.
+class RunState {
+ public:
+  RunState() = default;
+  explicit RunState(RunImage image);
+  RunImage image() const;
+
+  /// Throws a Violation unless the entry follows position().
+  void apply(const Entry& entry);
+
+  LogPosition position() const { return position_; }
+  const Schedule& schedule() const { return schedule_; }
+  const Books& books() const { return books_; }
+
+  Tick saved_tick() const { return books_.saved ? books_.saved->tick : kNoTick; }
+  /// The fingerprint of the tick's first record, if there is one and it is still kept.
+  std::optional<u64> original(Tick tick) const;
+
+ private:
+  void apply(const BookChange& change);
+  void record(const TickRecord& record);
+  void save(const Manifest& manifest);
+  void rehome(const Rehome& rehome);
+  void note_restart();
+
+  LogPosition position_;
+  Schedule schedule_;
+  Books books_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,133 @@
+// The shape of every role: events in, effects out, and no socket, clock, thread or file inside. The same objects run
+// in real processes and in the simulator.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "protocol/messages.hpp"
+
+namespace tickgrid {
+
+using namespace std::chrono_literals;
+
+inline constexpr Duration kBeatEvery = 250ms;
+
+/// Each lane to a peer is a link of its own, so that small urgent messages never queue behind large ones.
+enum class Lane : u8 { control, tick, bulk };
+
+// ---- Effects ----
+
+struct Send {
+  Address to;
+  Lane lane = Lane::control;
+  Message message;
+};
+
+/// One writing transaction in etcd, on keys below the run's prefix. It applies only if the key "head" has the
+/// expected value. Every transaction that changes anything changes the head too, so repeating one is harmless.
+struct Transaction {
+  u64 id = 0;
+  std::optional<std::string> expected_head;  ///< nothing: the key must not exist
+  std::vector<std::pair<std::string, std::string>> puts;
+  std::vector<std::pair<std::string, std::string>> delete_ranges;  ///< from <= key < end
+  bool read_all = false;
+};
+
+/// An operation on a file in a store's folder. A write replaces the file atomically, and is done when it is synced.
+struct DiskRequest {
+  enum class Kind : u8 { write, read, remove };
+
+  u64 id = 0;
+  Kind kind = Kind::write;
+  std::string file;
+  Bytes bytes;
+};
+
+/// A line for the log. `event` is a fixed name for a step of the protocol, by which tests count it or strike at it.
+struct Note {
+  enum class Level : u8 { debug, info, warning, error };
+
+  Level level = Level::info;
+  std::string_view event;
+  std::string text;
+};
+
+struct Effects {
+  std::vector<Send> sends;
+  std::vector<Transaction> transactions;
+  std::vector<DiskRequest> disk_requests;
+  std::vector<Note> notes;
+  /// The process has finished its work, and should exit with status 0.
+  bool exit = false;
+
+  void send(Address to, Lane lane, Message message) { sends.push_back({std::move(to), lane, std::move(message)}); }
+  void debug(std::string_view event, std::string text) {
+    notes.push_back({Note::Level::debug, event, std::move(text)});
+  }
+  void info(std::string_view event, std::string text) { notes.push_back({Note::Level::info, event, std::move(text)}); }
+  void warn(std::string_view event, std::string text) {
+    notes.push_back({Note::Level::warning, event, std::move(text)});
+  }
+  void error(std::string_view event, std::string text) {
+    notes.push_back({Note::Level::error, event, std::move(text)});
+  }
+};
+
+// ---- Events ----
+
+struct Received {
+  Address from;
+  Message message;
+};
+
+/// What was sent on this link so far may or may not have arrived. The next send tries to make it again. While a peer
+/// is out of reach and something is being sent to it, this recurs, but at most about ten times a second.
+struct LinkBroken {
+  Address peer;
+  Lane lane = Lane::control;
+};
+
+struct TransactionResult {
+  /// After `refused` the transaction may still have applied earlier, in an attempt whose answer was lost.
+  enum class Outcome : u8 { applied, refused, unknown };
+
+  u64 id = 0;
+  Outcome outcome = Outcome::unknown;
+  /// Unless the outcome is unknown: the head afterwards and, if asked for, every key with its value.
+  std::optional<std::string> head;
+  std::map<std::string, std::string> contents;
+};
+
+struct DiskResult {
+  u64 id = 0;
+  std::string error;  ///< empty on success
+  bool not_found = false;
+  Bytes bytes;
+};
+
+/// SIGTERM.
+struct Terminate {};
+
+using Event = std::variant<Received, LinkBroken, TransactionResult, DiskResult, Terminate>;
+
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  virtual void handle(Instant now, Event event) = 0;
+
+  /// Does what is due, for no more than a millisecond or so, and returns when to be called next: `now` if there is
+  /// more to do. It must also be called after each batch of events.
+  virtual Instant advance(Instant now) = 0;
+
+  Effects take_effects() { return std::exchange(effects_, {}); }
+
+ protected:
+  Effects effects_;
+};
+
+}  // namespace tickgrid

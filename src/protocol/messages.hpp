@@ -1,0 +1,323 @@
+// Everything that processes say to each other.
+//
+// A link delivers in order while it lasts, and tells the sender when it has broken. Nothing more is assumed: any
+// message may be lost, repeated, or arrive a generation late, and each is safe to handle when it does.
+#pragma once
+
+#include <variant>
+
+#include "base/bytes.hpp"
+#include "grid/window.hpp"
+#include "protocol/log.hpp"
+
+namespace tickgrid {
+
+// ---- Worker to worker ----
+
+/// Part of what one worker sends another in one tick: messages, and tiles that change owner.
+struct Frame {
+  Generation generation{};
+  Epoch epoch{};  ///< of tick+1, by whose table it is addressed
+  Tick tick = 0;
+  WorkerId sender{};
+  u32 sequence = 0;
+  /// The end-of-tick marker: the sender has sent frames 0 .. sequence, and will send no more.
+  bool last = false;
+  Bytes parcels;
+};
+
+/// All of a tick's frames have arrived. Sent only if they moved tiles, to time the link.
+struct Receipt {
+  Generation generation{};
+  Tick tick = 0;
+  WorkerId receiver{};
+};
+
+/// Tiles that were shipped in an earlier tick, and how long they took to arrive.
+struct Delivery {
+  Tick tick = 0;
+  WorkerId target{};
+  u64 bytes = 0;
+  Duration took{};
+};
+
+/// How one tick went for one worker.
+struct WorkerTick {
+  WorkerId worker{};
+  u64 cells = 0;
+  u64 memory_bytes = 0;
+  Duration busy{};
+  /// When it began and finished, after the tick was due or, in an unpaced run, after it finished the tick before.
+  Duration began{};
+  Duration finished{};
+  /// What it was still waiting for when it could otherwise have begun.
+  enum class Wait : u8 { nothing, neighbour, seal, snapshot } waited_for = Wait::nothing;
+  WorkerId neighbour{};  ///< the one whose marker came last
+  std::vector<Delivery> deliveries;
+};
+
+/// A sum over ranges that equals that of kAllKeys only if they cover every key exactly once.
+struct Coverage {
+  u64 keys = 0;
+  u64 hash = 0;
+
+  friend bool operator==(Coverage, Coverage) = default;
+};
+
+/// One tick, added up over a branch of the tree. It goes to the parent, which for the top level is the leader.
+struct Report {
+  Generation generation{};
+  Tick tick = 0;
+  WorkerId sender{};
+  Tally tally;
+  Coverage coverage;
+  u64 cross_worker = 0;
+  u64 moved_bytes = 0;
+  std::vector<WorkerTick> workers;
+};
+
+// ---- Worker and coordinator ----
+
+/// The fixed schedule, told without a common clock: when this was sent, tick 0 had been due for `elapsed`.
+struct Pace {
+  LogIndex id{};  ///< a schedule with a higher one replaces this
+  Duration elapsed{};
+  Duration period{};
+};
+
+struct ScheduleUpdate {
+  LogPosition position;
+  std::vector<ScheduleChange> changes;
+};
+
+/// From the leader, down the tree or directly.
+struct Bulletin {
+  Term term{};
+  Address leader;
+  /// If present, the schedule at `image_position`, for a worker that is too far behind for updates.
+  std::optional<ScheduleImage> image;
+  LogPosition image_position;
+  std::vector<ScheduleUpdate> updates;
+  bool paced = false;
+  std::optional<Pace> pace;
+  Tick survey_every = 1;
+  bool pass_down = false;
+};
+
+/// To every coordinator, four times a second, and to the leader at once when there is news.
+struct WorkerBeat {
+  Member member;
+  u64 capacity_bytes = 0;
+  LogPosition position;
+  Generation generation{};
+  enum class Phase : u8 { idle, loading, stepping } phase = Phase::idle;
+  /// The last tick of which it has held the whole state of its ranges, messages included.
+  std::optional<Tick> whole_tick;
+  std::optional<Pace> pace;
+  bool leaving = false;
+  bool uploading = false;
+  /// The neighbours whose markers it lacks.
+  std::vector<WorkerId> awaited;
+  /// A violation or an error of the model, in `generation`.
+  std::string alarm;
+  /// While loading: whether it still lacks its LoadOrder, and whether all stores of some chunk deny having it.
+  bool needs_load_order = false;
+  bool chunk_lost = false;
+  /// If not empty, it has no room to step the tick after `whole_tick`, which would create these tiles.
+  std::vector<Piece> overflow;
+};
+
+struct LoadOrder {
+  Generation generation{};
+  std::vector<ChunkRef> chunks;
+  std::vector<StoreLocation> stores;
+};
+
+struct ProfileReport {
+  Generation generation{};
+  Tick tick = 0;
+  Profile profile;
+};
+
+/// Every chunk of this worker's part of a checkpoint counts.
+struct PartStored {
+  LogIndex order{};
+  WorkerId worker{};
+  std::vector<CheckpointChunk> chunks;
+  /// Of the tiles and messages in them, to be checked against the published tick.
+  u64 digest = 0;
+  Ledger pending;
+};
+
+/// The leader asks a worker to drain, and later tells it that it may exit.
+struct Leave {
+  Incarnation incarnation{};
+  bool now = false;
+};
+
+// ---- Stores ----
+
+/// To every coordinator, four times a second, and to the leader at once when `witnessed` advances on request.
+struct StoreBeat {
+  StoreLocation location;
+  Incarnation incarnation{};
+  /// The furthest log position that it has synced to its disk. etcd must never be behind it.
+  LogPosition witnessed;
+  /// The Keep that it follows, and how many of those chunks it does not hold yet.
+  LogIndex keep{};
+  u64 missing_chunks = 0;
+  /// Why it cannot write just now, such as a full disk. Empty if it can.
+  std::string trouble;
+};
+
+/// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a second or so.
+struct Witness {
+  LogPosition position;
+  bool urgent = false;
+};
+
+/// What a store should hold. It states only facts from the log, so a stale one does no harm.
+struct Keep {
+  LogIndex version{};
+  /// The store fetches from the others any of these that it lacks or finds damaged.
+  std::vector<ChunkRef> chunks;
+  std::vector<StoreLocation> stores;
+  /// Checkpoints that were ordered before `dead_before` and are not in `live` will never be read again.
+  LogIndex dead_before{};
+  std::vector<LogIndex> live;
+};
+
+/// Part of a chunk on its way to a store, or on its way from one in answer to a ChunkRequest.
+struct ChunkPart {
+  ChunkName name;
+  u64 size = 0;
+  u64 hash = 0;
+  u64 offset = 0;
+  Bytes bytes;
+};
+
+/// A store has the chunk's first `received` bytes in memory, or has more to say.
+struct ChunkAck {
+  enum class State : u8 { receiving, synced, failed };
+
+  ChunkName name;
+  StoreId store{};
+  State state = State::receiving;
+  u64 received = 0;
+};
+
+struct ChunkRequest {
+  ChunkName name;
+  u64 hash = 0;
+  u64 offset = 0;
+  u64 length = 0;
+};
+
+/// The store has no such chunk, or only a damaged one.
+struct ChunkMissing {
+  ChunkName name;
+  StoreId store{};
+};
+
+// ---- Gateways ----
+
+/// To every coordinator, four times a second, and to the leader at once after a gap in its feed.
+struct GatewayBeat {
+  Incarnation incarnation{};
+  LogPosition position;
+};
+
+enum class RunPhase : u8 { starting, running, recovering, halted, finished };
+
+struct Status {
+  RunPhase phase = RunPhase::starting;
+  std::string reason;
+  /// The last tick published in the current generation or, until there is one, the tick that it started from.
+  Tick tick = kNoTick;
+  /// The workers have stopped on `tick` (paused, halted or finished), and no later one is sealed for them to run.
+  bool at_rest = false;
+  Tick last_tick = 0;
+  Duration period{};
+  /// Live workers that are leaving, and live workers that are in no roster.
+  std::vector<WorkerId> leaving;
+  std::vector<WorkerId> spare;
+};
+
+/// From the leader: after each entry, when the status changes, and in answer to each beat. A leader feeds a gateway
+/// only after it has written to etcd since first hearing of that incarnation, so the first feed is never out of date.
+struct Feed {
+  Incarnation gateway{};
+  Term term{};
+  CoordinatorId leader{};
+  /// If present, `entries` follow this, and all that came before it is in archives: those that it and the entries list.
+  std::optional<RunImage> image;
+  std::vector<Entry> entries;
+  /// Where the log ends. A gateway that cannot reach it with `entries` has missed a feed.
+  LogPosition position;
+  Status status;
+};
+
+/// From the leader, the moment that a tick is whole. A later entry repeats the record, but not the timings.
+struct Published {
+  Term term{};
+  TickRecord record;
+  /// How long after it was due; 0 in an unpaced run.
+  Duration lateness{};
+  std::vector<WorkerTick> workers;
+};
+
+struct Command {
+  struct AddInput {
+    std::string key;  ///< never empty: the gateway makes one up, so that it can retry
+    std::string json;
+  };
+  struct Repartition {};
+  struct Drain {
+    WorkerId worker{};
+  };
+  struct Save {};
+  /// An Alarm says that the gateway saw a tick published twice with different tallies.
+  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Alarm>;
+
+  u64 request = 0;  ///< repeated until it is answered
+  Action action;
+};
+
+inline constexpr std::size_t kMaxInputBytes = 64 * KiB;
+
+struct CommandReply {
+  enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable };
+
+  u64 request = 0;
+  Outcome outcome = Outcome::done;
+  /// An input's tick; the tick that was saved; the tick on which a pause or a stop will come to rest.
+  Tick tick = kNoTick;
+  std::string detail;
+};
+
+/// Asks an owner *in tick+1* for its cells as they are after `tick`. It answers when it holds that state whole, which
+/// is from the arrival of the tick's last marker until it begins the next tick. It holds a query that comes early.
+struct Query {
+  u64 request = 0;
+  Generation generation{};
+  Tick tick = 0;
+  Window window;
+};
+
+struct QueryPart {
+  enum class Outcome : u8 { rows, late, too_large };
+
+  u64 request = 0;
+  WorkerId worker{};
+  Outcome outcome = Outcome::rows;
+  /// With `rows`: the epoch of tick+1. With `late`: the earliest tick that it could still answer for.
+  Epoch epoch{};
+  Tick earliest = 0;
+  Bytes rows;
+};
+
+using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,
+                             StoreBeat, Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat,
+                             Feed, Published, Command, CommandReply, Query, QueryPart>;
+
+}  // namespace tickgrid

@@ -1,0 +1,47 @@
+// How to make a worker or a coordinator. Stores and gateways have more to their interfaces, in their own folders.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "grid/scenario.hpp"
+#include "protocol/machine.hpp"
+
+namespace tickgrid {
+
+struct WorkerOptions {
+  Member self;
+  std::vector<Address> coordinators;
+  /// The process's resident size stays below this.
+  u64 memory_bytes = 0;
+  /// How many processes share this machine's budget for bulk bytes.
+  u32 bulk_sharers = 1;
+  /// Measurements, on which no answer depends: the clock that times tiles, and the process's resident size.
+  std::function<Instant()> stopwatch;
+  std::function<u64()> resident_bytes;
+};
+
+/// The least --worker-memory that leaves room for any tiles.
+inline constexpr u64 kLeastWorkerMemory = 48 * MiB;
+
+std::unique_ptr<Machine> make_worker(const Scenario& scenario, WorkerOptions options);
+
+enum class CutoverMode : u8 { pause, slices };
+
+struct CoordinatorOptions {
+  CoordinatorId id{};
+  Incarnation incarnation{};
+  Address address;
+  /// A start from cold waits for this many workers, though not for long once they stop arriving.
+  u32 expected_workers = 1;
+  Tick ticks = 0;
+  Duration period = 100ms;  ///< 0: as fast as possible
+  CutoverMode cutover = CutoverMode::slices;
+  bool balance = true;
+  Duration repartition_every{};    ///< 0: never
+  Duration checkpoint_every = 5s;  ///< 0: only the last tick
+};
+
+std::unique_ptr<Machine> make_coordinator(const Scenario& scenario, CoordinatorOptions options);
+
+}  // namespace tickgrid
