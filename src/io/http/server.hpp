@@ -1,0 +1,36 @@
+// A gateway process: the gateway's machine on a Host, behind an HTTP server. docs/http.md describes what it serves.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "grid/scenario.hpp"
+#include "protocol/ids.hpp"
+
+namespace tickgrid {
+
+class Host;
+
+struct HttpOptions {
+  Address listen = "127.0.0.1:8700";
+  /// PEM files. With them the server speaks only HTTPS.
+  std::string certificate_file;
+  std::string key_file;
+  /// Bearer tokens. An operator may read too. With neither, whoever can connect may do anything.
+  std::string read_token;
+  std::string operator_token;
+  /// Allows listening beyond loopback without both HTTPS and an operator's token.
+  bool insecure = false;
+};
+
+struct GatewayOptions {
+  Incarnation incarnation{};
+  std::vector<Address> coordinators;
+  /// Archives are read from a store on this machine, if there is one.
+  std::string machine;
+};
+
+/// Returns after SIGTERM. Throws a UserError if it cannot listen, or may not listen so.
+void run_gateway(Host& host, const Scenario& scenario, GatewayOptions gateway, const HttpOptions& http);
+
+}  // namespace tickgrid
