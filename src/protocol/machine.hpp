@@ -114,6 +114,14 @@ struct Terminate {};
 
 using Event = std::variant<Received, LinkBroken, TransactionResult, DiskResult, Terminate>;
 
+/// A measurement for Prometheus. A name that ends in "_total" is a counter. Readings of one name are listed together.
+struct Reading {
+  std::string_view name;  ///< such as "tickgrid_worker_cells"
+  std::string_view help;
+  double value = 0;
+  std::string labels;  ///< empty, or such as kind="checkpoint"
+};
+
 class Machine {
  public:
   virtual ~Machine() = default;
@@ -123,6 +131,8 @@ class Machine {
   /// Does what is due, for no more than a millisecond or so, and returns when to be called next: `now` if there is
   /// more to do. It must also be called after each batch of events.
   virtual Instant advance(Instant now) = 0;
+
+  virtual std::vector<Reading> readings() const { return {}; }
 
   Effects take_effects() { return std::exchange(effects_, {}); }
 

@@ -1,0 +1,56 @@
+// Where etcd is, and the calls that start and mend it. A Host makes the run's own transactions.
+#pragma once
+
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "io/tls.hpp"
+#include "protocol/ids.hpp"
+
+namespace tickgrid {
+
+struct EtcdOptions {
+  /// The members' client addresses: "host:port", with no scheme.
+  std::vector<Address> endpoints;
+  /// Put before every key, so that runs can share an etcd.
+  std::string prefix = "/tickgrid/";
+  std::optional<Credentials> credentials;
+};
+
+struct EtcdMember {
+  u64 id = 0;
+  std::string name;  ///< empty until it has started
+  std::vector<std::string> peer_urls;
+  std::vector<std::string> client_urls;
+  bool learner = false;
+};
+
+/// No member answered, or etcd refused. The message is etcd's own, if it gave one.
+class EtcdError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Blocking calls. Each tries the endpoints in turn, giving each `patience`, and throws an EtcdError if all fail.
+class EtcdAdmin {
+ public:
+  explicit EtcdAdmin(EtcdOptions options, Duration patience = std::chrono::seconds(2))
+      : options_(std::move(options)), patience_(patience) {}
+
+  /// Whether some endpoint is part of a working quorum. Never throws an EtcdError.
+  bool healthy() const;
+  std::vector<EtcdMember> members() const;
+  /// Returns all the members, with the new one, which is what it must be started with.
+  std::vector<EtcdMember> add_learner(const std::string& peer_url) const;
+  /// Fails until the learner has caught up.
+  void promote(u64 member) const;
+  void remove(u64 member) const;
+
+ private:
+  EtcdOptions options_;
+  Duration patience_;
+};
+
+}  // namespace tickgrid

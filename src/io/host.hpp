@@ -1,0 +1,69 @@
+// Runs one Machine in a real process. Sockets, etcd, a folder and signals become its Events, and its Effects are
+// carried out. Everything happens on the thread that calls run().
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/etcd.hpp"
+#include "io/tls.hpp"
+#include "protocol/machine.hpp"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace tickgrid {
+
+struct HostOptions {
+  /// "host:port". Port 0 takes any free one.
+  Address listen = "127.0.0.1:0";
+  /// The name or IP address by which others reach this process. If empty, the host of `listen`.
+  std::string advertised_host;
+  /// A process that differs in either of these, or in its build, is refused.
+  std::string cluster;
+  u64 scenario_fingerprint = 0;
+  /// For mutual TLS on every link. Without them, links are plain TCP.
+  std::optional<Credentials> credentials;
+  /// For a machine that makes Transactions.
+  std::optional<EtcdOptions> etcd;
+  /// For a machine that makes DiskRequests. It is created if need be, and belongs to this process alone.
+  std::optional<std::filesystem::path> folder;
+  /// Where to serve GET /metrics, in plain HTTP. Port 0 takes any free one.
+  std::optional<Address> metrics_listen;
+};
+
+class Host {
+ public:
+  /// Binds its addresses, and from now on catches SIGTERM and SIGINT. Throws a UserError if it cannot have an address,
+  /// its folder or its credentials.
+  explicit Host(HostOptions options);
+  ~Host();
+
+  /// Where others reach it.
+  const Address& address() const;
+  std::optional<Address> metrics_address() const;
+  /// The files in its folder.
+  std::vector<std::string> files() const;
+
+  /// Runs the machine until it sets Effects::exit, and returns 0. An exception that escapes the machine, or any handler
+  /// on context(), is logged, and gives 1.
+  int run(Machine& machine);
+
+  /// For other I/O on the same thread. Destroy whatever uses it before the host.
+  boost::asio::io_context& context();
+  /// For a handler on context() that has called the machine: it is advanced, and its effects are carried out, before
+  /// the thread sleeps again.
+  void wake();
+  /// The process's, the host's and the running machine's metrics, in Prometheus's text format.
+  std::string metrics() const;
+
+ private:
+  class Loop;
+  std::unique_ptr<Loop> loop_;
+};
+
+}  // namespace tickgrid

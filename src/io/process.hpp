@@ -1,0 +1,27 @@
+// This process, as the operating system sees it.
+#pragma once
+
+#include <string>
+
+#include "base/basics.hpp"
+
+namespace tickgrid {
+
+class MetricsPage;
+
+/// Cheap enough to call several times in a tick.
+u64 resident_bytes();
+
+/// Has the allocator reuse large buffers rather than fault them in afresh, and keep little that is free. Call it first
+/// thing in a role's process.
+void tune_allocator();
+
+/// Raises the limit on open files as far as is allowed. A Host does it for itself.
+void raise_descriptor_limit();
+
+/// The linker's hash of this executable, in hex. It covers the models.
+const std::string& build_id();
+
+void add_process_metrics(MetricsPage& page);
+
+}  // namespace tickgrid
