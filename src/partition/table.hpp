@@ -11,6 +11,13 @@ namespace tickgrid {
 
 enum class WorkerId : u32 {};
 
+/// The key from `least` to `most` that starts the largest part of the quadtree. Ranges that end there have the
+/// shortest borders.
+constexpr TileKey coarsest_seam(TileKey least, TileKey most) {
+  if (least == 0) return 0;
+  return most & ~(std::bit_floor((least - 1) ^ most) - 1);
+}
+
 enum class MoveReason : u8 {
   time,       ///< the source is, or soon will be, busier than the rest
   memory,     ///< the source is near its memory limit

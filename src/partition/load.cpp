@@ -1,0 +1,87 @@
+#include "partition/load.hpp"
+
+#include <algorithm>
+#include <queue>
+#include <utility>
+
+namespace tickgrid {
+namespace {
+
+/// pieces[first .. end), and their share of the cost or of the bytes, whichever is greater.
+struct Group {
+  double share = 0;
+  std::size_t first = 0;
+  std::size_t end = 0;
+
+  friend auto operator<=>(const Group&, const Group&) = default;
+};
+
+class RunningTotals {
+ public:
+  explicit RunningTotals(std::span<const Piece> pieces) : pieces_(pieces), before_(pieces.size() + 1) {
+    for (std::size_t i = 0; i < pieces.size(); ++i) {
+      before_[i + 1] = {before_[i].cost_ns + pieces[i].cost_ns, before_[i].bytes + pieces[i].bytes};
+    }
+  }
+
+  Piece merged(std::size_t first, std::size_t end) const {
+    return {{pieces_[first].range.from, pieces_[end - 1].range.end},
+            before_[end].cost_ns - before_[first].cost_ns,
+            before_[end].bytes - before_[first].bytes};
+  }
+
+  Group group(std::size_t first, std::size_t end) const {
+    const Piece piece = merged(first, end);
+    const Totals all = before_.back();
+    return {std::max(piece.cost_ns / (all.cost_ns + 1.0), piece.bytes / (all.bytes + 1.0)), first, end};
+  }
+
+ private:
+  struct Totals {
+    u64 cost_ns = 0;
+    u64 bytes = 0;
+  };
+
+  std::span<const Piece> pieces_;
+  std::vector<Totals> before_;
+};
+
+}  // namespace
+
+// The heaviest group is split at its coarsest seam, again and again. So pieces are compact on the map, hide no more
+// empty land than they must, and end at the same keys from one survey to the next.
+std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Range> ranges, std::size_t limit) {
+  const RunningTotals totals(pieces);
+  const auto first_from = [&](TileKey key) -> std::size_t {
+    return std::ranges::partition_point(pieces, [&](const Piece& piece) { return piece.range.from < key; }) -
+           pieces.begin();
+  };
+  std::vector<Piece> summary;
+  std::priority_queue<Group> divisible;
+  const auto add = [&](std::size_t first, std::size_t end) {
+    if (end == first + 1) summary.push_back(pieces[first]);
+    if (end > first + 1) divisible.push(totals.group(first, end));
+  };
+
+  std::size_t done = 0;
+  for (const Range range : ranges) add(std::exchange(done, first_from(range.end)), first_from(range.end));
+  add(done, pieces.size());
+
+  while (!divisible.empty()) {
+    const Group heaviest = divisible.top();
+    const Piece whole = totals.merged(heaviest.first, heaviest.end);
+    const bool enough = summary.size() + divisible.size() >= limit + ranges.size();
+    divisible.pop();
+    if (enough) {
+      summary.push_back(whole);
+      continue;
+    }
+    const std::size_t middle = first_from(coarsest_seam(whole.range.from + 1, pieces[heaviest.end - 1].range.from));
+    add(heaviest.first, middle);
+    add(middle, heaviest.end);
+  }
+  std::ranges::sort(summary, {}, &Piece::range);
+  return summary;
+}
+
+}  // namespace tickgrid
