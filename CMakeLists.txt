@@ -6,7 +6,9 @@ include(cmake/Dependencies.cmake)
 
 # All that a model's author sees.
 add_library(tickgrid_api INTERFACE)
-target_include_directories(tickgrid_api INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+file(GLOB public_headers CONFIGURE_DEPENDS include/tickgrid/*.hpp)
+target_sources(tickgrid_api INTERFACE FILE_SET HEADERS BASE_DIRS include FILES ${public_headers})
+set_target_properties(tickgrid_api PROPERTIES VERIFY_INTERFACE_HEADER_SETS ON)
 target_compile_features(tickgrid_api INTERFACE cxx_std_20)
 # A fused multiply-add rounds differently, and only some processors have one.
 target_compile_options(tickgrid_api INTERFACE -ffp-contract=off -fno-math-errno -Wno-psabi)

@@ -15,3 +15,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # g++ 12 raises these falsely inside std::string and std::variant.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
+
+set(TICKGRID_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
+if(TICKGRID_SANITIZE)
+  add_compile_options(-fsanitize=${TICKGRID_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS TICKGRID_SANITIZED)
+  add_link_options(-fsanitize=${TICKGRID_SANITIZE})
+endif()

@@ -1,0 +1,81 @@
+# Each target installs the Debian 12 packages that it needs and lacks. CONTRIBUTING.md describes them all.
+
+BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libboost-json1.81-dev \
+  libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
+TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
+  golly spin iproute2 nftables
+FORMAT_PACKAGES := git clang-format-16 black
+LINT_PACKAGES := git clang-tidy-16 python3-pyflakes
+SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16
+BENCH_PACKAGES := python3 python3-matplotlib iproute2
+
+# Debian's own, which sees Debian's packages whatever is first on the PATH.
+PYTHON := /usr/bin/python3
+CORES := $(shell nproc)
+# A compiler may need 1.5 GiB.
+JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
+# A local cluster is a dozen processes or more.
+CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+
+sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
+PYTHON_SOURCES = $(call sources,'*.py')
+
+.PHONY: build demo test test-build test-unit test-spec test-cluster asan tsan format format-check lint bench-packages clean
+.NOTPARALLEL:
+
+build:
+	@tools/install $(BUILD_PACKAGES)
+	@cmake --preset release -DTICKGRID_TESTS=OFF --log-level=WARNING >/dev/null
+	ninja -C build -j$(JOBS) tickgrid
+
+demo: build
+	@tools/demo
+
+test: test-unit test-spec test-cluster
+
+test-build:
+	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES)
+	@cmake --preset release --log-level=WARNING >/dev/null
+	ninja -C build -j$(JOBS)
+
+test-unit: test-build
+	ctest --preset release -j$(JOBS)
+
+test-spec:
+	@tools/install gcc $(TEST_PACKAGES)
+	$(PYTHON) -m pytest tests/spec -n $(CLUSTERS)
+
+test-cluster: test-build
+	$(PYTHON) -m pytest tests --ignore tests/spec -n $(CLUSTERS)
+
+asan tsan:
+	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)
+	@cmake --preset $@ --log-level=WARNING >/dev/null
+	ninja -C build-$@ -j$(JOBS)
+	ctest --preset $@ -j$(JOBS)
+	TICKGRID=$(CURDIR)/build-$@/bin/tickgrid $(PYTHON) -m pytest tests/cluster -m sanitized -n $(CLUSTERS)
+
+format:
+	@tools/install $(FORMAT_PACKAGES)
+	@clang-format-16 -i $(CXX_SOURCES)
+	@$(PYTHON) -m black --quiet $(PYTHON_SOURCES)
+
+format-check:
+	@tools/install $(FORMAT_PACKAGES)
+	@clang-format-16 --dry-run -Werror $(CXX_SOURCES)
+	@$(PYTHON) -m black --quiet --check --diff $(PYTHON_SOURCES)
+
+lint: format-check
+	@tools/install $(BUILD_PACKAGES) $(LINT_PACKAGES) $(SANITIZER_PACKAGES)
+	$(PYTHON) tools/check_layers.py
+	@$(PYTHON) -m pyflakes $(PYTHON_SOURCES)
+	@cmake --preset lint --log-level=WARNING >/dev/null
+	ninja -C build-lint -j$(JOBS) all_verify_interface_header_sets
+	run-clang-tidy-16 -quiet -j$(JOBS) -p build-lint '$(CURDIR)/(src|models)/'
+
+bench-packages:
+	@tools/install $(BENCH_PACKAGES)
+
+clean:
+	rm -rf build build-asan build-tsan build-lint

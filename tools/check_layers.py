@@ -1,0 +1,57 @@
+"""Fails if an #include goes against the layers that CONTRIBUTING.md describes."""
+
+import re
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+LAYERS = ["base", "grid", "partition", "protocol", "io", "cli"]
+PURE_LAYERS = ["partition", "protocol"]
+
+INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]')
+OS_HEADER = re.compile(
+    r"(sys|net|netinet|arpa|linux|openssl|spdlog)/.*|boost/(asio|beast|process).*"
+    r"|(unistd|fcntl|signal|pthread|poll|netdb|time|stdio|sched|dirent)\.h"
+    r"|thread|mutex|shared_mutex|condition_variable|future|filesystem|fstream|iostream|cstdio|csignal|ctime"
+)
+OS_CALL = re.compile(r"_clock::now|random_device|\bgetenv\(|\bs?rand\(")
+
+
+def include_problem(place, header):
+    """`place` is a layer's name, "include" or "models"."""
+    folder = header.split("/")[0]
+    if folder == "..":
+        return "name headers from the root of src/ or include/"
+    if folder in LAYERS and place not in LAYERS:
+        return f"{place}/ may use nothing of src/"
+    if folder in LAYERS and LAYERS.index(folder) > LAYERS.index(place):
+        return f"{place} is below {folder}, and may not use it"
+    if place in PURE_LAYERS and OS_HEADER.fullmatch(header):
+        return f"{place} may not touch the operating system"
+    return None
+
+
+def problems(place, path):
+    for number, line in enumerate(path.read_text().splitlines(), 1):
+        code = line.split("//")[0]
+        if include := INCLUDE.match(code):
+            if problem := include_problem(place, include[1]):
+                yield f"{path.relative_to(ROOT)}:{number}: {include[1]}: {problem}"
+        elif place in PURE_LAYERS and OS_CALL.search(code):
+            yield f"{path.relative_to(ROOT)}:{number}: {place} gets time and randomness from its caller"
+
+
+def main():
+    folders = {layer: ROOT / "src" / layer for layer in LAYERS} | {name: ROOT / name for name in ["include", "models"]}
+    found = [
+        problem
+        for place, folder in folders.items()
+        for path in sorted(folder.rglob("*.?pp"))
+        for problem in problems(place, path)
+    ]
+    if found:
+        sys.exit("\n".join(found))
+
+
+if __name__ == "__main__":
+    main()
