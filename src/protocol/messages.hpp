@@ -204,6 +204,7 @@ struct ChunkAck {
   StoreId store{};
   State state = State::receiving;
   u64 received = 0;
+  u64 hash = 0;
 };
 
 struct ChunkRequest {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <set>
 
-#include "protocol/machine.hpp"
+#include "protocol/store/bulk_window.hpp"
 
 namespace tickgrid {
 
@@ -19,11 +19,11 @@ class Fetcher {
     Bytes bytes;  ///< checked against the reference's size and hash
   };
 
-  Fetcher(std::string machine, Urgency urgency);
-  ~Fetcher();
+  Fetcher(std::string machine, Urgency urgency) : machine_(std::move(machine)), urgency_(urgency) {}
 
   /// Asking again for a chunk that is on its way updates where its stores are.
   void want(const ChunkRef& ref, std::span<const StoreLocation> stores);
+  void cancel(const ChunkName& name);
   void cancel_all();
 
   void handle(Instant now, const ChunkPart& part);
@@ -32,15 +32,45 @@ class Fetcher {
   /// Returns when to be called next.
   Instant advance(Instant now, Effects& effects);
 
-  std::vector<Fetched> take_fetched();
+  std::vector<Fetched> take_fetched() { return std::exchange(fetched_, {}); }
   /// Whether any wanted chunk has not been taken yet.
-  bool busy() const;
+  bool busy() const { return !wanted_.empty() || !fetched_.empty(); }
   /// The wanted chunks of which every one of their stores has said that it has no sound copy.
   std::vector<ChunkName> lost() const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  struct Wanted {
+    ChunkRef ref;
+    /// The stores not asked yet in this round. Denials count only if they all come in one round.
+    std::set<StoreId> untried;
+    std::size_t denials = 0;
+    bool lost = false;
+    u32 silences = 0;
+
+    /// The store that is being asked, and when to give up on it. With none, when to begin the next round.
+    std::optional<StoreId> source;
+    Instant due = Instant::min();
+    /// The offset up to which `source` has been asked; nothing before the first request.
+    std::optional<u64> requested;
+    Buffer bytes;
+  };
+
+  struct Source {
+    StoreLocation location;
+    BulkWindow window;
+    /// After a silence or a broken link, it is asked last.
+    Instant suspect_until = Instant::min();
+  };
+
+  void choose_source(Instant now, Wanted& wanted);
+  void leave_source(Instant now, Wanted& wanted);
+  void request_parts(Instant now, Wanted& wanted, Effects& effects);
+
+  std::string machine_;
+  Urgency urgency_;
+  std::map<ChunkName, Wanted> wanted_;
+  std::map<StoreId, Source> sources_;
+  std::vector<Fetched> fetched_;
 };
 
 }  // namespace tickgrid

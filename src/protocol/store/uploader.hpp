@@ -1,8 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <list>
 
-#include "protocol/machine.hpp"
+#include "protocol/store/bulk_window.hpp"
 
 namespace tickgrid {
 
@@ -10,9 +10,11 @@ namespace tickgrid {
 /// by itself. A chunk's memory is released once every copy is synced, or soon after a quorum is if the rest lag.
 class Uploader {
  public:
+  /// How long after a chunk counts its lagging copies are left to the stores' own repair.
+  static constexpr Duration kLinger = 2s;
+
   /// `sharers` processes on this machine share its budget for bulk bytes.
   explicit Uploader(u32 sharers);
-  ~Uploader();
 
   /// `ref.stores` names the copyset's stores, and `ref.hash` is hash_bytes() of `bytes`.
   void add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset);
@@ -26,11 +28,43 @@ class Uploader {
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
   bool all_count() const;
   /// Whether it still holds any chunk.
-  bool busy() const;
+  bool busy() const { return !uploads_.empty(); }
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  struct Upload {
+    ChunkName name;
+    u64 hash = 0;
+    Bytes bytes;
+    std::size_t copies = 0;
+    std::size_t synced = 0;
+    Instant release_at = kNever;
+  };
+
+  /// A copy that is not synced yet.
+  struct Copy {
+    std::list<Upload>::iterator upload;
+    u64 sent = 0;
+    u64 received = 0;
+    /// The store has been sent the last part, which may be empty, and owes an answer.
+    bool finished = false;
+  };
+
+  /// Each store has a queue and a window of its own, so that a slow one holds up no other.
+  struct Route {
+    Address address;
+    BulkWindow window;
+    std::deque<Copy> copies;
+    Instant resume_at = Instant::min();
+    Instant timeout_at = kNever;
+  };
+
+  static void rewind(Route& route, Instant resume_at);
+  static void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
+  void release(std::list<Upload>::iterator upload);
+
+  u64 budget_bytes_;
+  std::list<Upload> uploads_;
+  std::map<StoreId, Route> routes_;
 };
 
 }  // namespace tickgrid

@@ -1,0 +1,76 @@
+#include "protocol/store/bulk_window.hpp"
+
+#include <algorithm>
+
+namespace tickgrid {
+namespace {
+
+constexpr u64 kLargestPartBytes = 256 * KiB;
+constexpr Duration kBasePeriod = 30s;
+
+}  // namespace
+
+u64 BulkWindow::next_part_bytes(u64 cap_bytes) const {
+  const u64 window = std::max(kLeastBytes, std::min(window_bytes_, cap_bytes));
+  const u64 part = std::clamp(window / 3, kLeastBytes, kLargestPartBytes);
+  return flying_bytes_ + part <= window ? part : 0;
+}
+
+void BulkWindow::sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes) {
+  flights_.push_back({chunk, end, bytes, now});
+  flying_bytes_ += bytes;
+  round_peak_bytes_ = std::max(round_peak_bytes_, flying_bytes_);
+}
+
+void BulkWindow::arrived(Instant now, const ChunkName& chunk, u64 end) {
+  std::optional<Instant> last_sent;
+  std::erase_if(flights_, [&](const Flight& flight) {
+    if (flight.chunk != chunk || flight.end > end) return false;
+    flying_bytes_ -= flight.bytes;
+    last_sent = flight.sent;
+    return true;
+  });
+  if (!last_sent) return;
+  note_round_trip(now, now - *last_sent);
+  if (*last_sent >= round_began_) end_round(now);
+}
+
+void BulkWindow::forget(const ChunkName& chunk) {
+  std::erase_if(flights_, [&](const Flight& flight) {
+    if (flight.chunk == chunk) flying_bytes_ -= flight.bytes;
+    return flight.chunk == chunk;
+  });
+}
+
+void BulkWindow::collapse() {
+  flights_.clear();
+  flying_bytes_ = 0;
+  window_bytes_ = kLeastBytes;
+}
+
+void BulkWindow::note_round_trip(Instant now, Duration round_trip) {
+  if (now >= period_began_ + kBasePeriod) {
+    period_began_ = now;
+    shortest_before_ = std::exchange(shortest_, Duration::max());
+  }
+  shortest_ = std::min(shortest_, round_trip);
+  round_best_ = std::min(round_best_, round_trip);
+}
+
+void BulkWindow::end_round(Instant now) {
+  const Duration base = std::min(shortest_, shortest_before_);
+  const Duration queueing = round_best_ - base;
+  if (queueing > kTargetQueueing) {
+    // Shrinking in proportion and growing by a constant is what makes the shares converge.
+    const double fit = in_ms(base + kTargetQueueing) / in_ms(round_best_);
+    window_bytes_ = static_cast<u64>(static_cast<double>(window_bytes_) * std::clamp(fit, 0.5, 0.85));
+  } else if (round_peak_bytes_ >= window_bytes_ / 2) {
+    window_bytes_ += queueing < kTargetQueueing / 2 ? window_bytes_ / 2 : kLeastBytes / 4;
+  }
+  window_bytes_ = std::max(window_bytes_, kLeastBytes);
+  round_began_ = now;
+  round_best_ = Duration::max();
+  round_peak_bytes_ = flying_bytes_;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/machine.hpp"
+
+namespace tickgrid {
+
+/// The most bulk bytes that all of a machine's processes have in flight, however fast its links are.
+inline constexpr u64 kMachineBulkBytes = 12 * MiB;
+
+/// How many bulk bytes may be in flight to or from one peer. The window grows while round trips stay near their
+/// shortest and shrinks when they lengthen, so bulk bytes fill an idle link but keep its queue short for tick bytes.
+/// All who share a bottleneck see the same queue, and so share it without a word. See journal/bulk-bytes.md.
+class BulkWindow {
+ public:
+  static constexpr Duration kTargetQueueing = 6ms;
+  static constexpr u64 kLeastBytes = 16 * KiB;
+
+  /// How many bytes to send in the next part; 0 if the window, or `cap_bytes` if that is less, is full.
+  u64 next_part_bytes(u64 cap_bytes) const;
+
+  /// The part of `chunk` that ends at offset `end` has been sent, or asked for.
+  void sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes);
+  /// The chunk has arrived up to `end`.
+  void arrived(Instant now, const ChunkName& chunk, u64 end);
+  /// Nothing more will be heard of the chunk's parts in flight.
+  void forget(const ChunkName& chunk);
+  /// Forgets everything in flight, and starts again from the least window.
+  void collapse();
+
+ private:
+  struct Flight {
+    ChunkName chunk;
+    u64 end = 0;
+    u64 bytes = 0;
+    Instant sent;
+  };
+
+  void note_round_trip(Instant now, Duration round_trip);
+  void end_round(Instant now);
+
+  std::deque<Flight> flights_;
+  u64 flying_bytes_ = 0;
+  u64 window_bytes_ = 2 * kLeastBytes;
+
+  /// A round ends when a part that was sent in it has arrived. Its best trip is free of most jitter.
+  Instant round_began_ = Instant::min();
+  Duration round_best_ = Duration::max();
+  u64 round_peak_bytes_ = 0;
+
+  /// The shortest trips of this period and the one before: a route may change for the worse.
+  Instant period_began_ = Instant::min();
+  Duration shortest_ = Duration::max();
+  Duration shortest_before_ = Duration::max();
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/machine.hpp"
+
+namespace tickgrid {
+
+/// Pairs a store's disk requests with their results, and knows whether the disk can be written.
+class Disk {
+ public:
+  using Done = std::function<void(Instant now, const DiskResult& result)>;
+
+  explicit Disk(Effects& effects) : effects_(effects) {}
+
+  /// Requests may complete in any order, so a caller has at most one under way for each file.
+  void read(std::string file, Done done);
+  void write(std::string file, Bytes bytes, Done done);
+  void remove(std::string file, Done done);
+
+  void handle(Instant now, const DiskResult& result);
+  /// After a failed write, tries one of the same size now and then until it works.
+  void probe(Instant now);
+
+  /// Why the last write failed. Empty if none has, or if a probe has worked since.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  void request(DiskRequest::Kind kind, std::string file, Bytes bytes, Done done);
+
+  Effects& effects_;
+  u64 last_id_ = 0;
+  std::map<u64, Done> pending_;
+
+  std::string trouble_;
+  Bytes probe_bytes_;
+  Instant probe_at_ = kNever;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,168 @@
+#include "protocol/store/fetcher.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr std::size_t kChunksAtOnce = 3;
+constexpr u64 kUrgentPartBytes = 512 * KiB;
+constexpr u64 kUrgentAheadBytes = 2 * MiB;
+constexpr Duration kBetweenRounds = 250ms;
+constexpr Duration kSuspectFor = 5s;
+
+/// Grows with each silence, lest a chunk be passed for ever among stores that are all just slow.
+Duration patience(u32 silences) { return 1s * std::min(1 + silences / 2, 5u); }
+
+}  // namespace
+
+void Fetcher::want(const ChunkRef& ref, std::span<const StoreLocation> stores) {
+  for (const StoreLocation& store : stores)
+    if (std::ranges::count(ref.stores, store.id) > 0) sources_[store.id].location = store;
+
+  const auto known = wanted_.find(ref.name);
+  if (known != wanted_.end() && known->second.ref.hash == ref.hash && known->second.ref.stores == ref.stores) return;
+  cancel(ref.name);
+  wanted_[ref.name].ref = ref;
+}
+
+void Fetcher::cancel(const ChunkName& name) {
+  const auto found = wanted_.find(name);
+  if (found == wanted_.end()) return;
+  if (const auto source = found->second.source) sources_.at(*source).window.forget(name);
+  wanted_.erase(found);
+}
+
+void Fetcher::cancel_all() {
+  while (!wanted_.empty()) cancel(ChunkName(wanted_.begin()->first));
+  fetched_.clear();
+}
+
+void Fetcher::handle(Instant now, const ChunkPart& part) {
+  const auto found = wanted_.find(part.name);
+  if (found == wanted_.end()) return;
+  Wanted& wanted = found->second;
+  const u64 have = wanted.bytes.size();
+  const u64 end = part.offset + part.bytes.size();
+  // Sound copies are all alike, so a late part from an earlier source is as good as any.
+  if (part.hash != wanted.ref.hash || part.offset > have || end < have || end > wanted.ref.size) return;
+
+  wanted.bytes.reserve(wanted.ref.size);
+  wanted.bytes.append(part.bytes.span().subspan(have - part.offset));
+  wanted.lost = false;
+  if (wanted.source) {
+    sources_.at(*wanted.source).window.arrived(now, part.name, end);
+    wanted.due = now + patience(wanted.silences);
+  }
+  if (end < wanted.ref.size) return;
+
+  if (hash_bytes(wanted.bytes.span()) == wanted.ref.hash) {
+    fetched_.push_back({part.name, wanted.bytes.share()});
+    cancel(part.name);
+  } else {
+    wanted.bytes.clear();
+    if (wanted.source) leave_source(now, wanted);
+  }
+}
+
+void Fetcher::handle(Instant now, const ChunkMissing& missing) {
+  const auto found = wanted_.find(missing.name);
+  if (found == wanted_.end() || found->second.source != missing.store) return;
+  ++found->second.denials;
+  leave_source(now, found->second);
+}
+
+void Fetcher::handle(Instant now, const LinkBroken& broken) {
+  if (broken.lane != Lane::bulk) return;
+  for (auto& [name, wanted] : wanted_) {
+    if (!wanted.source || sources_.at(*wanted.source).location.address != broken.peer) continue;
+    sources_.at(*wanted.source).suspect_until = now + kSuspectFor;
+    leave_source(now, wanted);
+  }
+}
+
+Instant Fetcher::advance(Instant now, Effects& effects) {
+  std::size_t under_way = fetched_.size();
+  for (auto& [name, wanted] : wanted_) {
+    if (wanted.source && now >= wanted.due) {
+      Source& source = sources_.at(*wanted.source);
+      effects.debug("fetch_redirected", "the store at " + source.location.address + " is silent");
+      source.suspect_until = now + kSuspectFor;
+      ++wanted.silences;
+      leave_source(now, wanted);
+    }
+    if (wanted.source) ++under_way;
+  }
+
+  Instant next = kNever;
+  for (auto& [name, wanted] : wanted_) {
+    if (!wanted.source && now >= wanted.due && under_way < kChunksAtOnce) {
+      choose_source(now, wanted);
+      if (wanted.source) ++under_way;
+    }
+    if (wanted.source) request_parts(now, wanted, effects);
+    if (wanted.due > now) next = std::min(next, wanted.due);
+  }
+  // Chunks that wait to be taken hold up the rest, and the caller may take them after this call.
+  return fetched_.empty() || wanted_.empty() ? next : std::min(next, now + 1ms);
+}
+
+std::vector<ChunkName> Fetcher::lost() const {
+  std::vector<ChunkName> names;
+  for (const auto& [name, wanted] : wanted_)
+    if (wanted.lost) names.push_back(name);
+  return names;
+}
+
+void Fetcher::choose_source(Instant now, Wanted& wanted) {
+  if (wanted.untried.empty()) {
+    wanted.denials = 0;
+    for (const StoreId id : wanted.ref.stores)
+      if (sources_.contains(id)) wanted.untried.insert(id);
+  }
+  if (wanted.untried.empty()) {
+    wanted.due = now + kBetweenRounds;
+    return;
+  }
+  const auto rank = [&](StoreId id) {
+    const Source& source = sources_.at(id);
+    const u64 spread = hash_pair(wanted.ref.hash, raw(id));
+    return std::tuple(now < source.suspect_until, source.location.machine != machine_, spread);
+  };
+  wanted.source = std::ranges::min(wanted.untried, {}, rank);
+  wanted.untried.erase(*wanted.source);
+  wanted.due = now + patience(wanted.silences);
+}
+
+void Fetcher::leave_source(Instant now, Wanted& wanted) {
+  sources_.at(*wanted.source).window.forget(wanted.ref.name);
+  wanted.source.reset();
+  wanted.requested.reset();
+  wanted.due = wanted.untried.empty() ? now + kBetweenRounds : now;
+  if (wanted.untried.empty()) wanted.lost = wanted.denials == wanted.ref.stores.size();
+}
+
+void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
+  Source& source = sources_.at(*wanted.source);
+  const ChunkRef& ref = wanted.ref;
+  while (wanted.requested != ref.size) {
+    const u64 offset = std::max<u64>(wanted.requested.value_or(0), wanted.bytes.size());
+    const u64 ahead = offset - wanted.bytes.size();
+    const u64 room = urgency_ == Urgency::background ? source.window.next_part_bytes(kMachineBulkBytes / 8)
+                     : ahead < kUrgentAheadBytes     ? kUrgentPartBytes
+                                                     : 0;
+    if (room == 0) {
+      // Waiting for its turn in the window is no silence of the store's.
+      if (ahead == 0) wanted.due = now + patience(wanted.silences);
+      return;
+    }
+    const u64 length = std::min(room, ref.size - offset);
+    effects.send(source.location.address, Lane::bulk, ChunkRequest{ref.name, ref.hash, offset, length});
+    wanted.requested = offset + length;
+    source.window.sent(now, ref.name, offset + length, length);
+  }
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,102 @@
+#include "protocol/store/files.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/hash.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid {
+namespace {
+
+using Magic = std::array<char, 8>;
+constexpr Magic kChunkMagic{'T', 'G', '-', 'C', 'H', 'U', 'N', 'K'};
+constexpr Magic kWitnessMagic{'T', 'G', '-', 'W', 'I', 'T', 'N', 'S'};
+
+struct ChunkHeader {
+  Magic magic = kChunkMagic;
+  u32 version = kStorageVersion;
+  u32 kind = 0;
+  LogIndex entry{};
+  WorkerId worker{};
+  u32 part = 0;
+  u64 size = 0;
+  u64 hash = 0;
+
+  friend bool operator==(const ChunkHeader&, const ChunkHeader&) = default;
+};
+static_assert(sizeof(ChunkHeader) == kChunkHeaderBytes && std::has_unique_object_representations_v<ChunkHeader>);
+
+ChunkHeader header_of(const ChunkKey& key, u64 size) {
+  const ChunkName& name = key.name;
+  return {kChunkMagic, kStorageVersion, raw(name.kind), name.entry, name.worker, name.part, size, key.hash};
+}
+
+/// Reads the number after the next hyphen. If there is none, the name will not survive being printed again.
+template <class Number>
+Number next_number(std::string_view& text, int base = 10) {
+  text.remove_prefix(std::min(text.size(), text.find('-') + 1));
+  Number number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number, base);
+  return number;
+}
+
+}  // namespace
+
+std::string chunk_file_name(const ChunkKey& key) {
+  const ChunkName& name = key.name;
+  return fmt::format("{}-{}-{}-{}-{:016x}.chunk", name.kind == ChunkName::Kind::archive ? "archive" : "checkpoint",
+                     raw(name.entry), raw(name.worker), name.part, key.hash);
+}
+
+std::optional<ChunkKey> parse_chunk_file_name(std::string_view file) {
+  std::string_view rest = file;
+  ChunkKey key;
+  key.name.kind = file.starts_with("archive") ? ChunkName::Kind::archive : ChunkName::Kind::checkpoint;
+  key.name.entry = LogIndex{next_number<u64>(rest)};
+  key.name.worker = WorkerId{next_number<u32>(rest)};
+  key.name.part = next_number<u32>(rest);
+  key.hash = next_number<u64>(rest, 16);
+  return chunk_file_name(key) == file ? std::optional(key) : std::nullopt;
+}
+
+Buffer begin_chunk_file(const ChunkKey& key, u64 size) {
+  Buffer file(kChunkHeaderBytes + size);
+  file.append_value(header_of(key, size));
+  return file;
+}
+
+std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> file) {
+  if (file.size() < kChunkHeaderBytes) return "it is cut off within its header";
+  const auto header = read_value<ChunkHeader>(file.data());
+  const auto chunk = file.subspan(kChunkHeaderBytes);
+  if (header.magic != kChunkMagic) return "it is not a chunk's file";
+  if (header.version != kStorageVersion)
+    return fmt::format("it has storage version {}, and this build reads {}", header.version, kStorageVersion);
+  if (header != header_of(key, header.size)) return "its header names another chunk";
+  if (header.size != chunk.size()) return fmt::format("it holds {} bytes of {}", chunk.size(), header.size);
+  if (hash_bytes(chunk) != key.hash) return "its bytes do not match their hash";
+  return {};
+}
+
+Bytes witness_file(LogPosition position) {
+  Buffer file;
+  file.append_value(kWitnessMagic);
+  file.append_value(u64{kStorageVersion});
+  file.append_value(position);
+  file.append_value(hash_bytes(file.span()));
+  return file.share();
+}
+
+std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
+  constexpr std::size_t kPositionOffset = sizeof(Magic) + sizeof(u64);
+  if (file.size() < kPositionOffset + sizeof(LogPosition)) return std::nullopt;
+  const auto position = read_value<LogPosition>(file.data() + kPositionOffset);
+  const Bytes expected = witness_file(position);
+  return std::ranges::equal(expected.span(), file) ? std::optional(position) : std::nullopt;
+}
+
+}  // namespace tickgrid

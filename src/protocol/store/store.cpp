@@ -1,0 +1,135 @@
+#include "protocol/store/store.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/store/keeper.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr Duration kWitnessEvery = 1s;
+
+class Store final : public Machine {
+ public:
+  explicit Store(StoreOptions options)
+      : options_(std::move(options)),
+        disk_(effects_),
+        shelf_(disk_, effects_, options_.files),
+        intake_(options_.self.id, shelf_, effects_),
+        keeper_(options_.self, shelf_, intake_, effects_) {
+    read_witness();
+  }
+
+  void handle(Instant now, Event event) override {
+    std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
+                          [&](const LinkBroken& broken) { keeper_.fetcher().handle(now, broken); },
+                          [&](const DiskResult& result) { disk_.handle(now, result); },
+                          [&](const Terminate&) { effects_.exit = true; }, [](const TransactionResult&) {}},
+               event);
+  }
+
+  Instant advance(Instant now) override {
+    if (now >= beat_at_) {
+      beat_at_ = now + kBeatEvery;
+      disk_.probe(now);
+      intake_.drop_abandoned(now);
+      keeper_.review(now);
+      shelf_.scrub(now);
+      for (const Address& coordinator : options_.coordinators) beat(coordinator);
+    }
+    write_witness(now);
+    intake_.advance();
+    const Instant repair_at = disk_.trouble().empty() ? keeper_.advance(now) : kNever;
+    shelf_.advance();
+    return std::min(beat_at_, repair_at);
+  }
+
+ private:
+  void receive(Instant now, const Address& from, Message message) {
+    std::visit(Overloaded{[&](const ChunkPart& part) {
+                            if (keeper_.is_store(from))
+                              keeper_.fetcher().handle(now, part);
+                            else
+                              intake_.handle(now, from, part);
+                          },
+                          [&](const ChunkMissing& missing) { keeper_.fetcher().handle(now, missing); },
+                          [&](const ChunkRequest& request) { serve(now, from, request); },
+                          [&](const Witness& witness) { bear_witness(from, witness); },
+                          [&](Keep& keep) { keeper_.follow(now, std::move(keep)); }, [](const auto&) {}},
+               message);
+  }
+
+  void serve(Instant now, const Address& to, const ChunkRequest& request) {
+    shelf_.read(now, {request.name, request.hash}, [this, to, request](Instant, const std::optional<Bytes>& chunk) {
+      if (!chunk) return effects_.send(to, Lane::control, ChunkMissing{request.name, options_.self.id});
+      const u64 offset = std::min<u64>(request.offset, chunk->size());
+      const Bytes part = chunk->slice(offset, std::min<u64>(request.length, chunk->size() - offset));
+      effects_.send(to, Lane::bulk, ChunkPart{request.name, chunk->size(), request.hash, offset, part});
+    });
+  }
+
+  /// A store says nothing until it knows what it has witnessed, or it would vouch for a log that has gone back.
+  void beat(const Address& to) {
+    if (!witnessed_) return;
+    effects_.send(to, Lane::control,
+                  StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(),
+                            keeper_.missing_chunks(), disk_.trouble()});
+  }
+
+  void read_witness() {
+    disk_.read(std::string(kWitnessFile), [this](Instant now, const DiskResult& result) {
+      const auto position = parse_witness_file(result.bytes.span());
+      if (!position && !result.not_found)
+        effects_.warn("witness_damaged", "the record of the log's end is damaged, and starts afresh");
+      witnessed_ = position.value_or(LogPosition{});
+      beat_at_ = now;
+    });
+  }
+
+  void bear_witness(const Address& from, const Witness& witness) {
+    if (witness.position.index > heard_.index) heard_ = witness.position;
+    if (!witness.urgent) return;
+    if (witnessed_ && witness.position.index <= witnessed_->index)
+      beat(from);
+    else
+      awaiting_witness_.insert(from);
+  }
+
+  void write_witness(Instant now) {
+    if (!witnessed_ || writing_witness_ || heard_.index <= witnessed_->index) return;
+    const bool urgent = !awaiting_witness_.empty() && disk_.trouble().empty();
+    if (!urgent && now < witness_at_) return;
+    writing_witness_ = true;
+    witness_at_ = now + kWitnessEvery;
+    disk_.write(
+        std::string(kWitnessFile), witness_file(heard_),
+        [this, position = heard_, waiting = std::exchange(awaiting_witness_, {})](Instant, const DiskResult& result) {
+          writing_witness_ = false;
+          if (result.error.empty()) witnessed_ = position;
+          for (const Address& leader : waiting) beat(leader);
+          if (witnessed_->index < heard_.index) return;
+          for (const Address& leader : std::exchange(awaiting_witness_, {})) beat(leader);
+        });
+  }
+
+  StoreOptions options_;
+  Disk disk_;
+  Shelf shelf_;
+  Intake intake_;
+  Keeper keeper_;
+  Instant beat_at_ = Instant::min();
+
+  /// The furthest position on the disk, once that has been read, and the furthest that it has been told of.
+  std::optional<LogPosition> witnessed_;
+  LogPosition heard_;
+  std::set<Address> awaiting_witness_;
+  bool writing_witness_ = false;
+  Instant witness_at_ = Instant::min();
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_store(StoreOptions options) { return std::make_unique<Store>(std::move(options)); }
+
+}  // namespace tickgrid

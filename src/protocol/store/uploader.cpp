@@ -1,0 +1,139 @@
+#include "protocol/store/uploader.hpp"
+
+#include <algorithm>
+
+namespace tickgrid {
+namespace {
+
+/// Answers travel on the store's own link, which can break without a word to us.
+constexpr Duration kSilence = 1500ms;
+constexpr Duration kAfterBreak = 50ms;
+constexpr Duration kAfterFailure = 200ms;
+
+}  // namespace
+
+Uploader::Uploader(u32 sharers) : budget_bytes_(kMachineBulkBytes / std::max(sharers, 1u)) {}
+
+void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset) {
+  ensure(bytes.size() == ref.size && ref.size <= kMaxChunkBytes, "a chunk has the wrong size");
+  const auto upload = uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copyset.size()});
+  for (const StoreLocation& store : copyset) {
+    Route& route = routes_[store.id];
+    route.address = store.address;
+    route.copies.push_back({upload});
+  }
+}
+
+void Uploader::cancel_all() {
+  while (!uploads_.empty()) release(uploads_.begin());
+}
+
+void Uploader::handle(Instant now, const ChunkAck& ack) {
+  const auto found = routes_.find(ack.store);
+  if (found == routes_.end()) return;
+  Route& route = found->second;
+  const auto copy = std::ranges::find_if(
+      route.copies, [&](const Copy& each) { return each.upload->name == ack.name && each.upload->hash == ack.hash; });
+  if (copy == route.copies.end()) return;
+  const auto upload = copy->upload;
+
+  switch (ack.state) {
+    case ChunkAck::State::receiving:
+      route.window.arrived(now, ack.name, ack.received);
+      copy->received = std::min<u64>(ack.received, upload->bytes.size());
+      copy->sent = std::max(copy->sent, copy->received);
+      break;
+    case ChunkAck::State::failed:
+      route.window.forget(ack.name);
+      route.resume_at = now + kAfterFailure;
+      *copy = {upload};
+      break;
+    case ChunkAck::State::synced:
+      route.window.forget(ack.name);
+      route.copies.erase(copy);
+      if (++upload->synced == kQuorum) upload->release_at = now + kLinger;
+      if (upload->synced >= std::max(kQuorum, upload->copies)) release(upload);
+      break;
+  }
+  route.timeout_at = route.copies.empty() ? kNever : now + kSilence;
+}
+
+void Uploader::handle(Instant now, const LinkBroken& broken) {
+  if (broken.lane != Lane::bulk) return;
+  for (auto& [id, route] : routes_)
+    if (route.address == broken.peer) rewind(route, now + kAfterBreak);
+}
+
+Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
+  Instant next = kNever;
+  for (auto each = uploads_.begin(); each != uploads_.end();) {
+    const auto upload = each++;
+    if (now < upload->release_at) {
+      next = std::min(next, upload->release_at);
+    } else {
+      effects.debug("copy_left_to_repair", "a store lags behind the quorum, and will fetch its copy itself");
+      release(upload);
+    }
+  }
+  if (uploads_.empty()) return kNever;
+
+  const auto active = std::ranges::count_if(routes_, [](const auto& each) { return !each.second.copies.empty(); });
+  const u64 cap_bytes = budget_bytes_ / std::max<u64>(kCopies, static_cast<u64>(active));
+  for (auto& [id, route] : routes_) {
+    if (route.copies.empty()) continue;
+    if (now >= route.timeout_at) {
+      effects.debug("upload_resent", "the store at " + route.address + " is silent");
+      rewind(route, now);
+    }
+    if (now < route.resume_at)
+      next = std::min(next, route.resume_at);
+    else if (!yield)
+      send_parts(now, route, cap_bytes, effects);
+    next = std::min(next, route.timeout_at);
+  }
+  return next;
+}
+
+bool Uploader::all_count() const {
+  return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= kQuorum; });
+}
+
+/// A copy that has arrived whole is followed by an empty part, which asks the store what became of it.
+void Uploader::rewind(Route& route, Instant resume_at) {
+  for (Copy& copy : route.copies) {
+    copy.sent = copy.received;
+    copy.finished = false;
+  }
+  route.window.collapse();
+  route.resume_at = resume_at;
+  route.timeout_at = kNever;
+}
+
+void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) {
+  for (Copy& copy : route.copies) {
+    const Upload& upload = *copy.upload;
+    const u64 size = upload.bytes.size();
+    while (!copy.finished) {
+      const u64 room = route.window.next_part_bytes(cap_bytes);
+      if (room == 0) return;
+      const u64 length = std::min(room, size - copy.sent);
+      effects.send(route.address, Lane::bulk,
+                   ChunkPart{upload.name, size, upload.hash, copy.sent, upload.bytes.slice(copy.sent, length)});
+      copy.sent += length;
+      copy.finished = copy.sent == size;
+      route.window.sent(now, upload.name, copy.sent, length);
+      route.timeout_at = std::min(route.timeout_at, now + kSilence);
+    }
+  }
+}
+
+void Uploader::release(std::list<Upload>::iterator upload) {
+  for (auto& [id, route] : routes_) {
+    if (std::erase_if(route.copies, [&](const Copy& copy) { return copy.upload == upload; }) == 0) continue;
+    route.window.forget(upload->name);
+    if (route.copies.empty()) route.timeout_at = kNever;
+  }
+  uploads_.erase(upload);
+}
+
+}  // namespace tickgrid
