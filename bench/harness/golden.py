@@ -1,0 +1,31 @@
+"""The totals that a run must have."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from .local import ROOT, TICKGRID
+
+
+def parse_lines(text):
+    return [json.loads(line) for line in text.splitlines() if line]
+
+
+def golden_file(scenario, folder=ROOT / "tests/golden"):
+    return Path(folder) / f"{Path(scenario).stem}.jsonl"
+
+
+def read(path):
+    return parse_lines(Path(path).read_text())
+
+
+def reference(scenario, *options, program=TICKGRID, environment=None):
+    command = [str(word) for word in [program, "reference", scenario, *options]]
+    return parse_lines(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, env=environment).stdout)
+
+
+def compare(records, expected):
+    """How many records `expected`, which may be thinned, could check, and the ticks of those that differ."""
+    totals = {record["tick"]: record["totals"] for record in expected}
+    checked = [record for record in records if record["tick"] in totals]
+    return len(checked), [record["tick"] for record in checked if record["totals"] != totals[record["tick"]]]

@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Runs a scenario, or watches a cluster that runs it, and prints the figures of docs/measuring.md.
+
+Options that are not listed here go to `tickgrid up`. The exit status is 1 if any answer was wrong.
+"""
+
+import argparse
+import json
+import re
+import signal
+import sys
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from harness import figures, golden
+from harness.gateway import Gateway
+from harness.local import TICKGRID, LocalCluster
+from harness.observer import Observer, RemoteCluster
+from harness.summary import summary
+
+
+def event(action):
+    def subject_at_tick(text):
+        subject, tick = text.split("@")
+        return {"action": action, "subject": subject, "tick": int(tick)}
+
+    return subject_at_tick
+
+
+def parse(words):
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    add = parser.add_argument
+    add("scenario")
+    where = parser.add_mutually_exclusive_group(required=True)
+    where.add_argument("--workers", type=int, help="start a local cluster with this many")
+    where.add_argument("--attach", metavar="URL", help="watch the cluster behind this gateway")
+    add("--ca", metavar="FILE", help="with --attach: the authority that signed the gateway's certificate")
+    add("--token-file", metavar="FILE", help="with --attach: holds a token")
+    add("--tickgrid", default=TICKGRID, metavar="PROGRAM", help="the build to measure")
+    add("--tick-ms", type=int, default=100, help="0 is unpaced")
+    add("--ticks", type=int, help="stop early")
+    add("--golden", metavar="PATH", help="a file or folder of totals, or 'none'; by default tests/golden, or reference")
+    add("--cell-bytes", type=int, default=8, help="the state of one cell")
+    add("--forecasters", action="store_true", help="add the forecasters' load (hotspot only)")
+    add("--input-every", type=float, metavar="SECONDS", help="time inputs that change nothing (hotspot only)")
+    for action, subject in {"kill": "ROLE", "scale": "WORKERS", "drain": "WORKER"}.items():
+        add(f"--{action}", dest="events", action="append", default=[], type=event(action), metavar=f"{subject}@TICK")
+    add("--patience", type=float, default=120, metavar="SECONDS", help="give up after this long without a tick")
+    add("--scratch", metavar="FOLDER", help="where the run's temporary folder goes")
+    add("--out", metavar="FILE", help="write the figures and every tick's record as JSON")
+    options, options.for_up = parser.parse_known_args(words)
+    if options.attach and (options.for_up or any(each["action"] != "drain" for each in options.events)):
+        parser.error("--kill, --scale and the options of `tickgrid up` need --workers")
+    options.ticks = options.ticks or int(re.search(r"^ticks *= *([\d_]+)", Path(options.scenario).read_text(), re.M)[1])
+    return options
+
+
+def open_cluster(options, folder):
+    if options.attach:
+        token = Path(options.token_file).read_text().strip() if options.token_file else None
+        return RemoteCluster(Gateway(options.attach, options.ca, token))
+    for_up = ["--stay", "--tick-ms", options.tick_ms, "--ticks", options.ticks, *options.for_up]
+    return LocalCluster(options.scenario, options.workers, folder, for_up, options.tickgrid)
+
+
+def expected_totals(options):
+    """Where they come from, and the records."""
+    if options.golden == "none":
+        return None, []
+    path = Path(options.golden or golden.golden_file(options.scenario))
+    if path.is_dir():
+        path = golden.golden_file(options.scenario, path)
+    if options.golden or path.exists():
+        return path.name, golden.read(path)
+    return "reference", golden.reference(options.scenario, "--ticks", options.ticks, program=options.tickgrid)
+
+
+def check_totals(ticks, against, expected):
+    checked, wrong = golden.compare(ticks, expected)
+    out_of_order = [tick["tick"] for index, tick in enumerate(ticks) if tick["tick"] != index]
+    return {"against": against, "seen": len(ticks), "checked": checked, "wrong": sorted(wrong + out_of_order)}
+
+
+def observe(options):
+    with ExitStack() as stack:
+        cluster = open_cluster(options, stack.enter_context(tempfile.TemporaryDirectory(dir=options.scratch)))
+        stack.callback(cluster.stop)
+        cluster.gateway.patience_s = options.patience
+        if options.forecasters:
+            from harness.forecasters import Forecasters  # This alone needs Python 3.11.
+
+            forecasters = Forecasters(cluster.gateway, options.scenario)
+        observer = Observer(cluster, options.events, options.input_every)
+        observer.follow(options.ticks - 1)
+        return observer, forecasters.finish() if options.forecasters else None
+
+
+def measure(options):
+    """The figures, and the records of the ticks that were timed."""
+    observer, queries = observe(options)
+    ticks = observer.live_ticks()
+    return {
+        **figures.of_cluster(ticks, options.tick_ms, options.cell_bytes, observer.events, observer.inputs),
+        "usage": observer.usage.by_role(),
+        "queries": queries,
+        "totals": check_totals(observer.ticks, *expected_totals(options)),
+    }, ticks
+
+
+def main():
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    options = parse(sys.argv[1:])
+    found, ticks = measure(options)
+    title = " ".join(sys.argv[1:])
+    if options.out:
+        Path(options.out).write_text(json.dumps({"title": title, "figures": found, "ticks": ticks}))
+    print(summary(title, found))
+    return bool(found["totals"]["wrong"] or found["queries"] and found["queries"]["went_back"])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
