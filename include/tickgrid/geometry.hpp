@@ -60,4 +60,40 @@ constexpr void for_each_column(std::uint64_t row, auto&& visit) {
   for (; row != 0; row &= row - 1) visit(std::countr_zero(row));
 }
 
+/// The cells of a mask, by row and then column. For a few cells scattered over many rows this is much quicker than a
+/// loop for each row, whose length the processor can never guess.
+class CellList {
+ public:
+  struct Cell {
+    std::uint8_t row;
+    std::uint8_t column;
+  };
+
+  explicit CellList(const Mask& mask) {
+    int size = 0;
+    for (int r = 0; r < kTileSide; ++r) {
+      std::uint64_t row = mask[r];
+      Cell* to = &cells_[size];
+      size += std::popcount(row);
+      do {
+#pragma GCC unroll 4
+        for (int i = 0; i < kAtOnce; ++i, row &= row - 1)
+          *to++ = {std::uint8_t(r), std::uint8_t(std::countr_zero(row))};
+      } while (row != 0);
+    }
+    size_ = size;
+  }
+
+  const Cell* begin() const { return cells_.data(); }
+  const Cell* end() const { return begin() + size_; }
+  int size() const { return size_; }
+
+ private:
+  /// So many are written whether or not they are there; the next row overwrites the excess.
+  static constexpr int kAtOnce = 4;
+
+  std::array<Cell, kTileSide * kTileSide + kAtOnce> cells_;
+  int size_;
+};
+
 }  // namespace tickgrid

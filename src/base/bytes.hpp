@@ -36,7 +36,10 @@ class Bytes {
   std::span<const std::byte> view_;
 };
 
-/// A growing run of bytes that, unlike a vector, is not zeroed. Its start is aligned to 16 bytes.
+inline constexpr std::size_t kHugePageBytes = 2 * MiB;
+
+/// A growing run of bytes that, unlike a vector, is not zeroed. Its start is aligned to 16 bytes or, from a capacity of
+/// kHugePageBytes, to that.
 class Buffer {
  public:
   Buffer() = default;

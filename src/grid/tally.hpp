@@ -39,6 +39,13 @@ struct Tally {
     applied += other.applied;
     return *this;
   }
+  /// Takes back a share of the state. Ledgers only ever grow.
+  Tally& operator-=(const Tally& other) {
+    for (std::size_t i = 0; i < kMaxTotals; ++i) totals[i] -= other.totals[i];
+    cells -= other.cells;
+    digest -= other.digest;
+    return *this;
+  }
   friend bool operator==(const Tally&, const Tally&) = default;
 };
 

@@ -1,0 +1,62 @@
+// The fuel of the hotspot model: rings that grow and drift as a scenario says. docs/hotspot-model.md is the
+// specification.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid::models {
+
+/// A spot as it stands in one tick. It covers the positions with hole <= distance < radius.
+struct Ring {
+  std::int64_t x = 0;
+  std::int64_t y = 0;
+  std::int64_t radius = 0;
+  std::int64_t hole = 0;
+  int rounds = 0;
+  bool ignites = false;
+
+  /// False only if it covers no cell of the square.
+  bool touches(Square square) const;
+  bool covers_all(Square square) const;
+  Mask cells_in(Square tile) const;
+};
+
+class Spots {
+ public:
+  explicit Spots(std::int64_t ember_reach) : ember_reach_(ember_reach) {}
+
+  /// `offset` is added to the tick of each of its keys.
+  void add(const Settings& spot, Tick offset);
+
+  /// The rings that may touch the square, costliest first. The list lasts until the next call.
+  const std::vector<Ring>& near(Square square, Tick tick);
+  bool ignite(Square square, Tick tick) const;
+
+ private:
+  struct Key {
+    Tick tick;
+    std::array<std::int64_t, 4> shape;  // x, y, radius, hole
+  };
+  struct Spot {
+    int rounds;
+    std::vector<Key> keys;
+
+    Ring at(Tick tick) const;
+  };
+
+  Key read_key(const Settings& key, Tick offset) const;
+
+  std::int64_t ember_reach_;
+  std::vector<Spot> spots_;
+
+  // Tiles are stepped tick by tick and district by district, so the last answers are kept.
+  Tick rings_tick_ = -1;
+  std::vector<Ring> rings_;
+  Square district_;
+  std::vector<Ring> district_rings_;
+};
+
+}  // namespace tickgrid::models

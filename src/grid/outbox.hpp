@@ -1,0 +1,63 @@
+// Messages on their way out. They are sorted by target block as they are sent, knowing nothing of owners, and addressed
+// only when the outbox is emptied. That sort is also the first half of the receiver's.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+
+#include "grid/carrier.hpp"
+#include "grid/parcel.hpp"
+
+namespace tickgrid {
+
+class Outbox {
+ public:
+  explicit Outbox(const ParcelFormat& format);
+
+  /// Sends the near fields of the tile's outermost active cells to the tiles around it.
+  void post_strips(const TileRecord& tile);
+  /// Sends a step's far messages. Throws a Violation if one flies beyond the model's reach.
+  void post_letters(const TileStep& step);
+
+  /// Roughly what is waiting.
+  u64 bytes() const { return bytes_; }
+  /// Hands all that is waiting to the carrier, in one sack for each destination.
+  void empty_into(Carrier& carrier);
+  /// Returns the ledger of all that was posted since the last call, and frees the buckets that were not used.
+  Ledger close_tick();
+
+ private:
+  struct Bucket {
+    Buffer letters;
+    TileKey block = 0;
+    Buffer strips;
+    bool used = false;
+  };
+  struct Shortcut {
+    u64 position = ~u64{0};
+    Bucket* bucket = nullptr;
+  };
+  static constexpr u32 kShortcutSide = 32;
+
+  Bucket& bucket_at(Point target) {
+    const u32 x = target.x / kBlockSide;
+    const u32 y = target.y / kBlockSide;
+    const u64 position = u64{y} << 32 | x;
+    Shortcut& shortcut = shortcuts_[y % kShortcutSide * kShortcutSide + x % kShortcutSide];
+    if (shortcut.position != position) [[unlikely]]
+      shortcut = {position, &find_bucket(target)};
+    return *shortcut.bucket;
+  }
+  Bucket& find_bucket(Point target);
+  void post_strip(const TileRecord& tile, Direction towards, u64 senders);
+  template <class L>
+  void post_letters_as(const TileStep& step);
+
+  const ParcelFormat& format_;
+  boost::unordered_flat_map<TileKey, std::unique_ptr<Bucket>> buckets_;
+  std::array<Shortcut, kShortcutSide * kShortcutSide> shortcuts_;
+  u64 bytes_ = 0;
+  Ledger sent_;
+};
+
+}  // namespace tickgrid

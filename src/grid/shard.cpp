@@ -1,0 +1,225 @@
+#include "grid/shard.hpp"
+
+#include <numeric>
+#include <utility>
+
+#include "grid/ignition.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Mail leaves in mid-tick once there is this much, so that the network works while the processor does.
+constexpr u64 kSendEarlyBytes = 1 * MiB;
+
+constexpr const char* kWrongOwner = "a tile or a message is at the wrong owner";
+
+Range whole_block(TileKey block) { return {block, block + kBlockTiles}; }
+
+}  // namespace
+
+Shard::Shard(Kernel& kernel, Stopwatch stopwatch)
+    : kernel_(kernel),
+      stopwatch_(std::move(stopwatch)),
+      format_(kernel.schema()),
+      tiles_(kernel.schema()),
+      outbox_(format_),
+      mail_(format_) {}
+
+void Shard::accept(const Bytes& parcels) {
+  const std::vector<Parcel> parsed = format_.parse(parcels.span());
+  for (const Parcel& parcel : parsed) {
+    if (parcel.contents != Contents::tiles) continue;
+    format_.for_each_item(parcel, [&](u32, std::span<const std::byte> tile) { tiles_.adopt(tile); });
+  }
+  inbox_.add(parcels, parsed);
+}
+
+void Shard::load(const Bytes& parcels, std::span<const Range> ranges) {
+  Buffer mail;
+  for (const Parcel& parcel : format_.parse(parcels.span())) {
+    const TileSet mine = tiles_within(parcel.block, ranges);
+    if (parcel.contents != Contents::tiles) {
+      format_.append(parcel, mine, mail);
+      continue;
+    }
+    format_.for_each_item(parcel, [&](u32 n, std::span<const std::byte> tile) {
+      if ((mine >> n & 1) != 0) tiles_.adopt(tile);
+    });
+  }
+  accept(mail.share());
+}
+
+Snapshot Shard::snapshot(Range range, u64 bytes) {
+  const auto& blocks = tiles_.blocks();
+  u64 size = 0;
+  for (auto at = blocks.lower_bound(block_of(range.from)); at != blocks.end() && at->first < range.end; ++at) {
+    size += sizeof(ParcelHeader) +
+            std::popcount(at->second.present & tiles_within(at->first, {&range, 1})) * tiles_.bytes_each();
+    if (size >= bytes) range.end = std::min(range.end, at->first + kBlockTiles);
+  }
+  const std::span<const Parcel> mail = inbox_.within(range);
+  for (const Parcel& parcel : mail) size += sizeof(ParcelHeader) + parcel.items.size();
+
+  Snapshot snapshot{range};
+  Buffer out(size);
+  snapshot.digest = pack_tiles(tiles_, range, out).digest;
+  const std::size_t mail_from = out.size();
+  for (const Parcel& parcel : mail) format_.append(parcel, tiles_within(parcel.block, {&range, 1}), out);
+  for (const Parcel& parcel : format_.parse(out.span().subspan(mail_from)))
+    snapshot.pending += format_.ledger_of(parcel);
+  snapshot.parcels = out.share();
+  return snapshot;
+}
+
+void Shard::begin(TickPlan plan) {
+  plan_ = std::move(plan);
+  step_.tick = plan_.tick;
+  tally_ = {};
+  made_.clear();
+  list_jobs();
+}
+
+void Shard::list_jobs() {
+  std::map<TileKey, TileSet> igniting;
+  for (const TileKey key : igniting_tiles(kernel_, plan_.tick, plan_.owned)) {
+    igniting[block_of(key)] |= TileSet{1} << key % kBlockTiles;
+  }
+  std::vector<TileKey> blocks;
+  for (const auto& [block, tiles] : igniting) blocks.push_back(block);
+  for (const Parcel& parcel : inbox_.within(kAllKeys)) {
+    if (blocks.empty() || blocks.back() != parcel.block) blocks.push_back(parcel.block);
+  }
+  for (const auto& [key, block] : tiles_.blocks()) {
+    ensure((block.present & ~tiles_within(key, plan_.owned)) == 0, kWrongOwner);
+    if (block.awake != 0 || (block.present & ~tiles_within(key, plan_.owned_next)) != 0) blocks.push_back(key);
+  }
+  std::ranges::sort(blocks, std::greater{});
+  blocks.erase(std::ranges::unique(blocks).begin(), blocks.end());
+  std::ranges::stable_partition(blocks, [&](TileKey block) {
+    return (tiles_within(block, plan_.owned) & ~tiles_within(block, plan_.owned_next)) == 0;
+  });
+  for (const TileKey block : blocks) jobs_.push_back({block, igniting.contains(block) ? igniting[block] : 0});
+}
+
+std::optional<TickOutcome> Shard::step_until(Instant deadline, Carrier& carrier) {
+  lap_ = stopwatch_();
+  do {
+    if (!progress_) {
+      if (jobs_.empty()) return finish(carrier);
+      progress_ = open(jobs_.back());
+      jobs_.pop_back();
+      lap_ = stopwatch_();
+    }
+    if (progress_->left != 0) step_next_tile(*progress_);
+    if (progress_->left == 0) {
+      ship(std::exchange(progress_, std::nullopt)->block, carrier);
+      if (outbox_.bytes() >= kSendEarlyBytes) outbox_.empty_into(carrier);
+    }
+  } while (lap_ < deadline);
+  return std::nullopt;
+}
+
+Shard::Progress Shard::open(const Job& job) {
+  Progress progress{.block = job.block, .igniting = job.igniting};
+  if (const auto found = tiles_.blocks().find(job.block); found != tiles_.blocks().end())
+    progress.before = found->second;
+  const std::span<const Parcel> parcels = inbox_.within(whole_block(job.block));
+  const TileSet owned = tiles_within(job.block, plan_.owned);
+
+  // Most far messages fall on barren land, and need no sorting.
+  const bool empty = (progress.before.present | job.igniting) == 0;
+  if (empty && owned == ~TileSet{0} && !kernel_.habitable(square_of(whole_block(job.block)), plan_.tick)) {
+    for (const Parcel& parcel : parcels) tally_.applied += format_.ledger_of(parcel);
+    return progress;
+  }
+  mail_.sort(parcels);
+  ensure((mail_.addressed() & ~owned) == 0, kWrongOwner);
+  progress.left = progress.before.awake | mail_.addressed() | job.igniting;
+  return progress;
+}
+
+void Shard::step_next_tile(Progress& progress) {
+  const u32 n = std::countr_zero(progress.left);
+  const TileKey key = progress.block + n;
+  progress.left &= progress.left - 1;
+  tally_.applied += mail_.deliver(n, step_);
+  if (progress.before.tiles[n] == nullptr) {
+    const bool may_live = (progress.igniting >> n & 1) != 0 || kernel_.habitable(square_of({key, key + 1}), plan_.tick);
+    if (!may_live || !find_room(key)) return;
+  }
+
+  TileRecord& tile = tiles_.check_out(key);
+  const TileSet coming = progress.left & progress.before.present;
+  step_.next_cells = coming != 0 ? progress.before.tiles[std::countr_zero(coming)]->cells() : tile.cells();
+  step_.origin = origin_of(key);
+  step_.active = &tile.active;
+  step_.cells = tile.cells();
+  step_.far_sent_words = 0;
+  step_.totals = {};
+  step_.sleeps = false;
+  kernel_.step(step_);
+  tile.totals = step_.totals;
+  tile.asleep = step_.sleeps ? 1 : 0;
+  outbox_.post_letters(step_);
+  if (!step_.sleeps) outbox_.post_strips(tile);
+
+  const Instant stepped = stopwatch_();
+  if (tiles_.check_in(tile)) {
+    charge(tile, stepped);
+  } else {
+    tally_ += {.totals = step_.totals};
+    lap_ = stepped;
+  }
+}
+
+bool Shard::find_room(TileKey key) {
+  made_.push_back(key);
+  overflowed_ |= tiles_.bytes() + tiles_.bytes_each() > plan_.most_tile_bytes;
+  return !overflowed_;
+}
+
+/// The lesser of two consecutive times is taken, so that a tile is not blamed for the process being preempted.
+void Shard::charge(TileRecord& tile, Instant stepped) {
+  const Instant now = stopwatch_();
+  const u32 step_ns = u32(std::clamp<i64>((now - std::exchange(lap_, now)).count(), 1, UINT32_MAX));
+  const u32 steady_ns = tile.last_step_ns == 0 ? step_ns : std::min(step_ns, tile.last_step_ns);
+  tile.cost_ns = tile.cost_ns == 0 || tile.cost_ns / 2 > steady_ns ? steady_ns : std::midpoint(tile.cost_ns, steady_ns);
+  tile.last_step_ns = step_ns;
+
+  constexpr double kWeight = 1.0 / 1024;
+  const auto digest_ns = double((now - stepped).count());
+  digest_ns_ = digest_ns_ > 0 ? digest_ns_ + kWeight * (std::min(digest_ns, 4 * digest_ns_) - digest_ns_) : digest_ns;
+}
+
+void Shard::ship(TileKey block, Carrier& carrier) {
+  if (tiles_within(block, plan_.owned_next) == ~TileSet{0}) return;
+  for (Range part{block, block}; part.end < block + kBlockTiles;) {
+    const Carrier::Route route = carrier.route(part.end);
+    part = {part.end, std::min(route.end, block + kBlockTiles)};
+    if (contains(plan_.owned_next, part.from)) continue;
+    std::vector<TileKey> leaving;
+    tiles_.for_each(part, [&](const TileRecord& tile) { leaving.push_back(tile.key); });
+    if (leaving.empty()) continue;
+    const u64 tile_bytes = leaving.size() * tiles_.bytes_each();
+    Buffer parcel(sizeof(ParcelHeader) + tile_bytes);
+    tally_ += pack_tiles(tiles_, part, parcel);
+    for (const TileKey key : leaving) tiles_.drop(key);
+    carrier.carry({route.destination, parcel.share(), 0, tile_bytes});
+  }
+}
+
+TickOutcome Shard::finish(Carrier& carrier) {
+  inbox_.clear();
+  outbox_.empty_into(carrier);
+  tiles_.compact();
+  TickOutcome outcome{tally_};
+  outcome.tally += tiles_.sum();
+  outcome.tally.sent = outbox_.close_tick();
+  if (overflowed_) {
+    outcome.overflow = made_;
+    std::ranges::sort(outcome.overflow);
+  }
+  return outcome;
+}
+
+}  // namespace tickgrid

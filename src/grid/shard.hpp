@@ -1,0 +1,107 @@
+// Part of the grid, and how it takes one tick.
+//
+// Between ticks a shard is its tiles and its inbox, and nothing else: every message, even one to the tile next door,
+// leaves through the carrier and comes back through accept(). So moving or saving a range is only a matter of keys.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "grid/inbox.hpp"
+#include "grid/outbox.hpp"
+
+namespace tickgrid {
+
+using Stopwatch = std::function<Instant()>;
+
+struct TickPlan {
+  Tick tick = 0;
+  Ranges owned;
+  /// Those that it owns in the next tick. Its other tiles are stepped first, and handed to the carrier.
+  Ranges owned_next;
+  /// No tile is made once the tiles take this much.
+  u64 most_tile_bytes = UINT64_MAX;
+};
+
+struct TickOutcome {
+  Tally tally;
+  /// If not empty, the tick did not fit, and the shard is spoilt. These are all the tiles that the tick would make.
+  std::vector<TileKey> overflow;
+};
+
+/// The state of a range between two ticks, as parcels.
+struct Snapshot {
+  Range range;
+  Bytes parcels;
+  u64 digest = 0;
+  Ledger pending;
+};
+
+class Shard {
+ public:
+  Shard(Kernel& kernel, Stopwatch stopwatch);
+  Shard(const Shard&) = delete;
+
+  // ---- Between ticks ----
+
+  /// Takes in tiles, and mail for the next tick.
+  void accept(const Bytes& parcels);
+  /// Takes in what a snapshot holds for these ranges.
+  void load(const Bytes& parcels, std::span<const Range> ranges);
+  /// The start of the range: about `bytes` of it, or all if that is less.
+  Snapshot snapshot(Range range, u64 bytes);
+
+  const Tiles& tiles() const { return tiles_; }
+  u64 mail_bytes() const { return inbox_.bytes(); }
+  /// Bytes digested in a nanosecond, lately: the same work on every worker, whatever its tiles cost. 0 if unknown.
+  double speed() const { return digest_ns_ > 0 ? double(tiles_.bytes_each()) / digest_ns_ : 0; }
+
+  // ---- A tick. These throw a Violation if the shard holds anything that it does not own ----
+
+  void begin(TickPlan plan);
+  /// Steps at least one tile, and more until the deadline. Returns the outcome once all is handed to the carrier.
+  std::optional<TickOutcome> step_until(Instant deadline, Carrier& carrier);
+
+ private:
+  /// A block in which something happens in this tick.
+  struct Job {
+    TileKey block = 0;
+    TileSet igniting = 0;
+  };
+
+  /// The block that is being stepped.
+  struct Progress {
+    TileKey block = 0;
+    Tiles::Block before;
+    TileSet igniting = 0;
+    TileSet left = 0;
+  };
+
+  void list_jobs();
+  Progress open(const Job& job);
+  void step_next_tile(Progress& progress);
+  bool find_room(TileKey key);
+  void charge(TileRecord& tile, Instant stepped);
+  void ship(TileKey block, Carrier& carrier);
+  TickOutcome finish(Carrier& carrier);
+
+  Kernel& kernel_;
+  Stopwatch stopwatch_;
+  ParcelFormat format_;
+  Tiles tiles_;
+  Inbox inbox_;
+  Outbox outbox_;
+  double digest_ns_ = 0;
+
+  TickPlan plan_;
+  std::vector<Job> jobs_;  ///< the last is next
+  std::optional<Progress> progress_;
+  BlockMail mail_;
+  TileStep step_;
+  Instant lap_;  ///< when the last tile was done
+  Tally tally_;  ///< all but the tiles that are still here
+  std::vector<TileKey> made_;
+  bool overflowed_ = false;
+};
+
+}  // namespace tickgrid
