@@ -1,0 +1,141 @@
+"""A local cluster as the tests use it, and the checks that most of them end with."""
+
+import os
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from harness import golden
+from harness.gateway import UNREACHABLE
+from harness.local import ROOT, TICKGRID, LocalCluster
+
+SCENARIOS = ROOT / "scenarios"
+TINY = SCENARIOS / "tiny.toml"
+VALLEYS_8M = SCENARIOS / "valleys-8m.toml"
+CUTOVERS = ["pause", "slices"]
+# Only a hang takes this long, even on two busy cores.
+PATIENCE_S = 240
+
+
+def tickgrid(*words, **how):
+    command = [TICKGRID, *map(str, words)]
+    return subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=PATIENCE_S, **how)
+
+
+def golden_records(scenario):
+    return golden.read(golden.golden_file(scenario))
+
+
+def flags(**options):
+    """tick_ms=0, stay=True becomes --tick-ms 0 --stay."""
+    words = []
+    for name, value in options.items():
+        words += ["--" + name.replace("_", "-")] + ([] if value is True else [value])
+    return words
+
+
+def eventually(what, probe):
+    """The first true value that `probe` returns."""
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        if value := probe():
+            return value
+        time.sleep(0.02)
+    raise TimeoutError(f"still waiting for {what}")
+
+
+def processes_in(folder):
+    """The pids of all processes that descend from a Cluster in this folder, whoever their parent is now."""
+    mark, found = f"TICKGRID_TEST={folder}\0".encode(), []
+    for environment in Path("/proc").glob("[0-9]*/environ"):
+        with suppress(OSError):
+            if mark in environment.read_bytes():
+                found.append(int(environment.parent.name))
+    return found
+
+
+class Cluster(LocalCluster):
+    def __init__(self, scenario, workers, folder, environment=None, **options):
+        marks = {f"{name}_OPTIONS": f"log_path={folder}/sanitizer" for name in ("ASAN", "UBSAN", "TSAN")}
+        marks["TICKGRID_TEST"] = str(folder)
+        super().__init__(
+            scenario, workers, folder, flags(json=True, **options), environment=marks | (environment or {})
+        )
+        self.gateway.patience_s = PATIENCE_S
+
+    def records(self):
+        """What `up` has printed so far, replays included."""
+        return golden.parse_lines((self.folder / "stdout").read_text().rpartition("\n")[0])
+
+    def stream(self, last_tick, first_tick=0):
+        """What a client gets of these ticks."""
+        records = []
+        for _, record in self.gateway.ticks(first_tick, self.check):
+            records.append(record)
+            if record["tick"] >= last_tick:
+                return records
+
+    def await_status(self, what, holds):
+        def probe():
+            self.check()
+            with suppress(*UNREACHABLE):
+                reply = self.gateway.request("GET", "/v1/status")
+                return reply.status == 200 and holds(reply.json()) and reply.json()
+
+        return eventually(what, probe)
+
+    def await_state(self, state):
+        return self.await_status(f"the run to be {state}", lambda status: status["state"] == state)
+
+    def await_tick(self, tick, key="tick"):
+        return self.await_status(f"{key} {tick}", lambda status: status[key] is not None and status[key] >= tick)
+
+    def await_workers(self, count):
+        return self.await_status(f"{count} workers", lambda status: len(status["workers"]) == count)
+
+    def survivors(self):
+        return processes_in(self.folder)
+
+    def finish(self):
+        """Waits for `up` to end well, for as long as ticks keep coming, and returns its records."""
+        printed = None
+        while printed != (printed := (self.folder / "stdout").stat().st_size):
+            with suppress(subprocess.TimeoutExpired):
+                assert self.up.wait(PATIENCE_S) == 0, self.complaints()
+                assert not self.survivors(), "up left processes behind"
+                return self.records()
+        raise TimeoutError("the run has stalled")
+
+
+def assert_published(records, expected):
+    """Every record, replays too, has what `expected` has for its tick, and no message went missing between two."""
+    by_tick = {record["tick"]: record for record in expected}
+    for record in records:
+        for key in {"totals", "digest"} & by_tick[record["tick"]].keys():
+            assert record[key] == by_tick[record["tick"]][key], f"{key} of tick {record['tick']}"
+    for before, after in zip(records, records[1:]):
+        if after["tick"] == before["tick"] + 1:
+            assert after["messages"]["applied"] == before["messages"]["sent"], f"ledger of tick {after['tick']}"
+
+
+def assert_complete(records, expected):
+    assert_published(records, expected)
+    assert {record["tick"] for record in records} == {record["tick"] for record in expected}
+
+
+def assert_undisturbed(records, expected):
+    """Each tick came once and in order, and nothing was rolled back."""
+    assert_published(records, expected)
+    assert [record["tick"] for record in records] == [record["tick"] for record in expected]
+    assert len({record["generation"] for record in records}) == 1
+
+
+def assert_moved(records):
+    assert len({record["epoch"] for record in records}) > 1
+    assert any(record["moved_bytes"] for record in records)
+
+
+def machine_has(cores, memory_gib):
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return len(os.sched_getaffinity(0)) >= cores and memory >= memory_gib << 30

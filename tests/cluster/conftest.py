@@ -1,0 +1,57 @@
+"""Fixtures for tests on real processes. TICKGRID in the environment names another program than build/bin/tickgrid."""
+
+import functools
+import os
+import shutil
+import signal
+from contextlib import ExitStack, suppress
+
+import pytest
+
+pytest.register_assert_rewrite("cluster")
+
+from cluster import Cluster, processes_in  # noqa: E402
+from harness import golden  # noqa: E402
+
+LOG_LINES_SHOWN = 25
+
+
+def show_logs(folder):
+    """pytest shows this only for a test that has failed."""
+    for log in [folder / "stderr", *sorted(folder.rglob("*.log")), *folder.glob("sanitizer*")]:
+        lines = log.read_text(errors="replace").splitlines()
+        print(f"--- {log.relative_to(folder)}", *lines[0 if "sanitizer" in log.name else -LOG_LINES_SHOWN :], sep="\n")
+
+
+def clear_away(folder):
+    strays = processes_in(folder)
+    for pid in strays:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    show_logs(folder)
+    findings = list(folder.glob("sanitizer*"))
+    shutil.rmtree(folder)
+    assert not strays, "processes were left behind"
+    assert not findings, "a sanitizer has found something"
+
+
+@pytest.fixture
+def up(tmp_path):
+    """up(scenario, workers, tick_ms=0, stay=True, ...) starts a Cluster. A second call with the same name resumes it."""
+    with ExitStack() as stack:
+
+        def start(scenario, workers, name="cluster", **options):
+            folder = tmp_path / name
+            if not folder.exists():
+                stack.callback(clear_away, folder)
+            cluster = Cluster(scenario, workers, folder, **options)
+            stack.callback(cluster.stop)
+            return cluster
+
+        yield start
+
+
+@pytest.fixture(scope="session")
+def reference():
+    """reference(scenario, *options) gives the records of `tickgrid reference`."""
+    return functools.cache(golden.reference)

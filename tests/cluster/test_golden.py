@@ -1,0 +1,67 @@
+"""The golden totals, with one digest, however the grid is cut and moved."""
+
+import os
+
+import pytest
+
+from cluster import CUTOVERS, SCENARIOS, TINY, VALLEYS_8M, assert_moved, assert_undisturbed, golden_records, machine_has
+from harness import golden
+
+VALLEYS_120M = SCENARIOS / "valleys-120m.toml"
+large = pytest.mark.skipif(not machine_has(cores=16, memory_gib=32), reason="valleys-120m needs 16 cores and 32 GiB")
+
+
+def totals(records):
+    return [(record["tick"], record["totals"]) for record in records]
+
+
+def assert_tables_sound(cluster, records):
+    first_ticks = {record["epoch"]: record["tick"] for record in reversed(records)}
+    for epoch, first_tick in first_ticks.items():
+        table = cluster.gateway.get("/v1/table", epoch=epoch).json()
+        starts = [int(each["from"], 16) for each in table["ranges"]]
+        assert (table["epoch"], table["first_tick"]) == (epoch, first_tick)
+        assert starts[0] == 0 and starts == sorted(set(starts))
+
+
+@large
+@pytest.mark.parametrize("workers", [1, 3, 24])
+def test_valleys_120m(up, workers):
+    cluster = up(VALLEYS_120M, workers, tick_ms=0, repartition_every=1, checkpoint_every=30)
+    # The reference takes minutes, so it runs beside one cluster only.
+    expected = golden.reference(VALLEYS_120M) if workers == 3 else golden_records(VALLEYS_120M)
+    assert totals(expected) == totals(golden_records(VALLEYS_120M))
+    assert_undisturbed(cluster.finish(), expected)
+
+
+@pytest.mark.parametrize("scenario", [pytest.param(TINY, marks=pytest.mark.sanitized), VALLEYS_8M], ids=["tiny", "8m"])
+@pytest.mark.parametrize("workers, cutover", [(1, "slices")] + [(n, mode) for n in (3, 24) for mode in CUTOVERS])
+def test_cluster_equals_reference_while_repartitioning(up, reference, scenario, workers, cutover):
+    expected = reference(scenario)
+    assert totals(expected) == totals(golden_records(scenario))
+    cluster = up(scenario, workers, tick_ms=20, cutover=cutover, repartition_every=1, stay=True)
+    records = cluster.stream(expected[-1]["tick"])
+    assert_undisturbed(records, expected)
+    assert_tables_sound(cluster, records)
+    assert any(record["messages"]["cross_worker"] for record in records) == (workers > 1)
+    if workers > 1:
+        assert_moved(records)
+
+
+def test_balance_off_keeps_the_first_table(up, reference):
+    records = up(VALLEYS_8M, 3, tick_ms=0, balance="off").finish()
+    assert_undisturbed(records, reference(VALLEYS_8M))
+    assert len({record["epoch"] for record in records}) == 1
+
+
+def test_ticks_stops_early(up, reference):
+    expected = reference(TINY, "--ticks", 17)
+    assert expected == reference(TINY)[:17]
+    assert_undisturbed(up(TINY, 2, tick_ms=0, ticks=17).finish(), expected)
+
+
+@pytest.mark.parametrize("level", ["sse2", "avx2"])
+@pytest.mark.parametrize("scenario", [TINY, VALLEYS_8M], ids=["tiny", "8m"])
+def test_every_simd_level_has_the_same_digests(reference, scenario, level):
+    narrow = golden.reference(scenario, "--ticks", 200, environment={**os.environ, "TICKGRID_SIMD": level})
+    assert narrow == reference(scenario)[:200]

@@ -1,0 +1,85 @@
+"""Killing processes costs time, and never a right answer."""
+
+import os
+import signal
+
+import pytest
+
+from cluster import CUTOVERS, TINY, VALLEYS_8M, assert_complete, assert_published, assert_undisturbed, eventually
+from harness.local import victim
+
+BUSY = {"tick_ms": 40, "repartition_every": 0.5, "checkpoint_every": 1}
+
+
+def kill(cluster, role):
+    """Returns once `up` has started it again."""
+    dead = victim(cluster, role)
+    os.kill(dead["pid"], signal.SIGKILL)
+    eventually(
+        f"a new {role}",
+        lambda: any(each["id"] == dead["id"] and each["pid"] != dead["pid"] for each in cluster.processes(role)),
+    )
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("role", ["coordinator", "store", "gateway", "etcd"])
+def test_losing_another_role_than_a_worker_rolls_nothing_back(up, reference, role):
+    cluster = up(TINY, 3, stay=True, **BUSY)
+    cluster.await_tick(30)
+    kill(cluster, role)
+    assert_undisturbed(cluster.stream(199), reference(TINY))
+    assert cluster.await_state("finished")["saved_tick"] == 199
+
+
+@pytest.mark.parametrize("cutover", CUTOVERS)
+@pytest.mark.parametrize("scenario", [pytest.param(TINY, marks=pytest.mark.sanitized), VALLEYS_8M], ids=["tiny", "8m"])
+def test_losing_a_worker_goes_back_to_the_saved_tick(up, reference, scenario, cutover):
+    expected = reference(scenario)
+    cluster = up(scenario, 4, cutover=cutover, **BUSY)
+    saved = cluster.await_tick(1, key="saved_tick")["saved_tick"]
+    kill(cluster, "worker")
+    records = cluster.finish()
+    assert_complete(records, expected)
+    assert records[-1]["generation"] > records[0]["generation"]
+    assert min(record["tick"] for record in records if record["generation"] > records[0]["generation"]) > saved
+
+
+def test_a_client_sees_each_tick_once_when_nothing_was_saved(up, reference):
+    cluster = up(TINY, 3, tick_ms=40, checkpoint_every=0, stay=True)
+    published = cluster.await_tick(40)["tick"]
+    kill(cluster, "worker")
+    records = cluster.stream(199)
+    assert_published(records, reference(TINY))
+    assert [record["tick"] for record in records] == list(range(200))
+    assert_published(cluster.records(), reference(TINY))
+    assert {record["tick"] for record in cluster.records() if record["replay"]} >= set(range(published))
+
+
+@pytest.mark.parametrize("workers_after", [1, 7])
+def test_a_run_resumes_on_other_workers_after_everything_is_killed(up, reference, workers_after):
+    expected = reference(VALLEYS_8M)
+    cluster = up(VALLEYS_8M, 3, **BUSY)
+    saved = cluster.await_tick(100, key="saved_tick")["saved_tick"]
+    cluster.crash()
+    before = cluster.records()
+    after = up(VALLEYS_8M, workers_after, tick_ms=0).finish()
+    assert_published(before, expected)
+    assert_published(after, expected)
+    rerun = [record["tick"] for record in after if record["generation"] > before[-1]["generation"]]
+    assert rerun[0] > saved and rerun == list(range(rerun[0], len(expected)))
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda how: how.name)
+def test_a_run_resumes_after_up_alone_is_ended(up, reference, how):
+    cluster = up(TINY, 2, **BUSY)
+    cluster.await_tick(30)
+    cluster.up.send_signal(how)
+    cluster.up.wait()
+    eventually("its processes to end", lambda: not cluster.survivors())
+    cluster = up(TINY, 3, tick_ms=0, stay=True)
+    assert_complete(cluster.stream(199), reference(TINY))
+
+
+def test_a_finished_run_stays_finished(up, reference):
+    up(TINY, 2, tick_ms=0).finish()
+    assert_published(up(TINY, 3, tick_ms=0).finish(), reference(TINY))

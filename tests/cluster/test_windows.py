@@ -1,0 +1,80 @@
+"""A window holds the cells of one published tick."""
+
+import io
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy
+import pytest
+
+from cluster import CUTOVERS, assert_moved
+from hotspot import checksum, steady_fire
+
+COLUMNS = ["x", "y", "heat", "trace"]
+WHOLE = {"x": (1 << 20) - 200, "y": (1 << 20) - 200, "width": 420, "height": 420}
+
+
+def cells_as_json(gateway, **query):
+    answer = gateway.get("/v1/cells", **query).json()
+    assert answer["columns"] == COLUMNS
+    return answer["tick"], [tuple(row) for row in answer["rows"]]
+
+
+def cells_as_npy(gateway, **query):
+    reply = gateway.get("/v1/cells", format="npy", **query)
+    array = numpy.load(io.BytesIO(reply.body))
+    assert list(array.dtype.names) == COLUMNS
+    return int(reply.headers["Tickgrid-Tick"]), array.tolist()
+
+
+def within(rows, x, y, width, height, step=1):
+    return sorted(row for row in rows if row[0] in range(x, x + width, step) and row[1] in range(y, y + height, step))
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("cutover", CUTOVERS)
+def test_cells_add_up_to_the_checksum_while_ranges_move(up, tmp_path, cutover):
+    scenario = steady_fire(ticks=100_000, radius=100)
+    cluster = up(scenario.write(tmp_path), 5, tick_ms=20, cutover=cutover, repartition_every=0.2)
+    cluster.await_state("running")
+
+    def watch(cells):
+        sums = []
+        while len({tick for tick, *_ in sums}) < 30 or sums[-1][0] < sums[0][0] + 150:
+            tick, rows = cells(cluster.gateway, **WHOLE)
+            sums.append((tick, len(rows), checksum(rows)))
+        return sums
+
+    with ThreadPoolExecutor() as pool:
+        clients = list(pool.map(watch, [cells_as_json, cells_as_npy]))
+    for sums in clients:
+        ticks = [tick for tick, *_ in sums]
+        assert ticks == sorted(ticks)
+        records = cluster.stream(ticks[-1])
+        assert_moved(records[ticks[0] :])
+        assert sums == [(tick, records[tick]["totals"]["cells"], records[tick]["totals"]["checksum"]) for tick in ticks]
+
+
+@pytest.mark.sanitized
+def test_a_finished_run_answers_with_its_last_tick(up, tmp_path):
+    scenario = steady_fire(ticks=12, radius=110)
+    cluster = up(scenario.write(tmp_path), 3, tick_ms=0, stay=True)
+    *_, last = scenario.run()
+    assert cluster.await_state("finished")["saved_tick"] == last["tick"]
+    seam = 1 << 20
+    for window in [
+        WHOLE,
+        {**WHOLE, "step": 7},
+        {"x": seam - 1000, "y": seam - 1000, "width": 5000, "height": 5000, "step": 100},
+        {"x": seam - 1, "y": seam - 63, "width": 2, "height": 129},
+        {"x": seam, "y": seam, "width": 1, "height": 1},
+        {"x": 0, "y": 0, "width": 64, "height": 64},
+    ]:
+        for cells in (cells_as_json, cells_as_npy):
+            tick, rows = cells(cluster.gateway, **window)
+            assert (tick, sorted(rows)) == (last["tick"], within(last["rows"], **window)), window
+
+
+def test_min_tick_waits(up, tmp_path):
+    cluster = up(steady_fire(ticks=100_000, radius=20).write(tmp_path), 2, tick_ms=20)
+    wanted = cluster.await_tick(0)["tick"] + 50
+    assert cells_as_json(cluster.gateway, min_tick=wanted, **WHOLE)[0] >= wanted
