@@ -10,4 +10,4 @@ find_library(MSGPUCK libmsgpuck.a REQUIRED)
 add_library(tickgrid_dependencies INTERFACE)
 target_link_libraries(tickgrid_dependencies INTERFACE
   Boost::json Boost::url OpenSSL::SSL Threads::Threads fmt::fmt-header-only ${MSGPUCK})
-target_link_options(tickgrid_dependencies INTERFACE -static-libstdc++ -static-libgcc)
+target_link_options(tickgrid_dependencies INTERFACE -static-libstdc++ -static-libgcc -Wl,--build-id)

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -58,7 +59,10 @@ class Host {
   /// For a handler on context() that has called the machine: it is advanced, and its effects are carried out, before
   /// the thread sleeps again.
   void wake();
-  /// The process's, the host's and the running machine's metrics, in Prometheus's text format.
+  /// For any thread. Runs `task` on the machine's thread, then does as wake() does.
+  void post(std::function<void()> task);
+  /// For the machine's thread. The process's, the host's and the running machine's metrics, in Prometheus's text
+  /// format.
   std::string metrics() const;
 
  private:

@@ -15,6 +15,9 @@ void name_process(std::string_view role, u32 id);
 /// For any thread. It never waits for stderr: if that falls far behind, lines are dropped, and a later line says so.
 void write_log(Note::Level level, std::string_view event, std::string_view text);
 
+/// For what an outsider can cause at will: at most one line for each event in five seconds, which counts the others.
+void write_log_sparingly(Note::Level level, std::string_view event, std::string_view text);
+
 /// Waits, though not for long, until every line is written. It also happens at a normal exit.
 void flush_log();
 

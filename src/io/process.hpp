@@ -1,7 +1,9 @@
 // This process, as the operating system sees it.
 #pragma once
 
+#include <functional>
 #include <string>
+#include <thread>
 
 #include "base/basics.hpp"
 
@@ -18,6 +20,9 @@ void tune_allocator();
 
 /// Raises the limit on open files as far as is allowed. A Host does it for itself.
 void raise_descriptor_limit();
+
+/// Starts a thread to which no signal is ever delivered.
+std::thread start_background_thread(std::function<void()> work);
 
 /// The linker's hash of this executable, in hex. It covers the models.
 const std::string& build_id();

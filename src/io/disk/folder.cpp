@@ -1,0 +1,110 @@
+#include "io/disk/folder.hpp"
+
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kTemporaryPrefix = ".partial-";
+constexpr std::size_t kBlockBytes = 4 * KiB;
+/// The most that one thread has queued at the disk, and so the most that etcd's fsync can find ahead of it.
+constexpr std::size_t kStrideBytes = 1 * MiB;
+
+Descriptor create_and_lock(const fs::path& path) try {
+  if (fs::create_directories(path)) {
+    for (fs::path inner = fs::canonical(path); inner.has_relative_path(); inner = inner.parent_path()) {
+      if (::access(inner.parent_path().c_str(), W_OK) == 0) Descriptor(inner.parent_path(), O_DIRECTORY).sync();
+    }
+  }
+  Descriptor folder(path, O_DIRECTORY);
+  if (::flock(folder.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw UserError(fmt::format("{}: another process is using this folder; give each store its own", path.string()));
+  }
+  return folder;
+} catch (const std::system_error& error) {
+  throw UserError(fmt::format("{}: {}; give a folder that can be written", path.string(), error.code().message()));
+}
+
+void write_all(const Descriptor& file, std::span<const std::byte> bytes) {
+  while (!bytes.empty()) bytes = bytes.subspan(or_throw(::write(file.number(), bytes.data(), bytes.size()), "write"));
+}
+
+/// Past the page cache where the file system allows it, which takes whole blocks from aligned memory.
+void write_contents(const Descriptor& file, std::span<const std::byte> bytes) {
+  if (bytes.size() < kBlockBytes || ::fcntl(file.number(), F_SETFL, O_DIRECT) != 0) return write_all(file, bytes);
+
+  struct alignas(kBlockBytes) Stride : std::array<std::byte, kStrideBytes> {};
+  thread_local const auto stride = std::make_unique<Stride>();
+  for (std::size_t done = 0; done < bytes.size(); done += kStrideBytes) {
+    const std::size_t size = std::min(kStrideBytes, bytes.size() - done);
+    const std::size_t padding = -size % kBlockBytes;
+    std::memcpy(stride->data(), &bytes[done], size);
+    std::memset(stride->data() + size, 0, padding);
+    write_all(file, {stride->data(), size + padding});
+  }
+  or_throw(::ftruncate(file.number(), static_cast<off_t>(bytes.size())), "ftruncate");
+}
+
+}  // namespace
+
+Folder::Folder(fs::path path) : path_(std::move(path)), folder_(create_and_lock(path_)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    if (entry.path().filename().string().starts_with(kTemporaryPrefix)) fs::remove(entry);
+  }
+  // A process that died between a rename and its sync left a file that will now be taken for durable.
+  folder_.sync();
+}
+
+std::vector<std::string> Folder::files() const {
+  std::vector<std::string> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    std::string name = entry.path().filename();
+    if (entry.is_regular_file() && !name.starts_with('.')) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+void Folder::write(const std::string& file, std::span<const std::byte> bytes) {
+  const fs::path target = path_of(file);
+  const fs::path temporary = path_ / fmt::format("{}{}", kTemporaryPrefix, next_temporary_++);
+  try {
+    const Descriptor contents(temporary, O_WRONLY | O_CREAT);
+    write_contents(contents, bytes);
+    contents.sync();
+    or_throw(::rename(temporary.c_str(), target.c_str()), "rename");
+  } catch (const std::system_error&) {
+    ::unlink(temporary.c_str());
+    throw;
+  }
+  Descriptor(path_, O_DIRECTORY).sync();
+}
+
+Bytes Folder::read(const std::string& file) const {
+  const Descriptor contents(path_of(file), O_RDONLY);
+  struct stat status {};
+  or_throw(::fstat(contents.number(), &status), "fstat");
+  Buffer buffer;
+  for (std::span missing(buffer.extend(status.st_size), status.st_size); !missing.empty();) {
+    const ssize_t count = or_throw(::read(contents.number(), missing.data(), missing.size()), "read");
+    if (count == 0) throw std::system_error(EIO, std::generic_category(), "read");
+    missing = missing.subspan(count);
+  }
+  return buffer.share();
+}
+
+void Folder::remove(const std::string& file) { or_throw(::unlink(path_of(file).c_str()), "unlink"); }
+
+fs::path Folder::path_of(const std::string& file) const {
+  if (file.empty() || file.starts_with('.') || file.find('/') != std::string::npos) {
+    throw std::system_error(EINVAL, std::generic_category(), "its name");
+  }
+  return path_ / file;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,17 @@
+// A Transaction in the words of etcd's JSON gateway. See docs/formats.md.
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "protocol/machine.hpp"
+
+namespace tickgrid {
+
+/// Both branches write, because etcd 3.4 can answer a transaction that only reads from a stale copy.
+std::string transaction_request(const Transaction& transaction, const std::string& prefix);
+
+/// Nothing if the answer is not one to this request.
+std::optional<TransactionResult> transaction_result(const Transaction& transaction, const std::string& prefix,
+                                                    const boost::json::object& answer);
+
+}  // namespace tickgrid

@@ -1,0 +1,152 @@
+#include "io/links/inbound.hpp"
+
+#include <boost/asio/post.hpp>
+
+namespace tickgrid {
+namespace {
+
+constexpr std::size_t kMostStrangers = 4096;
+/// Strangers get one part in this many of the thread, after a first burst. Those who prove to be members go free.
+constexpr int kStrangersShare = 10;
+constexpr Duration kStrangersBurst = 1s;
+
+std::string remote_address(const Tcp::socket& socket) {
+  ErrorCode gone;
+  const Tcp::endpoint endpoint = socket.remote_endpoint(gone);
+  return join_address({endpoint.address().to_string(), endpoint.port()});
+}
+
+}  // namespace
+
+/// Handlers hold it weakly, so that erasing it from its list closes it.
+struct Inbound::Connection {
+  explicit Connection(Tcp::socket accepted)
+      : socket(std::move(accepted)), delay(socket.get_executor()), peer(remote_address(socket)) {}
+
+  Tcp::socket socket;
+  asio::steady_timer delay;
+  std::unique_ptr<Channel> channel;
+  Connections::iterator place;
+  Instant accepted_at = clock_now();
+  Duration charged{};
+  HelloReader hello;
+
+  bool member = false;
+  Address peer;  ///< where it dialled from, until its hello says where it listens
+  Lane lane = Lane::control;
+  MessageReader messages;
+};
+
+Inbound::Inbound(LinkCommon& common, Listener& listener) : common_(common) {
+  listener.accept([this](Tcp::socket socket) {
+    accept(std::move(socket));
+    return strangers_paid_until_ - clock_now();
+  });
+}
+
+void Inbound::turn_away_late_strangers(Instant now) {
+  while (!strangers_.empty() && now - strangers_.front()->accepted_at > kGreetingTimeout) strangers_.pop_front();
+}
+
+void Inbound::accept(Tcp::socket socket) {
+  if (strangers_.size() == kMostStrangers) strangers_.pop_front();
+  tune_accepted(socket);
+  Connection& stranger = *strangers_.emplace_back(std::make_shared<Connection>(std::move(socket)));
+  stranger.place = std::prev(strangers_.end());
+  stranger.channel = common_.make_channel(stranger.socket, Channel::End::listener);
+  serve(stranger);
+}
+
+void Inbound::serve(Connection& connection) {
+  const auto again = [this, weak = std::weak_ptr(*connection.place)](auto... /*error*/) {
+    if (const auto alive = weak.lock()) serve(*alive);
+  };
+  const Instant began = clock_now();
+  if (!connection.member && began < strangers_paid_until_) {
+    connection.delay.expires_at(strangers_paid_until_ + (began - connection.accepted_at));
+    return connection.delay.async_wait(again);
+  }
+  try {
+    const bool more = connection.member ? receive(connection) : greet(connection);
+    more ? asio::post(common_.context, again) : connection.socket.async_wait(Tcp::socket::wait_read, again);
+    if (!connection.member) charge(connection, began);
+  } catch (const LinkError& error) {
+    if (const auto* refusal = dynamic_cast<const Refusal*>(&error)) {
+      common_.note_refusal("from", connection.peer, *refusal);
+    }
+    if (!connection.member) charge(connection, began);
+    (connection.member ? members_ : strangers_).erase(connection.place);
+  }
+}
+
+void Inbound::charge(Connection& stranger, Instant since) {
+  const Instant now = clock_now();
+  const Duration price = (now - since) * kStrangersShare;
+  strangers_paid_until_ = std::max(strangers_paid_until_, now - kStrangersBurst * kStrangersShare) + price;
+  stranger.charged += price;
+}
+
+/// Whether there may be more to read.
+bool Inbound::greet(Connection& stranger) {
+  const Channel::Transfer transfer = stranger.channel->read(overflow_, {});
+  std::span<const std::byte> bytes(overflow_.data(), transfer.bytes);
+  if (const std::optional<Hello> theirs = stranger.hello.feed(bytes)) {
+    admit(stranger, *theirs);
+    copy_in(stranger, bytes);
+  }
+  return !transfer.blocked;
+}
+
+void Inbound::admit(Connection& stranger, const Hello& theirs) {
+  // Even one who is about to be refused gets the answer, from which it can tell why.
+  Hello ours = common_.self;
+  ours.lane = theirs.lane;
+  std::string line = hello_line(ours);
+  const iovec piece{line.data(), line.size()};
+  stranger.channel->write({&piece, 1});
+
+  if (!theirs.address.empty()) stranger.peer = theirs.address;
+  require_alike(ours, theirs);
+  stranger.member = true;
+  stranger.lane = theirs.lane;
+  members_.splice(members_.end(), strangers_, stranger.place);
+  strangers_paid_until_ -= stranger.charged;
+}
+
+/// Whether there may be more to read.
+bool Inbound::receive(Connection& member) {
+  for (std::size_t total = 0; total < kTurnBytes;) {
+    std::span<std::byte> space = member.messages.space();
+    const bool rest_fits = space.size() <= kTurnBytes;
+    if (!rest_fits) space = space.first(kTurnBytes);
+    const Channel::Transfer transfer =
+        member.channel->read(space, std::span(overflow_).first(rest_fits ? overflow_.size() : 0));
+    const std::size_t direct = std::min(transfer.bytes, space.size());
+    take(member, direct);
+    copy_in(member, std::span(overflow_).first(transfer.bytes - direct));
+    if (transfer.blocked) return false;
+    total += transfer.bytes;
+  }
+  return true;
+}
+
+void Inbound::copy_in(Connection& member, std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const std::span<std::byte> space = member.messages.space();
+    const std::size_t count = std::min(space.size(), bytes.size());
+    std::memcpy(space.data(), bytes.data(), count);
+    bytes = bytes.subspan(count);
+    take(member, count);
+  }
+}
+
+void Inbound::take(Connection& member, std::size_t count) {
+  LaneCounts& counts = common_.lanes.at(raw(member.lane));
+  counts.received_bytes += count;
+  if (std::optional<Message> message = member.messages.filled(count)) {
+    ++counts.received_messages;
+    common_.events.emplace_back(Received{member.peer, std::move(*message)});
+  }
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "io/links/common.hpp"
+
+namespace tickgrid {
+
+/// The connections that others have made to this process. Each is a stranger until its hello has been accepted, and
+/// strangers are bounded in number, in age, and in their share of the thread.
+class Inbound {
+ public:
+  Inbound(LinkCommon& common, Listener& listener);
+
+  /// To be called every second or so.
+  void turn_away_late_strangers(Instant now);
+
+  std::size_t members() const { return members_.size(); }
+
+ private:
+  struct Connection;
+  using Connections = std::list<std::shared_ptr<Connection>>;
+
+  void accept(Tcp::socket socket);
+  void serve(Connection& connection);
+  bool greet(Connection& stranger);
+  void admit(Connection& stranger, const Hello& theirs);
+  bool receive(Connection& member);
+  void copy_in(Connection& member, std::span<const std::byte> bytes);
+  void take(Connection& member, std::size_t count);
+  void charge(Connection& stranger, Instant since);
+
+  LinkCommon& common_;
+  Connections strangers_;  ///< oldest first
+  Connections members_;
+  /// Time spent on strangers pushes this ahead, and they are not served until the clock has caught up with it.
+  Instant strangers_paid_until_;
+  /// For what follows the message being read. Short, because the start of the next body is copied out of it.
+  std::array<std::byte, 16 * KiB> overflow_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,35 @@
+// All of a process's links. They turn Sends into bytes, and bytes into Received and LinkBroken.
+#pragma once
+
+#include <map>
+
+#include "io/host.hpp"
+#include "io/links/inbound.hpp"
+#include "io/links/outbound.hpp"
+#include "io/metrics.hpp"
+
+namespace tickgrid {
+
+class Links {
+ public:
+  Links(asio::io_context& context, std::vector<Event>& events, const HostOptions& options);
+
+  const Address& address() const { return common_.self.address; }
+
+  /// Writes at once what it can: a system call for each link, the urgent lanes first.
+  void send(std::vector<Send> sends);
+  bool sending() const;
+
+  void add_metrics(MetricsPage& page) const;
+
+ private:
+  void sweep();
+
+  Listener listener_;
+  LinkCommon common_;
+  Inbound inbound_;
+  std::array<std::map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
+  asio::steady_timer sweep_timer_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "io/links/common.hpp"
+
+namespace tickgrid {
+
+/// One lane to one peer. It dials whenever it has something to send and no connection, and reports each failure as a
+/// LinkBroken, with which all that was waiting is dropped.
+class Outbound : public std::enable_shared_from_this<Outbound> {
+ public:
+  Outbound(LinkCommon& common, Address peer, Lane lane);
+
+  /// Nothing is written until flush().
+  void push(Message message, Instant now);
+  void flush();
+
+  bool connected() const { return channel_ != nullptr; }
+  /// Whether it has anything that the kernel has not taken yet.
+  bool sending() const { return !outbox_.empty() || write_scheduled_; }
+  u64 held_bytes() const { return outbox_.held_bytes(); }
+  Instant last_used() const { return last_used_; }
+
+ private:
+  /// Makes a handler that does nothing if the link is gone or has broken since, and breaks it on a LinkError.
+  template <class Step>
+  auto in_this_attempt(Step step);
+
+  void dial();
+  void connect(const Tcp::endpoint& endpoint);
+  void greet();
+  void time_out_after(Duration timeout);
+  void watch();
+  bool read_answer();
+  void write();
+  void fail(const LinkError& error);
+
+  LinkCommon& common_;
+  const Address peer_;
+  const Lane lane_;
+  Outbox outbox_;
+  Instant last_used_;
+
+  u64 attempt_ = 0;
+  bool attempting_ = false;
+  Instant next_dial_;
+  asio::steady_timer timer_;
+  Tcp::socket socket_;
+  std::unique_ptr<Channel> channel_;
+  std::optional<HelloReader> answer_;  ///< until the peer's hello has come
+  bool write_scheduled_ = false;
+};
+
+}  // namespace tickgrid

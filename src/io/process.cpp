@@ -1,0 +1,114 @@
+#include "io/process.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <link.h>
+#include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <sstream>
+
+#include "base/bytes.hpp"
+#include "io/metrics.hpp"
+
+namespace tickgrid {
+namespace {
+
+const auto started = std::chrono::system_clock::now();
+
+std::string find_build_id(std::span<const std::byte> notes) {
+  const auto padded = [](std::size_t size) { return (size + 3) / 4 * 4; };
+  for (std::size_t at = 0; at + sizeof(Elf64_Nhdr) <= notes.size();) {
+    const auto note = read_value<Elf64_Nhdr>(&notes[at]);
+    at += sizeof note + padded(note.n_namesz);
+    if (note.n_type == NT_GNU_BUILD_ID) return fmt::format("{:02x}", fmt::join(notes.subspan(at, note.n_descsz), ""));
+    at += padded(note.n_descsz);
+  }
+  return {};
+}
+
+std::string read_build_id() {
+  dl_phdr_info executable{};
+  const auto take_first = [](dl_phdr_info* object, std::size_t, void* first) {
+    *static_cast<dl_phdr_info*>(first) = *object;
+    return 1;
+  };
+  ::dl_iterate_phdr(take_first, &executable);
+  for (const Elf64_Phdr& segment : std::span(executable.dlpi_phdr, executable.dlpi_phnum)) {
+    if (segment.p_type != PT_NOTE) continue;
+    const auto* start = reinterpret_cast<const std::byte*>(executable.dlpi_addr + segment.p_vaddr);
+    if (std::string id = find_build_id({start, segment.p_memsz}); !id.empty()) return id;
+  }
+  throw Violation("this program has no build id: link it with -Wl,--build-id");
+}
+
+rlimit descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit;
+}
+
+double open_descriptors() {
+  std::error_code ignored;
+  return static_cast<double>(std::distance(std::filesystem::directory_iterator("/proc/self/fd", ignored), {}));
+}
+
+double in_seconds(timeval time) { return static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_usec); }
+
+}  // namespace
+
+u64 resident_bytes() {
+  static const int statm = ::open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> text{};
+  ensure(::pread(statm, text.data(), text.size() - 1, 0) > 0, "cannot read /proc/self/statm");
+  u64 mapped_pages = 0;
+  u64 resident_pages = 0;
+  std::istringstream(text.data()) >> mapped_pages >> resident_pages;
+  return resident_pages * ::getpagesize();
+}
+
+void tune_allocator() {
+  ::mallopt(M_MMAP_THRESHOLD, 16 * MiB);
+  ::mallopt(M_TRIM_THRESHOLD, 16 * MiB);
+}
+
+void raise_descriptor_limit() {
+  rlimit limit = descriptor_limit();
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::thread start_background_thread(std::function<void()> work) {
+  sigset_t all;
+  sigset_t before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread thread(std::move(work));
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+const std::string& build_id() {
+  static const std::string id = read_build_id();
+  return id;
+}
+
+void add_process_metrics(MetricsPage& page) {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  page.counter("process_cpu_seconds_total", "User and system time.",
+               in_seconds(usage.ru_utime) + in_seconds(usage.ru_stime));
+  page.counter("process_page_faults_total", "Minor and major page faults.",
+               static_cast<double>(usage.ru_minflt + usage.ru_majflt));
+  page.gauge("process_resident_memory_bytes", "Resident size.", static_cast<double>(resident_bytes()));
+  page.gauge("process_open_fds", "Open descriptors.", open_descriptors());
+  page.gauge("process_max_fds", "The limit on open descriptors.", static_cast<double>(descriptor_limit().rlim_cur));
+  page.gauge("process_start_time_seconds", "When the process started, since the Unix epoch.",
+             std::chrono::duration<double>(started.time_since_epoch()).count());
+  page.gauge("tickgrid_build_info", "Always 1.", 1, label("build", build_id()));
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,24 @@
+// For fault tests: TICKGRID_STRIKE="EVENT[:NTH]:kill|stop" has a process send itself SIGKILL or SIGSTOP at an exact
+// step of the protocol, which is the NTH time (by default the first) that its machine notes EVENT at any level.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/basics.hpp"
+
+namespace tickgrid {
+
+struct Strike {
+  std::string event;
+  u64 nth = 1;
+  int signal = 0;
+};
+
+/// Throws a UserError.
+Strike parse_strike(std::string_view text);
+
+std::optional<Strike> strike_from_environment();
+
+}  // namespace tickgrid
