@@ -1,0 +1,188 @@
+// Against real members of etcd.
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <boost/algorithm/string/split.hpp>
+#include <csignal>
+
+#include "io/sockets.hpp"
+#include "unit/io/harness.hpp"
+
+namespace tickgrid {
+namespace {
+
+using Outcome = TransactionResult::Outcome;
+
+bool eventually(auto holds) {
+  for (const Instant deadline = clock_now() + kTestTimeout; clock_now() < deadline; std::this_thread::sleep_for(20ms)) {
+    if (holds()) return true;
+  }
+  return false;
+}
+
+bool etcd_accepts(auto call) {
+  try {
+    call();
+    return true;
+  } catch (const EtcdError&) {
+    return false;
+  }
+}
+
+class EtcdCluster {
+ public:
+  explicit EtcdCluster(std::size_t size, bool tls = false) : scheme_(tls ? "https" : "http") {
+    if (tls) options_.credentials = folder_.add_credentials();
+    for (std::size_t i = 0; i < size; ++i) plan_member();
+    for (std::size_t i = 0; i < size; ++i) start(i, "new");
+    EXPECT_TRUE(eventually([this] { return EtcdAdmin(options_).healthy(); }));
+  }
+
+  ~EtcdCluster() {
+    for (const pid_t process : processes_) {
+      ::kill(process, SIGKILL);
+      ::waitpid(process, nullptr, 0);
+    }
+  }
+
+  const EtcdOptions& options() const { return options_; }
+  void signal(std::size_t member, int number) { ::kill(processes_.at(member), number); }
+
+  /// Returns its peer URL.
+  std::string plan_member() {
+    options_.endpoints.push_back(free_address());
+    return peer_urls_.emplace_back(fmt::format("{}://{}", scheme_, free_address()));
+  }
+
+  void start(std::size_t member, std::string_view state) {
+    std::string command = fmt::format(
+        "etcd --name=m{0} --data-dir={1}/m{0} --listen-client-urls={2}://{3} --advertise-client-urls={2}://{3} "
+        "--listen-peer-urls={4} --initial-advertise-peer-urls={4} --initial-cluster-state={5} --logger=zap "
+        "--log-level=fatal --heartbeat-interval=50 --election-timeout=300 --initial-cluster=",
+        member, folder_.path().string(), scheme_, options_.endpoints.at(member), peer_urls_.at(member), state);
+    for (std::size_t i = 0; i < peer_urls_.size(); ++i) command += fmt::format("m{}={},", i, peer_urls_[i]);
+    command.pop_back();
+    for (const char* side : {"", "peer-"}) {
+      if (const auto& tls = options_.credentials) {
+        command += fmt::format(" --{0}client-cert-auth --{0}trusted-ca-file={1} --{0}cert-file={2} --{0}key-file={3}",
+                               side, tls->authority.string(), tls->certificate.string(), tls->key.string());
+      }
+    }
+    std::vector<std::string> words;
+    boost::split(words, command, [](char c) { return c == ' '; });
+    std::vector<char*> arguments(words.size() + 1);
+    std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+    pid_t process = 0;
+    ensure(::posix_spawnp(&process, "etcd", nullptr, nullptr, arguments.data(), environ) == 0, "etcd is not installed");
+    processes_.push_back(process);
+  }
+
+ private:
+  TemporaryFolder folder_;
+  std::string scheme_;
+  EtcdOptions options_;
+  std::vector<std::string> peer_urls_;
+  std::vector<pid_t> processes_;
+};
+
+TransactionResult transact_once(Puppet& client, const Transaction& transaction) {
+  client.act([=](Effects& effects) { effects.transactions.push_back(transaction); });
+  return client.next<TransactionResult>();
+}
+
+/// As a coordinator would. On a loaded machine even a first try may be refused, by its own repeat.
+TransactionResult transact(Puppet& client, const Transaction& transaction) {
+  TransactionResult result;
+  EXPECT_TRUE(eventually([&] { return (result = transact_once(client, transaction)).outcome != Outcome::unknown; }));
+  return result;
+}
+
+TEST(Etcd, ATransactionAppliesOnlyOnTheExpectedHead) {
+  const EtcdCluster etcd(1);
+  Puppet client({.etcd = etcd.options()});
+  const std::string binary(patterned(1000).text());
+
+  auto result = transact(client, {.id = 5, .read_all = true});
+  EXPECT_EQ(result.id, 5);
+  EXPECT_EQ(result.outcome, Outcome::applied);
+  EXPECT_EQ(result.head, std::nullopt);
+  EXPECT_TRUE(result.contents.empty());
+
+  EXPECT_EQ(transact(client, {.puts = {{"head", "a"}, {"log/1", "1"}, {"log/2", ""}, {"log/3", binary}}}).head, "a");
+  for (const std::optional<std::string>& wrong : {std::optional<std::string>(), {""}, {"b"}}) {
+    result = transact(client, {.expected_head = wrong, .puts = {{"head", "x"}}, .delete_ranges = {{"log/", "log0"}}});
+    EXPECT_EQ(result.outcome, Outcome::refused);
+    EXPECT_EQ(result.head, "a");
+  }
+  result = transact(client, {0, "a", {{"head", "bb"}}, {{"log/", "log/2"}}, true});
+  EXPECT_EQ(result.contents, (std::map<std::string, std::string>{{"head", "bb"}, {"log/2", ""}, {"log/3", binary}}));
+
+  EtcdOptions elsewhere = etcd.options();
+  elsewhere.prefix = "/another/";
+  Puppet neighbour({.etcd = elsewhere});
+  EXPECT_TRUE(transact(neighbour, {.read_all = true}).contents.empty());
+}
+
+TEST(Etcd, ReadsBackMoreThanOneRequestCouldHold) {
+  const EtcdCluster etcd(1);
+  Puppet client({.etcd = etcd.options()});
+  const std::string value(patterned(MiB).text());
+  std::optional<std::string> head;
+  for (int i = 0; i < 10; ++i) {
+    head = transact(client, {0, head, {{"head", std::to_string(i)}, {std::to_string(i), value}}}).head;
+  }
+  const TransactionResult result = transact(client, {.read_all = true});
+  EXPECT_EQ(result.contents.size(), 11);
+  EXPECT_TRUE(result.contents.at("9") == value);
+}
+
+TEST(Etcd, CarriesOnWithoutAnyOneMemberAndKnowsNothingWithoutAQuorum) {
+  EtcdCluster etcd(3);
+  Puppet client({.etcd = etcd.options()});
+  std::optional<std::string> head;
+  for (std::size_t member = 0; member < 3; ++member) {
+    etcd.signal(member, SIGSTOP);
+    head = transact(client, {0, head, {{"head", std::to_string(member)}}}).head;
+    EXPECT_EQ(head, std::to_string(member));
+    etcd.signal(member, SIGCONT);
+  }
+  etcd.signal(0, SIGKILL);
+  etcd.signal(1, SIGKILL);
+  EXPECT_EQ(transact_once(client, {.expected_head = "not the head"}).outcome, Outcome::unknown);
+  EXPECT_FALSE(EtcdAdmin(etcd.options(), 200ms).healthy());
+}
+
+TEST(Etcd, TakesOurCertificatesAndNoOthers) {
+  const EtcdCluster etcd(2, true);
+  Puppet client({.etcd = etcd.options()});
+  EXPECT_EQ(transact(client, {.puts = {{"head", "a"}}}).head, "a");
+
+  const TemporaryFolder folder;
+  EtcdOptions impostor = etcd.options();
+  impostor.credentials = folder.add_credentials();
+  EXPECT_FALSE(EtcdAdmin(impostor).healthy());
+  impostor.credentials->authority = etcd.options().credentials->authority;
+  EXPECT_FALSE(EtcdAdmin(impostor).healthy());
+}
+
+TEST(Etcd, AMemberJoinsAsALearner) {
+  EtcdCluster etcd(1);
+  const EtcdAdmin admin(etcd.options());
+  const std::string peer_url = etcd.plan_member();
+  const std::vector<EtcdMember> members = admin.add_learner(peer_url);
+  const auto learner = std::ranges::find_if(members, &EtcdMember::learner);
+  ASSERT_NE(learner, members.end());
+  EXPECT_EQ(learner->peer_urls, std::vector{peer_url});
+
+  etcd.start(1, "existing");
+  EXPECT_TRUE(eventually([&] { return etcd_accepts([&] { admin.promote(learner->id); }); }));
+  EXPECT_TRUE(std::ranges::none_of(admin.members(), &EtcdMember::learner));
+
+  EXPECT_THROW(admin.remove(learner->id + 1), EtcdError);
+  EXPECT_TRUE(eventually([&] { return etcd_accepts([&] { admin.remove(learner->id); }); }));
+  EXPECT_EQ(admin.members().size(), 1);
+}
+
+}  // namespace
+}  // namespace tickgrid

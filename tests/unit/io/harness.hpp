@@ -1,0 +1,93 @@
+// Real hosts in the test's own process, each on its own thread.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "io/host.hpp"
+
+namespace tickgrid {
+
+/// Only a failing test waits this long.
+inline constexpr Duration kTestTimeout = 30s;
+
+/// A host whose machine does what the test says, and keeps its events for the test to look at.
+class Puppet : private Machine {
+ public:
+  explicit Puppet(HostOptions options = {});
+  ~Puppet() override;
+
+  const Address& address() const { return host_.address(); }
+  Host& host() { return host_; }
+
+  /// Runs on the host's thread, which does nothing else meanwhile.
+  void act(std::function<void(Effects&)> action);
+  void send(const Address& to, Lane lane, Message message);
+
+  /// Throws if no event comes.
+  Event next_event();
+  template <class Expected>
+  Expected next() {
+    return std::get<Expected>(next_event());
+  }
+  template <class Expected>
+  Expected next_message() {
+    return std::get<Expected>(next<Received>().message);
+  }
+  bool has_events();
+
+  /// The value of one sample on its metrics page.
+  double metric(const std::string& sample);
+
+ private:
+  void handle(Instant now, Event event) override;
+  Instant advance(Instant /*now*/) override { return kNever; }
+  std::vector<Reading> readings() const override { return {{"tickgrid_puppet_strings", "Always 4.", 4}}; }
+
+  Host host_;
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  std::deque<Event> events_;
+  std::thread thread_;
+};
+
+class TemporaryFolder {
+ public:
+  TemporaryFolder();
+  ~TemporaryFolder() { std::filesystem::remove_all(path_); }
+
+  const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path add_file(const std::string& name, std::string_view contents) const;
+  /// For a machine on loopback, from a new authority.
+  Credentials add_credentials() const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+/// A blocking connection that says whatever the test likes.
+class Stranger {
+ public:
+  explicit Stranger(const Address& address);
+  Stranger(const Stranger&) = delete;
+  ~Stranger();
+
+  void say(std::string_view bytes) const;
+  /// Everything that comes before the other end hangs up.
+  std::string listen() const;
+
+ private:
+  int socket_;
+};
+
+/// On loopback, where nobody listens just now.
+Address free_address();
+
+/// Bytes that depend on their place and on the seed.
+Bytes patterned(std::size_t size, u64 seed = 0);
+
+}  // namespace tickgrid

@@ -1,0 +1,191 @@
+#include <future>
+
+#include "base/hash.hpp"
+#include "io/links/wire.hpp"
+#include "io/process.hpp"
+#include "io/sockets.hpp"
+#include "unit/io/harness.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Each test runs in the clear and with TLS.
+class LinksTest : public testing::TestWithParam<bool> {
+ protected:
+  HostOptions options(Address listen = "127.0.0.1:0") const {
+    return {.listen = std::move(listen), .credentials = GetParam() ? std::optional(credentials_) : std::nullopt};
+  }
+
+  TemporaryFolder folder_;
+  Credentials credentials_ = folder_.add_credentials();
+};
+
+INSTANTIATE_TEST_SUITE_P(, LinksTest, testing::Bool(), [](const auto& test) { return test.param ? "tls" : "plain"; });
+
+void expect_link_works(Puppet& from, Puppet& to) {
+  from.send(to.address(), Lane::control, Receipt{.tick = 7});
+  const auto received = to.next<Received>();
+  EXPECT_EQ(received.from, from.address());
+  EXPECT_EQ(std::get<Receipt>(received.message).tick, 7);
+}
+
+void expect_refusal_on_both_sides(Puppet& from, Puppet& to) {
+  from.send(to.address(), Lane::control, Receipt{});
+  EXPECT_EQ(from.next<LinkBroken>().peer, to.address());
+  EXPECT_EQ(from.metric("tickgrid_link_refusals_total"), 1);
+  EXPECT_EQ(to.metric("tickgrid_link_refusals_total"), 1);
+  EXPECT_FALSE(to.has_events());
+}
+
+TEST_P(LinksTest, MessagesOfEverySizeArriveWholeAndInOrder) {
+  Puppet sender(options());
+  Puppet receiver(options());
+  std::vector<std::size_t> sizes{0, 1, 16 * KiB - 1, 16 * KiB, 20 * MiB, 0};
+  for (u64 i = 0; i < 1000; ++i) sizes.push_back(hash_pair(i, 0) % (u64{2} << i % 18));
+  for (const Lane lane : {Lane::tick, Lane::bulk}) {
+    sender.act([&](Effects& effects) {
+      for (u32 i = 0; i < sizes.size(); ++i) {
+        effects.send(receiver.address(), lane, Frame{.sequence = i, .parcels = patterned(sizes[i], i)});
+      }
+    });
+    for (u32 i = 0; i < sizes.size(); ++i) {
+      const auto frame = receiver.next_message<Frame>();
+      ASSERT_EQ(frame.sequence, i);
+      ASSERT_TRUE(frame.parcels.text() == patterned(sizes[i], i).text()) << i;
+      ASSERT_EQ(reinterpret_cast<std::uintptr_t>(frame.parcels.data()) % 16, 0);
+    }
+  }
+  EXPECT_FALSE(sender.has_events());
+}
+
+TEST_P(LinksTest, AProcessCanSendToItself) {
+  Puppet alone(options());
+  expect_link_works(alone, alone);
+}
+
+TEST_P(LinksTest, AHostMayBeNamed) {
+  Puppet sender(options());
+  Puppet receiver(options("localhost:0"));
+  EXPECT_TRUE(receiver.address().starts_with("localhost:"));
+  expect_link_works(sender, receiver);
+}
+
+TEST_P(LinksTest, AnIdleLinkBreaksWithItsPeerAndIsMadeAgain) {
+  Puppet sender(options());
+  std::optional<Puppet> receiver(std::in_place, options());
+  const Address address = receiver->address();
+  expect_link_works(sender, *receiver);
+  receiver.reset();
+  EXPECT_EQ(sender.next<LinkBroken>().peer, address);
+  receiver.emplace(options(address));
+  expect_link_works(sender, *receiver);
+}
+
+TEST_P(LinksTest, APeerThatStopsReadingForASecondLosesNothing) {
+  Puppet sender(options());
+  Puppet receiver(options());
+  receiver.act([](Effects&) { std::this_thread::sleep_for(1s); });
+  sender.send(receiver.address(), Lane::tick, Frame{.parcels = patterned(32 * MiB)});
+  EXPECT_EQ(receiver.next_message<Frame>().parcels.size(), 32 * MiB);
+  EXPECT_FALSE(sender.has_events());
+}
+
+TEST_P(LinksTest, TheLastMessagesLeaveBeforeTheProcessExits) {
+  Puppet receiver(options());
+  Puppet sender(options());
+  expect_link_works(sender, receiver);
+  sender.act([&](Effects& effects) {
+    effects.send(receiver.address(), Lane::control, Receipt{.tick = 9});
+    effects.exit = true;
+  });
+  EXPECT_EQ(receiver.next_message<Receipt>().tick, 9);
+}
+
+TEST_P(LinksTest, AnotherScenarioOrClusterIsRefused) {
+  for (const bool scenario : {true, false}) {
+    HostOptions other = options();
+    other.scenario_fingerprint = scenario ? 1 : 0;
+    other.cluster = scenario ? "" : "another";
+    Puppet sender(other);
+    Puppet receiver(options());
+    expect_refusal_on_both_sides(sender, receiver);
+  }
+}
+
+TEST_P(LinksTest, StrangersHarmNothing) {
+  Puppet sender(options());
+  Puppet receiver(options());
+  std::deque<Stranger> silent;
+  for (int i = 0; i < 200; ++i) silent.emplace_back(receiver.address());
+  for (const Bytes& garbage : {patterned(100'000), Bytes::copy_of("GET / HTTP/1.1\r\n\r\n"),
+                               Bytes::copy_of("tickgrid " + std::string(kMaxHelloBytes, '1'))}) {
+    const Stranger stranger(receiver.address());
+    stranger.say(garbage.text());
+    EXPECT_EQ(stranger.listen().find("tickgrid"), std::string::npos);
+  }
+  expect_link_works(sender, receiver);
+}
+
+TEST(Links, AnotherAuthorityIsRefused) {
+  const TemporaryFolder ours;
+  const TemporaryFolder theirs;
+  const Credentials member = ours.add_credentials();
+  Credentials impostor = theirs.add_credentials();
+  impostor.authority = member.authority;
+  Puppet inside({.credentials = member});
+  Puppet outside({.credentials = impostor});
+  expect_refusal_on_both_sides(outside, inside);
+
+  inside.send(outside.address(), Lane::control, Receipt{});
+  inside.next<LinkBroken>();
+  EXPECT_FALSE(outside.has_events());
+}
+
+TEST(Links, ARightHelloInTheClearGetsNothingFromAHostWithTls) {
+  const TemporaryFolder folder;
+  Puppet secure({.credentials = folder.add_credentials()});
+  Puppet plain;
+  plain.send(secure.address(), Lane::control, Receipt{});
+  plain.next<LinkBroken>();
+  EXPECT_FALSE(secure.has_events());
+}
+
+TEST(Links, AMalformedMessageEndsOnlyItsLink) {
+  Puppet receiver;
+  const Stranger member(receiver.address());
+  member.say(hello_line({.build = build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
+  member.say(std::string_view("\1\0\0\0\0\0\0\0\xc1", 9));
+  EXPECT_TRUE(member.listen().starts_with("tickgrid"));
+  Puppet sender;
+  expect_link_works(sender, receiver);
+}
+
+TEST(Links, APeerOutOfReachIsDialledAtMostTenTimesASecond) {
+  Puppet sender;
+  for (const Address& nowhere : {free_address(), Address("no port")}) {
+    const Instant began = clock_now();
+    for (int i = 0; i < 4; ++i) {
+      sender.send(nowhere, Lane::tick, Receipt{});
+      const auto broken = sender.next<LinkBroken>();
+      EXPECT_EQ(broken.peer, nowhere);
+      EXPECT_EQ(broken.lane, Lane::tick);
+    }
+    EXPECT_GE(clock_now() - began, 300ms);
+  }
+}
+
+TEST(Links, ALinkBreaksRatherThanQueueWithoutBound) {
+  asio::io_context context;
+  const Listener never_reads(context, "127.0.0.1:0");
+  Puppet sender;
+  const Bytes shared = patterned(MiB);
+  sender.act([&](Effects& effects) {
+    for (int i = 0; i < 200; ++i)
+      effects.send(join_address(never_reads.bound()), Lane::control, Frame{.parcels = shared});
+  });
+  sender.next<LinkBroken>();
+  EXPECT_LT(sender.metric("tickgrid_link_waiting_bytes{lane=\"control\"}"), 128.0 * MiB);
+}
+
+}  // namespace
+}  // namespace tickgrid
