@@ -1,0 +1,301 @@
+/* Sealing, cutover, takeover, saving and rollback, for spin. The names are those of src/protocol.
+ *
+ * Two workers each keep a range of their own, and one more range moves between them. In every tick both send it a
+ * message. All that cells remember is the tick in which the one live input reached them. Ticks count from 1 here.
+ *
+ * Whatever was sent stays readable for ever, so every message may be late, repeated or never read. Nothing has a
+ * clock: a standby may take over from a healthy leader, and a leader may roll back with no worker dead. A cutover that
+ * pauses is one whose leader happens to wait before it seals again, so it needs no steps of its own.
+ *
+ * Defining one of the names that start with BUG_ plants a mistake, which test_protocol.py expects to be found.
+ */
+#ifndef TICKS
+#define TICKS 3
+#endif
+#ifndef CUTOVERS
+#define CUTOVERS 1
+#endif
+#ifndef TERMS
+#define TERMS 2
+#endif
+#ifndef INPUTS
+#define INPUTS 1
+#endif
+#ifndef CHECKPOINTS
+#define CHECKPOINTS 1
+#endif
+#define GENERATIONS 2
+#define NONE 0
+
+/* The log, folded. Only one leader writes in a term, so the term stands for the log's end in a compare-and-swap. */
+typedef Schedule {
+  byte term;
+  byte generation;
+  byte horizon;
+  byte replay_through;
+  byte owners; /* bit t: who owns the moving range in tick t */
+  byte input_tick;
+  byte checkpoint_tick;
+  byte saved_tick;
+  byte restarted_after
+}
+
+/* A worker's tick, as its frames and its report tell it. */
+typedef Step {
+  bit done;
+  bit stepped_range;
+  bit next_owner; /* where it sent its message and, if it had it, the range */
+  byte ignited
+}
+
+/* A worker's part of the checkpoint. A store that has synced it loses its disk before it is needed. */
+typedef Chunk {
+  bit holds_range;
+  byte ignited;
+  byte synced /* by how many stores */
+}
+
+Schedule etcd;
+Schedule told[2]; /* what each coordinator has sent to the workers, which is also what it believes */
+Step steps[GENERATIONS * TICKS * 2];
+Chunk chunks[2];
+byte cutovers;
+
+/* What clients have seen. */
+byte highest_published;
+byte acknowledged_input;
+
+#define step(generation, tick, worker) steps[(((generation) - 1) * TICKS + (tick) - 1) * 2 + (worker)]
+#define owner(schedule, tick) ((schedule.owners >> (tick)) & 1)
+#define ticks_from(tick) (((1 << (TICKS + 2)) - 1) >> (tick) << (tick))
+#define larger(a, b) ((a) > (b) -> (a) : (b))
+#define reference(tick) (acknowledged_input <= (tick) -> acknowledged_input : NONE)
+
+inline copy(to, from) {
+  to.term = from.term;
+  to.generation = from.generation;
+  to.horizon = from.horizon;
+  to.replay_through = from.replay_through;
+  to.owners = from.owners;
+  to.input_tick = from.input_tick;
+  to.checkpoint_tick = from.checkpoint_tick;
+  to.saved_tick = from.saved_tick;
+  to.restarted_after = from.restarted_after
+}
+
+/* ---- Coordinators ---- */
+
+#define mine told[me]
+
+#if defined(BUG_NO_FENCING) || defined(BUG_TELL_BEFORE_WRITE)
+#define may_write (mine.term != NONE)
+#else
+#define may_write (mine.term != NONE && mine.term == etcd.term)
+#endif
+
+#ifdef BUG_CUTOVER_IN_SEALED_TICK
+#define cutover_tick mine.horizon
+#else
+#define cutover_tick (mine.horizon + 1)
+#endif
+
+#ifdef BUG_INPUT_IN_REPLAYED_TICK
+#define new_input_tick (mine.horizon + 1)
+#else
+#define new_input_tick (larger(mine.horizon, mine.replay_through) + 1)
+#endif
+
+#ifdef BUG_MANIFEST_ON_MINORITY
+#define QUORUM 1
+#else
+#define QUORUM 2
+#endif
+
+inline write() {
+#ifdef BUG_TELL_BEFORE_WRITE
+  if
+  :: mine.term == etcd.term -> copy(etcd, mine)
+  :: else
+  fi
+#else
+  copy(etcd, mine)
+#endif
+}
+
+inline take_over() {
+  etcd.term++;
+#ifdef BUG_STALE_FIRST_READ
+  mine.term = etcd.term;
+  mine.generation = 1;
+  write();
+#endif
+  copy(mine, etcd)
+}
+
+/* The new table has the range on the other worker, whoever may still be stepping it in the old generation. */
+inline restart() {
+  mine.generation++;
+  mine.replay_through = larger(mine.horizon, mine.replay_through);
+  mine.owners = (owner(mine, mine.saved_tick + 1) -> 0 : ticks_from(0));
+  mine.horizon = mine.saved_tick;
+  mine.restarted_after = mine.saved_tick;
+  mine.checkpoint_tick = NONE;
+  write()
+}
+
+/* An entry seals one more tick, with any of the changes that a tick can bring. */
+inline seal() {
+  if
+  :: cutovers < CUTOVERS && cutover_tick <= TICKS -> cutovers++; mine.owners = mine.owners ^ ticks_from(cutover_tick)
+  :: true
+  fi;
+  if
+  :: INPUTS && acknowledged_input == NONE && new_input_tick <= TICKS ->
+     mine.input_tick = new_input_tick;
+     assert(mine.input_tick > highest_published);
+     acknowledged_input = mine.input_tick
+  :: true
+  fi;
+  if
+  :: CHECKPOINTS && mine.generation == 1 && mine.checkpoint_tick == NONE && mine.horizon + 1 < TICKS ->
+     mine.checkpoint_tick = mine.horizon + 1
+  :: true
+  fi;
+  mine.horizon++;
+  write()
+}
+
+proctype coordinator(bit me) {
+end:
+  do
+  :: d_step { etcd.term < TERMS && etcd.term % 2 == me -> take_over() }
+  :: atomic { may_write && mine.horizon <= TICKS -> seal() }
+  :: d_step { may_write && mine.generation < GENERATIONS -> restart() }
+  :: d_step {
+       may_write && mine.saved_tick < mine.checkpoint_tick && chunks[0].synced >= QUORUM && chunks[1].synced >= QUORUM ->
+       assert(mine.checkpoint_tick <= highest_published);
+       mine.saved_tick = mine.checkpoint_tick;
+       write()
+     }
+  od
+}
+
+/* ---- Workers ---- */
+
+#define IDLE 0
+#define WHOLE 1 /* it holds the state after `tick`, messages included */
+#define AWAITING_MARKER 2
+
+#ifdef BUG_RUN_BEFORE_SEAL
+#define sealed(tick) (view.horizon >= (tick))
+#else
+#define sealed(tick) (view.horizon >= (tick) + 1)
+#endif
+
+#ifdef BUG_SNAPSHOT_BEFORE_MARKER
+#define may_snapshot (phase == AWAITING_MARKER)
+#else
+#define may_snapshot (phase == WHOLE)
+#endif
+
+#define sent step(view.generation, tick, me)
+#define owes_snapshot (tick != NONE && tick == view.checkpoint_tick && !chunks[me].synced)
+#define survives(chunk) (chunk.synced - 1 > 0)
+
+inline load() {
+  tick = view.restarted_after;
+  ignited = NONE;
+  if
+  :: tick != NONE ->
+     assert(survives(chunks[0]) && survives(chunks[1]));
+     assert(chunks[0].holds_range + chunks[1].holds_range == 1);
+     ignited = chunks[me].ignited
+  :: else
+  fi;
+  holds_range = (owner(view, tick + 1) == me);
+  phase = WHOLE
+}
+
+inline hear(bulletin) {
+  if
+  :: bulletin.generation != view.generation -> copy(view, bulletin); load()
+  :: else -> copy(view, bulletin)
+  fi
+}
+
+#define other step(view.generation, tick, 1 - me)
+
+/* Any leader, even a deposed one, may publish a tick from the moment that both reports exist. The real one would halt
+ * the run if the first of these checks failed; here we learn that it never has to. */
+inline publish() {
+  assert(sent.stepped_range + other.stepped_range == 1);
+  assert(sent.ignited == reference(tick) && other.ignited == reference(tick));
+  assert(tick <= highest_published + 1);
+  highest_published = larger(highest_published, tick)
+}
+
+inline step_tick() {
+  tick++;
+  assert(holds_range == (owner(view, tick) == me));
+  ignited = (view.input_tick == tick -> tick : ignited);
+  sent.done = true;
+  sent.stepped_range = holds_range;
+  sent.next_owner = owner(view, tick + 1);
+  sent.ignited = ignited;
+  holds_range = holds_range && sent.next_owner == me;
+  phase = AWAITING_MARKER;
+  if
+  :: other.done -> publish()
+  :: else
+  fi
+}
+
+/* The range's owner in the next tick has the range and both messages, and the other worker has none of them. */
+inline receive(frame) {
+  assert(frame.next_owner == sent.next_owner);
+  assert(frame.stepped_range != sent.stepped_range);
+  holds_range = holds_range || (frame.stepped_range && frame.next_owner == me);
+  phase = WHOLE
+}
+
+/* The highest term wins. A worker hears of later seals only once it is stuck, so it acts on the oldest view it could. */
+#define stuck (phase == WHOLE && tick < TICKS && !sealed(tick + 1))
+#define news(bulletin) (bulletin.term >= view.term && bulletin.horizon > bulletin.restarted_after && \
+                        (bulletin.generation != view.generation || stuck && bulletin.horizon > view.horizon))
+
+proctype worker(bit me) {
+  Schedule view;
+  byte phase = IDLE;
+  byte tick, ignited;
+  bit holds_range;
+end:
+  do
+  :: d_step { news(told[0]) -> hear(told[0]) }
+  :: d_step { news(told[1]) -> hear(told[1]) }
+  :: d_step { phase == WHOLE && tick < TICKS && sealed(tick + 1) && !owes_snapshot -> step_tick() }
+  :: d_step { phase == AWAITING_MARKER && other.done -> receive(other) }
+#ifdef BUG_FRAME_OF_OLD_GENERATION
+  :: d_step { phase == AWAITING_MARKER && step(1, tick, 1 - me).done -> receive(step(1, tick, 1 - me)) }
+#endif
+  :: d_step {
+       may_snapshot && owes_snapshot ->
+       chunks[me].synced = 1;
+       chunks[me].holds_range = holds_range;
+       chunks[me].ignited = ignited
+     }
+  :: d_step { chunks[me].synced == 1 -> chunks[me].synced++ }
+  od
+}
+
+/* Once the faults are spent and nothing can move, every tick must have been published in the last generation. */
+init {
+  atomic {
+    etcd.generation = 1;
+    run coordinator(0);
+    run coordinator(1);
+    run worker(0);
+    run worker(1)
+  }
+  timeout;
+  assert(highest_published == TICKS && step(GENERATIONS, TICKS, 0).done && step(GENERATIONS, TICKS, 1).done)
+}
