@@ -8,7 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
-#include "io/disk/disk.hpp"
+#include "io/disk/threads.hpp"
 #include "io/etcd/client.hpp"
 #include "io/links/links.hpp"
 #include "io/log.hpp"
@@ -151,7 +151,7 @@ class Host::Loop {
   std::vector<Event> events_;
   Links links_;
   std::optional<EtcdClient> etcd_;
-  std::optional<Disk> disk_;
+  std::optional<DiskThreads> disk_;
   std::optional<MetricsServer> metrics_server_;
   asio::signal_set signals_{context_, SIGTERM, SIGINT};
 

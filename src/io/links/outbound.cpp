@@ -39,14 +39,14 @@ auto Outbound::in_this_attempt(Step step) {
 }
 
 void Outbound::push(Message message, Instant now) {
-  if (outbox_.held_bytes() > kMostHeldBytes.at(raw(lane_))) fail(LinkError("far too much is waiting to be sent"));
-  outbox_.push(std::move(message));
+  if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_))) fail(LinkError("far too much is waiting to be sent"));
+  queue_.push(std::move(message));
   ++common_.lanes.at(raw(lane_)).sent_messages;
   last_used_ = now;
 }
 
 void Outbound::flush() {
-  if (outbox_.empty() || write_scheduled_) return;
+  if (queue_.empty() || write_scheduled_) return;
   if (!attempting_) {
     attempting_ = true;
     timer_.expires_at(next_dial_);
@@ -82,7 +82,7 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
 void Outbound::greet() {
   Hello hello = common_.self;
   hello.lane = lane_;
-  outbox_.push_hello(hello);
+  queue_.push_hello(hello);
   channel_ = common_.make_channel(socket_, Channel::End::dialler);
   answer_.emplace();
   time_out_after(kGreetingTimeout);
@@ -126,15 +126,15 @@ void Outbound::write() {
   std::array<iovec, 512> pieces;
   Channel::Transfer transfer;
   try {
-    transfer = channel_->write(outbox_.gather(pieces, kTurnBytes));
+    transfer = channel_->write(queue_.gather(pieces, kTurnBytes));
   } catch (const LinkError&) {
     if (answer_) read_answer();  // It may have said why it hung up.
     throw;
   }
-  outbox_.written(transfer.bytes);
+  queue_.written(transfer.bytes);
   common_.lanes.at(raw(lane_)).sent_bytes += transfer.bytes;
 
-  write_scheduled_ = transfer.blocked || !outbox_.empty();
+  write_scheduled_ = transfer.blocked || !queue_.empty();
   if (transfer.blocked) {
     socket_.async_wait(Tcp::socket::wait_write, in_this_attempt([this](ErrorCode error) {
                          check(error);
@@ -154,7 +154,7 @@ void Outbound::fail(const LinkError& error) {
 
   ++attempt_;
   attempting_ = write_scheduled_ = false;
-  outbox_ = {};
+  queue_ = {};
   channel_.reset();
   timer_.cancel();
   // With a reset, so that the kernel does not go on sending what has been given up.

@@ -18,8 +18,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
 
   bool connected() const { return channel_ != nullptr; }
   /// Whether it has anything that the kernel has not taken yet.
-  bool sending() const { return !outbox_.empty() || write_scheduled_; }
-  u64 held_bytes() const { return outbox_.held_bytes(); }
+  bool sending() const { return !queue_.empty() || write_scheduled_; }
+  u64 held_bytes() const { return queue_.held_bytes(); }
   Instant last_used() const { return last_used_; }
 
  private:
@@ -39,7 +39,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   LinkCommon& common_;
   const Address peer_;
   const Lane lane_;
-  Outbox outbox_;
+  SendQueue queue_;
   Instant last_used_;
 
   u64 attempt_ = 0;

@@ -99,7 +99,7 @@ Message MessageReader::finish() {
   return std::move(*message);
 }
 
-void Outbox::push(Message message) {
+void SendQueue::push(Message message) {
   EncodedMessage item = encode_message(std::move(message));
   ensure(item.head.size() <= kMaxPartBytes && item.body.size() <= kMaxPartBytes, "a message is too large for a link");
   const std::array sizes{static_cast<u32>(item.head.size()), static_cast<u32>(item.body.size())};
@@ -107,11 +107,11 @@ void Outbox::push(Message message) {
   held_bytes_ += weight(queue_.emplace_back(std::move(item)));
 }
 
-void Outbox::push_hello(const Hello& hello) {
+void SendQueue::push_hello(const Hello& hello) {
   held_bytes_ += weight(queue_.emplace_front(EncodedMessage{hello_line(hello)}));
 }
 
-std::span<const iovec> Outbox::gather(std::span<iovec> pieces, std::size_t most_bytes) const {
+std::span<const iovec> SendQueue::gather(std::span<iovec> pieces, std::size_t most_bytes) const {
   std::size_t count = 0;
   std::size_t skip = front_written_;
   for (const EncodedMessage& item : queue_) {
@@ -128,7 +128,7 @@ std::span<const iovec> Outbox::gather(std::span<iovec> pieces, std::size_t most_
   return pieces.first(count);
 }
 
-void Outbox::written(std::size_t count) {
+void SendQueue::written(std::size_t count) {
   front_written_ += count;
   while (!queue_.empty()) {
     const std::size_t size = queue_.front().head.size() + queue_.front().body.size();

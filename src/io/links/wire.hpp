@@ -80,7 +80,7 @@ class MessageReader {
 };
 
 /// Messages on their way out. Their bodies stay where they are.
-class Outbox {
+class SendQueue {
  public:
   void push(Message message);
   /// Goes before all else. Nothing may have been written yet.

@@ -15,11 +15,11 @@ namespace tickgrid {
 
 /// Answers each DiskRequest with a DiskResult, from a few threads. Requests for one file are carried out in order.
 /// Its queue is as long as the machine lets it be, by how many answers it is prepared to wait for.
-class Disk {
+class DiskThreads {
  public:
-  Disk(asio::io_context& context, std::vector<Event>& events, const std::filesystem::path& folder);
+  DiskThreads(asio::io_context& context, std::vector<Event>& events, const std::filesystem::path& folder);
   /// Finishes the requests that have begun, and drops the rest.
-  ~Disk();
+  ~DiskThreads();
 
   std::vector<std::string> files() const { return folder_.files(); }
   void submit(DiskRequest request);

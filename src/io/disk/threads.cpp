@@ -1,4 +1,4 @@
-#include "io/disk/disk.hpp"
+#include "io/disk/threads.hpp"
 
 #include <fmt/format.h>
 
@@ -15,12 +15,12 @@ constexpr std::array<std::string_view, 3> kKindNames{"write", "read", "remove"};
 
 }  // namespace
 
-Disk::Disk(asio::io_context& context, std::vector<Event>& events, const std::filesystem::path& folder)
+DiskThreads::DiskThreads(asio::io_context& context, std::vector<Event>& events, const std::filesystem::path& folder)
     : context_(context), events_(events), folder_(folder) {
   for (int i = 0; i < kThreads; ++i) threads_.push_back(start_background_thread([this] { work(); }));
 }
 
-Disk::~Disk() {
+DiskThreads::~DiskThreads() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
@@ -29,13 +29,13 @@ Disk::~Disk() {
   for (std::thread& thread : threads_) thread.join();
 }
 
-void Disk::submit(DiskRequest request) {
+void DiskThreads::submit(DiskRequest request) {
   const std::lock_guard lock(mutex_);
   waiting_.push_back({std::move(request), clock_now()});
   changed_.notify_one();
 }
 
-void Disk::work() {
+void DiskThreads::work() {
   while (const std::optional<Job> job = take_job()) {
     asio::post(context_, [this, job = *job, result = carry_out(job->request)] { report(job, result); });
     const std::lock_guard lock(mutex_);
@@ -44,7 +44,7 @@ void Disk::work() {
   }
 }
 
-std::optional<Disk::Job> Disk::take_job() {
+std::optional<DiskThreads::Job> DiskThreads::take_job() {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     const auto first =
@@ -60,7 +60,7 @@ std::optional<Disk::Job> Disk::take_job() {
   return std::nullopt;
 }
 
-DiskResult Disk::carry_out(const DiskRequest& request) {
+DiskResult DiskThreads::carry_out(const DiskRequest& request) {
   using Kind = DiskRequest::Kind;
   DiskResult result{.id = request.id};
   try {
@@ -75,7 +75,7 @@ DiskResult Disk::carry_out(const DiskRequest& request) {
   return result;
 }
 
-void Disk::report(const Job& job, DiskResult result) {
+void DiskThreads::report(const Job& job, DiskResult result) {
   Counts& counts = counts_.at(raw(job.request.kind));
   counts.latency.observe(clock_now() - job.submitted);
   if (result.error.empty()) {
@@ -86,7 +86,7 @@ void Disk::report(const Job& job, DiskResult result) {
   events_.emplace_back(std::move(result));
 }
 
-void Disk::add_metrics(MetricsPage& page) const {
+void DiskThreads::add_metrics(MetricsPage& page) const {
   const auto for_each_kind = [this](auto add) {
     for (std::size_t i = 0; i < counts_.size(); ++i) add(counts_[i], label("kind", kKindNames[i]));
   };
