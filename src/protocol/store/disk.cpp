@@ -1,6 +1,6 @@
 #include "protocol/store/disk.hpp"
 
-namespace tickgrid {
+namespace tickgrid::store {
 namespace {
 
 constexpr const char* kProbeFile = "probe";
@@ -52,4 +52,4 @@ void Disk::request(DiskRequest::Kind kind, std::string file, Bytes bytes, Done d
   effects_.disk_requests.push_back({last_id_, kind, std::move(file), std::move(bytes)});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

@@ -4,7 +4,7 @@
 
 #include "protocol/machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::store {
 
 /// Pairs a store's disk requests with their results, and knows whether the disk can be written.
 class Disk {
@@ -37,4 +37,4 @@ class Disk {
   Instant probe_at_ = kNever;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

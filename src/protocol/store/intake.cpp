@@ -1,6 +1,6 @@
 #include "protocol/store/intake.hpp"
 
-namespace tickgrid {
+namespace tickgrid::store {
 namespace {
 
 constexpr u64 kMaxReservedBytes = 2 * kMaxChunkBytes;
@@ -80,4 +80,4 @@ void Intake::acknowledge(const Address& to, const ChunkKey& key, State state, u6
   effects_.send(to, Lane::control, ChunkAck{key.name, self_, state, received, key.hash});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

@@ -2,7 +2,7 @@
 
 #include "protocol/store/shelf.hpp"
 
-namespace tickgrid {
+namespace tickgrid::store {
 
 /// Puts uploaded parts together, and shelves each chunk that matches its hash. While the disk lags it withholds its
 /// acknowledgements, which stops the senders.
@@ -45,4 +45,4 @@ class Intake {
   std::map<ChunkKey, Withheld> withheld_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

@@ -4,7 +4,7 @@
 
 #include "protocol/store/uploader.hpp"
 
-namespace tickgrid {
+namespace tickgrid::store {
 
 Keeper::Keeper(const StoreLocation& self, Shelf& shelf, const Intake& intake, Effects& effects)
     : self_(self.id),
@@ -74,4 +74,4 @@ void Keeper::fetch(const ChunkRef& ref) {
   fetcher_.want(elsewhere, keep_.stores);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

@@ -3,7 +3,7 @@
 #include "protocol/store/fetcher.hpp"
 #include "protocol/store/intake.hpp"
 
-namespace tickgrid {
+namespace tickgrid::store {
 
 /// Makes the shelf hold what the leader's Keep lists: it fetches what is missing or damaged, and prunes what is dead.
 class Keeper {
@@ -42,4 +42,4 @@ class Keeper {
   Fetcher fetcher_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

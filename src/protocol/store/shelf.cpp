@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickgrid {
+namespace tickgrid::store {
 namespace {
 
 /// Few enough that the witness's fsync, and etcd's on the same disk, never wait behind many chunks.
@@ -151,4 +151,4 @@ void Shelf::cache(Instant now, const ChunkKey& key, Bytes chunk) {
   if (cache_.try_emplace(key, chunk, now).second) cached_bytes_ += chunk.size();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

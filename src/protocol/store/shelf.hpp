@@ -5,7 +5,7 @@
 #include "protocol/store/disk.hpp"
 #include "protocol/store/files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::store {
 
 /// The chunks on a store's disk, and what is known of each. Every read checks the whole file.
 class Shelf {
@@ -77,4 +77,4 @@ class Shelf {
   u64 cached_bytes_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::store

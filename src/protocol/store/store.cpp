@@ -114,10 +114,10 @@ class Store final : public Machine {
   }
 
   StoreOptions options_;
-  Disk disk_;
-  Shelf shelf_;
-  Intake intake_;
-  Keeper keeper_;
+  store::Disk disk_;
+  store::Shelf shelf_;
+  store::Intake intake_;
+  store::Keeper keeper_;
   Instant beat_at_ = Instant::min();
 
   /// The furthest position on the disk, once that has been read, and the furthest that it has been told of.
