@@ -74,7 +74,7 @@ Snapshot Shard::snapshot(Range range, u64 bytes) {
 void Shard::begin(TickPlan plan) {
   plan_ = std::move(plan);
   step_.tick = plan_.tick;
-  tally_ = {};
+  outcome_ = {};
   made_.clear();
   list_jobs();
 }
@@ -129,7 +129,7 @@ Shard::Progress Shard::open(const Job& job) {
   // Most far messages fall on barren land, and need no sorting.
   const bool empty = (progress.before.present | job.igniting) == 0;
   if (empty && owned == ~TileSet{0} && !kernel_.habitable(square_of(whole_block(job.block)), plan_.tick)) {
-    for (const Parcel& parcel : parcels) tally_.applied += format_.ledger_of(parcel);
+    for (const Parcel& parcel : parcels) outcome_.tally.applied += format_.ledger_of(parcel);
     return progress;
   }
   mail_.sort(parcels);
@@ -142,7 +142,7 @@ void Shard::step_next_tile(Progress& progress) {
   const u32 n = std::countr_zero(progress.left);
   const TileKey key = progress.block + n;
   progress.left &= progress.left - 1;
-  tally_.applied += mail_.deliver(n, step_);
+  outcome_.tally.applied += mail_.deliver(n, step_);
   if (progress.before.tiles[n] == nullptr) {
     const bool may_live = (progress.igniting >> n & 1) != 0 || kernel_.habitable(square_of({key, key + 1}), plan_.tick);
     if (!may_live || !find_room(key)) return;
@@ -167,7 +167,7 @@ void Shard::step_next_tile(Progress& progress) {
   if (tiles_.check_in(tile)) {
     charge(tile, stepped);
   } else {
-    tally_ += {.totals = step_.totals};
+    outcome_.tally += {.totals = step_.totals};
     lap_ = stepped;
   }
 }
@@ -185,6 +185,7 @@ void Shard::charge(TileRecord& tile, Instant stepped) {
   const u32 steady_ns = tile.last_step_ns == 0 ? step_ns : std::min(step_ns, tile.last_step_ns);
   tile.cost_ns = tile.cost_ns == 0 || tile.cost_ns / 2 > steady_ns ? steady_ns : std::midpoint(tile.cost_ns, steady_ns);
   tile.last_step_ns = step_ns;
+  outcome_.cost_ns += tile.cost_ns;
 
   constexpr double kWeight = 1.0 / 1024;
   const auto digest_ns = double((now - stepped).count());
@@ -202,7 +203,7 @@ void Shard::ship(TileKey block, Carrier& carrier) {
     if (leaving.empty()) continue;
     const u64 tile_bytes = leaving.size() * tiles_.bytes_each();
     Buffer parcel(sizeof(ParcelHeader) + tile_bytes);
-    tally_ += pack_tiles(tiles_, part, parcel);
+    outcome_.tally += pack_tiles(tiles_, part, parcel);
     for (const TileKey key : leaving) tiles_.drop(key);
     carrier.carry({route.destination, parcel.share(), 0, tile_bytes});
   }
@@ -212,7 +213,7 @@ TickOutcome Shard::finish(Carrier& carrier) {
   inbox_.clear();
   outbox_.empty_into(carrier);
   tiles_.compact();
-  TickOutcome outcome{tally_};
+  TickOutcome outcome = std::move(outcome_);
   outcome.tally += tiles_.sum();
   outcome.tally.sent = outbox_.close_tick();
   if (overflowed_) {

@@ -25,6 +25,8 @@ struct TickPlan {
 
 struct TickOutcome {
   Tally tally;
+  /// The costs of the tiles that were stepped.
+  u64 cost_ns = 0;
   /// If not empty, the tick did not fit, and the shard is spoilt. These are all the tiles that the tick would make.
   std::vector<TileKey> overflow;
 };
@@ -99,7 +101,7 @@ class Shard {
   BlockMail mail_;
   TileStep step_;
   Instant lap_;  ///< when the last tile was done
-  Tally tally_;  ///< all but the tiles that are still here
+  TickOutcome outcome_; ///< so far, and without the tiles that are still here
   std::vector<TileKey> made_;
   bool overflowed_ = false;
 };

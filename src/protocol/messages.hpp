@@ -23,10 +23,11 @@ struct Frame {
   u32 sequence = 0;
   /// The end-of-tick marker: the sender has sent frames 0 .. sequence, and will send no more.
   bool last = false;
+  bool ships_tiles = false;
   Bytes parcels;
 };
 
-/// All of a tick's frames have arrived. Sent only if they moved tiles, to time the link.
+/// A frame that ships tiles has arrived. It serves only to time the link.
 struct Receipt {
   Generation generation{};
   Tick tick = 0;
@@ -108,7 +109,9 @@ struct Bulletin {
 struct WorkerBeat {
   Member member;
   u64 capacity_bytes = 0;
+  Term term{};
   LogPosition position;
+  bool missed_bulletin = false;
   Generation generation{};
   enum class Phase : u8 { idle, loading, stepping } phase = Phase::idle;
   /// The last tick of which it has held the whole state of its ranges, messages included.
@@ -242,6 +245,8 @@ struct Status {
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
   std::vector<WorkerId> spare;
+
+  friend bool operator==(const Status&, const Status&) = default;
 };
 
 /// From the leader: after each entry, when the status changes, and in answer to each beat. A leader feeds a gateway

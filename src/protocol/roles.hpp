@@ -21,6 +21,8 @@ struct WorkerOptions {
   std::function<u64()> resident_bytes;
 };
 
+/// Of a worker's memory, this much is for the program, its sockets, and tiles on their way in or out.
+inline constexpr u64 kWorkerReserveBytes = 32 * MiB;
 /// The least --worker-memory that leaves room for any tiles.
 inline constexpr u64 kLeastWorkerMemory = 48 * MiB;
 
@@ -40,6 +42,8 @@ struct CoordinatorOptions {
   bool balance = true;
   Duration repartition_every{};    ///< 0: never
   Duration checkpoint_every = 5s;  ///< 0: only the last tick
+  /// The log's old entries move from etcd to the stores once there are this many.
+  u32 archive_every = 1024;
 };
 
 std::unique_ptr<Machine> make_coordinator(const Scenario& scenario, CoordinatorOptions options);

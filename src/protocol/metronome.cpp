@@ -1,0 +1,25 @@
+#include "protocol/metronome.hpp"
+
+namespace tickgrid {
+
+void Metronome::start(LogIndex id, Duration period, Tick tick, Instant due) {
+  id_ = id;
+  period_ = period;
+  origin_ = due - tick * period;
+}
+
+void Metronome::follow(Instant now, const Pace& pace) {
+  if (pace.id < id_) return;
+  // Two clocks drift apart by far less than this share of the time that passes.
+  const Duration drift = (now - followed_at_) / 1000;
+  const Instant origin = now - pace.elapsed;
+  start(pace.id, pace.period, 0, running() && pace.id == id_ ? std::min(origin, origin_ + drift) : origin);
+  followed_at_ = now;
+}
+
+std::optional<Pace> Metronome::pace(Instant now) const {
+  if (!running()) return std::nullopt;
+  return Pace{id_, now - origin_, period_};
+}
+
+}  // namespace tickgrid

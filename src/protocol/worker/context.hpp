@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/metronome.hpp"
+#include "protocol/roles.hpp"
+
+namespace tickgrid {
+
+/// What a worker knows across generations, and all its parts may read.
+struct WorkerContext {
+  WorkerOptions options;
+  std::unique_ptr<Kernel> kernel;
+
+  Term term{};
+  Address leader;
+  LogPosition position;
+  Schedule schedule;
+
+  bool paced = false;
+  Metronome metronome;
+  Tick survey_every = 1;
+
+  WorkerId id() const { return options.self.id; }
+
+  /// This very process in the layout's roster, or null.
+  const Member* member_in(const Layout& layout) const {
+    const Member* member = find_member(*layout.roster, id());
+    return member != nullptr && member->incarnation == options.self.incarnation ? member : nullptr;
+  }
+};
+
+}  // namespace tickgrid

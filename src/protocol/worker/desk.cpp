@@ -1,0 +1,42 @@
+#include "protocol/worker/desk.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr std::size_t kMostWaiting = 16'384;
+
+}  // namespace
+
+void QueryDesk::add(const Address& from, const Query& query) {
+  if (query.tick < earliest_ || waiting_.size() >= kMostWaiting) return reply_late({from, query});
+  waiting_.emplace(query.tick, Waiting{from, query});
+}
+
+bool QueryDesk::answer_one(const Tiles& tiles, Tick tick, u64 room_bytes) {
+  if (waiting_.empty() || waiting_.begin()->first != tick) return false;
+  const auto [from, query] = std::move(waiting_.extract(waiting_.begin()).mapped());
+  const Schema& schema = context_.kernel->schema();
+  const auto rows = capture(tiles, schema, query.window, std::min(kMaxWindowCells, room_bytes / row_bytes(schema)));
+  effects_.send(from, Lane::tick,
+                QueryPart{.request = query.request,
+                          .worker = context_.id(),
+                          .outcome = rows ? QueryPart::Outcome::rows : QueryPart::Outcome::too_large,
+                          .epoch = context_.schedule.layout_at(tick + 1).epoch,
+                          .rows = rows.value_or(Bytes{})});
+  return true;
+}
+
+void QueryDesk::leave(Tick tick) {
+  earliest_ = tick + 1;
+  while (!waiting_.empty() && waiting_.begin()->first < earliest_) reply_late(waiting_.extract(waiting_.begin()).mapped());
+}
+
+void QueryDesk::reply_late(const Waiting& waiting) {
+  effects_.send(waiting.from, Lane::tick,
+                QueryPart{.request = waiting.query.request,
+                          .worker = context_.id(),
+                          .outcome = QueryPart::Outcome::late,
+                          .earliest = earliest_});
+}
+
+}  // namespace tickgrid

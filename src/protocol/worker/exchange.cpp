@@ -1,0 +1,139 @@
+#include "protocol/worker/exchange.hpp"
+
+#include "partition/neighbours.hpp"
+
+namespace tickgrid {
+
+void Neighbours::find(const WorkerContext& context, Tick tick) {
+  const Layout& now = context.schedule.layout_at(tick);
+  const Layout& next = context.schedule.layout_at(tick + 1);
+  if (now.epoch == epoch && next.epoch == next_epoch) return;
+  epoch = now.epoch;
+  next_epoch = next.epoch;
+  const auto ranges_in = [&](const Layout& layout) {
+    return context.member_in(layout) != nullptr ? layout.table.ranges_of(context.id()) : Ranges{};
+  };
+  owned = ranges_in(now);
+  owned_next = ranges_in(next);
+  const u32 reach = context.kernel->schema().reach;
+  senders = owners_within_reach(now.table, owned_next, reach);
+  receivers = epoch == next_epoch ? senders : owners_within_reach(next.table, owned, reach);
+  std::erase(senders, context.id());
+  std::erase(receivers, context.id());
+}
+
+void Arrivals::add(Frame frame) {
+  if (frame.tick < awaited_tick_) return;
+  if (frame.tick == awaited_tick_) last_sender_ = frame.sender;
+  auto& frames = ticks_[frame.tick][frame.sender].frames;
+  frames.try_emplace(frame.sequence, std::move(frame));
+}
+
+std::vector<WorkerId> Arrivals::missing(const Neighbours& neighbours) const {
+  std::vector<WorkerId> senders = neighbours.senders;
+  if (const auto tick = ticks_.find(awaited_tick_); tick != ticks_.end()) {
+    std::erase_if(senders, [&](WorkerId sender) {
+      const auto from = tick->second.find(sender);
+      return from != tick->second.end() && from->second.complete();
+    });
+  }
+  return senders;
+}
+
+std::vector<Bytes> Arrivals::take(const Neighbours& neighbours) {
+  std::vector<Bytes> parcels = std::exchange(own_, {});
+  for (auto& [sender, from] : ticks_[awaited_tick_]) {
+    ensure(std::ranges::binary_search(neighbours.senders, sender), "a frame came from beyond the model's reach");
+    for (auto& [sequence, frame] : from.frames) {
+      ensure(frame.epoch == neighbours.next_epoch, "a frame was addressed by the wrong table");
+      parcels.push_back(std::move(frame.parcels));
+    }
+  }
+  ticks_.erase(awaited_tick_++);
+  return parcels;
+}
+
+void Departures::begin(Tick tick) {
+  tick_ = tick;
+  counts_ = {};
+  sequences_.clear();
+}
+
+Carrier::Route Departures::route(TileKey key) const {
+  const Table& table = context_.schedule.layout_at(tick_ + 1).table;
+  const std::size_t row = table.row_at(key);
+  return {raw(table.rows[row].worker), table.range_of(row).end};
+}
+
+void Departures::carry(Sack sack) {
+  const WorkerId to{sack.destination};
+  if (sack.tile_bytes == 0) counts_.mail_bytes += sack.parcels.size();
+  if (to == context_.id()) return arrivals_.add_own(std::move(sack.parcels));
+
+  ensure(std::ranges::binary_search(neighbours_.receivers, to), "a message is for a worker beyond the model's reach");
+  counts_.cross_worker += sack.messages;
+  counts_.moved_bytes += sack.tile_bytes;
+  if (sack.tile_bytes > 0) {
+    Shipment& shipment = shipments_.try_emplace({tick_, to}, Shipment{context_.options.stopwatch()}).first->second;
+    shipment.bytes += sack.tile_bytes;
+    ++shipment.receipts_due;
+  }
+  send(to, {.ships_tiles = sack.tile_bytes > 0, .parcels = std::move(sack.parcels)});
+}
+
+Departures::Counts Departures::finish() {
+  for (const WorkerId receiver : neighbours_.receivers) send(receiver, {.last = true});
+  finished_tick_ = tick_;
+  note_deliveries();
+  return counts_;
+}
+
+void Departures::send(WorkerId to, Frame frame) {
+  frame.generation = context_.schedule.generation();
+  frame.epoch = neighbours_.next_epoch;
+  frame.tick = tick_;
+  frame.sender = context_.id();
+  frame.sequence = sequences_[to]++;
+  const Member* member = find_member(*context_.schedule.layout_at(tick_ + 1).roster, to);
+  ensure(member != nullptr, "a range's owner is not in the roster");
+  Sent& sent = kept_[{to, tick_}];
+  sent.to = member->address;
+  sent.frames.push_back(frame);
+  effects_.send(sent.to, Lane::tick, std::move(frame));
+}
+
+void Departures::resend_to(const Address& peer) {
+  for (const auto& [key, sent] : kept_) {
+    if (sent.to != peer) continue;
+    effects_.debug("frames_resent", peer);
+    for (const Frame& frame : sent.frames) effects_.send(peer, Lane::tick, frame);
+  }
+}
+
+void Departures::heard_from(WorkerId worker, Tick tick) {
+  kept_.erase(kept_.lower_bound({worker, kNoTick}), kept_.lower_bound({worker, std::max(tick, kNoTick)}));
+}
+
+void Departures::forget_through(Tick tick) {
+  std::erase_if(kept_, [&](const auto& entry) { return entry.first.second <= tick; });
+  shipments_.erase(shipments_.begin(), shipments_.lower_bound({tick, {}}));
+}
+
+void Departures::handle(const Receipt& receipt) {
+  const auto found = shipments_.find({receipt.tick, receipt.receiver});
+  if (found == shipments_.end() || found->second.receipts_due == 0) return;
+  --found->second.receipts_due;
+  found->second.last_receipt = context_.options.stopwatch();
+  note_deliveries();
+}
+
+void Departures::note_deliveries() {
+  std::erase_if(shipments_, [&](const auto& entry) {
+    const auto& [key, shipment] = entry;
+    if (key.first > finished_tick_ || shipment.receipts_due > 0) return false;
+    deliveries_.push_back({key.first, key.second, shipment.bytes, shipment.last_receipt - shipment.began});
+    return true;
+  });
+}
+
+}  // namespace tickgrid

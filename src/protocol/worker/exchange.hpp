@@ -1,0 +1,107 @@
+// Frames between a worker and its neighbours, in one generation.
+#pragma once
+
+#include <map>
+
+#include "grid/carrier.hpp"
+#include "protocol/worker/context.hpp"
+
+namespace tickgrid {
+
+/// Who a worker deals with in one tick. Itself is never among them.
+struct Neighbours {
+  Epoch epoch{};
+  Epoch next_epoch{};
+  Ranges owned;
+  Ranges owned_next;
+  std::vector<WorkerId> senders;    ///< owners in the tick, within reach of what it owns in the next
+  std::vector<WorkerId> receivers;  ///< owners in the next tick, within reach of what it owns in this one
+
+  /// Brings these up to date for a tick whose successor is sealed.
+  void find(const WorkerContext& context, Tick tick);
+};
+
+/// Collects the frames of each tick until all its markers are in.
+class Arrivals {
+ public:
+  /// Frames of ticks before this one are repeats.
+  explicit Arrivals(Tick first_tick) : awaited_tick_(first_tick) {}
+
+  void add(Frame frame);
+  void add_own(Bytes parcels) { own_.push_back(std::move(parcels)); }
+
+  /// The senders whose frames for the awaited tick are not all here.
+  std::vector<WorkerId> missing(const Neighbours& neighbours) const;
+  /// The parcels of the awaited tick, once none is missing. Throws a Violation for a frame that was wrongly addressed.
+  std::vector<Bytes> take(const Neighbours& neighbours);
+  WorkerId last_sender() const { return last_sender_; }
+
+ private:
+  struct FromSender {
+    std::map<u32, Frame> frames;
+
+    bool complete() const { return frames.rbegin()->second.last && frames.size() == frames.rbegin()->first + 1; }
+  };
+
+  Tick awaited_tick_;
+  std::map<Tick, std::map<WorkerId, FromSender>> ticks_;
+  std::vector<Bytes> own_;
+  WorkerId last_sender_{};
+};
+
+/// Sends a tick's sacks as frames, and keeps them for as long as a broken link might have lost them.
+class Departures final : public Carrier {
+ public:
+  struct Counts {
+    u64 cross_worker = 0;
+    u64 moved_bytes = 0;
+    u64 mail_bytes = 0;
+  };
+
+  Departures(const WorkerContext& context, const Neighbours& neighbours, Arrivals& arrivals, Effects& effects)
+      : context_(context), neighbours_(neighbours), arrivals_(arrivals), effects_(effects) {}
+
+  void begin(Tick tick);
+  Route route(TileKey key) const override;
+  void carry(Sack sack) override;
+  /// Sends the end-of-tick markers.
+  Counts finish();
+
+  void resend_to(const Address& peer);
+  /// A frame of `tick` from a worker proves that it has all those of the ticks before.
+  void heard_from(WorkerId worker, Tick tick);
+  void forget_through(Tick tick);
+
+  void handle(const Receipt& receipt);
+  std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
+
+ private:
+  struct Sent {
+    Address to;
+    std::vector<Frame> frames;
+  };
+  struct Shipment {
+    Instant began;
+    u64 bytes = 0;
+    u32 receipts_due = 0;
+    Instant last_receipt;
+  };
+
+  void send(WorkerId to, Frame frame);
+  void note_deliveries();
+
+  const WorkerContext& context_;
+  const Neighbours& neighbours_;
+  Arrivals& arrivals_;
+  Effects& effects_;
+
+  Tick tick_ = kNoTick;
+  Tick finished_tick_ = kNoTick;
+  Counts counts_;
+  std::map<WorkerId, u32> sequences_;
+  std::map<std::pair<WorkerId, Tick>, Sent> kept_;
+  std::map<std::pair<Tick, WorkerId>, Shipment> shipments_;
+  std::vector<Delivery> deliveries_;
+};
+
+}  // namespace tickgrid

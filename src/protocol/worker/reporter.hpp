@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/tree.hpp"
+#include "protocol/worker/context.hpp"
+
+namespace tickgrid {
+
+/// A worker's node of the tree. It adds its children's reports to its own, passes the sum up, and keeps it until the
+/// tick is in the log, in case the link breaks or the leader changes.
+class Reporter {
+ public:
+  Reporter(const WorkerContext& context, Effects& effects) : context_(context), effects_(effects) {}
+
+  /// Its own, or a child's.
+  void add(Report report);
+  void resend_to(const Address& peer);
+  void forget_recorded();
+
+ private:
+  struct Node {
+    ReportSum reports;
+    bool sent = false;
+  };
+
+  TreePlace place_at(Tick tick) const;
+  const Address& address_of(const Member* parent) const { return parent != nullptr ? parent->address : context_.leader; }
+  void send(const Node& node, const Address& to);
+
+  const WorkerContext& context_;
+  Effects& effects_;
+  std::map<Tick, Node> ticks_;
+};
+
+}  // namespace tickgrid

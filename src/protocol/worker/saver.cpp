@@ -1,0 +1,74 @@
+#include "protocol/worker/saver.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+constexpr u64 kChunkBytes = 4 * MiB;
+constexpr std::size_t kPiecesPerChunk = 4;
+
+/// One copy then costs no network, and a reload is likely to find it at home.
+const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
+  const auto home = std::ranges::find_if(
+      copysets, [&](const Copyset& stores) { return std::ranges::count(stores, self.machine, &StoreLocation::machine) > 0; });
+  return home != copysets.end() ? *home : copysets.at(raw(self.id) % copysets.size());
+}
+
+}  // namespace
+
+std::vector<Piece> load_of(const Tiles& tiles, std::span<const Range> ranges, std::size_t limit) {
+  std::vector<Piece> pieces;
+  for (const Range range : ranges) {
+    tiles.for_each(range, [&](const TileRecord& tile) {
+      pieces.push_back({{tile.key, tile.key + 1}, tile.asleep != 0 ? 0 : tile.cost_ns, tiles.bytes_each()});
+    });
+  }
+  return summarise(pieces, ranges, limit);
+}
+
+bool Saver::copy_some(Shard& shard, Tick tick, const Ranges& ranges) {
+  const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
+  if (order && order->tick == tick && order->id != part_.order) start(*order, ranges);
+  if (left_.empty()) return false;
+
+  const Snapshot snapshot = shard.snapshot(left_.back(), kChunkBytes);
+  left_.back().from = snapshot.range.end;
+  if (left_.back().empty()) left_.pop_back();
+
+  ChunkRef ref{.name = {ChunkName::Kind::checkpoint, part_.order, context_.id(), u32(part_.chunks.size())},
+               .size = snapshot.parcels.size(),
+               .hash = hash_bytes(snapshot.parcels.span())};
+  if (ref.size > 0) {
+    for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
+    uploader_.add(ref, snapshot.parcels, copyset_);
+  }
+  part_.chunks.push_back({ref, snapshot.range, load_of(shard.tiles(), {&snapshot.range, 1}, kPiecesPerChunk)});
+  part_.digest += snapshot.digest;
+  part_.pending += snapshot.pending;
+  return true;
+}
+
+void Saver::start(const CheckpointOrder& order, const Ranges& ranges) {
+  effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
+  uploader_.cancel_all();
+  part_ = {.order = order.id, .worker = context_.id()};
+  copyset_ = nearest(order.copysets, context_.options.self);
+  left_.assign(ranges.rbegin(), ranges.rend());
+  stored_ = false;
+}
+
+Instant Saver::advance(Instant now, bool yield) {
+  if (!stored_ && part_.order != LogIndex{} && left_.empty() && uploader_.all_count()) {
+    stored_ = true;
+    effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
+    resend();
+  }
+  return uploader_.advance(now, yield, effects_);
+}
+
+void Saver::resend() {
+  if (stored_) effects_.send(context_.leader, Lane::control, part_);
+}
+
+}  // namespace tickgrid

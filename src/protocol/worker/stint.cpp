@@ -1,0 +1,258 @@
+#include "protocol/worker/stint.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+/// Sockets are looked at this often while a tick is being stepped.
+constexpr Duration kSlice = 1ms;
+/// Queries may hold up a tick that is due for this long. The rest are answered from a later tick.
+constexpr Duration kMostQueryOvertime = 15ms;
+
+/// Bulk bytes wait while a tick's frames are under way, but no longer than this after the worker has sent its own.
+constexpr Duration kYieldToFrames = 20ms;
+
+using Wait = WorkerTick::Wait;
+
+}  // namespace
+
+Stint::Stint(const WorkerContext& context, Room& room, Effects& effects, const Layout& first, Instant now)
+    : context_(context),
+      room_(room),
+      effects_(effects),
+      tick_(first.first_tick - 1),
+      shard_(*context.kernel, context.options.stopwatch),
+      arrivals_(first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
+      departures_(context, neighbours_, arrivals_, effects),
+      reporter_(context, effects),
+      saver_(context, effects),
+      desk_(context, effects, tick_),
+      finished_at_(now) {
+  if (first.first_tick > context.schedule.generation_first_tick()) {
+    // It joins in mid-run, and starts by gathering its first tiles from its neighbours.
+    neighbours_.find(context, tick_);
+    return;
+  }
+  neighbours_.owned_next = first.table.ranges_of(context.id());
+  if (tick_ == kNoTick) {
+    rest();
+  } else {
+    phase_ = Loading{std::make_unique<Fetcher>(context.options.self.machine, Fetcher::Urgency::urgent)};
+    news_ = true;
+  }
+}
+
+void Stint::handle(Instant now, const Address& from, Message message) {
+  const auto to_fetcher = [&](const auto& answer) {
+    if (fetcher() != nullptr) fetcher()->handle(now, answer);
+  };
+  std::visit(Overloaded{
+                 [&](Frame& frame) { receive(std::move(frame), from); },
+                 [&](Receipt& receipt) { departures_.handle(receipt); },
+                 [&](Report& report) { reporter_.add(std::move(report)); },
+                 [&](Query& query) { desk_.add(from, query); },
+                 [&](ChunkAck& ack) { saver_.handle(now, ack); },
+                 [&](LoadOrder& order) { receive(order); },
+                 [&](ChunkPart& part) { to_fetcher(part); },
+                 [&](ChunkMissing& missing) { to_fetcher(missing); },
+                 [](auto&) {},
+             },
+             message);
+}
+
+void Stint::receive(Frame frame, const Address& from) {
+  if (frame.ships_tiles) effects_.send(from, Lane::control, Receipt{frame.generation, frame.tick, context_.id()});
+  departures_.heard_from(frame.sender, frame.tick);
+  arrivals_.add(std::move(frame));
+}
+
+void Stint::receive(const LoadOrder& order) {
+  auto* loading = std::get_if<Loading>(&phase_);
+  if (loading == nullptr || std::exchange(loading->ordered, true)) return;
+  for (const ChunkRef& chunk : order.chunks) loading->fetcher->want(chunk, order.stores);
+}
+
+Fetcher* Stint::fetcher() const {
+  const auto* loading = std::get_if<Loading>(&phase_);
+  return loading != nullptr ? loading->fetcher.get() : nullptr;
+}
+
+void Stint::handle(Instant now, const LinkBroken& broken) {
+  if (fetcher() != nullptr) fetcher()->handle(now, broken);
+  saver_.handle(now, broken);
+  if (broken.lane == Lane::tick) departures_.resend_to(broken.peer);
+  if (broken.lane != Lane::control) return;
+  reporter_.resend_to(broken.peer);
+  if (broken.peer == context_.leader) saver_.resend();
+}
+
+void Stint::schedule_changed() {
+  // A tick is recorded only after everybody has stepped it, for which they needed the frames of the tick before.
+  departures_.forget_through(context_.schedule.recorded() - 1);
+  reporter_.forget_recorded();
+}
+
+void Stint::leader_changed() { reporter_.resend_to(context_.leader); }
+
+Instant Stint::advance(Instant now) {
+  const Instant next = std::visit(Overloaded{[&](auto& phase) { return advance(now, phase); },
+                                             [](Overflowed&) { return kNever; }, [](Retired&) { return kNever; }},
+                                  phase_);
+  const Instant yield_until = finished_at_ + kYieldToFrames;
+  const bool yield = context_.paced && std::holds_alternative<Gathering>(phase_) && now < yield_until;
+  return std::min({next, saver_.advance(now, yield), yield ? yield_until : kNever});
+}
+
+Instant Stint::advance(Instant now, Loading& loading) {
+  for (const Fetcher::Fetched& chunk : loading.fetcher->take_fetched())
+    shard_.load(chunk.bytes, neighbours_.owned_next);
+  if (!loading.ordered || loading.fetcher->busy()) return loading.fetcher->advance(now, effects_);
+  effects_.info("loaded", fmt::format("tick {}, {} cells", tick_, shard_.tiles().sum().cells));
+  news_ = true;
+  rest();
+  return now;
+}
+
+void Stint::rest() {
+  phase_ = Resting{};
+  whole_tick_ = tick_;
+  const Schedule& schedule = context_.schedule;
+  if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
+    effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));
+    news_ = true;
+  }
+}
+
+Instant Stint::advance(Instant now, Resting& resting) {
+  const Instant due = next_tick_due();
+  if (saver_.copy_some(shard_, tick_, neighbours_.owned_next)) {
+    if (now >= due) timing_.waited_for = Wait::snapshot;
+    return now;
+  }
+  if (!std::exchange(resting.surveyed, true) && (tick_ + 1) % context_.survey_every == 0) survey();
+
+  const Stopwatch& stopwatch = context_.options.stopwatch;
+  const Instant began = stopwatch();
+  while (resting.overtime < kMostQueryOvertime &&
+         desk_.answer_one(shard_.tiles(), tick_, room_.answer_bytes(shard_.tiles().bytes()))) {
+    const Duration spent = stopwatch() - began;
+    if (spent < kSlice) continue;
+    if (now >= due) resting.overtime += spent;
+    return now;
+  }
+  if (due == kNever) timing_.waited_for = Wait::seal;
+  if (now < due) {
+    if (due != kNever) timing_.waited_for = Wait::nothing;
+    return due;
+  }
+  begin_tick(now, due);
+  return now;
+}
+
+Instant Stint::next_tick_due() const {
+  const Tick next = tick_ + 1;
+  if (context_.schedule.horizon() <= next) return kNever;
+  if (!context_.paced) return finished_at_;
+  if (context_.metronome.running()) return context_.metronome.due(next);
+  return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
+}
+
+void Stint::survey() {
+  Profile profile{.worker = context_.id(),
+                  .speed = shard_.speed(),
+                  .busy_ns = u64(std::max(overhead_ns_, 0.0)),
+                  .pieces = load_of(shard_.tiles(), neighbours_.owned_next, kProfilePieces)};
+  for (const Piece& piece : profile.pieces) profile.busy_ns += piece.cost_ns;
+  effects_.send(context_.leader, Lane::control,
+                ProfileReport{context_.schedule.generation(), tick_ + 1, std::move(profile)});
+}
+
+void Stint::begin_tick(Instant now, Instant due) {
+  desk_.leave(tick_++);
+  neighbours_.find(context_, tick_);
+  timing_origin_ = due;
+  timing_.began = now - due;
+  departures_.begin(tick_);
+  shard_.begin({tick_, neighbours_.owned, neighbours_.owned_next, room_.most_tile_bytes()});
+  phase_ = Stepping{};
+}
+
+Instant Stint::advance(Instant now, Stepping& /*stepping*/) {
+  const Instant began = context_.options.stopwatch();
+  const std::optional<TickOutcome> outcome = shard_.step_until(began + kSlice, departures_);
+  const Duration spent = context_.options.stopwatch() - began;
+  timing_.busy += spent;
+  if (!outcome) return now;
+  finished_at_ = now;
+  timing_.finished = now + spent - timing_origin_;
+  if (outcome->overflow.empty()) {
+    finish_tick(*outcome);
+  } else {
+    overflow(outcome->overflow);
+  }
+  return now;
+}
+
+void Stint::finish_tick(const TickOutcome& outcome) {
+  const Departures::Counts counts = departures_.finish();
+  if (counts.moved_bytes > 0)
+    effects_.debug("tiles_shipped", fmt::format("tick {}, {} bytes", tick_, counts.moved_bytes));
+  room_.observe(shard_.tiles().bytes() + counts.moved_bytes, counts.mail_bytes);
+  // One preemption should not look like load.
+  const double overhead_ns = double(timing_.busy.count()) - double(outcome.cost_ns);
+  overhead_ns_ += std::min(overhead_ns - overhead_ns_, double(outcome.cost_ns) / 4 + 1e6) / 4;
+
+  timing_.worker = context_.id();
+  timing_.cells = outcome.tally.cells;
+  timing_.memory_bytes = context_.options.resident_bytes();
+  timing_.deliveries = departures_.take_deliveries();
+  reporter_.add({.generation = context_.schedule.generation(),
+                 .tick = tick_,
+                 .sender = context_.id(),
+                 .tally = outcome.tally,
+                 .coverage = coverage_of(neighbours_.owned),
+                 .cross_worker = counts.cross_worker,
+                 .moved_bytes = counts.moved_bytes,
+                 .workers = {std::exchange(timing_, {})}});
+  if (context_.member_in(context_.schedule.layout_at(tick_ + 1)) != nullptr) {
+    phase_ = Gathering{};
+  } else {
+    phase_ = Retired{};
+  }
+}
+
+void Stint::overflow(std::span<const TileKey> keys) {
+  std::vector<Piece> tiles;
+  for (const TileKey key : keys) tiles.push_back({{key, key + 1}, 0, shard_.tiles().bytes_each()});
+  effects_.warn("overflow", fmt::format("tick {} makes {} tiles, for which there is no room", tick_, keys.size()));
+  phase_ = Overflowed{summarise(tiles, neighbours_.owned, kProfilePieces)};
+  news_ = true;
+}
+
+Instant Stint::advance(Instant now, Gathering& /*gathering*/) {
+  if (!arrivals_.missing(neighbours_).empty()) {
+    timing_.waited_for = Wait::neighbour;
+    return kNever;
+  }
+  timing_.neighbour = arrivals_.last_sender();
+  const Instant began = context_.options.stopwatch();
+  for (Bytes& parcels : arrivals_.take(neighbours_)) shard_.accept(std::exchange(parcels, {}));
+  timing_.busy += context_.options.stopwatch() - began;
+  rest();
+  return now;
+}
+
+void Stint::describe(WorkerBeat& beat) const {
+  beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
+  beat.whole_tick = whole_tick_;
+  beat.uploading = saver_.uploading();
+  if (const auto* loading = std::get_if<Loading>(&phase_)) {
+    beat.needs_load_order = !loading->ordered;
+    beat.chunk_lost = !loading->fetcher->lost().empty();
+  }
+  if (std::holds_alternative<Gathering>(phase_)) beat.awaited = arrivals_.missing(neighbours_);
+  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->tiles;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,205 @@
+// The worker: it follows the leader's schedule, and serves one stint in each generation that has it in its roster.
+#include <fmt/format.h>
+
+#include "protocol/worker/stint.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Neighbours cannot get far without this worker, so only strays could reach this.
+constexpr std::size_t kMostEarlyMessages = 65'536;
+
+std::optional<Generation> generation_of(const Message& message) {
+  return std::visit(
+      [](const auto& one) -> std::optional<Generation> {
+        if constexpr (requires { one.generation; }) return one.generation;
+        return std::nullopt;
+      },
+      message);
+}
+
+class Worker final : public Machine {
+ public:
+  Worker(const Scenario& scenario, WorkerOptions options)
+      : context_{.options = std::move(options), .kernel = scenario.kernel->clone()},
+        room_(context_.options.memory_bytes) {}
+
+  void handle(Instant now, Event event) override {
+    guarded([&] {
+      std::visit(Overloaded{
+                     [&](Received& received) { receive(now, std::move(received)); },
+                     [&](LinkBroken& broken) {
+                       if (stint_) stint_->handle(now, broken);
+                     },
+                     [&](Terminate&) { terminate(); },
+                     [](auto&) {},
+                 },
+                 event);
+    });
+  }
+
+  Instant advance(Instant now) override {
+    Instant next = kNever;
+    guarded([&] {
+      if (!stint_) return;
+      next = stint_->advance(now);
+      news_ |= stint_->take_news();
+    });
+    if (now >= next_beat_) {
+      next_beat_ = now + kBeatEvery;
+      const WorkerBeat beat = describe(now);
+      for (const Address& coordinator : context_.options.coordinators) effects_.send(coordinator, Lane::control, beat);
+    } else if (news_ && !context_.leader.empty()) {
+      effects_.send(context_.leader, Lane::control, describe(now));
+    }
+    news_ = missed_bulletin_ = false;
+    return std::min(next, next_beat_);
+  }
+
+ private:
+  /// A model's error or a broken invariant would recur after a restart, so it halts the run instead of the process.
+  void guarded(auto&& work) {
+    try {
+      work();
+    } catch (const std::bad_alloc&) {
+      throw;
+    } catch (const std::exception& error) {
+      alarm_ = error.what();
+      effects_.error("alarm", alarm_);
+      stint_.reset();
+      news_ = true;
+    }
+  }
+
+  void receive(Instant now, Received received) {
+    if (const auto* bulletin = std::get_if<Bulletin>(&received.message)) return follow(now, *bulletin);
+    if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
+
+    const Generation current = context_.schedule.generation();
+    const std::optional<Generation> generation = generation_of(received.message);
+    if (stint_ && generation.value_or(current) == current) {
+      stint_->handle(now, received.from, std::move(received.message));
+    } else if (generation >= current && early_.size() < kMostEarlyMessages) {
+      effects_.debug("message_held", received.from);
+      early_.push_back(std::move(received));
+    }
+  }
+
+  void terminate() {
+    effects_.info("leaving", "asked to stop; handing over first");
+    effects_.exit = context_.leader.empty();
+    leaving_ = news_ = true;
+  }
+
+  void obey(const Leave& leave) {
+    if (leave.incarnation != context_.options.self.incarnation) return;
+    if (leave.now) effects_.info("dismissed", "all its ranges are handed over");
+    effects_.exit |= leave.now;
+    news_ |= !std::exchange(leaving_, true);
+  }
+
+  void follow(Instant now, const Bulletin& bulletin) {
+    if (bulletin.term < context_.term) return effects_.debug("stale_leader_ignored", bulletin.leader);
+    const bool new_leader = bulletin.term > std::exchange(context_.term, bulletin.term);
+    context_.leader = bulletin.leader;
+    context_.paced = bulletin.paced;
+    context_.survey_every = std::max<Tick>(bulletin.survey_every, 1);
+    if (bulletin.pace) context_.metronome.follow(now, *bulletin.pace);
+
+    if (update_schedule(bulletin)) {
+      if (bulletin.pass_down) pass_down(now, bulletin);
+      take_up_schedule(now);
+    }
+    if (new_leader && stint_) stint_->leader_changed();
+    news_ |= new_leader;
+  }
+
+  /// Returns whether the schedule has advanced.
+  bool update_schedule(const Bulletin& bulletin) {
+    const LogIndex before = context_.position.index;
+    const Generation generation = context_.schedule.generation();
+    if (bulletin.image && bulletin.image_position.index > before) {
+      context_.schedule = Schedule(*bulletin.image);
+      context_.position = bulletin.image_position;
+    }
+    for (const ScheduleUpdate& update : bulletin.updates) {
+      if (update.position.index <= context_.position.index) continue;
+      if (update.position.index != successor(context_.position.index)) {
+        effects_.debug("bulletin_missed", fmt::format("entry {}", raw(context_.position.index) + 1));
+        news_ = missed_bulletin_ = true;
+        break;
+      }
+      for (const ScheduleChange& change : update.changes) context_.schedule.apply(change);
+      context_.position = update.position;
+    }
+    if (context_.schedule.generation() != generation) {
+      stint_.reset();
+      alarm_.clear();
+    }
+    return context_.position.index > before;
+  }
+
+  void pass_down(Instant now, Bulletin bulletin) {
+    if (context_.schedule.layouts().empty()) return;
+    const Layout& layout = context_.schedule.newest();
+    const Member* self = context_.member_in(layout);
+    if (self == nullptr) return;
+    bulletin.pace = context_.metronome.pace(now);
+    for (const Member* child : place_in_tree(*layout.roster, *self).children) {
+      effects_.send(child->address, Lane::control, bulletin);
+    }
+  }
+
+  void take_up_schedule(Instant now) {
+    const Schedule& schedule = context_.schedule;
+    for (; inputs_added_ < schedule.inputs().size(); ++inputs_added_) {
+      add_input(*context_.kernel, schedule.inputs()[inputs_added_].json, schedule.inputs()[inputs_added_].tick);
+    }
+    if (stint_) return stint_->schedule_changed();
+
+    const auto first =
+        std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
+    if (first != schedule.layouts().end() && alarm_.empty()) {
+      effects_.info("stint_begun",
+                    fmt::format("generation {}, tick {}", raw(schedule.generation()), first->first_tick));
+      stint_ = std::make_unique<Stint>(context_, room_, effects_, *first, now);
+    }
+    std::erase_if(early_, [&](const Received& early) { return generation_of(early.message) < schedule.generation(); });
+    if (!stint_) return;
+    for (Received& early : std::exchange(early_, {})) receive(now, std::move(early));
+  }
+
+  WorkerBeat describe(Instant now) const {
+    WorkerBeat beat{.member = context_.options.self,
+                    .capacity_bytes = room_.capacity_bytes(),
+                    .term = context_.term,
+                    .position = context_.position,
+                    .missed_bulletin = missed_bulletin_,
+                    .generation = context_.schedule.generation(),
+                    .pace = context_.metronome.pace(now),
+                    .leaving = leaving_,
+                    .alarm = alarm_};
+    if (stint_) stint_->describe(beat);
+    return beat;
+  }
+
+  WorkerContext context_;
+  Room room_;
+  std::unique_ptr<Stint> stint_;
+  /// Messages for a stint that has not begun yet.
+  std::vector<Received> early_;
+  std::size_t inputs_added_ = 0;
+  std::string alarm_;
+  bool leaving_ = false;
+  bool news_ = false;
+  bool missed_bulletin_ = false;
+  Instant next_beat_ = Instant::min();
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_worker(const Scenario& scenario, WorkerOptions options) {
+  return std::make_unique<Worker>(scenario, std::move(options));
+}
+
+}  // namespace tickgrid
