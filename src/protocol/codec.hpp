@@ -24,6 +24,8 @@ struct Head {
   /// How many processes the leader hears. A standby that hears more takes over.
   u32 heard = 0;
   LogPosition position;
+  /// The entry after which the stored image was taken; 0 if there is none yet.
+  LogIndex base{};
   u64 scenario = 0;  ///< its fingerprint
 };
 

@@ -56,6 +56,9 @@ void RunState::apply(const BookChange& change) {
                    books_.stores.push_back(store);
                  },
                  [&](const Rehome& move) { rehome(move); },
+                 [&](const Retirement& gone) {
+                   std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == gone.store; });
+                 },
                  [&](Intent intent) { books_.intent = intent; },
                  [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
              },

@@ -36,6 +36,11 @@ struct Rehome {
   StoreId to{};
 };
 
+/// A store that is gone, and on which no chunk belongs, is forgotten.
+struct Retirement {
+  StoreId store{};
+};
+
 /// What happens to the older of the two checkpoints that are kept.
 enum class Previous : u8 {
   released,  ///< the saved one has all its copies
@@ -51,7 +56,8 @@ struct Alarm {
 };
 
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Intent, Alarm>;
+using BookChange =
+    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Alarm>;
 
 struct Entry {
   LogIndex index{};

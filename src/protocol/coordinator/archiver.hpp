@@ -1,0 +1,34 @@
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+#include "protocol/store/uploader.hpp"
+
+namespace tickgrid {
+
+/// Keeps etcd small: copies the old part of the log to the stores, and then has it replaced by an image.
+class Archiver {
+ public:
+  explicit Archiver(const LeaderContext& context) : context_(context) {}
+
+  void handle(Instant now, const ChunkAck& ack) { uploader_.handle(now, ack); }
+  void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
+  Instant advance(Instant now);
+
+  /// If an archive counts, adds it to the entry and returns the new base.
+  std::optional<RunImage> propose(Entry& entry);
+
+ private:
+  struct UnderWay {
+    ArchiveRef ref;
+    RunImage image;
+    Instant began;
+  };
+
+  void begin(Instant now);
+
+  const LeaderContext& context_;
+  Uploader uploader_{1};
+  std::optional<UnderWay> current_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,124 @@
+#include "protocol/coordinator/checkpoints.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+/// A checkpoint that takes longer is tried again on other copysets, and given twice as long.
+constexpr Duration kPatience = 40s;
+constexpr u32 kMostDoublings = 6;
+
+}  // namespace
+
+std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 rotation) {
+  std::vector<StoreLocation> known = books.stores;
+  std::ranges::sort(known, {}, &StoreLocation::id);
+  const auto unusable =
+      std::ranges::stable_partition(known, [&](const StoreLocation& store) { return roll.is_usable(store); });
+  std::set<std::string> machines;
+  const auto on_new_machine = [&](const StoreLocation& store) { return machines.insert(store.machine).second; };
+
+  Copyset stores;
+  std::copy_if(known.begin(), unusable.begin(), std::back_inserter(stores), on_new_machine);
+  if (stores.size() < kQuorum) return {};
+  // A store that is away is listed if there is no other, and fetches its copies when it is back.
+  for (const StoreLocation& store : unusable) {
+    if (stores.size() < kCopies && on_new_machine(store)) stores.push_back(store);
+  }
+  if (stores.size() <= kCopies) return {stores};
+
+  std::vector<Copyset> copysets((stores.size() + kCopies - 1) / kCopies);
+  for (std::size_t at = 0; at < copysets.size() * kCopies; ++at)
+    copysets[at / kCopies].push_back(stores[(at + rotation) % stores.size()]);
+  return copysets;
+}
+
+void Checkpoints::restart(Instant now) {
+  current_.reset();
+  if (context_.schedule().generation() == Generation{1}) ordered_at_ = now;
+}
+
+void Checkpoints::observe(const TickRecord& record) {
+  if (current_ && current_->order.tick == record.tick) note_published(record.tally);
+}
+
+void Checkpoints::note_published(const Tally& tally) {
+  current_->tally = tally;
+  current_->writers = context_.schedule().layout_at(current_->order.tick + 1).roster;
+}
+
+void Checkpoints::add(PartStored part) {
+  if (current_ && part.order == current_->order.id) current_->parts[part.worker] = std::move(part);
+}
+
+bool Checkpoints::awaits(WorkerId worker) const {
+  return current_ && current_->writers && find_member(*current_->writers, worker) != nullptr &&
+         !current_->parts.contains(worker);
+}
+
+void Checkpoints::save(Instant now, Entry& entry) {
+  if (!current_) return;
+  if (current_->writers && current_->parts.size() == current_->writers->size()) {
+    entry.books.emplace_back(assemble());
+    context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
+    current_.reset();
+    failures_ = 0;
+  } else if (const std::string_view why = hopeless(now); !why.empty()) {
+    context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
+    request(current_->order.tick);
+    current_.reset();
+    ++failures_;
+  }
+}
+
+std::string_view Checkpoints::hopeless(Instant now) const {
+  const Roll& roll = context_.roll;
+  for (const Copyset& stores : current_->order.copysets) {
+    const std::size_t usable =
+        std::ranges::count_if(stores, [&](const StoreLocation& store) { return roll.is_usable(store); });
+    if (usable < kQuorum) return "a copyset has lost its quorum";
+  }
+  if (!current_->writers) return {};
+  const auto lost = [&](const Member& writer) { return awaits(writer.id) && roll.is_dead(writer); };
+  if (std::ranges::any_of(*current_->writers, lost)) return "a worker is gone with its part";
+  return age(now) > kPatience * (1 << std::min(failures_, kMostDoublings)) ? "it is taking too long" : "";
+}
+
+Manifest Checkpoints::assemble() const {
+  Manifest manifest{current_->order.id, current_->order.tick, *current_->tally};
+  u64 digest = 0;
+  Ledger pending;
+  for (const auto& [worker, part] : current_->parts) {
+    manifest.chunks.insert(manifest.chunks.end(), part.chunks.begin(), part.chunks.end());
+    digest += part.digest;
+    pending += part.pending;
+  }
+  std::ranges::sort(manifest.chunks, {}, &CheckpointChunk::range);
+  TileKey covered = 0;
+  for (const CheckpointChunk& chunk : manifest.chunks) {
+    ensure(std::exchange(covered, chunk.range.end) == chunk.range.from, "a checkpoint's chunks overlap or leave a gap");
+  }
+  ensure(covered == kEndKey, "a checkpoint's chunks do not cover the keys");
+  ensure(digest == manifest.tally.digest, "a checkpoint's tiles are not those of its tick");
+  ensure(pending == manifest.tally.sent, "a checkpoint's messages are not those sent in its tick");
+  return manifest;
+}
+
+void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry) {
+  // No worker can have left this tick yet.
+  const Tick tick = rest_tick.value_or(context_.rest_tick());
+  const Tick saved = context_.state().saved_tick();
+  const Duration every = context_.options.checkpoint_every;
+  const bool due = rest_tick || requested_ > saved || (every > Duration{} && now - ordered_at_ >= every);
+  if (!due || current_ || tick <= saved || find_change<Manifest>(entry.books) != nullptr) return;
+  std::vector<Copyset> copysets = choose_copysets(context_.roll, context_.books(), failures_);
+  if (copysets.empty()) return;
+
+  current_ = UnderWay{{successor(context_.state().position().index), tick, std::move(copysets)}};
+  if (publisher_.tick() == tick) note_published(publisher_.tally());
+  ordered_at_ = now;
+  entry.schedule.emplace_back(current_->order);
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/coordinator/publisher.hpp"
+
+namespace tickgrid {
+
+/// Sets of three stores on different machines, such that each usable store is in one. None without a quorum.
+std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 rotation);
+
+/// Orders checkpoints, one at a time, and saves a tick when every part counts and adds up to what was published.
+class Checkpoints {
+ public:
+  Checkpoints(const LeaderContext& context, const Publisher& publisher, Instant now)
+      : context_(context), publisher_(publisher), ordered_at_(now) {}
+
+  void restart(Instant now);
+  void observe(const TickRecord& record);
+  void add(PartStored part);
+  /// The next checkpoint is ordered at once, unless this tick is saved by then.
+  void request(Tick tick) { requested_ = std::max(requested_, tick); }
+
+  /// Adds the manifest to an entry that has its tick's record. Throws a Violation if the parts do not add up.
+  void save(Instant now, Entry& entry);
+  /// Adds an order, if one is due. If the workers are coming to rest on a tick, it is for that one.
+  void order(Instant now, std::optional<Tick> rest_tick, Entry& entry);
+
+  /// Whether the checkpoint under way may still need something of this worker.
+  bool awaits(WorkerId worker) const;
+  /// How long the checkpoint under way has taken.
+  Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
+
+ private:
+  struct UnderWay {
+    CheckpointOrder order;
+    /// Known once the tick is published.
+    std::optional<Tally> tally;
+    std::shared_ptr<const Roster> writers;
+    std::map<WorkerId, PartStored> parts;
+  };
+
+  void note_published(const Tally& tally);
+  std::string_view hopeless(Instant now) const;
+  Manifest assemble() const;
+
+  const LeaderContext& context_;
+  const Publisher& publisher_;
+  std::optional<UnderWay> current_;
+  Instant ordered_at_;
+  Tick requested_ = kNoTick;
+  u32 failures_ = 0;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/stored_log.hpp"
+#include "protocol/roles.hpp"
+
+namespace tickgrid {
+
+/// What all parts of a leader share. Each decides from the committed log alone, and adds to the next entry.
+struct LeaderContext {
+  const CoordinatorOptions& options;
+  const Scenario& scenario;
+  const Roll& roll;
+  Effects& effects;
+  StoredLog log;
+
+  const RunState& state() const { return log.state(); }
+  const Schedule& schedule() const { return state().schedule(); }
+  const Books& books() const { return state().books(); }
+  bool begun() const { return schedule().generation() != Generation{}; }
+  Tick last_tick() const { return options.ticks - 1; }
+  /// The last tick that the workers may run, on which they rest unless more is sealed.
+  Tick rest_tick() const { return schedule().horizon() - 1; }
+
+  /// The member's last beat, if it is about this generation.
+  const WorkerBeat* current_beat(const Member& member) const {
+    const WorkerBeat* beat = roll.beat_of(member);
+    return beat != nullptr && beat->generation == schedule().generation() ? beat : nullptr;
+  }
+
+  /// Whether the process still has ticks to step, or frames or reports that may be needed.
+  bool is_needed(const Member& worker) const {
+    return std::ranges::any_of(schedule().layouts(), [&](const Layout& layout) {
+      const Member* member = find_member(*layout.roster, worker.id);
+      return member != nullptr && member->incarnation == worker.incarnation;
+    });
+  }
+};
+
+/// The entry's first change of this type, or null.
+template <class Change>
+const Change* find_change(const auto& changes) {
+  for (const auto& change : changes) {
+    if (const auto* found = std::get_if<Change>(&change)) return found;
+  }
+  return nullptr;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,73 @@
+// The coordinator: a standby or the leader, and in either case a keeper of the roll.
+#include <fmt/format.h>
+
+#include "protocol/coordinator/leader.hpp"
+#include "protocol/coordinator/standby.hpp"
+
+namespace tickgrid {
+namespace {
+
+class Coordinator final : public Machine {
+ public:
+  Coordinator(Scenario scenario, CoordinatorOptions options)
+      : scenario_(std::move(scenario)),
+        options_(std::move(options)),
+        role_(std::in_place_type<Standby>, options_, scenario_.fingerprint, roll_, effects_) {}
+
+  void handle(Instant now, Event event) override {
+    roll_.pass_time(now);
+    auto* leader = std::get_if<Leader>(&role_);
+    std::visit(Overloaded{
+                   [&](Received& received) {
+                     if (call_roll(received) && leader != nullptr) leader->handle(now, std::move(received));
+                   },
+                   [&](LinkBroken& broken) {
+                     if (leader != nullptr) leader->handle(now, broken);
+                   },
+                   [&](TransactionResult& result) { settle(now, result); },
+                   [&](Terminate&) { effects_.exit = true; },
+                   [](DiskResult&) {},
+               },
+               event);
+  }
+
+  Instant advance(Instant now) override {
+    roll_.pass_time(now);
+    // The roll takes a long gap between calls for a freeze.
+    return std::min(now + kBeatEvery, std::visit([&](auto& role) { return role.advance(now); }, role_));
+  }
+
+ private:
+  /// Returns false for a message that should be ignored.
+  bool call_roll(const Received& received) {
+    if (const auto* worker = std::get_if<WorkerBeat>(&received.message)) return roll_.hear(*worker);
+    if (const auto* store = std::get_if<StoreBeat>(&received.message)) roll_.hear(*store);
+    if (const auto* gateway = std::get_if<GatewayBeat>(&received.message)) roll_.hear(received.from, *gateway);
+    return true;
+  }
+
+  void settle(Instant now, const TransactionResult& result) {
+    if (auto* leader = std::get_if<Leader>(&role_)) {
+      if (leader->handle(now, result)) return;
+      effects_.warn("deposed", "the head in etcd is no longer this leader's");
+      role_.emplace<Standby>(options_, scenario_.fingerprint, roll_, effects_);
+    } else if (std::optional<StoredLog> log = std::get<Standby>(role_).handle(now, result)) {
+      effects_.info("leading",
+                    fmt::format("term {}, from entry {}", raw(log->term()), raw(log->state().position().index)));
+      role_.emplace<Leader>(LeaderContext{options_, scenario_, roll_, effects_, std::move(*log)}, now);
+    }
+  }
+
+  Scenario scenario_;
+  CoordinatorOptions options_;
+  Roll roll_;
+  std::variant<Standby, Leader> role_;
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_coordinator(const Scenario& scenario, CoordinatorOptions options) {
+  return std::make_unique<Coordinator>(scenario, std::move(options));
+}
+
+}  // namespace tickgrid

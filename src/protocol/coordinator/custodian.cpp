@@ -1,0 +1,119 @@
+#include "protocol/coordinator/custodian.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+/// Long enough for a restart; the next checkpoint makes new copies anyway.
+constexpr Duration kGiveUpOnStoreAfter = 20s;
+
+}  // namespace
+
+void Custodian::hear(const StoreBeat& beat) {
+  const Address& store = beat.location.address;
+  if (beat.witnessed != context_.state().position())
+    context_.effects.send(store, Lane::control, Witness{context_.state().position()});
+  if (beat.keep >= nothing_.version) return;
+  const auto keep = keeps_.find(beat.location.id);
+  context_.effects.send(store, Lane::control, keep != keeps_.end() ? keep->second : nothing_);
+}
+
+void Custodian::committed(const Entry& entry) {
+  const auto bears_on_stores = [](const BookChange& change) { return !std::holds_alternative<Records>(change); };
+  if (std::ranges::any_of(entry.books, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
+    revise_keeps();
+}
+
+void Custodian::revise_keeps() {
+  const Books& books = context_.books();
+  const LogIndex version = context_.state().position().index;
+  const std::optional<CheckpointOrder>& order = context_.schedule().checkpoint();
+  nothing_ = {.version = version, .dead_before = order ? order->id : version};
+
+  std::vector<const ChunkRef*> chunks;
+  for (const auto* manifest : {&books.saved, &books.previous}) {
+    if (!*manifest) continue;
+    nothing_.live.push_back((*manifest)->order);
+    for (const CheckpointChunk& chunk : (*manifest)->chunks) chunks.push_back(&chunk.ref);
+  }
+  for (const ArchiveRef& archive : books.archives) chunks.push_back(&archive.chunk);
+
+  std::map<StoreId, const StoreLocation*> locations;
+  for (const StoreLocation& store : books.stores) locations[store.id] = &store;
+  keeps_.clear();
+  for (const ChunkRef* chunk : chunks) {
+    for (const StoreId holder : chunk->stores) {
+      Keep& keep = keeps_.try_emplace(holder, nothing_).first->second;
+      keep.chunks.push_back(*chunk);
+      for (const StoreId other : chunk->stores) {
+        if (locations.contains(other) && std::ranges::count(keep.stores, other, &StoreLocation::id) == 0)
+          keep.stores.push_back(*locations[other]);
+      }
+    }
+  }
+}
+
+void Custodian::propose(Entry& entry) const {
+  const Books& books = context_.books();
+  for (const auto& [id, heard] : context_.roll.stores()) {
+    if (std::ranges::count(books.stores, heard.beat.location) == 0) entry.books.emplace_back(heard.beat.location);
+  }
+  // What follows is judged by the chunks that the log lists now.
+  if (find_change<Manifest>(entry.books) != nullptr || find_change<ArchiveRef>(entry.books) != nullptr) return;
+  if (books.previous && all_copies_exist()) entry.books.emplace_back(Previous::released);
+
+  for (const StoreLocation& store : books.stores) {
+    if (context_.roll.silence_of(store.id) < kGiveUpOnStoreAfter) continue;
+    const auto orphans = keeps_.find(store.id);
+    if (orphans == keeps_.end()) {
+      if (books.stores.size() <= kCopies || context_.roll.stores().size() < kCopies) continue;
+      entry.books.emplace_back(Retirement{store.id});
+      return;
+    }
+    if (const auto home = new_home_for(orphans->second)) {
+      context_.effects.warn("rehoming",
+                            fmt::format("store {} is gone; its chunks go to store {}", raw(store.id), raw(*home)));
+      entry.books.emplace_back(Rehome{store.id, *home});
+      return;
+    }
+  }
+}
+
+bool Custodian::all_copies_exist() const {
+  return std::ranges::all_of(keeps_, [&](const auto& keep) {
+    const auto heard = context_.roll.stores().find(keep.first);
+    return heard != context_.roll.stores().end() && heard->second.beat.keep >= nothing_.version &&
+           heard->second.beat.missing_chunks == 0;
+  });
+}
+
+/// A usable store, on a machine of its own, that lacks the first of these chunks.
+std::optional<StoreId> Custodian::new_home_for(const Keep& orphans) const {
+  const auto shares_a_machine = [&](const StoreLocation& store) {
+    return std::ranges::any_of(orphans.stores, [&](const StoreLocation& holder) {
+      return holder.machine == store.machine && std::ranges::count(orphans.chunks.front().stores, holder.id) > 0;
+    });
+  };
+  for (const StoreLocation& store : context_.books().stores) {
+    if (context_.roll.is_usable(store) && !shares_a_machine(store)) return store.id;
+  }
+  return std::nullopt;
+}
+
+void Custodian::call_witnesses() const {
+  for (const auto& [id, heard] : context_.roll.stores()) {
+    context_.effects.send(heard.beat.location.address, Lane::control, Witness{context_.state().position(), true});
+  }
+}
+
+bool Custodian::is_witnessed(LogIndex index) const {
+  const auto& heard = context_.roll.stores();
+  const auto& stores = context_.books().stores;
+  const std::size_t witnesses = std::ranges::count_if(stores, [&](const StoreLocation& store) {
+    return heard.contains(store.id) && heard.at(store.id).beat.witnessed.index >= index;
+  });
+  return 2 * witnesses > stores.size();
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+
+namespace tickgrid {
+
+/// Looks after the stores: tells each what to hold, finds new homes for the chunks of one that is gone, and has them
+/// witness the log.
+class Custodian {
+ public:
+  explicit Custodian(const LeaderContext& context) : context_(context) { revise_keeps(); }
+
+  void hear(const StoreBeat& beat);
+  void committed(const Entry& entry);
+  void propose(Entry& entry) const;
+
+  /// Asks every store to witness the log's end at once.
+  void call_witnesses() const;
+  /// Whether a majority of the stores has synced a position at or after this entry.
+  bool is_witnessed(LogIndex index) const;
+
+ private:
+  void revise_keeps();
+  bool all_copies_exist() const;
+  std::optional<StoreId> new_home_for(const Keep& orphans) const;
+
+  const LeaderContext& context_;
+  Keep nothing_;
+  std::map<StoreId, Keep> keeps_;
+};
+
+}  // namespace tickgrid

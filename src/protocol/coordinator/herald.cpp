@@ -1,0 +1,124 @@
+#include "protocol/coordinator/herald.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// A worker that lacks more entries than this is sent an image instead.
+constexpr u64 kMostUpdates = 128;
+
+}  // namespace
+
+Bulletin Herald::bulletin_after(Instant now, LogIndex known) const {
+  const LogPosition end = context_.state().position();
+  Bulletin bulletin{.term = context_.log.term(),
+                    .leader = context_.options.address,
+                    .paced = context_.options.period > Duration{},
+                    .pace = publisher_.metronome().pace(now),
+                    .survey_every = sealer_.survey_every(),
+                    .pass_down = true};
+  if (known >= end.index) return bulletin;
+  if (known == LogIndex{} || known < context_.log.base().position.index || raw(end.index) - raw(known) > kMostUpdates) {
+    bulletin.image = context_.schedule().image();
+    bulletin.image_position = end;
+    return bulletin;
+  }
+  for (const StoredLog::Link& link : context_.log.links_after(known))
+    bulletin.updates.push_back({link.position, link.entry.schedule});
+  return bulletin;
+}
+
+void Herald::introduce(Instant now) {
+  for (const auto& [id, heard] : context_.roll.workers()) {
+    const Member& member = heard.beat.member;
+    const LogIndex known = context_.is_needed(member) ? heard.beat.position.index : context_.state().position().index;
+    Bulletin bulletin = bulletin_after(now, known);
+    bulletin.pass_down = false;
+    context_.effects.send(member.address, Lane::control, std::move(bulletin));
+  }
+}
+
+void Herald::announce(Instant now) {
+  if (!context_.begun()) return;
+  const Entry& entry = context_.log.links().back().entry;
+  const Schedule& schedule = context_.schedule();
+  const Roster& roster = *schedule.newest().roster;
+  // A restart may call on workers that have heard nothing yet.
+  const bool restart = find_change<Restart>(entry.schedule) != nullptr;
+  const Bulletin bulletin = bulletin_after(now, restart ? LogIndex{} : LogIndex{raw(entry.index) - 1});
+
+  for (const ScheduleChange& change : entry.schedule) {
+    const auto* cutover = std::get_if<Cutover>(&change);
+    if (cutover == nullptr) continue;
+    for (const Member& joiner : cutover->joining) {
+      const WorkerBeat* beat = context_.roll.beat_of(joiner);
+      context_.effects.send(joiner.address, Lane::control,
+                            bulletin_after(now, beat != nullptr ? beat->position.index : LogIndex{}));
+    }
+  }
+  for (const Member* member : top_of_tree(roster)) context_.effects.send(member->address, Lane::control, bulletin);
+  // Those that are about to leave have ticks to step, but no place in the newest tree.
+  std::set<Address> leavers;
+  const Roster* checked = &roster;
+  for (const Layout& layout : schedule.layouts()) {
+    if (std::exchange(checked, layout.roster.get()) == layout.roster.get()) continue;
+    for (const Member& member : *layout.roster) {
+      if (find_member(roster, member.id) == nullptr) leavers.insert(member.address);
+    }
+  }
+  for (const Address& leaver : leavers) context_.effects.send(leaver, Lane::control, bulletin);
+}
+
+void Herald::answer(Instant now, const WorkerBeat& beat) {
+  const StoredLog& log = context_.log;
+  const auto lacking = log.links_after(beat.position.index);
+  // A recent entry is probably on its way, and one that a new worker lacks is of no use to it before the next restart.
+  const bool behind = !lacking.empty() && (beat.missed_bulletin || lacking.front().committed_at < now - kBeatEvery);
+  const bool useful = context_.begun() && !context_.roll.is_dead(context_.schedule().newest().roster->front());
+  const Metronome& metronome = publisher_.metronome();
+  const bool off_pace = metronome.running() && (!beat.pace || beat.pace->id < metronome.id());
+  if (behind && (useful || context_.is_needed(beat.member))) {
+    Bulletin bulletin = bulletin_after(now, beat.position.index);
+    bulletin.pass_down = !bulletin.image;
+    context_.effects.send(beat.member.address, Lane::control, std::move(bulletin));
+  } else if (beat.term != log.term() || off_pace) {
+    context_.effects.send(beat.member.address, Lane::control, bulletin_after(now, context_.state().position().index));
+  }
+}
+
+void Herald::hear(const Address& gateway, const GatewayBeat& beat) {
+  Reader& reader = readers_[gateway];
+  if (reader.after_write == 0 || reader.incarnation != beat.incarnation)
+    reader = {beat.incarnation, context_.log.writes_begun() + 1};
+  reader.sent = beat.position.index;
+  reader.status.reset();
+}
+
+bool Herald::needs_write() const {
+  return std::ranges::any_of(
+      readers_, [&](const auto& reader) { return reader.second.after_write > context_.log.writes_begun(); });
+}
+
+void Herald::publish(const Published& published) {
+  for (const auto& [gateway, reader] : readers_) context_.effects.send(gateway, Lane::control, published);
+}
+
+void Herald::feed(const Status& status) {
+  const StoredLog& log = context_.log;
+  const LogPosition end = context_.state().position();
+  std::erase_if(readers_, [&](const auto& reader) { return !context_.roll.gateways().contains(reader.first); });
+  for (auto& [gateway, reader] : readers_) {
+    if (reader.after_write > log.writes_confirmed() || (reader.status == status && reader.sent == end.index)) continue;
+    Feed feed{.gateway = reader.incarnation,
+              .term = log.term(),
+              .leader = context_.options.id,
+              .position = end,
+              .status = status};
+    if (reader.sent < log.base().position.index) feed.image = log.base();
+    for (const StoredLog::Link& link : log.links_after(reader.sent)) feed.entries.push_back(link.entry);
+    context_.effects.send(gateway, Lane::control, std::move(feed));
+    reader.sent = end.index;
+    reader.status = status;
+  }
+}
+
+}  // namespace tickgrid

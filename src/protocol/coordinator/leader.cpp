@@ -1,0 +1,227 @@
+#include "protocol/coordinator/leader.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+/// Fast ticks share entries, to spare etcd.
+constexpr Duration kDraftEvery = 10ms;
+/// With nothing to log, the head is rewritten this often, so that standbys see the leader live.
+constexpr Duration kTouchEvery = 200ms;
+/// Even if nothing happens, silences are looked at this often.
+constexpr Duration kReviewEvery = 50ms;
+
+}  // namespace
+
+Leader::Leader(LeaderContext context, Instant now)
+    : context_(std::move(context)),
+      publisher_(context_, now),
+      custodian_(context_),
+      intake_(context_, custodian_),
+      sealer_(context_, publisher_, intake_.kernel(), now),
+      recovery_(context_, intake_.kernel()),
+      checkpoints_(context_, publisher_, now),
+      archiver_(context_),
+      herald_(context_, publisher_, sealer_),
+      intent_(context_.books().intent),
+      alarm_(context_.books().alarm),
+      next_draft_(now),
+      reviewed_at_(now),
+      next_review_(now) {
+  const Roll& roll = context_.roll;
+  for (const auto& [id, heard] : roll.stores()) cross_check(heard.beat.witnessed);
+  for (const auto& [address, heard] : roll.gateways()) herald_.hear(address, heard.beat);
+  for (const auto& [id, heard] : roll.workers()) {
+    cross_check(heard.beat.position);
+    if (heard.beat.pace) publisher_.adopt(heard.at, *heard.beat.pace);
+  }
+  if (!doubt_) herald_.introduce(now);
+}
+
+void Leader::handle(Instant now, Received received) {
+  next_review_ = std::min(next_review_, reviewed_at_ + kDraftEvery);
+  std::visit(Overloaded{
+                 [&](Report& report) {
+                   publisher_.add(std::move(report));
+                   publish(now);
+                 },
+                 [&](WorkerBeat& beat) { hear(now, beat); },
+                 [&](ProfileReport& report) { sealer_.observe(std::move(report)); },
+                 [&](PartStored& part) { checkpoints_.add(std::move(part)); },
+                 [&](StoreBeat& beat) {
+                   cross_check(beat.witnessed);
+                   if (!doubt_) custodian_.hear(beat);
+                 },
+                 [&](ChunkAck& ack) { archiver_.handle(now, ack); },
+                 [&](GatewayBeat& beat) {
+                   cross_check(beat.position);
+                   herald_.hear(received.from, beat);
+                 },
+                 [&](Command& command) { accept(now, received.from, command); },
+                 [](auto&) {},
+             },
+             received.message);
+}
+
+void Leader::hear(Instant now, const WorkerBeat& beat) {
+  cross_check(beat.position);
+  if (doubt_) return;
+  if (beat.pace) publisher_.adopt(now, *beat.pace);
+  if (!beat.alarm.empty() && beat.generation == context_.schedule().generation()) {
+    raise(fmt::format("worker {}: {}", raw(beat.member.id), beat.alarm));
+  }
+  herald_.answer(now, beat);
+  recovery_.hear(beat);
+  // An entry under way might call on it.
+  const bool free =
+      !context_.log.appending() && !context_.is_needed(beat.member) && !checkpoints_.awaits(beat.member.id);
+  if (beat.leaving && free && !beat.uploading)
+    context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, true});
+}
+
+void Leader::cross_check(LogPosition position) {
+  if (doubt_ || !context_.log.contradicts(position)) return;
+  doubt_ = {position, context_.log.writes_begun() + 1};
+  context_.effects.warn("log_in_doubt",
+                        fmt::format("somebody has seen an entry {} that this leader has not", raw(position.index)));
+}
+
+void Leader::publish(Instant now) {
+  try {
+    while (!alarmed() && !doubt_) {
+      const std::optional<Published> published = publisher_.take_next(now);
+      if (!published) return;
+      herald_.publish(*published);
+      sealer_.observe(*published);
+      checkpoints_.observe(published->record);
+      just_published_ = true;
+    }
+  } catch (const Violation& violation) {
+    raise(violation.what());
+  }
+}
+
+void Leader::raise(std::string alarm) {
+  if (alarmed()) return;
+  context_.effects.error("alarm", alarm);
+  alarm_ = std::move(alarm);
+}
+
+bool Leader::handle(Instant now, const TransactionResult& result) {
+  const StoredLog::Progress progress = context_.log.handle(now, result);
+  if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
+  if (progress != StoredLog::Progress::none) next_review_ = now;
+  return progress != StoredLog::Progress::deposed;
+}
+
+Instant Leader::advance(Instant now) {
+  // A tick leaves for the gateways before any time is spent on planning.
+  if (std::exchange(just_published_, false)) return next_review_ = now;
+  const Instant upload = archiver_.advance(now);
+  if (now >= next_review_) {
+    next_review_ = now + kReviewEvery;
+    reviewed_at_ = now;
+    recovery_.examine(now, sealer_.has_found_room());
+    serve_requests(now);
+    if (!context_.log.writing()) write(now);
+    herald_.feed(status(now));
+  }
+  return std::min({upload, next_review_, context_.log.advance(now, context_.roll, context_.effects)});
+}
+
+void Leader::write(Instant now) {
+  StoredLog& log = context_.log;
+  if (now < next_draft_) {
+    next_review_ = next_draft_;
+    return;
+  }
+  // Any majority of the stores includes a witness of the last input that was acknowledged.
+  witnesses_heard_ |= context_.books().stores.empty() || custodian_.is_witnessed(LogIndex{});
+  if (witnesses_heard_ && !doubt_) {
+    Entry entry;
+    std::optional<RunImage> new_base = archiver_.propose(entry);
+    draft(now, entry);
+    if (!entry.books.empty() || !entry.schedule.empty()) {
+      next_draft_ = now + kDraftEvery;
+      return log.append(std::move(entry), std::move(new_base));
+    }
+  }
+  if (now - log.confirmed_at() >= kTouchEvery || herald_.needs_write()) log.touch();
+}
+
+void Leader::draft(Instant now, Entry& entry) {
+  publisher_.record(entry);
+  try {
+    if (!alarmed()) checkpoints_.save(now, entry);
+  } catch (const Violation& violation) {
+    raise(violation.what());
+  }
+  // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
+  const bool may_restart = find_change<Manifest>(entry.books) == nullptr && (!alarmed() || recovery_.from_cold());
+  if (may_restart && recovery_.propose(now, entry)) {
+    close_generation();
+  } else {
+    custodian_.propose(entry);
+    if (context_.begun()) draft_ticks(now, entry);
+  }
+  if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);
+  if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
+}
+
+void Leader::close_generation() {
+  publisher_.close();
+  started_cold_ = recovery_.from_cold();
+  if (!started_cold_) return;
+  alarm_.clear();
+  if (intent_ == Intent::stop) intent_ = Intent::run;
+}
+
+void Leader::draft_ticks(Instant now, Entry& entry) {
+  const Schedule& schedule = context_.schedule();
+  Seal seal{schedule.horizon(), publisher_.tick()};
+  if (!alarmed() && recovery_.cause().empty()) {
+    intake_.propose(entry);
+    const Tick limit = seal_limit();
+    seal.horizon = sealer_.extend(now, limit, entry);
+    const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
+    checkpoints_.order(now, comes_to_rest ? std::optional(seal.horizon - 1) : std::nullopt, entry);
+  }
+  if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
+}
+
+bool Leader::stores_have_quorum() const { return !choose_copysets(context_.roll, context_.books(), 0).empty(); }
+
+Tick Leader::seal_limit() const {
+  const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));
+  if (!stores_have_quorum()) return context_.schedule().horizon();
+  // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
+  return intent_ == Intent::run ? end : std::min(end, context_.books().replay_through + 1);
+}
+
+void Leader::committed(Instant now, const Entry& entry) {
+  Effects& effects = context_.effects;
+  if (const auto* restart = find_change<Restart>(entry.schedule)) {
+    effects.info("generation_begun",
+                 fmt::format("generation {} starts with tick {}, on {} workers", raw(restart->generation),
+                             restart->first_tick, restart->roster.size()));
+    publisher_.restart(now);
+    sealer_.restart();
+    recovery_.restart();
+    checkpoints_.restart(now);
+  }
+  // A pause is not a delay to be caught up with.
+  const auto* intent = find_change<Intent>(entry.books);
+  if (intent != nullptr && *intent == Intent::run && publisher_.metronome().running()) publisher_.set_pace(now);
+  if (const auto* manifest = find_change<Manifest>(entry.books))
+    effects.info("saved", fmt::format("tick {}", manifest->tick));
+  if (const auto* cutover = find_change<Cutover>(entry.schedule)) {
+    effects.debug("cutover_sealed", fmt::format("epoch {} at tick {}, {} moves", raw(cutover->epoch),
+                                                cutover->first_tick, cutover->moves.size()));
+  }
+  herald_.announce(now);
+  custodian_.committed(entry);
+  if (find_change<Input>(entry.schedule) != nullptr) custodian_.call_witnesses();
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,92 @@
+#pragma once
+
+#include "protocol/coordinator/archiver.hpp"
+#include "protocol/coordinator/checkpoints.hpp"
+#include "protocol/coordinator/herald.hpp"
+#include "protocol/coordinator/intake.hpp"
+#include "protocol/coordinator/recovery.hpp"
+
+namespace tickgrid {
+
+/// A coordinator for one term. Whenever no write is under way it asks its parts what the next entry should hold
+/// (draft), and when etcd has that entry it tells them and everybody else (committed).
+class Leader {
+ public:
+  Leader(LeaderContext context, Instant now);
+  Leader(const Leader&) = delete;
+
+  /// Beats are on the roll already.
+  void handle(Instant now, Received received);
+  void handle(Instant now, const LinkBroken& broken) { archiver_.handle(now, broken); }
+  /// Returns false if the term is over.
+  bool handle(Instant now, const TransactionResult& result);
+  Instant advance(Instant now);
+
+ private:
+  struct Request {
+    Command::Action action;
+    Instant asked_at;
+    /// The tick that was published when it was first heard.
+    Tick tick = kNoTick;
+    std::optional<CommandReply> reply;
+  };
+
+  /// A position that the log contradicts. It may only mean that there is a newer leader, until a later write succeeds.
+  struct Doubt {
+    LogPosition position;
+    u64 settled_by_write = 0;
+  };
+
+  void hear(Instant now, const WorkerBeat& beat);
+  void cross_check(LogPosition position);
+  void publish(Instant now);
+  void raise(std::string alarm);
+
+  void write(Instant now);
+  void draft(Instant now, Entry& entry);
+  void close_generation();
+  void draft_ticks(Instant now, Entry& entry);
+  void committed(Instant now, const Entry& entry);
+
+  bool alarmed() const { return !alarm_.empty(); }
+  bool stores_have_quorum() const;
+  /// The furthest that may be sealed as things stand.
+  Tick seal_limit() const;
+
+  // leader_commands.cpp
+  void accept(Instant now, const Address& gateway, const Command& command);
+  void serve_requests(Instant now);
+  std::optional<CommandReply> serve(const Request& request);
+  std::optional<CommandReply> drain(WorkerId worker);
+
+  // leader_status.cpp
+  Status status(Instant now) const;
+  std::pair<RunPhase, std::string> diagnose(Instant now) const;
+  std::string describe_stall() const;
+
+  LeaderContext context_;
+  Publisher publisher_;
+  Custodian custodian_;
+  Intake intake_;
+  Sealer sealer_;
+  Recovery recovery_;
+  Checkpoints checkpoints_;
+  Archiver archiver_;
+  Herald herald_;
+
+  /// As they will be in the log.
+  Intent intent_;
+  std::string alarm_;
+
+  bool witnesses_heard_ = false;
+  std::optional<Doubt> doubt_;
+  /// Whether this generation began with the whole cluster, rather than after a fault.
+  bool started_cold_ = false;
+  bool just_published_ = false;
+  Instant next_draft_;
+  Instant reviewed_at_;
+  Instant next_review_;
+  std::map<std::pair<Address, u64>, Request> requests_;
+};
+
+}  // namespace tickgrid

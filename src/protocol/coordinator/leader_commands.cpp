@@ -1,0 +1,89 @@
+// What operators and forecasters ask of the leader, through a gateway.
+#include <fmt/format.h>
+
+#include "protocol/coordinator/leader.hpp"
+
+namespace tickgrid {
+namespace {
+
+using Outcome = CommandReply::Outcome;
+
+/// A gateway repeats a command until it is answered. One that it no longer repeats is forgotten after this long.
+constexpr Duration kRememberFor = 10s;
+constexpr std::size_t kMostRequests = 16'384;
+
+}  // namespace
+
+void Leader::accept(Instant now, const Address& gateway, const Command& command) {
+  const std::pair key{gateway, command.request};
+  if (const auto known = requests_.find(key); known != requests_.end()) {
+    known->second.asked_at = now;
+    if (known->second.reply) context_.effects.send(gateway, Lane::control, *known->second.reply);
+    return;
+  }
+  if (requests_.size() >= kMostRequests) return;
+  const Tick published = std::max(publisher_.tick(), context_.books().highest_recorded);
+  requests_.emplace(key, Request{command.action, now, published});
+  std::visit(Overloaded{
+                 [&](const Command::Repartition&) { sealer_.request_repartition(); },
+                 [&](const Command::Save&) { checkpoints_.request(published); },
+                 [&](Intent intent) { intent_ = intent; },
+                 [&](const Alarm& alarm) { raise(alarm.reason); },
+                 [](const auto&) {},
+             },
+             command.action);
+}
+
+void Leader::serve_requests(Instant now) {
+  std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
+  for (auto& [key, request] : requests_) {
+    if (request.reply) continue;
+    request.reply = serve(request);
+    if (!request.reply) continue;
+    request.reply->request = key.second;
+    context_.effects.send(key.first, Lane::control, *request.reply);
+  }
+}
+
+std::optional<CommandReply> Leader::serve(const Request& request) {
+  using Reply = std::optional<CommandReply>;
+  const Tick saved = context_.state().saved_tick();
+  const auto repartition = [&](const Command::Repartition&) -> Reply {
+    if (context_.rest_tick() < context_.last_tick()) return CommandReply{};
+    return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
+  };
+  const auto intend = [&](Intent intent) -> Reply {
+    if (intent != intent_)
+      return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
+    if (context_.books().intent != intent || context_.log.appending()) return std::nullopt;
+    return CommandReply{.tick = std::max(context_.rest_tick(), context_.books().replay_through)};
+  };
+  return std::visit(
+      Overloaded{
+          [&](const Command::AddInput& input) { return intake_.submit(input); },
+          [&](const Command::Drain& asked) { return drain(asked.worker); },
+          [&](const Command::Save&) { return saved >= request.tick ? Reply({.tick = saved}) : std::nullopt; },
+          [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
+          repartition,
+          intend,
+      },
+      request.action);
+}
+
+/// The wish to leave is kept by the worker itself, so that it outlives this leader.
+std::optional<CommandReply> Leader::drain(WorkerId worker) {
+  const auto& workers = context_.roll.workers();
+  const auto heard = workers.find(worker);
+  if (heard == workers.end())
+    return CommandReply{.outcome = Outcome::not_found, .detail = fmt::format("there is no worker {}", raw(worker))};
+  const WorkerBeat& beat = heard->second.beat;
+  if (beat.leaving) return CommandReply{};
+  if (std::ranges::count_if(workers, [](const auto& other) { return !other.second.beat.leaving; }) == 1) {
+    return CommandReply{.outcome = Outcome::conflict,
+                        .detail = "it is the last worker; add another first, or stop the run"};
+  }
+  context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation});
+  return std::nullopt;
+}
+
+}  // namespace tickgrid

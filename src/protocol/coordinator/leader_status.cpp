@@ -1,0 +1,93 @@
+// How the run is doing, and why, in words for its operator.
+#include <fmt/format.h>
+
+#include "protocol/coordinator/leader.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr Duration kEtcdSilence = 1500ms;
+/// Longer than it takes to notice a death, so that a stall is only reported when nobody has died.
+constexpr Duration kStall = kDeadAfter + 1s;
+constexpr Duration kSlowCheckpoint = 30s;
+
+}  // namespace
+
+Status Leader::status(Instant now) const {
+  auto [phase, reason] = diagnose(now);
+  const bool held =
+      phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
+  Status status{.phase = phase,
+                .reason = std::move(reason),
+                .tick = publisher_.tick(),
+                .at_rest = context_.begun() && publisher_.tick() == context_.rest_tick() && held,
+                .last_tick = context_.last_tick(),
+                .period = context_.options.period};
+  for (const auto& [id, heard] : context_.roll.workers()) {
+    if (heard.beat.leaving) status.leaving.push_back(id);
+    if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back(id);
+  }
+  return status;
+}
+
+std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
+  using enum RunPhase;
+  const Schedule& schedule = context_.schedule();
+  const Tick saved = context_.state().saved_tick();
+  const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
+                                              : recovery_.from_cold();
+
+  if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) {
+    return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
+                                raw(doubt_->position.index))};
+  }
+  if (alarmed() && !recovery_.from_cold()) return {halted, alarm_};
+  if (saved >= context_.last_tick()) return {finished, ""};
+  if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
+  if (!witnesses_heard_ || !stores_have_quorum())
+    return {cold ? starting : halted, "too few stores are up and able to write"};
+  if (!recovery_.cause().empty()) {
+    const Recovery::Obstacle& obstacle = recovery_.obstacle();
+    if (obstacle.lasting) return {halted, obstacle.reason};
+    return {cold ? starting : recovering, cold ? obstacle.reason : recovery_.cause()};
+  }
+  if (saved == context_.rest_tick()) {
+    if (sealer_.workers_needed() > 0)
+      return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};
+    if (intent_ != Intent::run && schedule.horizon() >= seal_limit())
+      return {halted, intent_ == Intent::pause ? "paused by the operator" : "stopped by the operator"};
+  }
+  if (publisher_.tick() < context_.rest_tick() || schedule.awaits_commit()) {
+    const bool overdue =
+        now - publisher_.published_at() > kStall + 2 * (context_.options.period + publisher_.interval());
+    if (std::string stall = overdue ? describe_stall() : ""; !stall.empty()) return {halted, std::move(stall)};
+  }
+  if (cold) return {starting, saved == kNoTick ? "" : fmt::format("loading tick {}", saved)};
+  if (publisher_.tick() < context_.books().replay_through) {
+    return {recovering, fmt::format("replaying from tick {} to tick {}", schedule.generation_first_tick(),
+                                    context_.books().replay_through)};
+  }
+  return {running, checkpoints_.age(now) > kSlowCheckpoint ? "the last checkpoint is not reaching the stores" : ""};
+}
+
+/// Blames the worker that is furthest behind.
+std::string Leader::describe_stall() const {
+  const WorkerBeat* last = nullptr;
+  for (const Member& member : *context_.schedule().layout_at(publisher_.tick() + 1).roster) {
+    const WorkerBeat* beat = context_.current_beat(member);
+    if (beat == nullptr || beat->position.index < context_.state().position().index) {
+      return fmt::format("worker {} does not hear the leader", raw(member.id));
+    }
+    const auto progress = [](const WorkerBeat* one) { return std::pair(one->whole_tick, !one->awaited.empty()); };
+    if (last == nullptr || progress(beat) < progress(last)) last = beat;
+  }
+  const u32 id = raw(last->member.id);
+  if (last->phase == WorkerBeat::Phase::loading)
+    return fmt::format("worker {} is still waiting for the stores to send the saved tick", id);
+  if (!last->awaited.empty()) return fmt::format("worker {} does not hear worker {}", id, raw(last->awaited.front()));
+  if (last->whole_tick > publisher_.tick())
+    return fmt::format("the reports of tick {} do not reach the leader", publisher_.tick() + 1);
+  return {};  // it is still stepping
+}
+
+}  // namespace tickgrid

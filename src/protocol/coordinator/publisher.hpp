@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+#include "protocol/metronome.hpp"
+#include "protocol/tree.hpp"
+
+namespace tickgrid {
+
+/// The root of the tree. It publishes each tick the moment that it is whole, and only if it is right.
+class Publisher {
+ public:
+  Publisher(const LeaderContext& context, Instant now) : context_(context) { restart(now); }
+
+  /// Takes up the generation where the log has it.
+  void restart(Instant now);
+  /// Publishes no more of this generation, whose last records are on their way to the log.
+  void close() { closed_ = true; }
+
+  void add(Report report);
+  /// The next tick, if all its reports are in. Throws a Violation if they do not add up as they must.
+  std::optional<Published> take_next(Instant now);
+  /// Adds the ticks published since the last entry.
+  void record(Entry& entry);
+
+  /// The last tick published in this generation, or the one that it started from.
+  Tick tick() const { return tick_; }
+  const Tally& tally() const { return tally_; }
+  Instant published_at() const { return published_at_; }
+  /// The recent time from one tick to the next.
+  Duration interval() const { return interval_; }
+
+  /// The fixed schedule. A new leader learns it from the workers.
+  const Metronome& metronome() const { return metronome_; }
+  void adopt(Instant now, const Pace& pace);
+  /// Starts the fixed schedule anew, with the next tick due in one period.
+  void set_pace(Instant now);
+
+ private:
+  void check(const Report& sum) const;
+
+  const LeaderContext& context_;
+  bool closed_ = false;
+  Tick tick_ = kNoTick;
+  Tally tally_;
+  std::map<Tick, ReportSum> reports_;
+  std::vector<TickRecord> unrecorded_;
+
+  Instant published_at_;
+  Duration interval_ = 50ms;
+  Metronome metronome_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,200 @@
+#include "protocol/coordinator/recovery.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace tickgrid {
+namespace {
+
+/// Processes that die together are started again together. Waiting a little saves a second rollback.
+constexpr Duration kSettle = 100ms;
+/// A start from cold goes ahead without the workers that are still expected once none has come for this long.
+constexpr Duration kLastCall = 10s;
+/// A cut is never perfectly even.
+constexpr double kUsableShare = 0.95;
+
+u64 sum_of(std::span<const Piece> pieces, u64 Piece::*amount) {
+  u64 sum = 0;
+  for (const Piece& piece : pieces) sum += piece.*amount;
+  return sum;
+}
+
+/// The worker that wrote a chunk has a copy on its own machine.
+std::vector<OwnedPiece> with_writers(std::span<const Piece> pieces, const std::optional<Manifest>& saved) {
+  std::vector<OwnedPiece> owned;
+  for (const Piece& piece : pieces) {
+    owned.push_back({piece});
+    if (!saved) continue;
+    const auto end_of = [](const CheckpointChunk& chunk) { return chunk.range.end; };
+    owned.back().owner = std::ranges::upper_bound(saved->chunks, piece.range.from, {}, end_of)->ref.name.worker;
+  }
+  return owned;
+}
+
+}  // namespace
+
+void Recovery::restart() {
+  cause_.clear();
+  obstacle_ = {};
+  chunk_lost_ = false;
+  if (overflow_) overflow_->cut_for = context_.schedule().generation_first_tick() >= overflow_->tick;
+}
+
+void Recovery::hear(const WorkerBeat& beat) {
+  const Generation generation = context_.schedule().generation();
+  if (beat.generation != generation || !context_.is_needed(beat.member)) return;
+  if (beat.needs_load_order) send_load_order(beat.member);
+  chunk_lost_ |= beat.chunk_lost;
+  if (beat.overflow.empty()) return;
+
+  const Tick tick = beat.whole_tick.value_or(kNoTick) + 1;
+  if (!overflow_ || tick < overflow_->tick || (tick > overflow_->tick && overflow_->cut_for))
+    overflow_ = Overflow{tick};
+  if (std::exchange(overflow_->generation, generation) != generation && overflow_->cut_for) ++overflow_->attempts;
+  if (tick != overflow_->tick) return;
+  const Range news{beat.overflow.front().range.from, beat.overflow.back().range.end};
+  std::erase_if(overflow_->tiles, [&](const Piece& known) {
+    return known.range.overlaps(news) &&
+           std::ranges::any_of(beat.overflow, [&](const Piece& piece) { return piece.range.overlaps(known.range); });
+  });
+  overflow_->tiles = overlay(overflow_->tiles, beat.overflow);
+}
+
+void Recovery::send_load_order(const Member& member) const {
+  const Schedule& schedule = context_.schedule();
+  const std::optional<Manifest>& saved = context_.books().saved;
+  // Nobody steps the generation's first tick before it has loaded, so the first layout and the manifest still stand.
+  if (!saved || schedule.recorded() >= schedule.generation_first_tick()) return;
+  const Ranges ranges = schedule.layouts().front().table.ranges_of(member.id);
+  LoadOrder order{.generation = schedule.generation()};
+  std::set<StoreId> stores;
+  for (const CheckpointChunk& chunk : saved->chunks) {
+    if (chunk.ref.size == 0 || !overlaps(ranges, chunk.range)) continue;
+    order.chunks.push_back(chunk.ref);
+    stores.insert(chunk.ref.stores.begin(), chunk.ref.stores.end());
+  }
+  std::ranges::copy_if(context_.books().stores, std::back_inserter(order.stores),
+                       [&](const StoreLocation& store) { return stores.contains(store.id); });
+  context_.effects.send(member.address, Lane::control, std::move(order));
+}
+
+std::optional<Tick> Recovery::barrier() const {
+  return overflow_ && !overflow_->cut_for ? std::optional(overflow_->tick) : std::nullopt;
+}
+
+void Recovery::examine(Instant now, bool outgrown) {
+  std::string cause = find_cause(outgrown);
+  if (cause.empty()) obstacle_ = {};
+  if (!cause.empty() && cause_.empty()) {
+    cause_since_ = now;
+    if (context_.begun()) context_.effects.warn("generation_over", cause);
+  }
+  cause_ = std::move(cause);
+}
+
+std::string Recovery::find_cause(bool outgrown) const {
+  if (!context_.begun()) return "the run has not begun";
+  const Schedule& schedule = context_.schedule();
+  const Roster* checked = nullptr;
+  for (const Layout& layout : schedule.layouts()) {
+    if (std::exchange(checked, layout.roster.get()) == layout.roster.get()) continue;
+    for (const Member& member : *layout.roster) {
+      if (context_.roll.is_dead(member)) return fmt::format("worker {} is gone", raw(member.id));
+    }
+  }
+  if (chunk_lost_) return "a chunk of the saved tick is gone from all its stores";
+  if (overflow_ && overflow_->generation == schedule.generation()) {
+    return fmt::format("tick {} does not fit in a worker's memory", overflow_->tick);
+  }
+
+  // At rest on a saved tick, a new generation replays nothing. It is how tiles move when no tick can run.
+  if (context_.state().saved_tick() != context_.rest_tick()) return {};
+  if (outgrown || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
+  const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
+  if (!stays_at_rest) return {};
+  const std::vector<Seat> seats = seats_of(*schedule.newest().roster, context_.roll);
+  const auto asks_to_leave = [](const Seat& seat) { return seat.leaving && seat.capacity_bytes > 0; };
+  return std::ranges::any_of(seats, asks_to_leave) && capacity_of(seats) > 0 ? "a worker is leaving" : "";
+}
+
+bool Recovery::from_cold() const {
+  if (!context_.begun()) return true;
+  return std::ranges::all_of(*context_.schedule().newest().roster, [&](const Member& member) {
+    return context_.roll.is_dead(member) && !context_.roll.ever_heard(member);
+  });
+}
+
+/// The workers for the next generation, once each has been heard since the trouble began.
+std::optional<Roster> Recovery::muster(Instant now) {
+  const Roll& roll = context_.roll;
+  Roster staying;
+  Roster all;
+  bool settled = now - roll.last_arrival() >= kSettle;
+  for (const auto& [id, heard] : roll.workers()) {
+    settled &= heard.at >= cause_since_ || !context_.begun();
+    all.push_back(heard.beat.member);
+    if (!heard.beat.leaving) staying.push_back(heard.beat.member);
+  }
+  const u32 expected = from_cold() && now - roll.last_arrival() < kLastCall ? context_.options.expected_workers : 1;
+  if (all.size() < std::max(expected, 1U)) {
+    obstacle_ = {fmt::format("{} of {} workers are here", all.size(), context_.options.expected_workers), !from_cold()};
+    return std::nullopt;
+  }
+  if (!settled) return std::nullopt;
+  return staying.empty() ? all : staying;
+}
+
+std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
+                                         u64 capacity_bytes) const {
+  std::vector<Piece> held;
+  if (saved) {
+    for (const CheckpointChunk& chunk : saved->chunks) held.insert(held.end(), chunk.load.begin(), chunk.load.end());
+  }
+  if (first_tick > context_.last_tick()) return held;
+  std::vector<Piece> coming = ignitions_in(kernel_, first_tick, capacity_bytes);
+  if (overflow_ && overflow_->tick == first_tick) {
+    // What overflowed includes the tiles that ignite there.
+    Ranges overflowed;
+    for (const Piece& piece : overflow_->tiles) overflowed.push_back(piece.range);
+    std::erase_if(coming, [&](const Piece& piece) { return overlaps(overflowed, piece.range); });
+    coming = overlay(coming, overflow_->tiles);
+  }
+  const double cost_per_byte = double(sum_of(held, &Piece::cost_ns) + 1) / double(sum_of(held, &Piece::bytes) + 1);
+  for (Piece& piece : coming) piece.cost_ns = u64(double(piece.bytes) * cost_per_byte);
+  return overlay(held, coming);
+}
+
+bool Recovery::propose(Instant now, Entry& entry) {
+  if (cause_.empty() || now < next_attempt_) return false;
+  std::optional<Roster> roster = muster(now);
+  if (!roster) return false;
+
+  const std::optional<Manifest>& saved = chunk_lost_ ? context_.books().previous : context_.books().saved;
+  const Tick first_tick = saved ? saved->tick + 1 : 0;
+  std::vector<Seat> seats = seats_of(*roster, context_.roll);
+  // If a cut for this very tick has overflowed before, the next leaves more room, until it needs more workers.
+  const double trusted = overflow_ && overflow_->tick == first_tick ? std::pow(0.9, overflow_->attempts) : 1;
+  for (Seat& seat : seats) {
+    seat.leaving = false;
+    seat.capacity_bytes = u64(double(seat.capacity_bytes) * trusted);
+  }
+  const std::vector<Piece> load = load_to_cut(saved, first_tick, capacity_of(seats));
+  const double fullness = double(sum_of(load, &Piece::bytes)) / (kUsableShare * double(capacity_of(seats) + 1));
+  if (fullness > 1) {
+    obstacle_ = {describe_shortage(u32(std::min(std::ceil(fullness * double(seats.size())), 1e9)), seats.size()), true};
+    next_attempt_ = now + kBeatEvery;
+    return false;
+  }
+
+  const Schedule& schedule = context_.schedule();
+  if (chunk_lost_) entry.books.emplace_back(Previous::restored);
+  entry.schedule.emplace_back(Restart{.generation = successor(schedule.generation()),
+                                      .epoch = successor(context_.begun() ? schedule.newest().epoch : Epoch{}),
+                                      .first_tick = first_tick,
+                                      .table = cut(with_writers(load, saved), seats),
+                                      .roster = std::move(*roster)});
+  return true;
+}
+
+}  // namespace tickgrid

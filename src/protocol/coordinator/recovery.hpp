@@ -1,0 +1,61 @@
+#pragma once
+
+#include "protocol/coordinator/seating.hpp"
+
+namespace tickgrid {
+
+/// Decides when a generation must end, and lays out the next from the saved tick.
+class Recovery {
+ public:
+  /// Why no generation can start just now.
+  struct Obstacle {
+    std::string reason;
+    /// Whether it takes an operator, or a repair, rather than a moment.
+    bool lasting = false;
+  };
+
+  Recovery(const LeaderContext& context, Kernel& kernel) : context_(context), kernel_(kernel) {}
+
+  void restart();
+  void hear(const WorkerBeat& beat);
+
+  /// Looks for a reason to end the generation. `outgrown`: the workers were full, and more have come.
+  void examine(Instant now, bool outgrown);
+  /// Empty while the generation is sound.
+  const std::string& cause() const { return cause_; }
+  const Obstacle& obstacle() const { return obstacle_; }
+  /// Whether every process of the last generation is from before this one's time: the whole cluster is starting.
+  bool from_cold() const;
+
+  /// Adds a Restart to the entry, if one is called for and can be made. Returns whether it has.
+  bool propose(Instant now, Entry& entry);
+
+  /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
+  std::optional<Tick> barrier() const;
+
+ private:
+  struct Overflow {
+    Tick tick = 0;
+    std::vector<Piece> tiles;
+    u32 attempts = 0;
+    /// The generation in which it was last seen.
+    Generation generation{};
+    bool cut_for = false;
+  };
+
+  std::string find_cause(bool outgrown) const;
+  std::optional<Roster> muster(Instant now);
+  std::vector<Piece> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick, u64 capacity_bytes) const;
+  void send_load_order(const Member& member) const;
+
+  const LeaderContext& context_;
+  Kernel& kernel_;
+  std::string cause_;
+  Instant cause_since_;
+  Instant next_attempt_ = Instant::min();
+  Obstacle obstacle_;
+  bool chunk_lost_ = false;
+  std::optional<Overflow> overflow_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,79 @@
+#include "protocol/coordinator/roll.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr Duration kSweepEvery = 50ms;
+constexpr Duration kLately = 3 * kBeatEvery;
+
+}  // namespace
+
+void Roll::pass_time(Instant now) {
+  if (!began_) began_ = now_ = next_sweep_ = last_arrival_ = now;
+  if (now - now_ > 2 * kBeatEvery) forgive(now - now_);
+  now_ = now;
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepEvery;
+  strike_off_the_dead();
+}
+
+void Roll::forgive(Duration frozen) {
+  *began_ += frozen;
+  for (auto& [id, heard] : workers_) heard.at += frozen;
+  for (auto& [id, heard] : stores_) heard.at += frozen;
+  for (auto& [address, heard] : gateways_) heard.at += frozen;
+}
+
+void Roll::strike_off_the_dead() {
+  const auto strike_off = [&](auto& living, auto&& remember) {
+    std::erase_if(living, [&](const auto& entry) {
+      const bool dead = now_ - entry.second.at > kDeadAfter;
+      if (dead) remember(entry.second);
+      return dead;
+    });
+  };
+  strike_off(workers_, [&](const auto& heard) { gone_.insert(heard.beat.member.incarnation); });
+  strike_off(stores_, [&](const auto& heard) { stores_last_heard_[heard.beat.location.id] = heard.at; });
+  strike_off(gateways_, [](const auto&) {});
+}
+
+bool Roll::hear(const WorkerBeat& beat) {
+  const auto known = workers_.find(beat.member.id);
+  if (beat_of(beat.member) == nullptr) {
+    if (known != workers_.end() && gone_.contains(beat.member.incarnation)) return false;
+    if (known != workers_.end()) gone_.insert(known->second.beat.member.incarnation);
+    gone_.erase(beat.member.incarnation);
+    last_arrival_ = now_;
+  }
+  workers_[beat.member.id] = {beat, now_};
+  return true;
+}
+
+const WorkerBeat* Roll::beat_of(const Member& member) const {
+  const auto known = workers_.find(member.id);
+  return known != workers_.end() && known->second.beat.member.incarnation == member.incarnation ? &known->second.beat
+                                                                                                : nullptr;
+}
+
+bool Roll::is_dead(const Member& member) const {
+  return beat_of(member) == nullptr && (workers_.contains(member.id) || now_ - *began_ > kDeadAfter);
+}
+
+bool Roll::is_usable(const StoreLocation& store) const {
+  const auto known = stores_.find(store.id);
+  return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty();
+}
+
+Duration Roll::silence_of(StoreId store) const {
+  if (const auto living = stores_.find(store); living != stores_.end()) return now_ - living->second.at;
+  const auto dead = stores_last_heard_.find(store);
+  return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_);
+}
+
+u32 Roll::heard_lately() const {
+  const auto lately = [&](const auto& entry) { return now_ - entry.second.at < kLately; };
+  return std::ranges::count_if(workers_, lately) + std::ranges::count_if(stores_, lately) +
+         std::ranges::count_if(gateways_, lately);
+}
+
+}  // namespace tickgrid

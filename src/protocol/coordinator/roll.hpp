@@ -1,0 +1,68 @@
+// Who is alive. Standbys keep a roll too, so that a new leader knows at once.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/machine.hpp"
+
+namespace tickgrid {
+
+/// Real networks stall for a second now and then, so a shorter silence is no death.
+inline constexpr Duration kDeadAfter = 2500ms;
+
+class Roll {
+ public:
+  template <class Beat>
+  struct Heard {
+    Beat beat;
+    Instant at;
+  };
+
+  /// Call before anything else at each event. Time in which this process was itself frozen is nobody's silence.
+  void pass_time(Instant now);
+
+  /// Returns false for a beat from a process that another with its id has replaced.
+  bool hear(const WorkerBeat& beat);
+  void hear(const StoreBeat& beat) { stores_[beat.location.id] = {beat, now_}; }
+  void hear(const Address& from, const GatewayBeat& beat) { gateways_[from] = {beat, now_}; }
+
+  /// These hold only the living.
+  const std::map<WorkerId, Heard<WorkerBeat>>& workers() const { return workers_; }
+  const std::map<StoreId, Heard<StoreBeat>>& stores() const { return stores_; }
+  const std::map<Address, Heard<GatewayBeat>>& gateways() const { return gateways_; }
+
+  /// The last beat of this very process, or null.
+  const WorkerBeat* beat_of(const Member& member) const;
+  /// One that has not been heard at all is given time to be.
+  bool is_dead(const Member& member) const;
+  bool ever_heard(const Member& member) const {
+    return beat_of(member) != nullptr || gone_.contains(member.incarnation);
+  }
+  Instant last_arrival() const { return last_arrival_; }
+
+  /// Alive, at this address, and able to write.
+  bool is_usable(const StoreLocation& store) const;
+  /// How long it has been since the store was heard, or since this roll began.
+  Duration silence_of(StoreId store) const;
+
+  /// How many processes have been heard within the last few beats.
+  u32 heard_lately() const;
+
+ private:
+  void forgive(Duration frozen);
+  void strike_off_the_dead();
+
+  std::optional<Instant> began_;
+  Instant now_;
+  Instant next_sweep_;
+  Instant last_arrival_;
+  std::map<WorkerId, Heard<WorkerBeat>> workers_;
+  std::map<StoreId, Heard<StoreBeat>> stores_;
+  std::map<Address, Heard<GatewayBeat>> gateways_;
+  /// Workers that were replaced, or fell silent and have not come back.
+  std::set<Incarnation> gone_;
+  std::map<StoreId, Instant> stores_last_heard_;
+};
+
+}  // namespace tickgrid

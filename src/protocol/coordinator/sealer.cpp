@@ -1,0 +1,164 @@
+#include "protocol/coordinator/sealer.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+/// A paced run is sealed this far ahead, so that an election in etcd makes no tick late. It also delays inputs and
+/// moves.
+constexpr Duration kPacedLead = 500ms;
+/// An unpaced run loses nothing but a moment if etcd stalls, and gains from moves that come sooner.
+constexpr Duration kUnpacedLead = 80ms;
+constexpr Tick kLeastLead = 4;
+constexpr Tick kMostLead = 64;
+
+constexpr Duration kSurveyEvery = 40ms;
+/// Beyond this many workers, profiles are asked for half as often.
+constexpr std::size_t kFewWorkers = 64;
+
+Tick ticks_in(Duration span, Duration tick) { return (span + tick) / (tick + 1ns); }
+
+}  // namespace
+
+Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, Kernel& kernel, Instant now)
+    : context_(context),
+      publisher_(publisher),
+      kernel_(kernel),
+      balancer_(kernel.schema().reach),
+      next_repartition_(now + context.options.repartition_every) {}
+
+void Sealer::restart() {
+  balancer_ = Balancer(kernel_.schema().reach);
+  surveys_.clear();
+  surveyed_ = kNoTick;
+  workers_needed_ = 0;
+}
+
+void Sealer::observe(const Published& published) {
+  // Tiles leave at the start of a tick and are needed at the start of the next; mail needs the link in between.
+  const Duration tick = context_.options.period > Duration{} ? context_.options.period : publisher_.interval();
+  budgets_.observe(published.workers, std::max<Duration>(tick * 2 / 5, 10ms));
+}
+
+void Sealer::observe(ProfileReport report) {
+  const Schedule& schedule = context_.schedule();
+  if (report.generation != schedule.generation() || report.tick <= surveyed_) return;
+  if (report.tick < schedule.layouts().front().first_tick || report.tick > schedule.horizon()) return;
+  Survey& survey = surveys_[report.tick];
+  if (std::ranges::count(survey.profiles, report.profile.worker, &Profile::worker) > 0) return;
+  survey.tick = report.tick;
+  survey.profiles.push_back(std::move(report.profile));
+  if (survey.profiles.size() == schedule.layout_at(report.tick).roster->size()) {
+    std::ranges::sort(survey.profiles, {}, &Profile::worker);
+    balancer_.observe(survey);
+    surveyed_ = report.tick;
+  }
+  surveys_.erase(surveys_.begin(), surveys_.upper_bound(std::max(surveyed_, report.tick - 2 * kMostLead)));
+}
+
+Tick Sealer::lead() const {
+  const Duration period = context_.options.period;
+  const Tick ticks = period > Duration{} ? ticks_in(kPacedLead, period) : ticks_in(kUnpacedLead, publisher_.interval());
+  return std::clamp(ticks, kLeastLead, kMostLead);
+}
+
+Tick Sealer::survey_every() const {
+  // A power of two, so that workers which have not all heard of a change still meet on most surveys.
+  const u64 least = context_.roll.workers().size() > kFewWorkers ? 4 : 2;
+  return Tick(std::clamp<u64>(std::bit_ceil(u64(ticks_in(kSurveyEvery, publisher_.interval()))), least, 16));
+}
+
+Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
+  const Schedule& schedule = context_.schedule();
+  Tick horizon = schedule.horizon();
+  const Tick wanted = std::min(limit, publisher_.tick() + 1 + lead());
+  const auto unheard = [&](const Member& member) { return context_.roll.beat_of(member) == nullptr; };
+  if (horizon >= wanted || std::ranges::any_of(*schedule.newest().roster, unheard)) return horizon;
+  if (schedule.awaits_commit()) {
+    if (!cutover_prepared()) return horizon;
+    context_.effects.debug("cutover_committing", fmt::format("epoch {}", raw(schedule.newest().epoch)));
+  }
+  if (context_.options.repartition_every > Duration{} && now >= next_repartition_) {
+    next_repartition_ = now + context_.options.repartition_every;
+    request_repartition();
+  }
+
+  Layout layout = schedule.newest();
+  std::vector<Member> joining = joiners();
+  while (horizon < wanted) {
+    // The tick after the last is sealed only so that the last may run.
+    if (horizon == context_.last_tick()) return horizon + 1;
+    std::optional<Cutover> cutover = plan(layout, horizon + 1, std::exchange(joining, {}));
+    if (workers_needed_ > 0) break;
+    ++horizon;
+    if (!cutover) continue;
+    layout = layout.after(*cutover);
+    entry.schedule.emplace_back(*cutover);
+    if (cutover->pauses) break;
+  }
+  return horizon;
+}
+
+bool Sealer::cutover_prepared() const {
+  return std::ranges::all_of(*context_.schedule().newest().roster, [&](const Member& member) {
+    const WorkerBeat* beat = context_.current_beat(member);
+    return beat != nullptr && beat->whole_tick >= context_.rest_tick();
+  });
+}
+
+/// Spare workers that have shown that they can hear the leader.
+std::vector<Member> Sealer::joiners() const {
+  std::vector<Member> members;
+  for (const auto& [id, heard] : context_.roll.workers()) {
+    const WorkerBeat& beat = heard.beat;
+    const bool follows = beat.term == context_.log.term() && beat.generation == context_.schedule().generation();
+    const auto has_id = [id = id](const Layout& layout) { return find_member(*layout.roster, id) != nullptr; };
+    if (follows && !beat.leaving && beat.phase == WorkerBeat::Phase::idle &&
+        std::ranges::none_of(context_.schedule().layouts(), has_id)) {
+      members.push_back(beat.member);
+    }
+  }
+  return members;
+}
+
+std::vector<Seat> Sealer::seat(const Roster& roster) const {
+  std::vector<Seat> seats = seats_of(roster, context_.roll);
+  for (Seat& seat : seats) seat.slice_bytes = budgets_.of(seat.worker);
+  return seats;
+}
+
+std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::vector<Member> joining) {
+  Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = std::move(joining)};
+  std::vector<Seat> seats = seat(cutover.joining.empty() ? *layout.roster : *layout.after(cutover).roster);
+  const std::vector<Piece> ignitions = ignitions_in(kernel_, tick, capacity_of(seats));
+  const Situation situation{.tick = tick,
+                            .table = layout.table,
+                            .seats = seats,
+                            .ignitions = ignitions,
+                            .budget_ns = u64(context_.options.period.count()),
+                            .sliced = context_.options.cutover == CutoverMode::slices,
+                            .balance = context_.options.balance};
+  // A drain waits while the others have no room for its tiles.
+  u32 needed = capacity_of(seats) > 0 ? balancer_.workers_needed(situation) : 1;
+  if (needed > 0) {
+    for (Seat& seat : seats) seat.leaving = false;
+    needed = balancer_.workers_needed(situation);
+  }
+  room_found_ = needed == 0;
+  if (needed > 0) workers_needed_ = needed;
+  if (workers_needed_ > 0) return std::nullopt;
+
+  cutover.moves = balancer_.plan(situation);
+  cutover.pauses = !situation.sliced && !cutover.moves.empty();
+  std::optional<Table> next;
+  for (const Seat& seat : seats) {
+    if (!seat.leaving) continue;
+    if (!next) next = layout.table.after(cutover.moves);
+    if (next->ranges_of(seat.worker).empty()) cutover.leaving.push_back(seat.worker);
+  }
+  if (cutover.moves.empty() && cutover.joining.empty() && cutover.leaving.empty()) return std::nullopt;
+  return cutover;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/coordinator/link_budgets.hpp"
+#include "protocol/coordinator/publisher.hpp"
+#include "protocol/coordinator/seating.hpp"
+
+namespace tickgrid {
+
+/// Keeps the horizon ahead of the workers, and asks the balancer for each tick's table as it is sealed.
+class Sealer {
+ public:
+  /// `kernel` has every input in the log.
+  Sealer(const LeaderContext& context, const Publisher& publisher, Kernel& kernel, Instant now);
+
+  void restart();
+  void observe(const Published& published);
+  void observe(ProfileReport report);
+  void request_repartition() { balancer_.request_repartition(); }
+
+  /// Adds cutovers to the entry, and returns the new horizon, which is at most `limit`.
+  Tick extend(Instant now, Tick limit, Entry& entry);
+
+  Tick survey_every() const;
+  /// If not 0, the grid is about to outgrow the workers, and takes this many.
+  u32 workers_needed() const { return workers_needed_; }
+  /// Whether the cluster was full, and has since gained the room to go on.
+  bool has_found_room() const { return workers_needed_ > 0 && room_found_; }
+
+ private:
+  Tick lead() const;
+  bool cutover_prepared() const;
+  std::vector<Member> joiners() const;
+  std::vector<Seat> seat(const Roster& roster) const;
+  std::optional<Cutover> plan(const Layout& layout, Tick tick, std::vector<Member> joining);
+
+  const LeaderContext& context_;
+  const Publisher& publisher_;
+  Kernel& kernel_;
+  Balancer balancer_;
+  LinkBudgets budgets_;
+  std::map<Tick, Survey> surveys_;
+  Tick surveyed_ = kNoTick;
+  Instant next_repartition_;
+  u32 workers_needed_ = 0;
+  bool room_found_ = false;
+};
+
+}  // namespace tickgrid

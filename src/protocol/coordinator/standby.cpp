@@ -1,0 +1,63 @@
+#include "protocol/coordinator/standby.hpp"
+
+#include <fmt/format.h>
+
+#include "base/hash.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr Duration kPollEvery = 125ms;
+constexpr u32 kPatiencePolls = 5;
+constexpr Duration kPatience = 700ms;
+
+}  // namespace
+
+bool Standby::Grievance::persists(Instant now, bool holds) {
+  if (!holds || polls == 0) since = now;
+  polls = holds ? polls + 1 : 0;
+  return polls >= kPatiencePolls && now - since >= kPatience;
+}
+
+Instant Standby::advance(Instant now) {
+  if (now < send_at_) return send_at_;
+  // No head is ever empty, so a poll changes nothing. It is a transaction because a plain read can be stale.
+  const Transaction poll{.id = hash_pair(raw(options_.incarnation), now.time_since_epoch().count()),
+                         .expected_head = ""};
+  effects_.transactions.push_back(claiming_ ? claim(seen_, *claiming_) : poll);
+  awaited_id_ = effects_.transactions.back().id;
+  return send_at_ = kNever;
+}
+
+std::optional<StoredLog> Standby::handle(Instant now, const TransactionResult& result) {
+  if (result.id != awaited_id_) return std::nullopt;
+  send_at_ = now + kPollEvery;
+  if (result.outcome == TransactionResult::Outcome::unknown) return std::nullopt;
+  if (claiming_ && result.head == encode(*claiming_)) return StoredLog(now, *claiming_, result.contents);
+  claiming_.reset();
+  consider(now, result.head);
+  return std::nullopt;
+}
+
+void Standby::consider(Instant now, const std::optional<std::string>& seen) {
+  const Head head = seen ? decode<Head>(*seen) : Head{.leader = options_.id, .scenario = scenario_};
+  if (head.scenario != scenario_)
+    throw UserError("etcd holds a run of another scenario; use that one, or a new cluster");
+  const bool silent = silent_.persists(now, std::exchange(seen_, seen) == seen);
+  const bool deaf = deaf_.persists(now, roll_.heard_lately() > head.heard);
+  // The head may name an earlier process with this id, which cannot be alive.
+  if (!silent && !deaf && head.leader != options_.id) return;
+
+  effects_.info("claiming", fmt::format("term {} {}", raw(head.term), deaf ? "hears too few" : "is over"));
+  claiming_ = Head{.term = successor(head.term),
+                   .leader = options_.id,
+                   .incarnation = options_.incarnation,
+                   .heard = roll_.heard_lately(),
+                   .position = head.position,
+                   .base = head.base,
+                   .scenario = scenario_};
+  silent_ = deaf_ = {};
+  send_at_ = now;
+}
+
+}  // namespace tickgrid

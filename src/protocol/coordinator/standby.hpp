@@ -1,0 +1,44 @@
+#pragma once
+
+#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/stored_log.hpp"
+#include "protocol/roles.hpp"
+
+namespace tickgrid {
+
+/// Watches the head, and claims it when the leader has stopped writing, or hears fewer processes than this one does.
+/// A wrong guess costs a moment and nothing else: the swap of the head is what fences the old leader.
+class Standby {
+ public:
+  Standby(const CoordinatorOptions& options, u64 scenario, const Roll& roll, Effects& effects)
+      : options_(options), scenario_(scenario), roll_(roll), effects_(effects) {}
+
+  Instant advance(Instant now);
+  /// Returns the log if this process now leads.
+  std::optional<StoredLog> handle(Instant now, const TransactionResult& result);
+
+ private:
+  /// Counts polls as well as time, so that a stall of etcd, or of this process, is not held against the leader.
+  struct Grievance {
+    u32 polls = 0;
+    Instant since;
+
+    bool persists(Instant now, bool holds);
+  };
+
+  void consider(Instant now, const std::optional<std::string>& seen);
+
+  const CoordinatorOptions& options_;
+  u64 scenario_;
+  const Roll& roll_;
+  Effects& effects_;
+
+  std::optional<std::string> seen_;
+  Grievance silent_;
+  Grievance deaf_;
+  std::optional<Head> claiming_;
+  Instant send_at_ = Instant::min();
+  u64 awaited_id_ = 0;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,129 @@
+#include "protocol/coordinator/stored_log.hpp"
+
+#include <fmt/format.h>
+
+#include "base/hash.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr std::size_t kPartBytes = 512 * KiB;
+constexpr Duration kRetryAfter = 20ms;
+
+std::string prefix(std::string_view folder, LogIndex index) { return fmt::format("{}/{:016x}/", folder, raw(index)); }
+
+std::pair<std::string, std::string> through(std::string_view folder, LogIndex index) {
+  return {prefix(folder, LogIndex{}), prefix(folder, successor(index))};
+}
+
+std::pair<std::string, std::string> beyond(std::string_view folder, LogIndex index) {
+  return {prefix(folder, successor(index)), prefix(folder, LogIndex{UINT64_MAX})};
+}
+
+std::string joined_parts(const std::map<std::string, std::string>& contents, const std::string& key) {
+  std::string value;
+  for (auto part = contents.lower_bound(key); part != contents.end() && part->first.starts_with(key); ++part)
+    value += part->second;
+  return value;
+}
+
+u64 transaction_id(const Head& head) { return hash_text(encode(head)); }
+
+}  // namespace
+
+Transaction claim(const std::optional<std::string>& seen, const Head& head) {
+  return {.id = transaction_id(head),
+          .expected_head = seen,
+          .puts = {{"head", encode(head)}},
+          .delete_ranges = {beyond("log", head.position.index), beyond("base", head.base)},
+          .read_all = true};
+}
+
+StoredLog::StoredLog(Instant now, const Head& head, const std::map<std::string, std::string>& contents)
+    : head_(head), confirmed_at_(now) {
+  if (head.base != LogIndex{}) base_ = decode<RunImage>(joined_parts(contents, prefix("base", head.base)));
+  state_ = RunState(base_);
+  while (state_.position().index < head.position.index) {
+    const std::string encoded = joined_parts(contents, prefix("log", successor(state_.position().index)));
+    bytes_after_base_ += encoded.size();
+    auto entry = decode<Entry>(encoded);
+    state_.apply(entry);
+    links_.push_back({std::move(entry), state_.position(), Instant::min()});
+  }
+  ensure(state_.position() == head.position, "the log in etcd does not lead to its head");
+}
+
+bool StoredLog::contradicts(LogPosition position) const {
+  if (position.index > state_.position().index) return true;
+  const auto link = std::ranges::lower_bound(links_, position.index, {}, index_of);
+  return link != links_.end() && link->position.index == position.index && link->position != position;
+}
+
+void StoredLog::append(Entry entry, std::optional<RunImage> new_base) {
+  entry.index = successor(head_.position.index);
+  entry.term = head_.term;
+  entry.previous_hash = head_.position.hash;
+  const std::string encoded = encode(entry);
+  if (new_base) stage("base", new_base->position.index, encode(*new_base));
+  stage("log", entry.index, encoded);
+
+  Step& last = steps_.back();
+  last.head.position = {entry.index, hash_text(encoded)};
+  if (new_base) {
+    last.head.base = new_base->position.index;
+    last.transaction.delete_ranges = {through("base", head_.base), through("log", last.head.base)};
+    bytes_after_base_ = 0;
+  }
+  bytes_after_base_ += encoded.size();
+  entry_ = std::move(entry);
+  new_base_ = std::move(new_base);
+}
+
+void StoredLog::stage(std::string_view folder, LogIndex index, std::string_view value) {
+  for (std::size_t part = 0; part * kPartBytes < value.size(); ++part) {
+    touch();
+    steps_.back().transaction.puts.emplace_back(fmt::format("{}{:04x}", prefix(folder, index), part),
+                                                value.substr(part * kPartBytes, kPartBytes));
+  }
+}
+
+Instant StoredLog::advance(Instant now, const Roll& roll, Effects& effects) {
+  if (!writing()) return kNever;
+  if (now < send_at_) return send_at_;
+  auto& [head, transaction] = steps_.front();
+  // A retry must be the very same transaction, since the first attempt may yet apply.
+  if (!transaction.expected_head) {
+    head.beat = head_.beat + 1;
+    head.heard = roll.heard_lately();
+    transaction.id = transaction_id(head);
+    transaction.expected_head = encode(head_);
+    transaction.puts.emplace_back("head", encode(head));
+  }
+  effects.transactions.push_back(transaction);
+  return send_at_ = kNever;
+}
+
+StoredLog::Progress StoredLog::handle(Instant now, const TransactionResult& result) {
+  if (!writing() || result.id != steps_.front().transaction.id) return Progress::none;
+  if (result.outcome == TransactionResult::Outcome::unknown) {
+    send_at_ = now + kRetryAfter;
+    return Progress::none;
+  }
+  if (result.head != encode(steps_.front().head)) return Progress::deposed;
+  head_ = steps_.front().head;
+  steps_.pop_front();
+  confirmed_at_ = send_at_ = now;
+  if (writing() || !entry_) return Progress::confirmed;
+  commit(now);
+  return Progress::committed;
+}
+
+void StoredLog::commit(Instant now) {
+  state_.apply(*entry_);
+  links_.push_back({*std::exchange(entry_, std::nullopt), state_.position(), now});
+  if (!new_base_) return;
+  base_ = *std::exchange(new_base_, std::nullopt);
+  links_.erase(links_.cbegin(), links_after(base_.position.index).begin());
+}
+
+}  // namespace tickgrid

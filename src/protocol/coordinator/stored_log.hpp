@@ -1,0 +1,88 @@
+// The log as it lies in etcd:
+//
+//   head                  who leads, and where the log ends. Every transaction compares it, and changes it
+//   base/INDEX/PART       the run's image after that entry
+//   log/INDEX/PART        each entry since
+//
+// etcd takes only so much in one request, so a large value is written in parts by several transactions, and means
+// nothing until the last of them moves the head.
+#pragma once
+
+#include <deque>
+
+#include "protocol/codec.hpp"
+#include "protocol/coordinator/roll.hpp"
+
+namespace tickgrid {
+
+/// The transaction that replaces `seen` by a new leader's head, clears away unfinished values and reads the rest.
+Transaction claim(const std::optional<std::string>& seen, const Head& head);
+
+/// A leader's copy of the log, and its only way to change it. One write is under way at a time, and nobody is told of
+/// an entry until etcd has it.
+class StoredLog {
+ public:
+  struct Link {
+    Entry entry;
+    LogPosition position;
+    Instant committed_at;
+  };
+
+  enum class Progress : u8 { none, confirmed, committed, deposed };
+
+  /// From what a successful claim read. Throws a Violation if that is damaged.
+  StoredLog(Instant now, const Head& head, const std::map<std::string, std::string>& contents);
+
+  const RunState& state() const { return state_; }
+  Term term() const { return head_.term; }
+  const RunImage& base() const { return base_; }
+  /// The entries after the base.
+  const std::deque<Link>& links() const { return links_; }
+  /// Those of them after this index.
+  auto links_after(LogIndex index) const {
+    return std::ranges::subrange(std::ranges::upper_bound(links_, index, {}, index_of), links_.end());
+  }
+  u64 bytes_after_base() const { return bytes_after_base_; }
+  /// Whether some process's position shows a log other than this one, as far as can be told.
+  bool contradicts(LogPosition position) const;
+
+  /// Writes that were begun, and that etcd has confirmed. A confirmation proves that this process still led when the
+  /// write began.
+  u64 writes_begun() const { return head_.beat + (writing() ? 1 : 0); }
+  u64 writes_confirmed() const { return head_.beat; }
+  Instant confirmed_at() const { return confirmed_at_; }
+
+  bool writing() const { return !steps_.empty(); }
+  bool appending() const { return entry_.has_value(); }
+  /// Each needs !writing(). With a new base, the entries up to it leave etcd.
+  void append(Entry entry, std::optional<RunImage> new_base);
+  void touch() { steps_.push_back({.head = head_}); }
+
+  /// Sends the next transaction, if one is ready. Returns when to be called next.
+  Instant advance(Instant now, const Roll& roll, Effects& effects);
+  Progress handle(Instant now, const TransactionResult& result);
+
+ private:
+  struct Step {
+    Head head;
+    Transaction transaction;
+  };
+
+  static LogIndex index_of(const Link& link) { return link.position.index; }
+  void stage(std::string_view folder, LogIndex index, std::string_view value);
+  void commit(Instant now);
+
+  Head head_;
+  RunImage base_;
+  std::deque<Link> links_;
+  u64 bytes_after_base_ = 0;
+  RunState state_;
+  Instant confirmed_at_;
+
+  std::deque<Step> steps_;
+  Instant send_at_ = Instant::min();
+  std::optional<Entry> entry_;
+  std::optional<RunImage> new_base_;
+};
+
+}  // namespace tickgrid
