@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tickgrid/description.hpp"
 #include "tickgrid/geometry.hpp"
 #include "tickgrid/schema.hpp"
 #include "tickgrid/settings.hpp"
@@ -71,6 +72,7 @@ class Kernel {
   virtual ~Kernel() = default;
 
   virtual const Schema& schema() const = 0;
+  virtual Description describe() const = 0;
   virtual std::unique_ptr<Kernel> clone() const = 0;
   virtual void add_input(const Settings& input, Tick tick) = 0;
   virtual bool ignites(Square square, Tick tick) = 0;

@@ -17,6 +17,7 @@
 //   bool habitable(Square, Tick);   might a cell in the square be active in that tick? If not, messages to empty
 //                                   land there are applied with no effect, and without making a tile
 //   void add_input(const Settings&, Tick);   a live input. It may affect that tick and later ones, never earlier ones
+//   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
 // Each worker has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
@@ -83,6 +84,14 @@ class KernelOf final : public Kernel {
   const Schema& schema() const override { return schema_; }
   std::unique_ptr<Kernel> clone() const override { return std::make_unique<KernelOf>(*this); }
   bool ignites(Square square, Tick tick) override { return model_.ignites(square, tick); }
+
+  Description describe() const override {
+    if constexpr (requires { model_.describe(); }) {
+      return model_.describe();
+    } else {
+      return {};
+    }
+  }
 
   void add_input(const Settings& input, Tick tick) override {
     if constexpr (requires { model_.add_input(input, tick); }) {
