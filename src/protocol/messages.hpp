@@ -308,6 +308,7 @@ struct Query {
   Generation generation{};
   Tick tick = 0;
   Window window;
+  u64 most_cells = kMaxWindowCells;  ///< an owner that has more answers `too_large`
 };
 
 struct QueryPart {

@@ -2,10 +2,9 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "grid/scenario.hpp"
-#include "protocol/ids.hpp"
+#include "protocol/gateway/options.hpp"
 
 namespace tickgrid {
 
@@ -23,14 +22,7 @@ struct HttpOptions {
   bool insecure = false;
 };
 
-struct GatewayOptions {
-  Incarnation incarnation{};
-  std::vector<Address> coordinators;
-  /// Archives are read from a store on this machine, if there is one.
-  std::string machine;
-};
-
-/// Returns after SIGTERM. Throws a UserError if it cannot listen, or may not listen so.
-void run_gateway(Host& host, const Scenario& scenario, GatewayOptions gateway, const HttpOptions& http);
+/// Returns as Host::run() does. Throws a UserError if it cannot listen, or may not listen so.
+int run_gateway(Host& host, const Scenario& scenario, GatewayOptions options, const HttpOptions& http);
 
 }  // namespace tickgrid

@@ -1,0 +1,27 @@
+// Who may do what.
+#pragma once
+
+#include "io/http/exchange.hpp"
+#include "io/http/server.hpp"
+
+namespace tickgrid::http {
+
+enum class Right : u8 { none, read, operate };
+
+class Access {
+ public:
+  /// Throws a UserError if these options would leave the gateway open to the network without saying so.
+  Access(const HttpOptions& options, bool on_loopback);
+
+  /// Throws a Problem unless the request has the right.
+  void check(const Request& request, Right needed) const;
+
+ private:
+  void check_without_tokens(const Request& request, Right needed) const;
+
+  std::string read_token_;
+  std::string operator_token_;
+  bool on_loopback_;
+};
+
+}  // namespace tickgrid::http

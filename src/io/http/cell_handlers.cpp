@@ -1,0 +1,80 @@
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "io/http/cells_format.hpp"
+#include "io/http/handlers.hpp"
+
+namespace tickgrid::http {
+namespace {
+
+/// Smaller answers are rendered on the spot, and are never refused for their size.
+constexpr u64 kSmallBytes = 16 * KiB;
+constexpr u64 kMostUnsentBytes = 1024 * MiB;
+/// JSON is at most about this much larger than the rows.
+constexpr u64 kJsonGrowth = 4;
+
+/// A share of kMostUnsentBytes, for as long as a response's body lives.
+class Claim {
+ public:
+  Claim(std::atomic<u64>& unsent, u64 bytes) : unsent_(unsent), bytes_(bytes) {
+    const u64 before = unsent_.fetch_add(bytes);
+    if (before == 0 || before + bytes <= kMostUnsentBytes) return;
+    unsent_ -= bytes;
+    throw Problem(503, "too many large answers are waiting to be read");
+  }
+  Claim(const Claim&) = delete;
+  ~Claim() { unsent_ -= bytes_; }
+
+  Bytes body;
+
+ private:
+  std::atomic<u64>& unsent_;
+  u64 bytes_;
+};
+
+using Render = std::function<Response(const gateway::Cells&)>;
+
+Task<Response> render_shared(const Reply& reply, std::string_view format, const Render& render) {
+  co_return reply.render_once(format, [&] { return render(reply.get<gateway::Cells>()); });
+}
+
+/// Requests for one window that name the same `format` must render it in the same way.
+Task<Response> query(Services& services, gateway::AskCells ask, std::string_view format, const Render& render) {
+  const gateway::Request request = ask;
+  const auto reply = co_await services.desk.ask(request);
+  const auto& cells = reply->get<gateway::Cells>();
+  u64 bytes = 0;
+  for (const Bytes& part : cells.parts) bytes += part.size();
+
+  Response response;
+  if (bytes <= kSmallBytes) {
+    response = co_await render_shared(*reply, format, render);
+  } else {
+    const auto claim = std::make_shared<Claim>(services.unsent_bytes, format == "json" ? kJsonGrowth * bytes : bytes);
+    response = co_await asio::co_spawn(services.renderers, render_shared(*reply, format, render), asio::use_awaitable);
+    claim->body = response.body;
+    response.body = Bytes(claim, claim->body.span());
+  }
+  response.headers.emplace_back("Tickgrid-Tick", std::to_string(cells.tick));
+  response.headers.emplace_back("Tickgrid-Epoch", std::to_string(raw(cells.epoch)));
+  co_return response;
+}
+
+Window window_in(const Request& request) {
+  return {{request.integer("x", 0, kMapSide - 1), request.integer("y", 0, kMapSide - 1),
+           request.integer("width", 1, kMapSide), request.integer("height", 1, kMapSide)},
+          request.find_integer("step", 1, kMapSide).value_or(1)};
+}
+
+}  // namespace
+
+Task<Response> get_cells(Services& services, const Request& request) {
+  const gateway::AskCells ask{window_in(request), request.find_integer("min_tick", 0, kLastPossibleTick).value_or(0)};
+  const std::string_view format = request.choice("format", {"json", "npy"});
+  const Render render = [&](const gateway::Cells& cells) {
+    return (format == "json" ? cells_as_json : cells_as_npy)(services.scenario.kernel->schema(), ask.window, cells);
+  };
+  co_return co_await query(services, ask, format, render);
+}
+
+}  // namespace tickgrid::http

@@ -1,0 +1,70 @@
+#include "io/http/meters.hpp"
+
+#include "io/http/views.hpp"
+
+namespace tickgrid::http {
+namespace {
+
+double in_seconds(Duration duration) { return in_ms(duration) / 1000; }
+
+void add_run(MetricsPage& page, const gateway::Overview& run) {
+  using enum RunPhase;
+  for (const RunPhase phase : {starting, running, recovering, halted, finished}) {
+    page.gauge("tickgrid_run_state", "1 for the run's state.", phase == run.status.phase,
+               label("state", name_of(phase)));
+  }
+  page.gauge("tickgrid_run_tick", "The highest published tick, or -1.", double(run.tick));
+  page.gauge("tickgrid_run_saved_tick", "The saved tick, or -1.", double(run.saved_tick));
+  page.gauge("tickgrid_run_epoch", "The latest tick's epoch.", double(raw(run.epoch)));
+  page.gauge("tickgrid_run_generation", "Rises with each rollback.", double(raw(run.generation)));
+  page.gauge("tickgrid_run_term", "Rises with each new leader.", double(raw(run.term)));
+  page.gauge("tickgrid_run_cells", "Active cells.", double(run.cells));
+  page.gauge("tickgrid_run_workers", "Workers in the roster.", run.roster ? double(run.roster->size()) : 0);
+  page.gauge("tickgrid_run_period_seconds", "A tick's budget; 0 if unpaced.", in_seconds(run.status.period));
+  page.counter("tickgrid_run_moves_total", "Moves that this gateway has seen sealed.", double(run.moves));
+  page.counter("tickgrid_run_slow_ticks_total", "Slow ticks that this gateway has seen.", double(run.slow_ticks));
+  if (!run.timing) return;
+  const gateway::Effort effort = gateway::effort_of(run.timing->workers);
+  page.gauge("tickgrid_run_lateness_seconds", "From when the latest tick was due until it was published.",
+             in_seconds(run.timing->lateness));
+  page.gauge("tickgrid_run_max_busy_seconds", "The busiest worker's working time.", in_seconds(effort.max_busy));
+  page.gauge("tickgrid_run_mean_busy_seconds", "The workers' mean working time.", in_seconds(effort.mean_busy));
+}
+
+}  // namespace
+
+void Meters::count_request(std::string_view route, unsigned status, Duration took) {
+  const std::scoped_lock lock(mutex_);
+  ++requests_[{route, status}];
+  request_times_[route].observe(took);
+}
+
+void Meters::count_tick(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  if (last_tick_) gaps_.observe(now - *last_tick_);
+  last_tick_ = now;
+}
+
+std::string Meters::page(const gateway::Overview& run) const {
+  std::unique_lock lock(mutex_);
+  const auto [requests, request_times, gaps] = std::tuple(requests_, request_times_, gaps_);
+  lock.unlock();
+
+  MetricsPage page;
+  add_run(page, run);
+  page.histogram("tickgrid_gateway_gap_seconds", "Time between two new ticks.", gaps);
+  page.gauge("tickgrid_gateway_waiting_queries", "Queries that have no answer yet.", double(run.waiting_queries));
+  page.counter("tickgrid_gateway_rebound_queries_total", "Times that a query had to be bound to another tick.",
+               double(run.rebound_queries));
+  for (const auto& [key, count] : requests) {
+    page.counter("tickgrid_gateway_requests_total", "HTTP requests that were answered.", double(count),
+                 label("route", key.first) + "," + label("code", std::to_string(key.second)));
+  }
+  for (const auto& [route, times] : request_times) {
+    page.histogram("tickgrid_gateway_request_seconds", "Time until a response was ready.", times,
+                   label("route", route));
+  }
+  return page.text();
+}
+
+}  // namespace tickgrid::http

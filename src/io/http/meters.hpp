@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "io/metrics.hpp"
+#include "protocol/gateway/overview.hpp"
+
+namespace tickgrid::http {
+
+/// What /metrics says of the run and of HTTP. For any thread.
+class Meters {
+ public:
+  /// `route` must outlive this.
+  void count_request(std::string_view route, unsigned status, Duration took);
+  void count_tick(Instant now);
+
+  std::string page(const gateway::Overview& run) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::pair<std::string_view, unsigned>, u64> requests_;
+  std::map<std::string_view, Histogram> request_times_;
+  Histogram gaps_;
+  std::optional<Instant> last_tick_;
+};
+
+}  // namespace tickgrid::http

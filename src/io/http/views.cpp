@@ -1,0 +1,171 @@
+#include "io/http/views.hpp"
+
+#include <fmt/format.h>
+
+#include "io/http/cells_format.hpp"
+#include "io/http/json.hpp"
+
+namespace tickgrid::http {
+namespace {
+
+json::array array_of(const auto& elements, auto&& convert) {
+  json::array array;
+  for (const auto& element : elements) array.push_back(convert(element));
+  return array;
+}
+
+/// The Morton key of the tile's first cell.
+std::string key_text(TileKey key) { return fmt::format("{:016x}", key << kCellBits); }
+
+json::array workers_of(const gateway::Overview& run) {
+  std::map<WorkerId, WorkerTick> ticks;
+  if (run.timing) {
+    for (const WorkerTick& tick : run.timing->workers) ticks[tick.worker] = tick;
+  }
+  const auto describe = [&](WorkerId id, const Member* member) {
+    const WorkerTick tick = member ? ticks[id] : WorkerTick{};
+    return json::object{{"id", raw(id)},
+                        {"cells", tick.cells},
+                        {"busy_ms", json_ms(tick.busy)},
+                        {"memory_bytes", tick.memory_bytes},
+                        {"machine", member ? json::value(member->machine) : json::value()},
+                        {"leaving", std::ranges::count(run.status.leaving, id) > 0},
+                        {"spare", member == nullptr}};
+  };
+  json::array workers;
+  if (run.roster) workers = array_of(*run.roster, [&](const Member& member) { return describe(member.id, &member); });
+  for (const WorkerId id : run.status.spare) {
+    if (!run.roster || !find_member(*run.roster, id)) workers.push_back(describe(id, nullptr));
+  }
+  return workers;
+}
+
+json::object place_of(const Georeference& place) {
+  return {{"crs", place.crs},
+          {"west_m", place.west_m},
+          {"north_m", place.north_m},
+          {"cell_m", place.cell_m},
+          {"width", place.width},
+          {"height", place.height},
+          {"lon_lat", array_of(place.lon_lat, [](const auto& point) {
+             return json::array{point[0], point[1]};
+           })}};
+}
+
+json::object layer_of(const Layer& layer) {
+  const auto stop_of = [](const Layer::Stop& stop) {
+    return json::object{{"value", stop.value}, {"rgba", stop.rgba}, {"label", stop.label}};
+  };
+  return {{"field", layer.field},
+          {"title", layer.title},
+          {"shown", layer.shown},
+          {"outlined", layer.outlined},
+          {"stops", array_of(layer.stops, stop_of)}};
+}
+
+json::object backdrop_of(const Backdrop& backdrop) {
+  return {{"cells_per_pixel", backdrop.cells_per_pixel}, {"width", backdrop.width}, {"height", backdrop.height}};
+}
+
+json::object move_of(const gateway::MoveStory& move) {
+  constexpr std::array kStates{"sealed", "moving", "done", "voided"};
+  const auto range_of = [](Range range) {
+    return json::object{{"from", key_text(range.from)}, {"end", key_text(range.end)}};
+  };
+  return {{"id", move.id},
+          {"state", kStates.at(raw(move.state))},
+          {"source", raw(move.source)},
+          {"target", raw(move.target)},
+          {"reason", tickgrid::name_of(move.reason)},
+          {"ranges", array_of(move.ranges, range_of)},
+          {"first_epoch", raw(move.first_epoch)},
+          {"last_epoch", raw(move.last_epoch)},
+          {"first_tick", move.first_tick},
+          {"last_tick", move.last_tick},
+          {"expected_bytes", move.expected_bytes},
+          {"bytes", move.bytes},
+          {"transfer_ms", json_ms(move.took)}};
+}
+
+}  // namespace
+
+std::string_view name_of(RunPhase phase) {
+  return std::array{"starting", "running", "recovering", "halted", "finished"}.at(raw(phase));
+}
+
+std::string status_json(const gateway::Overview& run) {
+  const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
+  const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
+  return json_text({{"state", name_of(run.status.phase)},
+                    {"reason", run.status.reason},
+                    {"tick", json_tick(run.tick)},
+                    {"saved_tick", json_tick(run.saved_tick)},
+                    {"epoch", raw(run.epoch)},
+                    {"leader", run.leader ? json::value(raw(*run.leader)) : json::value()},
+                    {"generation", raw(run.generation)},
+                    {"current_tick", json_tick(run.status.tick)},
+                    {"last_tick", run.term == Term{} ? json::value() : json::value(run.status.last_tick)},
+                    {"at_rest", run.status.at_rest},
+                    {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
+                    {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
+                    {"cells", run.cells},
+                    {"period_ms", json_ms(run.status.period)},
+                    {"gap_ms", json_ms(run.timing ? run.timing->gap : Duration{})},
+                    {"lateness_ms", json_ms(run.timing ? run.timing->lateness : Duration{})},
+                    {"busy_ms", json_ms(effort.max_busy)},
+                    {"balance", std::round(balance * 1000) / 1000},
+                    {"workers", workers_of(run)}});
+}
+
+std::string model_json(const Scenario& scenario, const Description& description, const Status& status) {
+  const Schema& schema = scenario.kernel->schema();
+  const auto field_of = [](const FieldLayout& field) {
+    return json::object{{"name", field.name}, {"type", type_name(field)}, {"unit", field.unit}};
+  };
+  const auto total_of = [](const Total& total) {
+    return json::object{{"name", total.name}, {"format", total.format == Total::Format::hex ? "hex" : "decimal"}};
+  };
+  return json_text({{"model", scenario.model},
+                    {"fields", array_of(schema.fields, field_of)},
+                    {"totals", array_of(schema.totals, total_of)},
+                    {"ticks", status.last_tick + 1},
+                    {"period_ms", json_ms(status.period)},
+                    {"tick_s", description.tick_s ? json::value(*description.tick_s) : json::value()},
+                    {"place", description.place ? place_of(*description.place) : json::value()},
+                    {"backdrop", description.backdrop ? backdrop_of(*description.backdrop) : json::value()},
+                    {"layers", array_of(description.layers, layer_of)},
+                    {"inputs", json::array(description.inputs.begin(), description.inputs.end())}});
+}
+
+std::string table_json(const gateway::EpochTable& epoch) {
+  const auto range_of = [](Table::Row row) {
+    return json::object{{"from", key_text(row.from)}, {"worker", raw(row.worker)}};
+  };
+  return json_text({{"epoch", raw(epoch.epoch)},
+                    {"first_tick", epoch.first_tick},
+                    {"ranges", array_of(epoch.table.rows, range_of)}});
+}
+
+std::string moves_json(std::span<const gateway::MoveStory> moves) {
+  return json_text(json::object{{"moves", array_of(moves, move_of)}});
+}
+
+std::string slow_ticks_json(const std::deque<gateway::SlowTick>& slow_ticks) {
+  json::array list = array_of(slow_ticks, [](const gateway::SlowTick& slow) {
+    const gateway::TickTiming& timing = *slow.timings.back();
+    return json::object{{"tick", timing.tick},
+                        {"generation", raw(timing.generation)},
+                        {"gap_ms", json_ms(timing.gap)},
+                        {"why", slow.why}};
+  });
+  std::ranges::reverse(list);
+  return json_text(json::object{{"slow_ticks", std::move(list)}});
+}
+
+std::string inputs_json(std::span<const Input> inputs) {
+  std::string lines;
+  for (const Input& input : inputs) lines += fmt::format("{{\"tick\":{},\"input\":{}}}\n", input.tick, input.json);
+  return lines;
+}
+
+}  // namespace tickgrid::http

@@ -1,0 +1,96 @@
+// What a gateway's clients ask and are told, apart from how it travels.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <variant>
+
+#include "protocol/messages.hpp"
+
+namespace tickgrid::gateway {
+
+/// Chosen by whoever asks, and returned with the answer.
+enum class RequestId : u64 {};
+
+// ---- Requests ----
+
+/// Answered with Cells of a tick no lower than any that the gateway had published or answered when it was asked.
+struct AskCells {
+  Window window;
+  Tick min_tick = 0;
+};
+
+/// Answered with an EpochTable: by default that of the latest published tick.
+struct AskTable {
+  std::optional<Epoch> epoch;
+};
+
+/// Answered with Records: the first record of some consecutive ticks, none if `from` is not published yet.
+struct AskRecords {
+  Tick from = 0;
+};
+
+/// An action is answered with Done. An input without a key is given one.
+using Request = std::variant<AskCells, AskTable, AskRecords, Command::Action>;
+
+// ---- Answers ----
+
+struct Cells {
+  Tick tick = 0;
+  Epoch epoch{};
+  /// Each owner's rows, unsorted.
+  std::vector<Bytes> parts;
+};
+
+struct EpochTable {
+  Epoch epoch{};
+  Tick first_tick = 0;
+  Table table;
+};
+
+struct Done {
+  Tick tick = kNoTick;  ///< as in CommandReply
+};
+
+struct Refusal {
+  enum class Kind : u8 { invalid, not_found, conflict, too_large, unavailable };
+
+  Kind kind = Kind::unavailable;
+  std::string detail;
+};
+
+using Result = std::variant<Refusal, Cells, EpochTable, Records, Done>;
+
+/// Every request gets exactly one answer. Equal queries share theirs.
+struct Answer {
+  std::vector<RequestId> requests;
+  Result result;
+};
+
+using Answers = std::vector<Answer>;
+
+inline Answer unavailable(RequestId request, std::string why) {
+  return {{request}, Refusal{Refusal::Kind::unavailable, std::move(why)}};
+}
+
+// ---- The tick stream ----
+
+/// How hard the workers worked in one tick.
+struct Effort {
+  Duration max_busy{};
+  Duration mean_busy{};
+  Duration median_busy{};
+  std::size_t workers = 0;
+  bool checkpointing = false;
+};
+
+struct Publication {
+  TickRecord record;
+  /// The gateway has published this tick before, in an earlier generation. The others come in order, each once; they
+  /// skip only ticks that AskRecords can supply.
+  bool repeat = false;
+  /// Unknown for a record that came only through the log.
+  std::optional<Effort> effort;
+};
+
+}  // namespace tickgrid::gateway

@@ -1,0 +1,80 @@
+#include "protocol/gateway/commands.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid::gateway {
+namespace {
+
+constexpr std::size_t kMostPending = 256;
+constexpr Duration kSendEvery = 500ms;
+constexpr Duration kPatience = 8s;
+constexpr Duration kPatienceForSave = 60s;
+
+Refusal::Kind kind_of(CommandReply::Outcome outcome) {
+  if (outcome == CommandReply::Outcome::not_found) return Refusal::Kind::not_found;
+  return outcome == CommandReply::Outcome::conflict ? Refusal::Kind::conflict : Refusal::Kind::invalid;
+}
+
+}  // namespace
+
+void Commands::ask(Instant now, RequestId request, Command::Action action, Answers& answers) {
+  if (pending_.size() >= kMostPending) return answers.push_back(unavailable(request, "too many commands are waiting"));
+  if (auto* input = std::get_if<Command::AddInput>(&action); input && input->key.empty()) {
+    input->key = fmt::format("gateway-{:016x}", next_number_);
+  }
+  const Duration patience = std::holds_alternative<Command::Save>(action) ? kPatienceForSave : kPatience;
+  pending_[next_number_++] = {request, std::move(action), now, now + patience};
+}
+
+void Commands::raise(Instant now, Alarm alarm) { pending_[next_number_++] = {{}, std::move(alarm), now, kNever}; }
+
+void Commands::handle(const CommandReply& reply, Answers& answers) {
+  const auto found = pending_.find(reply.request);
+  if (found == pending_.end() || found->second.done) return;
+  Pending& pending = found->second;
+  if (reply.outcome == CommandReply::Outcome::done) {
+    pending.done = Done{reply.tick};
+  } else if (reply.outcome == CommandReply::Outcome::unavailable) {
+    pending.obstacle = reply.detail;
+  } else {
+    if (pending.request) answers.push_back({{*pending.request}, Refusal{kind_of(reply.outcome), reply.detail}});
+    pending_.erase(found);
+  }
+}
+
+void Commands::send_again(Instant when) {
+  for (auto& [number, pending] : pending_) pending.next_send = std::min(pending.next_send, when);
+}
+
+std::optional<Result> Commands::result_of(const Pending& pending, Instant now, const Schedule& schedule) {
+  const auto* input = std::get_if<Command::AddInput>(&pending.action);
+  if (pending.done && (!input || std::ranges::count(schedule.inputs(), input->key, &Input::key) > 0)) {
+    return *pending.done;
+  }
+  if (now < pending.deadline) return std::nullopt;
+  const char* advice = input ? "a retry with the same Idempotency-Key is safe" : "see /v1/status before a retry";
+  return Refusal{Refusal::Kind::unavailable,
+                 fmt::format("{}; the outcome is unknown, and {}", pending.obstacle, advice)};
+}
+
+Instant Commands::advance(Instant now, const Address& leader, const Schedule& schedule, Effects& effects,
+                          Answers& answers) {
+  Instant next = kNever;
+  for (auto at = pending_.begin(); at != pending_.end();) {
+    auto& [number, pending] = *at;
+    if (auto result = result_of(pending, now, schedule)) {
+      if (pending.request) answers.push_back({{*pending.request}, *std::move(result)});
+      at = pending_.erase(at);
+      continue;
+    }
+    if (now >= pending.next_send) {
+      if (!leader.empty() && !pending.done) effects.send(leader, Lane::control, Command{number, pending.action});
+      pending.next_send = now + kSendEvery;
+    }
+    next = std::min({next, pending.next_send, pending.deadline});
+    ++at;
+  }
+  return next;
+}
+
+}  // namespace tickgrid::gateway

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/gateway/client.hpp"
+#include "protocol/machine.hpp"
+
+namespace tickgrid::gateway {
+
+/// Commands on their way to the leader. Each is repeated until it is answered or its time is up.
+class Commands {
+ public:
+  /// Numbers start at `first_number`, which must be far from those of any other gateway or incarnation.
+  explicit Commands(u64 first_number) : next_number_(first_number) {}
+
+  void ask(Instant now, RequestId request, Command::Action action, Answers& answers);
+  /// Has no client to answer, and no time limit.
+  void raise(Instant now, Alarm alarm);
+
+  void handle(const CommandReply& reply, Answers& answers);
+  /// The leader has changed, or the link to it has broken.
+  void send_again(Instant when);
+
+  /// An input is acknowledged only once it is in `schedule`, so that this gateway's input log has it.
+  Instant advance(Instant now, const Address& leader, const Schedule& schedule, Effects& effects, Answers& answers);
+
+ private:
+  struct Pending {
+    std::optional<RequestId> request;
+    Command::Action action;
+    Instant next_send;
+    Instant deadline;
+    std::optional<Done> done;
+    std::string obstacle = "no leader has answered";
+  };
+
+  static std::optional<Result> result_of(const Pending& pending, Instant now, const Schedule& schedule);
+
+  std::map<u64, Pending> pending_;
+  u64 next_number_;
+};
+
+}  // namespace tickgrid::gateway

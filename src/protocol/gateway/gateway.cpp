@@ -1,0 +1,244 @@
+#include "protocol/gateway/gateway.hpp"
+
+#include <fmt/format.h>
+
+#include "base/hash.hpp"
+
+namespace tickgrid::gateway {
+namespace {
+
+constexpr Duration kLongestSilence = 2500ms;
+/// A feed that leaves a gap prompts a beat, and a beat prompts a feed: this keeps the two from spinning.
+constexpr Duration kLeastBetweenBeats = 10ms;
+constexpr Duration kResendAfterBreak = 50ms;
+constexpr Tick kRecordsInAnswer = 256;
+
+/// Replies that were meant for an earlier process at this address must match no request of this one.
+u64 first_number(Incarnation incarnation) { return hash_pair(raw(incarnation), 1) >> 1; }
+
+}  // namespace
+
+Gateway::Gateway(const Schema& schema, GatewayOptions options)
+    : options_(std::move(options)),
+      status_{.reason = "waiting for a leader"},
+      queries_(row_bytes(schema), first_number(options_.incarnation)),
+      commands_(first_number(options_.incarnation)),
+      archives_(options_.machine) {}
+
+// ---- Following the leader ----
+
+void Gateway::handle(Instant now, Event event) {
+  if (auto* received = std::get_if<Received>(&event)) {
+    std::visit(Overloaded{
+                   [&](Feed& feed) { receive(now, received->from, feed); },
+                   [&](Published& published) { receive(now, published); },
+                   [&](QueryPart& part) { queries_.handle(part, ticks_.current(), answers_); },
+                   [&](CommandReply& reply) { commands_.handle(reply, answers_); },
+                   [&](ChunkPart& part) { archives_.fetcher().handle(now, part); },
+                   [&](ChunkMissing& missing) { archives_.fetcher().handle(now, missing); },
+                   [](auto&) {},
+               },
+               received->message);
+  } else if (const auto* broken = std::get_if<LinkBroken>(&event)) {
+    queries_.handle(now, *broken);
+    archives_.fetcher().handle(now, *broken);
+    if (broken->peer == leader_address_) commands_.send_again(now + kResendAfterBreak);
+  } else if (std::holds_alternative<Terminate>(event)) {
+    effects_.exit = true;
+  }
+}
+
+void Gateway::receive(Instant now, const Address& from, Feed& feed) {
+  if (feed.gateway != options_.incarnation || feed.term < term_ || !alarm_.empty()) return;
+  if (feed.term > term_) commands_.send_again(now);
+  term_ = feed.term;
+  leader_address_ = from;
+
+  const Tick before = ticks_.current();
+  if (feed.image && feed.image->position.index > state_.position().index) adopt(*std::move(feed.image));
+  for (const Entry& entry : feed.entries) {
+    if (entry.index != successor(state_.position().index)) continue;
+    if (entry.previous_hash != state_.position().hash) return raise_alarm(now, "a gateway saw the log fork");
+    apply(entry);
+  }
+  if (ticks_.current() > before) queries_.note_progress(now, false);
+
+  if (feed.position == state_.position()) {
+    leader_ = feed.leader;
+    status_ = std::move(feed.status);
+    last_fed_ = now;
+    out_of_touch_ = false;
+  } else if (feed.position.index > state_.position().index) {
+    next_beat_ = std::min(next_beat_, last_beat_ + kLeastBetweenBeats);
+  }
+}
+
+void Gateway::adopt(RunImage image) {
+  epochs_ = EpochLog(image.schedule);
+  state_ = RunState(std::move(image));
+  ticks_.skip_through(state_.books().highest_recorded);
+  ticks_.reach(state_.schedule().generation(), state_.schedule().recorded());
+}
+
+void Gateway::apply(const Entry& entry) {
+  state_.apply(entry);
+  for (const BookChange& change : entry.books) {
+    const auto* published = std::get_if<Records>(&change);
+    if (!published) continue;
+    for (const TickRecord& record : published->records) ticks_.offer(record);
+  }
+  for (const ScheduleChange& change : entry.schedule) {
+    epochs_.follow(change);
+    moves_.follow(change, state_.schedule().generation(), ticks_.current());
+    if (const auto* restart = std::get_if<Restart>(&change)) ticks_.reach(restart->generation, restart->first_tick - 1);
+  }
+  if (const auto& archives = state_.books().archives; !archives.empty()) {
+    ticks_.trim(archives.back().last_tick);
+    epochs_.trim(archives.back().last_epoch);
+  }
+}
+
+void Gateway::receive(Instant now, Published& published) {
+  const Schedule& schedule = state_.schedule();
+  const TickRecord& record = published.record;
+  if (!leader_ || published.term < term_ || !alarm_.empty()) return;
+  // Whatever is published has its table here. A record that has outrun its seal comes again through the log.
+  if (record.generation != schedule.generation() || record.tick > schedule.horizon()) return;
+
+  Effort effort = effort_of(published.workers);
+  const auto& order = schedule.checkpoint();
+  effort.checkpointing = order && state_.saved_tick() < order->tick && order->tick <= record.tick;
+  ticks_.offer(record, effort);
+  queries_.note_progress(now, published.lateness < status_.period);
+  moves_.credit(published.workers);
+  if (auto why = timings_.add(now, std::move(published), status_.period)) effects_.warn("slow_tick", *std::move(why));
+}
+
+void Gateway::raise_alarm(Instant now, std::string reason) {
+  effects_.error("alarm", reason);
+  commands_.raise(now, Alarm{reason});
+  alarm_ = std::move(reason);
+}
+
+void Gateway::beat(Instant now) {
+  for (const Address& coordinator : options_.coordinators) {
+    effects_.send(coordinator, Lane::control, GatewayBeat{options_.incarnation, state_.position()});
+  }
+  last_beat_ = now;
+  next_beat_ = now + kBeatEvery;
+}
+
+Instant Gateway::advance(Instant now) {
+  if (!last_fed_) last_fed_ = now;
+  if (now - *last_fed_ > kLongestSilence && !std::exchange(out_of_touch_, true)) {
+    effects_.warn("out_of_touch", trouble());
+  }
+  if (ticks_.diverged() && alarm_.empty()) {
+    raise_alarm(now, fmt::format("a gateway saw tick {} published twice with different results", *ticks_.diverged()));
+  }
+  if (now >= next_beat_) beat(now);
+  if (out_of_touch_ || !alarm_.empty()) queries_.refuse_all(trouble(), answers_);
+  // Before the first whole feed the status is not the leader's, and its last tick of 0 would be taken at its word.
+  const Instant queries = leader_ ? queries_.advance(now, {state_, status_, ticks_}, effects_, answers_) : kNever;
+  return std::min({next_beat_, queries, commands_.advance(now, leader_address_, state_.schedule(), effects_, answers_),
+                   archives_.advance(now, state_.books(), effects_, answers_)});
+}
+
+// ---- Serving clients ----
+
+void Gateway::ask(Instant now, RequestId request, Request what) {
+  std::visit(Overloaded{
+                 [&](const AskCells& query) { ask_cells(now, request, query); },
+                 [&](const AskTable& table) { ask_table(now, request, table.epoch); },
+                 [&](const AskRecords& records) { ask_records(now, request, records.from); },
+                 [&](Command::Action action) { commands_.ask(now, request, std::move(action), answers_); },
+             },
+             std::move(what));
+}
+
+void Gateway::ask_cells(Instant now, RequestId request, const AskCells& query) {
+  const Tick last = status_.phase == RunPhase::finished ? status_.tick : status_.last_tick;
+  if (leader_ && !out_of_touch_ && query.min_tick > last) {
+    const std::string mend = fmt::format("`min_tick` is beyond the run's last tick, which is {}", last);
+    return answers_.push_back({{request}, Refusal{Refusal::Kind::invalid, mend}});
+  }
+  queries_.ask(now, request, query, answers_);
+}
+
+void Gateway::ask_table(Instant now, RequestId request, std::optional<Epoch> epoch) {
+  const Schedule& schedule = state_.schedule();
+  if (schedule.layouts().empty()) return answers_.push_back(unavailable(request, "the run has no table yet"));
+  const bool is_past = epoch && *epoch <= schedule.newest().epoch;
+  if (!is_past && !trouble().empty()) return answers_.push_back(unavailable(request, trouble()));
+  if (epoch && (!is_past || *epoch == Epoch{})) {
+    const std::string mend = fmt::format("epochs run from 1 to {} so far", raw(schedule.newest().epoch));
+    return answers_.push_back({{request}, Refusal{Refusal::Kind::not_found, mend}});
+  }
+  const Epoch wanted = epoch.value_or(current_epoch());
+  if (auto table = epochs_.find(wanted)) return answers_.push_back({{request}, *std::move(table)});
+  archives_.ask(now, request, wanted, answers_);
+}
+
+void Gateway::ask_records(Instant now, RequestId request, Tick from) {
+  if (from < ticks_.first_held()) return archives_.ask(now, request, from, answers_);
+  Records found;
+  for (Tick tick = from; tick <= ticks_.highest() && tick - from < kRecordsInAnswer; ++tick) {
+    found.records.push_back(*ticks_.find(tick));
+  }
+  answers_.push_back({{request}, std::move(found)});
+}
+
+std::string Gateway::trouble() const {
+  if (!alarm_.empty()) return alarm_;
+  return out_of_touch_ ? "this gateway hears from no leader: the coordinators are down, cut off, or without etcd" : "";
+}
+
+Epoch Gateway::current_epoch() const {
+  const Schedule& schedule = state_.schedule();
+  if (schedule.layouts().empty()) return {};
+  return schedule.layout_at(std::max(ticks_.current(), schedule.layouts().front().first_tick)).epoch;
+}
+
+std::optional<StreamHead> Gateway::stream_head() const {
+  if (!leader_) return std::nullopt;
+  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), status_.tick),
+                    status_.phase == RunPhase::finished && ticks_.current() >= status_.tick};
+}
+
+Overview Gateway::overview() const {
+  const Schedule& schedule = state_.schedule();
+  const TickRecord* highest = ticks_.find(ticks_.highest());
+  Overview overview{.status = status_,
+                    .intent = state_.books().intent,
+                    .alarm = alarm_.empty() ? state_.books().alarm : alarm_,
+                    .leader = out_of_touch_ ? std::nullopt : leader_,
+                    .term = term_,
+                    .generation = schedule.generation(),
+                    .epoch = current_epoch(),
+                    .tick = std::max(ticks_.highest(), status_.tick),
+                    .saved_tick = state_.saved_tick(),
+                    .horizon = schedule.horizon(),
+                    .cells = (highest ? highest->tally : state_.books().last_tally).cells,
+                    .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
+                    .timing = timings_.latest(),
+                    .moves = moves_.count(),
+                    .slow_ticks = timings_.slow_count(),
+                    .waiting_queries = queries_.waiting(),
+                    .rebound_queries = queries_.rebound()};
+  overview.status.tick = std::max(status_.tick, ticks_.current());
+  if (!alarm_.empty() || (out_of_touch_ && leader_)) overview.status.phase = RunPhase::halted;
+  if (!trouble().empty()) overview.status.reason = trouble();
+  return overview;
+}
+
+std::variant<Refusal, std::vector<Input>> Gateway::inputs() const {
+  if (!trouble().empty()) return Refusal{Refusal::Kind::unavailable, trouble()};
+  if (!leader_) return Refusal{Refusal::Kind::unavailable, status_.reason};
+  return state_.schedule().inputs();
+}
+
+std::vector<MoveStory> Gateway::moves(std::size_t most) const {
+  return moves_.latest(most, state_.schedule().generation(), ticks_.current());
+}
+
+}  // namespace tickgrid::gateway

@@ -1,0 +1,84 @@
+// The gateway's machine: it follows the leader's log, and serves clients through ask() and the take_ functions.
+#pragma once
+
+#include "protocol/gateway/archive_reader.hpp"
+#include "protocol/gateway/commands.hpp"
+#include "protocol/gateway/move_log.hpp"
+#include "protocol/gateway/options.hpp"
+#include "protocol/gateway/overview.hpp"
+#include "protocol/gateway/queries.hpp"
+#include "protocol/gateway/timings.hpp"
+
+namespace tickgrid::gateway {
+
+/// How far the tick stream has got.
+struct StreamHead {
+  /// The highest tick that has a record here, and the highest that the leader has spoken of.
+  Tick published = kNoTick;
+  Tick announced = kNoTick;
+  /// No tick will follow `published`.
+  bool finished = false;
+
+  friend bool operator==(const StreamHead&, const StreamHead&) = default;
+};
+
+class Gateway : public Machine {
+ public:
+  Gateway(const Schema& schema, GatewayOptions options);
+
+  void handle(Instant now, Event event) override;
+  Instant advance(Instant now) override;
+
+  /// Like an event, this must be followed by advance().
+  void ask(Instant now, RequestId request, Request what);
+  Answers take_answers() { return std::exchange(answers_, {}); }
+  std::vector<Publication> take_published() { return ticks_.take_published(); }
+
+  /// Nothing until a leader has been heard.
+  std::optional<StreamHead> stream_head() const;
+  Overview overview() const;
+  /// Holds every input that this gateway has acknowledged.
+  std::variant<Refusal, std::vector<Input>> inputs() const;
+  std::vector<MoveStory> moves(std::size_t most) const;
+  const Timings& timings() const { return timings_; }
+
+ private:
+  void receive(Instant now, const Address& from, Feed& feed);
+  void receive(Instant now, Published& published);
+  void adopt(RunImage image);
+  void apply(const Entry& entry);
+  void raise_alarm(Instant now, std::string reason);
+  void beat(Instant now);
+
+  void ask_cells(Instant now, RequestId request, const AskCells& query);
+  void ask_table(Instant now, RequestId request, std::optional<Epoch> epoch);
+  void ask_records(Instant now, RequestId request, Tick from);
+
+  /// Why nothing that depends on the present can be answered, or empty.
+  std::string trouble() const;
+  Epoch current_epoch() const;
+
+  GatewayOptions options_;
+  Term term_{};
+  Address leader_address_;
+  std::optional<CoordinatorId> leader_;  ///< known once a feed has brought the log up to date
+  std::optional<Instant> last_fed_;
+  bool out_of_touch_ = false;
+  std::string alarm_;
+  Instant last_beat_;
+  Instant next_beat_;
+
+  RunState state_;
+  Status status_;
+  TickLog ticks_;
+  EpochLog epochs_;
+  MoveLog moves_;
+  Timings timings_;
+
+  Queries queries_;
+  Commands commands_;
+  ArchiveReader archives_;
+  Answers answers_;
+};
+
+}  // namespace tickgrid::gateway

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "protocol/gateway/timings.hpp"
+
+namespace tickgrid::gateway {
+
+/// The run at a glance. It is cheap to copy, whatever the number of workers.
+struct Overview {
+  /// The leader's, unless the gateway cannot vouch for that.
+  Status status;
+  Intent intent = Intent::run;
+  std::string alarm;
+  std::optional<CoordinatorId> leader;
+  Term term{};
+  Generation generation{};
+  Epoch epoch{};
+  /// The highest tick of any generation, so it never goes back.
+  Tick tick = kNoTick;
+  Tick saved_tick = kNoTick;
+  Tick horizon = kNoTick;
+  u64 cells = 0;
+  /// Either may be null.
+  std::shared_ptr<const Roster> roster;
+  std::shared_ptr<const TickTiming> timing;
+
+  u64 moves = 0;
+  u64 slow_ticks = 0;
+  u64 waiting_queries = 0;
+  u64 rebound_queries = 0;
+};
+
+}  // namespace tickgrid::gateway

@@ -1,0 +1,230 @@
+#include "protocol/gateway/queries.hpp"
+
+#include <fmt/format.h>
+
+#include "partition/neighbours.hpp"
+
+namespace tickgrid::gateway {
+namespace {
+
+constexpr std::size_t kMostWaiting = 8192;
+/// Answers that may be larger than kLargeBytes get only half of this, so that they cannot crowd out the rest.
+constexpr u64 kMostReservedBytes = 1024 * MiB;
+constexpr u64 kLargeBytes = 8 * MiB;
+
+constexpr Duration kPatience = 5s;
+/// For a query whose tick is still to come, while the run gets closer to it.
+constexpr Duration kLongestWait = 120s;
+constexpr Duration kExpireEvery = 100ms;
+constexpr Duration kFirstResend = 400ms;
+constexpr Duration kResendAfterBreak = 20ms;
+
+constexpr double kLongestLead = 128;
+constexpr double kLeadDecay = 0.995;
+
+/// How many cells the window would hold if all were active, up to one more than any answer may.
+u64 most_cells_in(const Window& window) {
+  const auto along = [&](i64 length) { return std::min<u64>((length - 1) / window.step + 1, kMaxWindowCells + 1); };
+  return std::min(along(window.box.width) * along(window.box.height), kMaxWindowCells + 1);
+}
+
+/// Were each owner allowed a whole answer's worth, one careless query could pull the whole grid to the gateway. So
+/// they start with a fair share, which is raised only while the total may still fit.
+u64 first_share(const Window& window, std::size_t owners) {
+  if (most_cells_in(window) <= kMaxWindowCells) return kMaxWindowCells;
+  return 2 * kMaxWindowCells / std::max<std::size_t>(owners, 2);
+}
+
+Epoch epoch_at(Tick tick, const RunView& run) {
+  const Schedule& schedule = run.state.schedule();
+  if (tick >= schedule.generation_first_tick()) return schedule.layout_at(tick).epoch;
+  const TickRecord* saved = run.ticks.find(tick);
+  return saved ? saved->epoch : schedule.layout_at(tick + 1).epoch;
+}
+
+}  // namespace
+
+void Queries::ask(Instant now, RequestId request, const AskCells& query, Answers& answers) {
+  if (waiting_ >= kMostWaiting) return answers.push_back(unavailable(request, "too many queries are waiting"));
+  unbound_.push_back({request, query, now, now + kPatience});
+  ++waiting_;
+}
+
+std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& run) const {
+  const Tick latest = std::min(run.state.schedule().horizon() - 1, run.status.last_tick);
+  const Tick earliest = std::max({Tick{0}, waiter.query.min_tick, waiter.earliest, run.status.tick, run.ticks.highest(),
+                                  run.state.books().replay_through});
+  if (earliest > latest) return std::nullopt;
+  if (run.status.at_rest) return earliest == run.status.tick ? std::optional(earliest) : std::nullopt;
+  const Tick lead = Tick(lead_ticks_) << std::clamp(waiter.times_late - 1, 0, 8);
+  return std::clamp(run.ticks.current() + lead, earliest, latest);
+}
+
+bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
+  const std::optional<Tick> tick = choose_tick(waiter, run);
+  if (!tick) return false;
+  const Window& window = waiter.query.window;
+  const Place place{*tick, window};
+  if (const auto shared = flights_.find(place); shared != flights_.end()) {
+    shared->second.waiters.push_back(waiter);
+    return true;
+  }
+  const u64 bytes = most_cells_in(window) * row_bytes_;
+  const u64 room = bytes > kLargeBytes ? kMostReservedBytes / 2 : kMostReservedBytes;
+  if (reserved_bytes_ > 0 && reserved_bytes_ + bytes > room) return false;
+
+  const Layout& layout = run.state.schedule().layout_at(*tick + 1);
+  Flight flight{.epoch = epoch_at(*tick, run),
+                .next_epoch = layout.epoch,
+                .waiters = {waiter},
+                .reserved_bytes = bytes,
+                .next_send = now,
+                .send_every = kFirstResend};
+  for (const WorkerId owner : owners_in(layout.table, window.box)) {
+    const Member* member = find_member(*layout.roster, owner);
+    ensure(member != nullptr, "an owner is not in the roster");
+    flight.awaited[owner] = member->address;
+  }
+  const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size()));
+  flight.query = {next_number_++, generation_, *tick, window, std::min(share, kMaxWindowCells)};
+  places_[flight.query.request] = place;
+  flights_[place] = std::move(flight);
+  reserved_bytes_ += bytes;
+  next_send_ = now;
+  return true;
+}
+
+std::vector<Queries::Waiter> Queries::land(Flights::iterator flight) {
+  std::vector<Waiter> waiters = std::move(flight->second.waiters);
+  reserved_bytes_ -= flight->second.reserved_bytes;
+  places_.erase(flight->second.query.request);
+  flights_.erase(flight);
+  return waiters;
+}
+
+void Queries::unbind(Flights::iterator flight, auto&& amend) {
+  for (Waiter& waiter : land(flight)) {
+    amend(waiter);
+    unbound_.push_back(waiter);
+    ++rebound_;
+  }
+}
+
+void Queries::answer(Flights::iterator flight, Result result, Answers& answers) {
+  Answer& shared = answers.emplace_back(Answer{{}, std::move(result)});
+  for (const Waiter& waiter : land(flight)) shared.requests.push_back(waiter.request);
+  waiting_ -= shared.requests.size();
+}
+
+void Queries::handle(const QueryPart& part, Tick current, Answers& answers) {
+  const auto place = places_.find(part.request);
+  if (place == places_.end()) return;
+  const auto at = flights_.find(place->second);
+  Flight& flight = at->second;
+  if (!flight.awaited.contains(part.worker)) return;
+
+  if (part.outcome == QueryPart::Outcome::late) {
+    if (part.earliest <= flight.query.tick) return;
+    lead_ticks_ = std::min(std::max(lead_ticks_, double(part.earliest - current + 1)), kLongestLead);
+    return unbind(at, [&](Waiter& waiter) {
+      waiter.earliest = part.earliest;
+      ++waiter.times_late;
+    });
+  }
+  if (part.outcome == QueryPart::Outcome::too_large) {
+    flight.cells += flight.query.most_cells + 1;
+    flight.over_share = true;
+  } else {
+    if (part.epoch != flight.next_epoch || part.rows.size() % row_bytes_ != 0) return;
+    flight.cells += part.rows.size() / row_bytes_;
+    flight.parts.push_back(part.rows);
+  }
+  flight.awaited.erase(part.worker);
+
+  if (flight.cells > kMaxWindowCells) {
+    const auto mend = fmt::format("the window holds over {} active cells; narrow it, or raise `step`", kMaxWindowCells);
+    answer(at, Refusal{Refusal::Kind::too_large, mend}, answers);
+  } else if (flight.over_share && flight.awaited.empty()) {
+    unbind(at, [share = 4 * flight.query.most_cells](Waiter& waiter) { waiter.share_cells = share; });
+  }
+}
+
+void Queries::handle(Instant now, const LinkBroken& broken) {
+  for (auto& [place, flight] : flights_) {
+    if (std::ranges::none_of(flight.awaited, [&](const auto& owner) { return owner.second == broken.peer; })) continue;
+    flight.next_send = std::min(flight.next_send, now + kResendAfterBreak);
+    next_send_ = std::min(next_send_, flight.next_send);
+  }
+}
+
+void Queries::note_progress(Instant now, bool on_time) {
+  lead_ticks_ = on_time ? 1 : std::max(1.0, lead_ticks_ * kLeadDecay);
+  for (Waiter& waiter : unbound_) {
+    if (waiter.times_late == 0) waiter.deadline = std::min(now + kPatience, waiter.asked + kLongestWait);
+  }
+}
+
+void Queries::refuse_all(const std::string& why, Answers& answers) {
+  while (!flights_.empty()) answer(flights_.begin(), Refusal{Refusal::Kind::unavailable, why}, answers);
+  for (const Waiter& waiter : std::exchange(unbound_, {})) answers.push_back(unavailable(waiter.request, why));
+  waiting_ = 0;
+}
+
+Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answers& answers) {
+  unbind_stranded(run);
+  release(run.ticks.current(), answers);
+  if (now >= next_expiry_) expire(now, run, answers);
+  std::erase_if(unbound_, [&](const Waiter& waiter) { return bind(now, waiter, run); });
+  if (now >= next_send_) send_due(now, effects);
+  return waiting_ == 0 ? kNever : std::min(next_send_, next_expiry_);
+}
+
+void Queries::unbind_stranded(const RunView& run) {
+  const auto as_it_is = [](Waiter&) {};
+  if (const Generation generation = run.state.schedule().generation(); generation != generation_) {
+    generation_ = generation;
+    while (!flights_.empty()) unbind(flights_.begin(), as_it_is);
+    for (Waiter& waiter : unbound_) waiter.earliest = waiter.times_late = 0;
+  }
+  while (run.status.at_rest && !flights_.empty() && flights_.rbegin()->second.query.tick > run.status.tick) {
+    unbind(std::prev(flights_.end()), as_it_is);
+  }
+}
+
+void Queries::release(Tick published, Answers& answers) {
+  for (auto next = flights_.begin(); next != flights_.end() && next->second.query.tick <= published;) {
+    const auto at = next++;
+    Flight& flight = at->second;
+    if (flight.awaited.empty()) answer(at, Cells{flight.query.tick, flight.epoch, std::move(flight.parts)}, answers);
+  }
+}
+
+void Queries::expire(Instant now, const RunView& run, Answers& answers) {
+  next_expiry_ = now + kExpireEvery;
+  const auto give_up = [&](const Waiter& waiter) {
+    if (now < waiter.deadline) return false;
+    const std::string why = run.status.reason.empty() ? "" : ": " + run.status.reason;
+    answers.push_back(unavailable(waiter.request, "no whole tick came in time for this query" + why));
+    return true;
+  };
+  waiting_ -= std::erase_if(unbound_, give_up);
+  for (auto next = flights_.begin(); next != flights_.end();) {
+    const auto at = next++;
+    waiting_ -= std::erase_if(at->second.waiters, give_up);
+    if (at->second.waiters.empty()) land(at);
+  }
+}
+
+void Queries::send_due(Instant now, Effects& effects) {
+  next_send_ = kNever;
+  for (auto& [place, flight] : flights_) {
+    if (now >= flight.next_send) {
+      for (const auto& [owner, address] : flight.awaited) effects.send(address, Lane::control, flight.query);
+      flight.next_send = now + flight.send_every;
+      flight.send_every = std::min(2 * flight.send_every, kPatience / 4);
+    }
+    next_send_ = std::min(next_send_, flight.next_send);
+  }
+}
+
+}  // namespace tickgrid::gateway

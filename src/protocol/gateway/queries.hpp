@@ -1,0 +1,96 @@
+// Queries ride the tick: each is bound to a tick that its owners have not left yet, and released once that tick is
+// published in the same generation.
+#pragma once
+
+#include <map>
+
+#include "protocol/gateway/client.hpp"
+#include "protocol/gateway/tick_log.hpp"
+#include "protocol/machine.hpp"
+
+namespace tickgrid::gateway {
+
+/// What the gateway knows of the run just now.
+struct RunView {
+  const RunState& state;
+  const Status& status;
+  const TickLog& ticks;
+};
+
+class Queries {
+ public:
+  /// Numbers start at `first_number`, which must be far from those of any earlier incarnation.
+  Queries(std::size_t row_bytes, u64 first_number) : row_bytes_(row_bytes), next_number_(first_number) {}
+
+  void ask(Instant now, RequestId request, const AskCells& query, Answers& answers);
+  void handle(const QueryPart& part, Tick current, Answers& answers);
+  void handle(Instant now, const LinkBroken& broken);
+  /// Another tick is published. `on_time` means that workers rest between ticks, and so are not running ahead.
+  void note_progress(Instant now, bool on_time);
+  void refuse_all(const std::string& why, Answers& answers);
+
+  Instant advance(Instant now, const RunView& run, Effects& effects, Answers& answers);
+
+  std::size_t waiting() const { return waiting_; }
+  u64 rebound() const { return rebound_; }
+
+ private:
+  struct Waiter {
+    RequestId request{};
+    AskCells query;
+    Instant asked;
+    Instant deadline;
+    /// From `late` answers, which hold only for the generation that gave them.
+    Tick earliest = 0;
+    int times_late = 0;
+    /// How many cells one owner may send; 0 leaves that to bind().
+    u64 share_cells = 0;
+  };
+
+  /// One window of one tick, asked of all its owners.
+  struct Flight {
+    Query query;
+    Epoch epoch{};       ///< of the tick
+    Epoch next_epoch{};  ///< of the tick after, whose owners answer
+    std::vector<Waiter> waiters;
+    std::map<WorkerId, Address> awaited;
+    std::vector<Bytes> parts;
+    /// At least this many are in the window: more than have arrived, if an owner had more than its share.
+    u64 cells = 0;
+    bool over_share = false;
+    u64 reserved_bytes = 0;
+    Instant next_send;
+    Duration send_every{};
+  };
+
+  using Place = std::pair<Tick, Window>;
+  using Flights = std::map<Place, Flight>;
+
+  std::optional<Tick> choose_tick(const Waiter& waiter, const RunView& run) const;
+  bool bind(Instant now, const Waiter& waiter, const RunView& run);
+  /// Ends a flight, and hands back those who waited for it.
+  std::vector<Waiter> land(Flights::iterator flight);
+  void unbind(Flights::iterator flight, auto&& amend);
+  void answer(Flights::iterator flight, Result result, Answers& answers);
+
+  void unbind_stranded(const RunView& run);
+  void release(Tick published, Answers& answers);
+  void expire(Instant now, const RunView& run, Answers& answers);
+  void send_due(Instant now, Effects& effects);
+
+  std::size_t row_bytes_;
+  u64 next_number_;
+  Generation generation_{};
+  std::vector<Waiter> unbound_;
+  Flights flights_;
+  std::map<u64, Place> places_;  ///< by Query::request
+  std::size_t waiting_ = 0;
+  u64 reserved_bytes_ = 0;
+  /// How far beyond the last published tick to aim.
+  double lead_ticks_ = 1;
+  Instant next_send_ = kNever;
+  Instant next_expiry_;
+  u64 rebound_ = 0;
+};
+
+}  // namespace tickgrid::gateway

@@ -1,0 +1,50 @@
+// How recent ticks went for each worker, and why the slow ones were slow.
+#pragma once
+
+#include <deque>
+
+#include "protocol/gateway/client.hpp"
+
+namespace tickgrid::gateway {
+
+struct TickTiming {
+  Generation generation{};
+  Tick tick = 0;
+  /// When it reached this gateway, how long that was after the tick before, and how long after it was due.
+  Instant arrived;
+  Duration gap{};
+  Duration lateness{};
+  std::vector<WorkerTick> workers;
+};
+
+/// Consecutive ticks. They are shared, so that they can be handed to other threads for nothing.
+using TickTimings = std::vector<std::shared_ptr<const TickTiming>>;
+
+struct SlowTick {
+  std::string why;
+  /// Ends with the slow tick.
+  TickTimings timings;
+};
+
+Effort effort_of(std::span<const WorkerTick> workers);
+
+class Timings {
+ public:
+  /// Returns the explanation, if the tick was slow.
+  std::optional<std::string> add(Instant now, Published published, Duration period);
+
+  /// Nothing before the first tick.
+  std::shared_ptr<const TickTiming> latest() const { return recent_.empty() ? nullptr : recent_.back(); }
+  /// Some ticks on either side of `tick`, or none if it is forgotten.
+  TickTimings around(Tick tick) const;
+  const std::deque<SlowTick>& slow_ticks() const { return slow_; }
+  u64 slow_count() const { return slow_count_; }
+
+ private:
+  std::deque<std::shared_ptr<const TickTiming>> recent_;
+  std::deque<SlowTick> slow_;
+  u64 slow_count_ = 0;
+  Duration usual_gap_{};
+};
+
+}  // namespace tickgrid::gateway
