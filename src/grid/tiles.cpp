@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "tickgrid/simd.hpp"
 
 namespace tickgrid {
 namespace {
@@ -12,6 +13,14 @@ constexpr TileKey kHole = kEndKey;
 constexpr std::size_t kLeastTilesPerSlab = 16;
 
 constexpr TileSet bit_of(TileKey key) { return TileSet{1} << key % kBlockTiles; }
+
+/// The first x86-64 processors cannot count bits in one instruction, so the compiler will not unless it is told.
+[[TICKGRID_AVX2, gnu::flatten]] int count_quickly(const Mask& mask) { return count(mask); }
+
+u32 active_cells_of(const TileRecord& tile) {
+  static const bool quick = simd::level() >= simd::Level::avx2;
+  return quick ? count_quickly(tile.active) : count(tile.active);
+}
 
 std::size_t slab_bytes(std::size_t bytes_each) {
   return (kLeastTilesPerSlab * bytes_each + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
@@ -45,7 +54,7 @@ TileRecord& Tiles::check_out(TileKey key) {
 }
 
 bool Tiles::check_in(TileRecord& tile) {
-  tile.active_cells = count(tile.active);
+  tile.active_cells = active_cells_of(tile);
   if (tile.active_cells == 0) {
     release(tile.key);
     return false;
@@ -61,8 +70,7 @@ void Tiles::adopt(std::span<const std::byte> bytes) {
   ensure(key < kEndKey, "a tile lies beyond the map");
   TileRecord& tile = allocate(key);
   std::memcpy(static_cast<void*>(&tile), bytes.data(), bytes_each_);
-  ensure(tile.digest == digest_of(tile) && std::cmp_equal(tile.active_cells, count(tile.active)),
-         "a tile was damaged on its way");
+  ensure(tile.digest == digest_of(tile) && tile.active_cells == active_cells_of(tile), "a tile was damaged on its way");
   enlist(tile);
 }
 

@@ -1,0 +1,121 @@
+#include "protocol/log.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/codec.hpp"
+#include "protocol/coordinator/stored_log.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr WorkerId kA{1};
+constexpr WorkerId kB{2};
+
+Restart restart(u64 generation, u64 epoch, Tick first_tick) {
+  return {Generation{generation}, Epoch{epoch}, first_tick, Table{{{0, kA}}}, {{kA}, {kB}}};
+}
+
+Cutover cutover(u64 epoch, Tick first_tick) { return {Epoch{epoch}, first_tick, {{{10, 20}, kA, kB}}}; }
+
+TEST(Schedule, NothingChangesASealedTick) {
+  Schedule schedule;
+  schedule.apply(restart(1, 1, 0));
+  schedule.apply(Seal{5, kNoTick});
+  EXPECT_THROW(schedule.apply(cutover(2, 5)), Violation);
+  EXPECT_THROW(schedule.apply(Input{5}), Violation);
+  EXPECT_THROW(schedule.apply(Seal{4, kNoTick}), Violation);
+  EXPECT_THROW(schedule.layout_at(6), Violation);
+}
+
+TEST(Schedule, KeepsATableUntilATickOfTheNextIsRecorded) {
+  Schedule schedule;
+  schedule.apply(restart(1, 1, 0));
+  schedule.apply(cutover(2, 4));
+  schedule.apply(Seal{9, 3});
+  EXPECT_EQ(Schedule(schedule.image()).layout_at(3).table.owner_of(15), kA);
+  EXPECT_EQ(Schedule(schedule.image()).layout_at(4).table.owner_of(15), kB);
+  schedule.apply(Seal{9, 4});
+  EXPECT_EQ(schedule.layouts().size(), 1);
+}
+
+TEST(RunState, ARollbackRemembersWhatMayHaveBeenPublished) {
+  RunState state;
+  const auto append = [&](Entry entry) {
+    entry.index = successor(state.position().index);
+    entry.previous_hash = state.position().hash;
+    state.apply(entry);
+  };
+  const Tally tally{.digest = 7};
+  append({.schedule = {restart(1, 1, 0), Input{3}, Seal{6, kNoTick}}});
+  append({.books = {Records{{{.tick = 0, .tally = tally}}}}, .schedule = {restart(2, 2, 0)}});
+  EXPECT_EQ(state.books().replay_through, 5);
+  EXPECT_EQ(state.original(0), fingerprint(tally));
+  EXPECT_EQ(state.schedule().inputs().at(0).tick, 3);
+  EXPECT_THROW(state.apply({.index = successor(state.position().index)}), Violation);
+}
+
+/// etcd, and one leader's writes to it.
+struct StoredLogTest : testing::Test {
+  TransactionResult run(const Transaction& transaction) {
+    const bool applies =
+        (etcd.contains("head") ? std::optional(etcd["head"]) : std::nullopt) == transaction.expected_head;
+    if (applies) {
+      for (const auto& [from, end] : transaction.delete_ranges)
+        etcd.erase(etcd.lower_bound(from), etcd.lower_bound(end));
+      for (const auto& [key, value] : transaction.puts) etcd[key] = value;
+    }
+    return {transaction.id, applies ? TransactionResult::Outcome::applied : TransactionResult::Outcome::refused,
+            etcd["head"], etcd};
+  }
+
+  StoredLog take_over() {
+    const auto seen = etcd.contains("head") ? std::optional(etcd["head"]) : std::nullopt;
+    Head head = seen ? decode<Head>(*seen) : Head{};
+    head.term = successor(head.term);
+    return {now, head, run(claim(seen, head)).contents};
+  }
+
+  Transaction next_of(StoredLog& log) {
+    Effects effects;
+    log.advance(now += 1s, roll, effects);
+    return effects.transactions.at(0);
+  }
+
+  static Entry input_of(std::size_t bytes) { return {.schedule = {Input{0, "key", std::string(bytes, 'x')}}}; }
+
+  std::map<std::string, std::string> etcd;
+  Roll roll;
+  Instant now;
+};
+
+TEST_F(StoredLogTest, AWriteWhoseAnswerWasLostIsFoundToHaveApplied) {
+  StoredLog log = take_over();
+  log.append(input_of(1), std::nullopt);
+  const Transaction first = next_of(log);
+  run(first);
+  EXPECT_EQ(log.handle(now, {.id = first.id}), StoredLog::Progress::none);
+  EXPECT_EQ(log.handle(now, run(next_of(log))), StoredLog::Progress::committed);
+}
+
+TEST_F(StoredLogTest, HalfALargeEntryIsNoEntryAndItsWriterIsFenced) {
+  StoredLog old = take_over();
+  old.append(input_of(3 * MiB), std::nullopt);
+  for (int part = 0; part < 3; ++part) EXPECT_EQ(old.handle(now, run(next_of(old))), StoredLog::Progress::confirmed);
+
+  StoredLog next = take_over();
+  EXPECT_EQ(old.handle(now, run(next_of(old))), StoredLog::Progress::deposed);
+  next.append(input_of(MiB), std::nullopt);
+  while (next.writing()) next.handle(now, run(next_of(next)));
+  EXPECT_EQ(take_over().state().schedule().inputs().at(0).json.size(), MiB);
+}
+
+TEST(Codec, RefusesAnotherVersionAndEveryTruncation) {
+  std::string bytes = encode(Entry{.schedule = {restart(1, 1, 0), cutover(2, 4)}});
+  EXPECT_EQ(encode(decode<Entry>(bytes)), bytes);
+  for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_THROW(decode<Entry>(bytes.substr(0, size)), Violation);
+  ++bytes[0];
+  EXPECT_THROW(decode<Entry>(bytes), Violation);
+}
+
+}  // namespace
+}  // namespace tickgrid
