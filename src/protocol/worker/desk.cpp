@@ -16,7 +16,7 @@ bool QueryDesk::answer_one(const Tiles& tiles, Tick tick, u64 room_bytes) {
   if (waiting_.empty() || waiting_.begin()->first != tick) return false;
   const auto [from, query] = std::move(waiting_.extract(waiting_.begin()).mapped());
   const Schema& schema = context_.kernel->schema();
-  const auto rows = capture(tiles, schema, query.window, std::min(kMaxWindowCells, room_bytes / row_bytes(schema)));
+  const auto rows = capture(tiles, schema, query.window, std::min({kMaxWindowCells, query.most_cells, room_bytes / row_bytes(schema)}));
   effects_.send(from, Lane::tick,
                 QueryPart{.request = query.request,
                           .worker = context_.id(),
