@@ -32,6 +32,7 @@ tickgrid_layer(partition tickgrid_grid)
 tickgrid_layer(protocol tickgrid_partition)
 tickgrid_layer(io tickgrid_protocol)
 tickgrid_layer(cli tickgrid_io)
+target_compile_definitions(tickgrid_cli PRIVATE TICKGRID_VERSION="${PROJECT_VERSION}")
 
 set_source_files_properties(src/base/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 set_source_files_properties(src/base/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS "-mavx512f;-Wno-uninitialized")

@@ -47,6 +47,8 @@ class EtcdAdmin {
   /// Fails until the learner has caught up.
   void promote(u64 member) const;
   void remove(u64 member) const;
+  /// Gives the prefix to `claimant`, unless somebody has claimed it before. Returns who has it.
+  std::string claim(const std::string& claimant) const;
 
  private:
   EtcdOptions options_;

@@ -11,7 +11,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/ids.hpp"
+#include "io/address.hpp"
 
 namespace tickgrid {
 
@@ -20,14 +20,6 @@ using Tcp = asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
 
 inline Instant clock_now() { return std::chrono::steady_clock::now(); }
-
-struct HostAndPort {
-  std::string host;  ///< an IPv6 address has no brackets here
-  std::uint16_t port = 0;
-};
-
-std::optional<HostAndPort> split_address(std::string_view address);
-Address join_address(const HostAndPort& parts);
 
 /// Calls `done` later, with IPv4 addresses first, or with none if there are none. A name is looked up on another
 /// thread.

@@ -1,0 +1,70 @@
+// cluster.toml: which machines there are, and what runs on each. docs/operating.md describes it.
+#pragma once
+
+#include "cli/credentials_folder.hpp"
+#include "cli/run_options.hpp"
+#include "io/etcd.hpp"
+#include "io/process/http_client.hpp"
+
+namespace tickgrid {
+
+/// Every machine uses the same ports, at these offsets from the base port.
+enum class Port : u32 { http, gateway, coordinator, store, etcd_client, etcd_peer, etcd_beacon, first_worker = 10 };
+/// A role's metrics are this far above its own port.
+inline constexpr u32 kMetricsOffset = 1000;
+
+using Names = std::vector<std::string>;
+
+struct ClusterFile {
+  static constexpr u32 kLeastBasePort = 1024;
+  static constexpr u32 kMostBasePort = 65536 - 2 * kMetricsOffset;
+
+  /// The folder that the file is in, with the credentials and the scenario.
+  Path folder;
+  std::string name;
+  u32 base_port = 8700;
+  bool insecure = false;
+  bool open_metrics = false;
+
+  /// A machine's place in this list is its number.
+  Names machines;
+  Names etcd;
+  Names coordinators;
+  Names gateways;
+  Names no_workers;
+  Names no_store;
+
+  /// Client addresses of an etcd that somebody else runs, in place of `etcd`.
+  std::vector<Address> external_etcd;
+  Path external_etcd_credentials;
+
+  std::optional<u32> workers_per_machine;
+  u64 worker_memory_bytes = 0;  ///< 0: a share of the machine's
+  RunOptions run;
+
+  /// `path` is the file or its folder.
+  static ClusterFile load(const Path& path);
+  static ClusterFile parse(const Path& file, std::string_view text);
+  std::string text() const;
+
+  Address address(const std::string& host, Port port, u32 offset = 0) const;
+  std::vector<Address> addresses(const Names& hosts, Port port) const;
+  /// Empty if the cluster is insecure.
+  Path credentials() const;
+  Path etcd_credentials() const;
+  EtcdOptions etcd_options() const;
+  std::vector<HttpServer> gateway_servers(const Path& token_file) const;
+};
+
+inline constexpr std::string_view kClusterFileName = "cluster.toml";
+
+/// Nothing if `name` is not among `names`.
+std::optional<u32> place_of(const std::string& name, const Names& names);
+
+/// Expands lists such as "head,node[01-03,7]", as Slurm writes them.
+Names expand_names(const Names& patterns);
+
+/// Whether it could be a host name or an IP address, and so is safe in a URL, a file name and a TOML string.
+bool is_machine_name(std::string_view name);
+
+}  // namespace tickgrid

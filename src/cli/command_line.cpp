@@ -1,0 +1,131 @@
+#include "cli/command_line.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "io/process.hpp"
+#include "io/process/ports.hpp"
+#include "protocol/codec.hpp"
+#include "tickgrid/main.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kMisused = 2;
+
+int complain(int exit_status, std::string_view message) {
+  std::fputs(fmt::format("tickgrid: {}\n", message).c_str(), stderr);
+  return exit_status;
+}
+
+/// Refuses a value for which `read` throws a UserError.
+CLI::Validator readable_by(const std::function<void(const std::string&)>& read) {
+  const auto check = [read](std::string& text) -> std::string {
+    try {
+      read(text);
+      return "";
+    } catch (const UserError& error) {
+      return error.what();
+    }
+  };
+  return {check, ""};
+}
+
+/// It also writes the number out afresh, lest CLI11 take "010" for octal.
+template <class Number>
+CLI::Validator within(std::string_view kind, Number least, Number most) {
+  const auto check = [=](std::string& text) -> std::string {
+    Number value{};
+    const char* end = text.data() + text.size();
+    const auto [rest, error] = std::from_chars(text.data(), end, value);
+    if (error != std::errc{} || rest != end || !(least <= value && value <= most)) {
+      return fmt::format("must be {} from {} to {}, not \"{}\"", kind, least, most, text);
+    }
+    text = fmt::to_string(value);
+    return "";
+  };
+  return {check, ""};
+}
+
+}  // namespace
+
+CommandLine::CommandLine(Models models)
+    : models_(models), app_("Keeps a growing, sharded grid simulation balanced while it runs.", "tickgrid") {
+  app_.require_subcommand(0, 1);
+  app_.get_formatter()->column_width(34);
+  app_.set_version_flag("--version", fmt::format("tickgrid {}, build {}, wire format {}, storage format {}",
+                                                 TICKGRID_VERSION, build_id(), kWireVersion, kStorageVersion));
+}
+
+int CommandLine::execute(int argc, char** argv) {
+  try {
+    app_.parse(argc, argv);
+    if (app_.get_subcommands().empty()) return complain(kMisused, "name a command; see `tickgrid --help`");
+    return exit_status_;
+  } catch (const CLI::Success& request) {
+    return app_.exit(request);
+  } catch (const CLI::ParseError& error) {
+    const std::string command = app_.get_subcommands().empty() ? "" : app_.get_subcommands()[0]->get_name() + " ";
+    return complain(kMisused, fmt::format("{}; see `tickgrid {}--help`", error.what(), command));
+  } catch (const UserError& error) {
+    return complain(kMisused, error.what());
+  } catch (const std::exception& error) {
+    return complain(kFailed, error.what());
+  }
+}
+
+CLI::Validator whole_number(i64 least, i64 most) { return within("a whole number", least, most); }
+CLI::Validator number(double least, double most) { return within("a number", least, most); }
+CLI::Validator host_and_port() { return readable_by(parse_address); }
+
+void add_scenario(CLI::App& command, Path& scenario) {
+  command.add_option("SCENARIO", scenario, "A scenario's TOML file")->type_name("")->required();
+}
+
+void add_ticks(CLI::App& command, std::optional<Tick>& ticks) {
+  command.add_option("--ticks", ticks, "Stop early, after this many ticks")
+      ->type_name("N")
+      ->transform(whole_number(1, std::numeric_limits<std::int32_t>::max()));
+}
+
+void add_run_options(CLI::App& command, RunOptions& run) {
+  const auto add_time = [&](const char* name, const char* unit, double& value, double most, const char* summary) {
+    command.add_option(name, value, summary)->type_name(unit)->transform(number(0, most))->capture_default_str();
+  };
+  add_ticks(command, run.ticks);
+  add_time("--tick-ms", "MS", run.tick_ms, RunOptions::kMostMs, "A tick's period; 0 is as fast as possible");
+  command
+      .add_option_function<std::string>(
+          "--cutover", [&](const std::string& name) { run.cutover = cutover_modes().at(name); }, "How tiles are moved")
+      ->type_name("MODE")
+      ->check(CLI::IsMember(cutover_modes()))
+      ->default_str(name_of(run.cutover));
+  command.add_option("--balance", run.balance, "off keeps the first table")
+      ->type_name("SWITCH")
+      ->check(CLI::IsMember({"on", "off"}))
+      ->default_str("on");
+  add_time("--repartition-every", "SECONDS", run.repartition_every_s, RunOptions::kMostSeconds,
+           "Also force a needless move this often; 0 is never");
+  add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, RunOptions::kMostSeconds,
+           "0 saves only the last tick");
+}
+
+void add_memory(CLI::App& command, const std::string& name, u64& bytes) {
+  command
+      .add_option_function<std::string>(
+          name, [&](const std::string& text) { bytes = parse_worker_memory(text); },
+          "A worker's limit, such as 256MiB; by default a share of the machine's")
+      ->type_name("SIZE")
+      ->check(readable_by(parse_worker_memory));
+}
+
+int main(int argc, char** argv, const std::vector<ModelEntry>& models) {
+  CommandLine line(models);
+  add_user_commands(line);
+  add_role_commands(line);
+  return line.execute(argc, argv);
+}
+
+}  // namespace tickgrid

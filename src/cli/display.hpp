@@ -1,0 +1,48 @@
+// A run's status, for people.
+#pragma once
+
+#include <cstdio>
+#include <deque>
+#include <mutex>
+
+#include "cli/run_status.hpp"
+
+namespace tickgrid {
+
+/// One line, such as "running  tick 412/599  7.87M cells  ...".
+std::string summary_line(const RunStatus& status);
+
+/// The summary, and a row for each worker.
+std::string status_table(const RunStatus& status);
+
+/// Whether a person is watching the stream, on a terminal that can move its cursor.
+bool is_terminal(std::FILE* stream);
+
+/// Progress on stdout, and notices on stderr. For any thread.
+class Display {
+ public:
+  enum class Style {
+    panel,  ///< a few lines that are drawn over and over
+    lines,  ///< a plain line now and then
+    none,
+  };
+
+  explicit Display(Style style, Duration line_every) : style_(style), line_every_(line_every) {}
+
+  void show(const RunStatus& status);
+  void notify(const std::string& text);
+
+ private:
+  void draw(std::string panel);
+
+  const Style style_;
+  const Duration line_every_;
+  std::mutex mutex_;
+  std::string panel_;
+  std::deque<double> recent_tick_ms_;
+  Tick shown_tick_ = kNoTick;
+  std::string shown_state_;
+  Instant next_line_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,27 @@
+#include "cli/input_log.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "base/document.hpp"
+
+namespace tickgrid {
+
+std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log) {
+  auto model = scenario.kernel->clone();
+  std::istringstream lines(log.empty() ? "" : read_required_file(log));
+  std::size_t number = 0;
+  for (std::string line; std::getline(lines, line);) {
+    ++number;
+    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    const Document document = Document::from_json(fmt::format("{}:{}", log.string(), number), line);
+    const Settings root = document.root();
+    model->add_input(root["input"], root["tick"].integer(0, std::numeric_limits<std::int32_t>::max()));
+    if (const auto key = root.find("key")) key->ignore();
+    document.refuse_unread_keys();
+  }
+  return model;
+}
+
+}  // namespace tickgrid

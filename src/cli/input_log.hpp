@@ -1,0 +1,12 @@
+#pragma once
+
+#include "grid/scenario.hpp"
+#include "io/process/files.hpp"
+
+namespace tickgrid {
+
+/// The scenario's model, given every input in a log: lines of {"tick": T, "input": {...}}, as GET /v1/inputs has them.
+/// An empty path is an empty log.
+std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log);
+
+}  // namespace tickgrid

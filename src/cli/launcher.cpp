@@ -1,0 +1,64 @@
+#include "cli/launcher.hpp"
+
+#include <fmt/format.h>
+
+#include "io/process/ports.hpp"
+#include "io/process/resources.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Against a busy worker this leaves a store a quarter of the core: enough that checkpoints are never starved.
+constexpr int kStoreNiceness = 5;
+
+}  // namespace
+
+Launcher::Launcher(Supervisor& supervisor) : supervisor_(supervisor), executable_(own_executable()) {}
+
+void Launcher::start(const WorkerArguments& worker) {
+  start({"worker"}, worker.role,
+        {fmt::format("--memory={}", worker.memory_bytes), fmt::format("--sharers={}", worker.sharers)});
+}
+
+void Launcher::start(const CoordinatorArguments& coordinator) {
+  std::vector<std::string> more = coordinator.run.arguments();
+  more.push_back(fmt::format("--workers={}", coordinator.workers));
+  more.push_back(fmt::format("--etcd={}", fmt::join(coordinator.etcd, ",")));
+  more.push_back("--etcd-prefix=" + coordinator.etcd_prefix);
+  if (!coordinator.etcd_credentials.empty())
+    more.push_back("--etcd-credentials=" + coordinator.etcd_credentials.string());
+  start({"coordinator"}, coordinator.role, std::move(more));
+}
+
+void Launcher::start(const StoreArguments& store) {
+  start({.role = "store", .data_dir = store.data}, store.role, {"--data=" + store.data.string()}, kStoreNiceness);
+}
+
+void Launcher::start(const GatewayArguments& gateway) { start({"gateway"}, gateway.role, {"--http=" + gateway.http}); }
+
+void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness) {
+  std::vector<std::string> words{listing.role, role.scenario, fmt::format("--id={}", role.id)};
+  const auto add = [&](std::string_view option, const std::string& value) {
+    if (!value.empty()) words.push_back(fmt::format("--{}={}", option, value));
+  };
+  add("cluster", role.cluster);
+  add("listen", role.listen);
+  add("advertise", role.advertise);
+  add("metrics", role.metrics);
+  add("credentials", role.credentials);
+  if (listing.role != "coordinator") {
+    add("machine", role.machine);
+    add("coordinators", fmt::to_string(fmt::join(role.coordinators, ",")));
+  }
+  if (role.insecure) words.emplace_back("--insecure");
+  words.insert(words.end(), more.begin(), more.end());
+
+  listing.id = role.id;
+  listing.address =
+      role.advertise.empty() ? role.listen : join_address({role.advertise, parse_address(role.listen).port});
+  listing.metrics = role.metrics;
+  supervisor_.start(std::move(listing),
+                    plain_job({.program = executable_, .arguments = std::move(words), .niceness = niceness}));
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,150 @@
+#include "cli/local_cluster.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "io/process/etcd_job.hpp"
+#include "io/process/resources.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr u32 kCoordinators = 2;
+
+RunFolder create_run_folder(const Path& path) {
+  create_writable_folder(path);
+  return {std::filesystem::canonical(path)};
+}
+
+std::string url_of(const Address& listen) {
+  HostAndPort where = parse_address(listen);
+  if (where.host == "0.0.0.0" || where.host == "::") where.host = where.host == "::" ? "::1" : "127.0.0.1";
+  return "http://" + join_address(where);
+}
+
+}  // namespace
+
+void RunFolder::require_running() const {
+  if (FolderLock::is_held(path)) return;
+  throw UserError(fmt::format("{}: no `tickgrid up` is running in this folder; start one first", path.string()));
+}
+
+LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Notify notify)
+    : up_(up),
+      notify_(std::move(notify)),
+      etcd_program_(find_etcd()),
+      folder_(create_run_folder(up.dir)),
+      lock_(folder_.path),
+      resumes_(holds_scenario(folder_.path, scenario)),
+      http_(reserve_http(up.listen)),
+      url_(url_of(http_)),
+      name_(fmt::format("local-{:016x}", random_word())),
+      supervisor_(folder_.path, lock_, notify_) {
+  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
+  for (u32 id = 0; id < RunFolder::kStores; ++id) create_writable_folder(folder_.store(id));
+  copy_scenario(scenario, folder_.path);
+  std::filesystem::remove(folder_.scale_request());
+  replace_file(folder_.gateway_url(), url_, Keeping::transient);
+
+  const std::vector<Address> etcd = start_etcd();
+  for (u32 id = 0; id < kCoordinators; ++id) {
+    const CoordinatorArguments coordinator{.role = role(id), .etcd = etcd, .workers = up.workers, .run = up.run};
+    coordinators_.push_back(coordinator.role.listen);
+    launcher_.start(coordinator);
+  }
+  for (u32 id = 0; id < RunFolder::kStores; ++id) {
+    launcher_.start(StoreArguments{role(id, fmt::format("store-{}", id)), folder_.store(id)});
+  }
+  launcher_.start(GatewayArguments{role(0), http_});
+}
+
+Address LocalCluster::reserve_http(const Address& wanted) {
+  HostAndPort where = parse_address(wanted);
+  if (!is_loopback(where.host) && !up_.insecure) {
+    throw UserError(
+        fmt::format("--listen: {} is not on loopback, and `up` has neither TLS nor tokens; "
+                    "use `init` and `node`, or say --insecure",
+                    wanted));
+  }
+  if (where.port == 0) {
+    where.port = parse_address(ports_.reserve_any()).port;
+  } else {
+    ports_.reserve(wanted);
+  }
+  return join_address(where);
+}
+
+RoleArguments LocalCluster::role(u32 id, std::string machine) {
+  return {.scenario = scenario_copy_in(folder_.path),
+          .id = id,
+          .cluster = name_,
+          .listen = ports_.reserve_any(),
+          .metrics = ports_.reserve_any(),
+          .machine = std::move(machine),
+          .coordinators = coordinators_,
+          .insecure = up_.insecure};
+}
+
+// A member's disk remembers its peers' addresses, and a port may be taken by the time that the run is resumed. So the
+// members reach each other by Unix sockets in the folder.
+std::vector<Address> LocalCluster::start_etcd() {
+  std::vector<EtcdSeat> seats;
+  std::vector<Path> folders;
+  std::vector<Address> endpoints;
+  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
+    endpoints.push_back(ports_.reserve_any());
+    seats.push_back({fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back()});
+    folders.push_back(folder_.etcd(id));
+  }
+  const std::vector<EtcdStart> plan = plan_etcd_start(folders);
+  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
+    const Address metrics = ports_.reserve_any();
+    supervisor_.start({"etcd", id, folders[id], endpoints[id], metrics},
+                      etcd_job({.program = etcd_program_,
+                                .folder = folders[id],
+                                .seats = seats,
+                                .own_seat = id,
+                                .cluster = "local",
+                                .listen_peer_url = seats[id].peer_url,
+                                .listen_client = endpoints[id],
+                                .listen_metrics = metrics,
+                                .start = plan[id],
+                                .notify = notify_}));
+  }
+  return endpoints;
+}
+
+void LocalCluster::scale(u32 workers) {
+  const std::vector<u32> running = supervisor_.workers();
+  for (std::size_t i = workers; i < running.size(); ++i) supervisor_.drain(running[i]);
+  const u64 memory_bytes = up_.worker_memory_bytes != 0 ? up_.worker_memory_bytes : default_worker_memory(workers);
+  for (std::size_t i = running.size(); i < workers; ++i) {
+    launcher_.start(WorkerArguments{role(next_worker_++), memory_bytes, workers});
+  }
+}
+
+void LocalCluster::serve_scale_request() {
+  const Path taken = Path(folder_.scale_request()) += ".taken";
+  std::error_code error;
+  std::filesystem::rename(folder_.scale_request(), taken, error);
+  if (error) return;
+  const long workers = std::atol(read_file(taken).value_or("").c_str());
+  std::filesystem::remove(taken, error);
+  if (workers < 1 || workers > kMostWorkersOnAMachine) return;
+  notify_(fmt::format("scaling to {} workers", workers));
+  scale(workers);
+}
+
+int run(const ScaleArguments& scale) {
+  const RunFolder folder{scale.dir};
+  folder.require_running();
+  replace_file(folder.scale_request(), std::to_string(scale.workers), Keeping::transient);
+  while (std::filesystem::exists(folder.scale_request())) {
+    folder.require_running();
+    std::this_thread::sleep_for(10ms);
+  }
+  return 0;
+}
+
+}  // namespace tickgrid

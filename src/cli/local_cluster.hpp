@@ -1,0 +1,61 @@
+// A whole cluster on this machine, on loopback, with everything that it keeps in one folder.
+#pragma once
+
+#include "cli/commands.hpp"
+#include "cli/launcher.hpp"
+#include "io/process/ports.hpp"
+
+namespace tickgrid {
+
+/// The files in the folder of an `up`.
+struct RunFolder {
+  static constexpr u32 kEtcdMembers = 3;
+  static constexpr u32 kStores = 3;
+
+  Path path;
+
+  Path etcd(u32 id) const { return path / "etcd" / std::to_string(id); }
+  Path store(u32 id) const { return path / "stores" / std::to_string(id); }
+  Path gateway_url() const { return path / "gateway.url"; }
+  /// `scale` writes a number of workers here, and `up` removes the file once it has acted.
+  Path scale_request() const { return path / "scale-request"; }
+
+  /// Throws a UserError unless an `up` is running in it.
+  void require_running() const;
+};
+
+class LocalCluster {
+ public:
+  /// Starts everything but the workers. Whatever can be refused is refused before any process is started.
+  LocalCluster(const UpArguments& up, const Scenario& scenario, Notify notify);
+
+  /// Whether the folder already held a run.
+  bool resumes() const { return resumes_; }
+  const std::string& url() const { return url_; }
+
+  void scale(u32 workers);
+  void serve_scale_request();
+
+ private:
+  Address reserve_http(const Address& wanted);
+  RoleArguments role(u32 id, std::string machine = "local");
+  std::vector<Address> start_etcd();
+
+  const UpArguments& up_;
+  Notify notify_;
+  Path etcd_program_;
+  RunFolder folder_;
+  FolderLock lock_;
+  bool resumes_;
+  PortBook ports_;
+  Address http_;
+  std::string url_;
+  /// New for each launch, so that a process of another cluster that comes by one of our ports is refused.
+  std::string name_;
+  std::vector<Address> coordinators_;
+  u32 next_worker_ = 0;
+  Supervisor supervisor_;
+  Launcher launcher_{supervisor_};
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,183 @@
+#include "cli/machine_roles.hpp"
+
+#include <fmt/format.h>
+
+#include "io/process/etcd_job.hpp"
+#include "io/process/resources.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Worker 17003 is the fourth on machine 17.
+constexpr u32 kWorkerIdsPerMachine = 1000;
+static_assert(kMostWorkersOnAMachine <= kWorkerIdsPerMachine);
+static_assert(raw(Port::first_worker) + kMostWorkersOnAMachine <= kMetricsOffset);
+
+std::string own_name(const NodeArguments& node, const ClusterFile& cluster) {
+  if (!node.name.empty()) {
+    if (is_machine_name(node.name)) return node.name;
+    throw UserError(fmt::format("--name: \"{}\" is not a host name or an IP address", node.name));
+  }
+  const auto first_label = [](const std::string& name) { return name.substr(0, name.find('.')); };
+  std::string host = host_name();
+  if (place_of(host, cluster.machines)) return host;
+  for (const std::string& listed : cluster.machines) {
+    if (listed == first_label(host) || first_label(listed) == host) return listed;
+  }
+  return host;
+}
+
+u32 workers_on_a_machine(const ClusterFile& cluster) {
+  return cluster.workers_per_machine.value_or(std::min(usable_cores(), kMostWorkersOnAMachine));
+}
+
+Path create_data_folder(const Path& path) {
+  create_writable_folder(path);
+  return std::filesystem::canonical(path);
+}
+
+/// A disk that served another cluster, or another machine, must not be taken for this one's.
+void claim_data_folder(const Path& data, const std::string& owner) {
+  const auto previous = read_file(data / "owner");
+  if (!previous) replace_file(data / "owner", owner, Keeping::durable);
+  if (previous.value_or(owner) == owner) return;
+  throw UserError(fmt::format("{}: belongs to {}, not {}; use another --data", data.string(), *previous, owner));
+}
+
+}  // namespace
+
+MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster, Notify notify)
+    : cluster_(cluster),
+      notify_(std::move(notify)),
+      name_(own_name(node, cluster)),
+      workers_(node.workers.value_or(place_of(name_, cluster.no_workers) ? 0 : workers_on_a_machine(cluster))),
+      etcd_program_(place_of(name_, cluster.etcd) ? find_etcd() : Path()),
+      data_(create_data_folder(node.data)),
+      lock_(data_),
+      supervisor_(data_, lock_, notify_) {
+  for (const Path& folder : {cluster.credentials(), cluster.etcd_credentials()}) {
+    if (const auto tls = tls_from(folder)) {
+      for (const Path& file : {tls->authority, tls->certificate, tls->key}) read_required_file(file);
+    }
+  }
+  reserve_ports();
+  claim_data_folder(data_, fmt::format("{} of {}", name_, cluster.name));
+}
+
+void MachineRoles::reserve_ports() {
+  const auto reserve_role = [&](Port port, u32 offset = 0) {
+    ports_.reserve(listen(port, offset));
+    ports_.reserve(metrics(port, offset));
+  };
+  if (place_of(name_, cluster_.etcd)) {
+    reserve_role(Port::etcd_client);
+    ports_.reserve(listen(Port::etcd_peer));
+    ports_.reserve(listen(Port::etcd_beacon));
+  }
+  if (place_of(name_, cluster_.gateways)) {
+    reserve_role(Port::gateway);
+    ports_.reserve(listen(Port::http));
+  }
+  if (place_of(name_, cluster_.coordinators)) reserve_role(Port::coordinator);
+  if (!place_of(name_, cluster_.no_store)) reserve_role(Port::store);
+  for (u32 i = 0; i < workers_; ++i) reserve_role(Port::first_worker, i);
+}
+
+bool MachineRoles::start() {
+  const auto machine = number();
+  if (!machine) return false;
+  if (const auto seat = place_of(name_, cluster_.etcd)) start_etcd(*seat);
+  if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);
+  if (const auto id = place_of(name_, cluster_.gateways)) {
+    launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)});
+  }
+  if (!place_of(name_, cluster_.no_store))
+    launcher_.start(StoreArguments{role(*machine, Port::store), data_ / "store"});
+  const u64 memory_bytes =
+      cluster_.worker_memory_bytes != 0 ? cluster_.worker_memory_bytes : default_worker_memory(workers_);
+  for (u32 i = 0; i < workers_; ++i) {
+    launcher_.start(
+        WorkerArguments{role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i), memory_bytes, workers_});
+  }
+  notify_(fmt::format("{} is machine {} of {}, with {} workers; its logs are in {}", name_, *machine, cluster_.name,
+                      workers_, (data_ / "logs").string()));
+  return true;
+}
+
+void MachineRoles::drain_workers() {
+  for (const u32 worker : supervisor_.workers()) supervisor_.drain(worker);
+}
+
+// A newcomer takes the first number that is free or is its own already. The keys are beside the run's, not among them.
+std::optional<u32> MachineRoles::number() try {
+  if (const auto listed = place_of(name_, cluster_.machines)) return listed;
+  EtcdOptions etcd = cluster_.etcd_options();
+  for (auto candidate = u32(cluster_.machines.size());; ++candidate) {
+    etcd.prefix = fmt::format("/tickgrid-machines/{}/{}/", cluster_.name, candidate);
+    if (EtcdAdmin(etcd).claim(name_) == name_) return candidate;
+  }
+} catch (const EtcdError& error) {
+  if (!std::exchange(said_it_waits_, true)) {
+    notify_(
+        fmt::format("{} is not in the cluster file, and waits for etcd to give it a number: {}", name_, error.what()));
+  }
+  return std::nullopt;
+}
+
+// Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
+Address MachineRoles::listen(Port port, u32 offset) const {
+  const bool ipv6 = name_.find(':') != std::string::npos;
+  const std::string host = name_ == "localhost" ? "127.0.0.1" : is_loopback(name_) ? name_ : ipv6 ? "::" : "0.0.0.0";
+  return cluster_.address(host, port, offset);
+}
+
+Address MachineRoles::metrics(Port port, u32 offset) const {
+  if (cluster_.open_metrics || is_loopback(name_)) return listen(port, offset + kMetricsOffset);
+  return cluster_.address("127.0.0.1", port, offset + kMetricsOffset);
+}
+
+RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
+  return {.scenario = scenario_copy_in(cluster_.folder),
+          .id = id,
+          .cluster = cluster_.name,
+          .listen = listen(port, offset),
+          .advertise = name_,
+          .metrics = metrics(port, offset),
+          .machine = name_,
+          .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator),
+          .credentials = cluster_.credentials(),
+          .insecure = cluster_.insecure};
+}
+
+void MachineRoles::start_etcd(u32 seat) {
+  const std::string scheme = cluster_.insecure ? "http://" : "https://";
+  EtcdJobOptions options{.program = etcd_program_,
+                         .folder = data_ / "etcd",
+                         .own_seat = seat,
+                         .cluster = cluster_.name,
+                         .listen_peer_url = scheme + listen(Port::etcd_peer),
+                         .listen_client = listen(Port::etcd_client),
+                         .listen_beacon = listen(Port::etcd_beacon),
+                         .listen_metrics = metrics(Port::etcd_client),
+                         .credentials = tls_from(cluster_.credentials()),
+                         .notify = notify_};
+  for (const std::string& host : cluster_.etcd) {
+    options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
+                             cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});
+  }
+  supervisor_.start({"etcd", seat, options.folder, options.seats[seat].client, options.listen_metrics},
+                    etcd_job(options));
+}
+
+void MachineRoles::start_coordinator(u32 id) {
+  const EtcdOptions etcd = cluster_.etcd_options();
+  const auto working_machines = u32(cluster_.machines.size() - cluster_.no_workers.size());
+  launcher_.start(CoordinatorArguments{.role = role(id, Port::coordinator),
+                                       .etcd = etcd.endpoints,
+                                       .etcd_prefix = etcd.prefix,
+                                       .etcd_credentials = cluster_.etcd_credentials(),
+                                       .workers = std::max(1U, working_machines * workers_on_a_machine(cluster_)),
+                                       .run = cluster_.run});
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,43 @@
+// One machine's part of a cluster of many.
+#pragma once
+
+#include "cli/commands.hpp"
+#include "cli/launcher.hpp"
+#include "io/process/ports.hpp"
+
+namespace tickgrid {
+
+class MachineRoles {
+ public:
+  /// Refuses whatever it can foresee. Nothing runs until start().
+  MachineRoles(const NodeArguments& node, const ClusterFile& cluster, Notify notify);
+
+  /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet.
+  bool start();
+
+  void drain_workers();
+  bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
+
+ private:
+  std::optional<u32> number();
+  void reserve_ports();
+  Address listen(Port port, u32 offset = 0) const;
+  Address metrics(Port port, u32 offset = 0) const;
+  RoleArguments role(u32 id, Port port, u32 offset = 0) const;
+  void start_etcd(u32 seat);
+  void start_coordinator(u32 id);
+
+  const ClusterFile& cluster_;
+  Notify notify_;
+  std::string name_;
+  u32 workers_;
+  Path etcd_program_;
+  Path data_;
+  FolderLock lock_;
+  PortBook ports_;
+  Supervisor supervisor_;
+  Launcher launcher_{supervisor_};
+  bool said_it_waits_ = false;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,101 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/display.hpp"
+#include "cli/machine_roles.hpp"
+#include "io/process.hpp"
+#include "io/process/signals.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Every machine asks, and each answer lists every worker.
+constexpr Duration kPollEvery = 2s;
+constexpr Duration kStatusPatience = 1s;
+/// Once the run is over, a machine's roles stay until the other machines have had the chance to learn of it.
+constexpr Duration kLinger = 2 * kPollEvery + kStatusPatience;
+/// When a scheduler stops every machine, their signals come within about this time of each other.
+constexpr Duration kSignalSpread = 2s;
+
+/// Runs one machine's roles, and watches the run through its gateways until there is a reason to end them.
+class Node {
+ public:
+  Node(const NodeArguments& node, const ClusterFile& cluster)
+      : node_(node),
+        gateway_(cluster.gateway_servers(CredentialsFolder{cluster.credentials()}.operator_token())),
+        roles_(node, cluster, [this](const std::string& text) { display_.notify(text); }) {}
+
+  int run() {
+    while (!roles_.start()) {
+      if (signals_.wait(500ms)) return 0;
+    }
+    while (!signals_.wait(kPollEvery)) {
+      if (!refresh()) continue;
+      if (status_.stopped() || (status_.finished() && !node_.stay)) return linger();
+    }
+    return leave();
+  }
+
+ private:
+  bool refresh() {
+    auto status = gateway_.status(kStatusPatience);
+    if (!status) return false;
+    status_ = std::move(*status);
+    display_.show(status_);
+    return true;
+  }
+
+  int linger() {
+    display_.notify(fmt::format("the run is saved through tick {}; this machine stops", status_.saved_tick));
+    signals_.wait(kLinger);
+    return 0;
+  }
+
+  /// Drains this machine's workers. If every worker of the run turns out to be leaving, there is nowhere to drain to,
+  /// and the run is saved instead. A second signal ends the wait.
+  int leave() {
+    if (status_.finished()) return 0;
+    display_.notify("draining this machine's workers");
+    roles_.drain_workers();
+    const Instant began = std::chrono::steady_clock::now();
+    const auto waited = [&] { return std::chrono::steady_clock::now() - began; };
+    const auto grace = std::chrono::round<Duration>(std::chrono::duration<double>(node_.grace_s));
+    Duration last_answer{};
+    while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
+      const bool answered = refresh();
+      if (answered) last_answer = waited();
+      if (status_.finished() || status_.stopped()) return linger();
+      if (answered && all_are_leaving()) {
+        if (gateway_.post("/v1/save", grace - waited()).status == 200 && refresh()) return linger();
+      } else if (!roles_.any_worker_runs() && waited() > kSignalSpread) {
+        display_.notify("drained; this machine stops");
+        return 0;
+      }
+    }
+    display_.notify("this machine stops without having drained; the run will go back to its saved tick");
+    return 1;
+  }
+
+  bool all_are_leaving() const {
+    return !status_.workers.empty() && std::ranges::all_of(status_.workers, &WorkerStatus::leaving);
+  }
+
+  const NodeArguments& node_;
+  StopSignals signals_;
+  Display display_{Display::Style::lines, 60s};
+  GatewayClient gateway_;
+  MachineRoles roles_;
+  RunStatus status_;
+};
+
+}  // namespace
+
+int run(const NodeArguments& node, Models models) {
+  raise_descriptor_limit();
+  const ClusterFile cluster = ClusterFile::load(node.cluster);
+  ticks_to_run(load_scenario(scenario_copy_in(cluster.folder), models), cluster.run.ticks);
+  return Node(node, cluster).run();
+}
+
+}  // namespace tickgrid

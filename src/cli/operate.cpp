@@ -1,0 +1,123 @@
+// The commands that drive a run from anywhere, through one of its gateways.
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <thread>
+
+#include "cli/display.hpp"
+#include "cli/local_cluster.hpp"
+
+namespace tickgrid {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kStatusPatience = 5s;
+/// An order may have to wait for a checkpoint.
+constexpr Duration kOrderPatience = 120s;
+
+std::vector<HttpServer> gateways_of(const RunLocation& where) {
+  if (!where.dir.empty()) {
+    const RunFolder folder{where.dir};
+    folder.require_running();
+    return {{read_required_file(folder.gateway_url())}};
+  }
+  if (!where.cluster.empty()) {
+    const ClusterFile cluster = ClusterFile::load(where.cluster);
+    if (!where.token_file.empty()) return cluster.gateway_servers(where.token_file);
+    // Somebody who may only watch is given the folder without the operator's token.
+    const CredentialsFolder secrets{cluster.credentials()};
+    return cluster.gateway_servers(read_file(secrets.operator_token()) ? secrets.operator_token()
+                                                                       : secrets.read_token());
+  }
+  return {{where.url, where.token_file.empty() ? "" : read_token(where.token_file), where.authority}};
+}
+
+std::string complaint(const GatewayClient& gateway, const HttpAnswer& answer) {
+  if (answer.status == 0) return fmt::format("no answer from {}: {}", gateway.url(), answer.body);
+  json::error_code error;
+  const json::value problem = json::parse(answer.body, error);
+  const json::value* detail = problem.find_pointer("/detail", error);
+  return fmt::format("{} answers {}: {:.300}", gateway.url(), answer.status,
+                     detail != nullptr && detail->is_string() ? detail->get_string().c_str() : answer.body);
+}
+
+std::string body_of(const GatewayClient& gateway, HttpAnswer answer) {
+  if (answer.status / 100 != 2) throw std::runtime_error(complaint(gateway, answer));
+  answer.body.erase(answer.body.find_last_not_of('\n') + 1);
+  return std::move(answer.body);
+}
+
+RunStatus status_from(const std::string& body) {
+  auto status = RunStatus::parse(body);
+  if (!status) throw std::runtime_error("the answer is not a run's status; is that a tickgrid gateway?");
+  return std::move(*status);
+}
+
+std::string status_page(GatewayClient& gateway, bool as_json) {
+  const std::string body = body_of(gateway, gateway.get("/v1/status", kStatusPatience));
+  return as_json ? body + "\n" : status_table(status_from(body));
+}
+
+/// Every order may be repeated, so it is, for as long as the gateway says that the run cannot take it just now.
+std::string send_order(GatewayClient& gateway, const std::string& target) {
+  const Instant deadline = std::chrono::steady_clock::now() + kOrderPatience;
+  HttpAnswer answer = gateway.post(target, kOrderPatience);
+  if (answer.status == 503) fmt::print(stderr, "tickgrid: {}; trying again\n", complaint(gateway, answer));
+  while (answer.status == 503 && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(500ms);
+    answer = gateway.post(target, kOrderPatience);
+  }
+  return body_of(gateway, std::move(answer));
+}
+
+}  // namespace
+
+int run(const StatusArguments& status) {
+  GatewayClient gateway(gateways_of(status.where));
+  if (!status.watch) {
+    fmt::print("{}", status_page(gateway, status.json));
+    return 0;
+  }
+  const std::string_view between = status.json ? "" : is_terminal(stdout) ? "\x1b[H\x1b[J" : "\n";
+  do {
+    try {
+      fmt::print("{}{}", between, status_page(gateway, status.json));
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "tickgrid: {}\n", error.what());
+    }
+    if (std::fflush(stdout) != 0) return 1;
+    std::this_thread::sleep_for(1s);
+  } while (true);
+}
+
+int run(const OrderArguments& order) {
+  static const std::map<std::string, std::string_view> outcomes{
+      {"pause", "pausing at tick"}, {"save", "saved tick"}, {"stop", "saving and stopping at tick"}};
+  GatewayClient gateway(gateways_of(order.where));
+  const std::string answer = send_order(gateway, "/v1/" + order.order);
+  if (const auto outcome = outcomes.find(order.order); outcome != outcomes.end()) {
+    fmt::print("{} {}\n", outcome->second, json::serialize(json::parse(answer).at("tick")));
+  } else {
+    fmt::print("resumed\n");
+  }
+  return 0;
+}
+
+int run(const DrainArguments& drain) {
+  GatewayClient gateway(gateways_of(drain.where));
+  std::vector<u32> workers = drain.workers;
+  if (!drain.machine.empty()) {
+    for (const WorkerStatus& worker : status_from(status_page(gateway, true)).workers) {
+      if (worker.machine == drain.machine) workers.push_back(worker.id);
+    }
+  }
+  if (workers.empty()) throw UserError("nothing to drain; name a worker or a --machine that `tickgrid status` lists");
+  for (const u32 worker : workers) {
+    send_order(gateway, fmt::format("/v1/workers/{}/drain", worker));
+    fmt::print("draining worker {}\n", worker);
+  }
+  return 0;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,41 @@
+#include "cli/record_printer.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <cstdio>
+
+#include "io/process/supervisor.hpp"
+
+namespace tickgrid {
+
+using namespace std::chrono_literals;
+
+RecordPrinter::RecordPrinter(const HttpServer& gateway, const RunStatus& before)
+    : gateway_(gateway),
+      last_(before.generation, std::numeric_limits<Tick>::max()),
+      saved_tick_(before.saved_tick),
+      printed_(before.saved_tick),
+      thread_([this](const std::stop_token& stop) { follow(stop); }) {}
+
+void RecordPrinter::follow(const std::stop_token& stop) {
+  do {
+    gateway_.follow(
+        fmt::format("/v1/ticks?from={}&replays=true", saved_tick_ + 1), [&](auto record) { print(record); }, stop);
+  } while (sleep_for(20ms, stop));
+}
+
+void RecordPrinter::print(std::string_view record) {
+  boost::json::error_code error;
+  const boost::json::value parsed = boost::json::parse(record, error);
+  if (!parsed.is_object() || !parsed.get_object().contains("digest")) return;
+  const std::pair place(parsed.at("generation").to_number<u64>(), parsed.at("tick").to_number<Tick>());
+  if (place <= last_) return;
+  last_ = place;
+  if (const auto* saved = parsed.at("saved_tick").if_int64()) saved_tick_ = std::min(*saved, place.second);
+  std::fwrite(record.data(), 1, record.size(), stdout);
+  if (std::fputc('\n', stdout) == EOF || std::fflush(stdout) == EOF) reader_is_gone_ = true;
+  printed_ = place.second;
+}
+
+}  // namespace tickgrid

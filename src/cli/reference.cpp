@@ -1,0 +1,24 @@
+#include "grid/reference.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/input_log.hpp"
+#include "io/http/record_json.hpp"
+#include "io/process.hpp"
+
+namespace tickgrid {
+
+int run(const ReferenceArguments& reference, Models models) {
+  tune_allocator();
+  const Scenario scenario = load_scenario(reference.scenario, models);
+  const Tick ticks = ticks_to_run(scenario, reference.ticks);
+  Reference grid(*model_with_inputs(scenario, reference.inputs));
+  for (Tick tick = 0; tick < ticks; ++tick) {
+    fmt::print("{}\n", tally_json(scenario.kernel->schema(), tick, grid.step()));
+    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::system_category(), "cannot write to stdout");
+  }
+  return 0;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,84 @@
+// The options of the commands in roles.hpp.
+#include "cli/command_line.hpp"
+#include "cli/roles.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr const char* kGroup = "One role, as `up` and `node` start them";
+constexpr i64 kMostId = std::numeric_limits<std::int32_t>::max();
+
+CLI::Option* add_address(CLI::App& command, const char* name, auto& address, const char* summary) {
+  return command.add_option(name, address, summary)->type_name("HOST:PORT")->check(host_and_port());
+}
+
+void add_role(CLI::App& command, RoleArguments& role) {
+  add_scenario(command, role.scenario);
+  command.add_option("--id", role.id, "Unique among the processes of this role")
+      ->required()
+      ->transform(whole_number(0, kMostId));
+  command.add_option("--cluster", role.cluster, "Processes with another name are refused")->capture_default_str();
+  add_address(command, "--listen", role.listen, "For the other processes; port 0 is any")->capture_default_str();
+  command.add_option("--advertise", role.advertise, "The host by which they reach it, if not that of --listen");
+  add_address(command, "--metrics", role.metrics, "Serve /metrics here, in plain HTTP");
+  command.add_option("--credentials", role.credentials, "The credentials folder that `init` wrote");
+  command.add_flag("--insecure", role.insecure, "Do without TLS, even off loopback");
+}
+
+void add_follower(CLI::App& command, RoleArguments& role) {
+  add_role(command, role);
+  add_address(command, "--coordinators", role.coordinators, "All of them, with commas between")
+      ->required()
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--machine", role.machine, "By default the host's name. Copies never share a machine");
+}
+
+void add_worker(CommandLine& line) {
+  auto [command, worker] = line.add<WorkerArguments>(kGroup, "worker", "Step tiles, until drained by SIGTERM");
+  add_follower(command, worker.role);
+  add_memory(command, "--memory", worker.memory_bytes);
+  command.add_option("--sharers", worker.sharers, "How many workers share this machine's memory and link")
+      ->transform(whole_number(1, kMostId))
+      ->capture_default_str();
+}
+
+void add_coordinator(CommandLine& line) {
+  auto [command, coordinator] = line.add<CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
+  add_role(command, coordinator.role);
+  add_address(command, "--etcd", coordinator.etcd, "Its client addresses, with commas between")
+      ->required()
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--etcd-prefix", coordinator.etcd_prefix, "Of the run's keys")->capture_default_str();
+  command.add_option("--etcd-credentials", coordinator.etcd_credentials,
+                     "A folder with authority.pem, member.pem and member.key");
+  command.add_option("--workers", coordinator.workers, "How many to wait for at the start")
+      ->transform(whole_number(1, kMostId))
+      ->capture_default_str();
+  add_run_options(command, coordinator.run);
+}
+
+void add_store(CommandLine& line) {
+  auto [command, store] = line.add<StoreArguments>(kGroup, "store", "Keep checkpoints and tick records");
+  add_follower(command, store.role);
+  command.add_option("--data", store.data, "Its folder")->required();
+}
+
+void add_gateway(CommandLine& line) {
+  auto [command, gateway] = line.add<GatewayArguments>(kGroup, "gateway", "Serve HTTP to clients");
+  add_follower(command, gateway.role);
+  add_address(command, "--http", gateway.http, "For clients; HTTPS and tokens with --credentials")
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void add_role_commands(CommandLine& line) {
+  add_worker(line);
+  add_coordinator(line);
+  add_store(line);
+  add_gateway(line);
+}
+
+}  // namespace tickgrid

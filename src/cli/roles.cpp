@@ -1,0 +1,104 @@
+#include "cli/roles.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/credentials_folder.hpp"
+#include "io/host.hpp"
+#include "io/http/server.hpp"
+#include "io/log.hpp"
+#include "io/process.hpp"
+#include "io/process/ports.hpp"
+#include "io/process/resources.hpp"
+#include "protocol/store/store.hpp"
+
+namespace tickgrid {
+namespace {
+
+Scenario become(std::string_view name, const RoleArguments& role, Models models) {
+  tune_allocator();
+  name_process(name, role.id);
+  return load_scenario(role.scenario, models);
+}
+
+void refuse_unprotected(const Address& address, const Path& credentials, std::string_view option, bool insecure) {
+  if (insecure || !credentials.empty() || is_loopback(parse_address(address).host)) return;
+  throw UserError(fmt::format("{} is not on loopback; give {}, or --insecure to do without TLS", address, option));
+}
+
+HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
+  refuse_unprotected(role.listen, role.credentials, "--credentials", role.insecure);
+  HostOptions options{.listen = role.listen,
+                      .advertised_host = role.advertise,
+                      .cluster = role.cluster,
+                      .scenario_fingerprint = scenario.fingerprint,
+                      .credentials = tls_from(role.credentials)};
+  if (!role.metrics.empty()) options.metrics_listen = role.metrics;
+  return options;
+}
+
+std::string machine_of(const RoleArguments& role) { return role.machine.empty() ? host_name() : role.machine; }
+
+Incarnation new_incarnation() { return Incarnation{random_word()}; }
+
+}  // namespace
+
+int run(const WorkerArguments& worker, Models models) {
+  const RoleArguments& role = worker.role;
+  const Scenario scenario = become("worker", role, models);
+  Host host(host_options(role, scenario));
+  const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
+  return host.run(
+      *make_worker(scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role)},
+                              .coordinators = role.coordinators,
+                              .memory_bytes = memory_bytes,
+                              .bulk_sharers = worker.sharers,
+                              .stopwatch = [] { return std::chrono::steady_clock::now(); },
+                              .resident_bytes = resident_bytes}));
+}
+
+int run(const CoordinatorArguments& coordinator, Models models) {
+  const RoleArguments& role = coordinator.role;
+  const Scenario scenario = become("coordinator", role, models);
+  for (const Address& endpoint : coordinator.etcd) {
+    refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
+  }
+  HostOptions hosting = host_options(role, scenario);
+  hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials)};
+  Host host(hosting);
+  CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
+  options.id = CoordinatorId{role.id};
+  options.incarnation = new_incarnation();
+  options.address = host.address();
+  options.expected_workers = coordinator.workers;
+  return host.run(*make_coordinator(scenario, options));
+}
+
+int run(const StoreArguments& store, Models models) {
+  const RoleArguments& role = store.role;
+  HostOptions hosting = host_options(role, become("store", role, models));
+  hosting.folder = store.data;
+  Host host(hosting);
+  return host.run(*make_store({.self = {StoreId{role.id}, host.address(), machine_of(role)},
+                               .incarnation = new_incarnation(),
+                               .coordinators = role.coordinators,
+                               .files = host.files()}));
+}
+
+int run(const GatewayArguments& gateway, Models models) {
+  const RoleArguments& role = gateway.role;
+  const Scenario scenario = become("gateway", role, models);
+  HttpOptions http{.listen = gateway.http, .insecure = role.insecure};
+  if (!role.credentials.empty()) {
+    const CredentialsFolder secrets{role.credentials};
+    http.certificate_file = secrets.tls().certificate;
+    http.key_file = secrets.tls().key;
+    http.read_token = read_token(secrets.read_token());
+    http.operator_token = read_token(secrets.operator_token());
+  }
+  Host host(host_options(role, scenario));
+  return run_gateway(host, scenario,
+                     {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)},
+                     http);
+}
+
+}  // namespace tickgrid

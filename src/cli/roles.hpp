@@ -1,0 +1,53 @@
+// The commands that each run one role. `up` and `node` launch them, and so can anybody by hand.
+#pragma once
+
+#include "cli/run_options.hpp"
+#include "cli/scenario_files.hpp"
+
+namespace tickgrid {
+
+struct RoleArguments {
+  Path scenario;
+  u32 id = 0;
+  std::string cluster = "tickgrid";
+  Address listen = "127.0.0.1:0";
+  std::string advertise;
+  Address metrics;
+  /// Copies of a chunk never share one.
+  std::string machine;
+  std::vector<Address> coordinators;
+  Path credentials;
+  bool insecure = false;
+};
+
+struct WorkerArguments {
+  RoleArguments role;
+  u64 memory_bytes = 0;  ///< 0: a share of the machine's
+  u32 sharers = 1;
+};
+
+struct CoordinatorArguments {
+  RoleArguments role;
+  std::vector<Address> etcd;
+  std::string etcd_prefix = "/tickgrid/";
+  Path etcd_credentials;
+  u32 workers = 1;
+  RunOptions run;
+};
+
+struct StoreArguments {
+  RoleArguments role;
+  Path data;
+};
+
+struct GatewayArguments {
+  RoleArguments role;
+  Address http = "127.0.0.1:8700";
+};
+
+int run(const WorkerArguments& worker, Models models);
+int run(const CoordinatorArguments& coordinator, Models models);
+int run(const StoreArguments& store, Models models);
+int run(const GatewayArguments& gateway, Models models);
+
+}  // namespace tickgrid

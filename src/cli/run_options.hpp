@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/roles.hpp"
+
+namespace tickgrid {
+
+/// How a run is conducted, in the operator's units. None of it affects what is published.
+struct RunOptions {
+  std::optional<Tick> ticks;
+  double tick_ms = in_ms(CoordinatorOptions().period);
+  CutoverMode cutover = CoordinatorOptions().cutover;
+  bool balance = true;
+  double repartition_every_s = 0;
+  double checkpoint_every_s = in_ms(CoordinatorOptions().checkpoint_every) / 1000;
+
+  static constexpr double kMostMs = 3'600'000;
+  static constexpr double kMostSeconds = 30 * 86'400;
+
+  /// As the `coordinator` command takes them.
+  std::vector<std::string> arguments() const;
+  CoordinatorOptions for_coordinator(const Scenario& scenario) const;
+};
+
+const std::map<std::string, CutoverMode>& cutover_modes();
+std::string name_of(CutoverMode mode);
+
+/// How many ticks to run. Throws a UserError if more are asked for than the scenario has.
+Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked);
+
+/// Reads a size such as "256MiB". Throws a UserError if it is not one, or is too small for a worker.
+u64 parse_worker_memory(const std::string& text);
+
+/// A worker's share of this machine's memory.
+u64 default_worker_memory(u32 workers);
+
+}  // namespace tickgrid

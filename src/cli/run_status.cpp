@@ -1,0 +1,90 @@
+#include "cli/run_status.hpp"
+
+#include <algorithm>
+#include <boost/json.hpp>
+
+namespace tickgrid {
+namespace {
+
+namespace json = boost::json;
+
+/// A member that is missing or null is `otherwise`.
+template <class T>
+T member(const json::value& object, std::string_view key, T otherwise = {}) {
+  const json::value* value = object.as_object().if_contains(key);
+  return value != nullptr && !value->is_null() ? json::value_to<T>(*value) : otherwise;
+}
+
+WorkerStatus worker_from(const json::value& worker) {
+  return {.id = member<u32>(worker, "id"),
+          .machine = member<std::string>(worker, "machine"),
+          .cells = member<u64>(worker, "cells"),
+          .busy_ms = member<double>(worker, "busy_ms"),
+          .memory_bytes = member<u64>(worker, "memory_bytes"),
+          .leaving = member<bool>(worker, "leaving")};
+}
+
+}  // namespace
+
+std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
+  const json::value root = json::parse(text);
+  RunStatus status{.state = json::value_to<std::string>(root.at("state")),
+                   .reason = member<std::string>(root, "reason"),
+                   .tick = member(root, "current_tick", kNoTick),
+                   .saved_tick = member(root, "saved_tick", kNoTick),
+                   .last_tick = member(root, "last_tick", kNoTick),
+                   .epoch = member<u64>(root, "epoch"),
+                   .generation = member<u64>(root, "generation"),
+                   .at_rest = member<bool>(root, "at_rest"),
+                   .intent = member<std::string>(root, "intent"),
+                   .alarm = member<std::string>(root, "alarm")};
+  if (!root.at("leader").is_null()) status.leader = member<u32>(root, "leader");
+  for (const json::value& worker : root.at("workers").as_array()) status.workers.push_back(worker_from(worker));
+  return status;
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
+u64 RunStatus::cells() const {
+  u64 sum = 0;
+  for (const WorkerStatus& worker : workers) sum += worker.cells;
+  return sum;
+}
+
+double RunStatus::tick_ms() const {
+  return workers.empty() ? 0 : std::ranges::max(workers, {}, &WorkerStatus::busy_ms).busy_ms;
+}
+
+double RunStatus::balance() const {
+  double sum_ms = 0;
+  for (const WorkerStatus& worker : workers) sum_ms += worker.busy_ms;
+  return sum_ms > 0 ? tick_ms() * double(workers.size()) / sum_ms : 1;
+}
+
+GatewayClient::GatewayClient(const std::vector<HttpServer>& gateways) {
+  for (const HttpServer& gateway : gateways) gateways_.emplace_back(gateway);
+}
+
+HttpAnswer GatewayClient::get(const std::string& target, Duration patience) {
+  return ask([&](HttpClient& gateway) { return gateway.get(target, patience); });
+}
+
+HttpAnswer GatewayClient::post(const std::string& target, Duration patience) {
+  return ask([&](HttpClient& gateway) { return gateway.post(target, patience); });
+}
+
+std::optional<RunStatus> GatewayClient::status(Duration patience) {
+  const HttpAnswer answer = get("/v1/status", patience);
+  return answer.status == 200 ? RunStatus::parse(answer.body) : std::nullopt;
+}
+
+HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& request) {
+  HttpAnswer answer = request(gateways_[current_]);
+  for (std::size_t asked = 1; answer.status == 0 && asked < gateways_.size(); ++asked) {
+    current_ = (current_ + 1) % gateways_.size();
+    answer = request(gateways_[current_]);
+  }
+  return answer;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,72 @@
+// What a gateway says of a run, and how commands ask it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/process/http_client.hpp"
+#include "protocol/ids.hpp"
+
+namespace tickgrid {
+
+struct WorkerStatus {
+  u32 id = 0;
+  std::string machine;
+  u64 cells = 0;
+  double busy_ms = 0;
+  u64 memory_bytes = 0;
+  bool leaving = false;
+};
+
+/// The answer to GET /v1/status.
+struct RunStatus {
+  std::string state = "starting";
+  std::string reason;
+  /// Where the workers are, which after a rollback is behind the newest tick published.
+  Tick tick = kNoTick;
+  Tick saved_tick = kNoTick;
+  Tick last_tick = kNoTick;  ///< unknown until there is a leader
+  u64 epoch = 0;
+  u64 generation = 0;
+  std::optional<u32> leader;
+  bool at_rest = false;
+  std::string intent;
+  std::string alarm;
+  std::vector<WorkerStatus> workers;
+
+  /// Nothing if the text is not a status.
+  static std::optional<RunStatus> parse(std::string_view text);
+
+  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick; }
+  /// Whether an operator's `stop` has brought it to rest, and saved it there.
+  bool stopped() const { return intent == "stop" && at_rest && saved_tick >= tick && state == "halted"; }
+  bool alarmed() const { return !alarm.empty() && reason == alarm; }
+
+  u64 cells() const;
+  /// The busiest worker's time, which is what a tick waits for.
+  double tick_ms() const;
+  /// The busiest worker's time over the mean.
+  double balance() const;
+};
+
+/// Asks one of a run's gateways, and turns to the next when that one does not answer.
+class GatewayClient {
+ public:
+  explicit GatewayClient(const std::vector<HttpServer>& gateways);
+
+  HttpAnswer get(const std::string& target, Duration patience);
+  HttpAnswer post(const std::string& target, Duration patience);
+  std::optional<RunStatus> status(Duration patience);
+
+  /// Of the gateway that was asked last.
+  const std::string& url() const { return gateways_[current_].url(); }
+
+ private:
+  HttpAnswer ask(const std::function<HttpAnswer(HttpClient&)>& request);
+
+  std::vector<HttpClient> gateways_;
+  std::size_t current_ = 0;
+};
+
+}  // namespace tickgrid

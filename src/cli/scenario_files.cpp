@@ -1,0 +1,59 @@
+#include "cli/scenario_files.hpp"
+
+#include <fmt/format.h>
+
+#include "base/hash.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr std::string_view kText = "scenario.toml";
+/// Written last, so a copy without it is unfinished.
+constexpr std::string_view kFingerprint = "fingerprint";
+
+/// A scenario's paths may be absolute or lead upwards, so a copy has all its files side by side.
+std::string name_in_copy(const std::string& path) {
+  return fmt::format("{:016x}-{:.200}", hash_text(path), Path(path).filename().string());
+}
+
+std::string fingerprint_line(const Scenario& scenario) { return fmt::format("{:016x}\n", scenario.fingerprint); }
+
+}  // namespace
+
+Scenario load_scenario(const Path& path, Models models) {
+  const auto fingerprint = read_file(path / kFingerprint);
+  if (!fingerprint) {
+    return read_scenario(path, read_required_file(path), models,
+                         [&](const std::string& named) { return read_file(path.parent_path() / named); });
+  }
+  Scenario scenario = read_scenario(path / kText, read_required_file(path / kText), models,
+                                    [&](const std::string& named) { return read_file(path / name_in_copy(named)); });
+  if (fingerprint_line(scenario) != fingerprint) {
+    throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
+  }
+  return scenario;
+}
+
+Path scenario_copy_in(const Path& folder) { return folder / "scenario-copy"; }
+
+bool holds_scenario(const Path& folder, const Scenario& scenario) {
+  const auto fingerprint = read_file(scenario_copy_in(folder) / kFingerprint);
+  if (fingerprint && fingerprint != fingerprint_line(scenario)) {
+    throw UserError(fmt::format("{}: holds the run of another scenario; use another --dir, or resume that run with {}",
+                                folder.string(), scenario_copy_in(folder).string()));
+  }
+  return fingerprint.has_value();
+}
+
+void copy_scenario(const Scenario& scenario, const Path& folder) {
+  const Path copy = scenario_copy_in(folder);
+  const auto keep = [&](std::string_view name, const std::string& contents) {
+    if (read_file(copy / name) != contents) replace_file(copy / name, contents, Keeping::durable);
+  };
+  create_writable_folder(copy);
+  keep(kText, scenario.text);
+  for (const auto& [named, contents] : scenario.files) keep(name_in_copy(named), contents);
+  keep(kFingerprint, fingerprint_line(scenario));
+}
+
+}  // namespace tickgrid

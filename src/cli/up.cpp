@@ -1,0 +1,111 @@
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/display.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/record_printer.hpp"
+#include "io/process.hpp"
+#include "io/process/signals.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr Duration kPollEvery = 100ms;
+constexpr Duration kStatusPatience = 500ms;
+constexpr Duration kPartingSavePatience = 3s;
+/// For outside clients, to receive the end of the tick stream.
+constexpr Duration kLinger = 300ms;
+
+Display::Style style_for(const UpArguments& up) {
+  if (up.json) return Display::Style::none;
+  return is_terminal(stdout) ? Display::Style::panel : Display::Style::lines;
+}
+
+/// Starts a local cluster, and watches it through its gateway until there is a reason to end it.
+class Up {
+ public:
+  Up(const UpArguments& up, const Scenario& scenario, Tick last_tick)
+      : up_(up),
+        display_(style_for(up), 1s),
+        cluster_(up, scenario, [this](const std::string& text) { display_.notify(text); }),
+        gateway_({{cluster_.url()}}),
+        last_tick_(last_tick),
+        status_{.last_tick = last_tick} {}
+
+  int run() {
+    display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
+                                up_.scenario.string(), up_.dir.string(), cluster_.url()));
+    // To tell what this launch publishes from what was published before, see the run once before any worker does.
+    while (up_.json && cluster_.resumes() && !(refresh() && status_.leader)) {
+      if (const auto signal = signals_.wait(20ms)) return 128 + *signal;
+    }
+    if (up_.json) printer_.emplace(HttpServer{cluster_.url()}, status_);
+    cluster_.scale(up_.workers);
+    while (true) {
+      if (const auto signal = signals_.wait(kPollEvery)) return interrupt(*signal);
+      if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);
+      cluster_.serve_scale_request();
+      refresh();
+      if (const auto exit_status = ending()) return *exit_status;
+    }
+  }
+
+ private:
+  bool refresh() {
+    auto status = gateway_.status(kStatusPatience);
+    if (status) status_ = std::move(*status);
+    status_.last_tick = last_tick_;
+    display_.show(status_);
+    return status.has_value();
+  }
+
+  std::optional<int> ending() {
+    if (status_.alarmed()) {
+      display_.notify("the run has halted: " + status_.alarm);
+      return 1;
+    }
+    if (!status_.stopped() && (!status_.finished() || up_.stay)) return std::nullopt;
+    if (printer_ && printer_->printed() < status_.saved_tick) return std::nullopt;
+    if (!status_.finished()) say_how_to_resume();
+    signals_.wait(kLinger);
+    return 0;
+  }
+
+  int interrupt(int signal) {
+    if (!status_.finished() && status_.state == "running") {
+      display_.notify("saving before it stops");
+      gateway_.post("/v1/save", kPartingSavePatience);
+      refresh();
+    }
+    if (status_.finished()) return 0;
+    say_how_to_resume();
+    return 128 + signal;
+  }
+
+  void say_how_to_resume() {
+    display_.notify(status_.saved_tick == kNoTick
+                        ? "stopped, with no tick saved"
+                        : fmt::format("stopped; the same command resumes after tick {}", status_.saved_tick));
+  }
+
+  const UpArguments& up_;
+  StopSignals signals_;
+  Display display_;
+  /// Destroyed after the cluster, since it may be stuck behind a reader that does not read.
+  std::optional<RecordPrinter> printer_;
+  LocalCluster cluster_;
+  GatewayClient gateway_;
+  const Tick last_tick_;
+  RunStatus status_;
+};
+
+}  // namespace
+
+int run(const UpArguments& up, Models models) {
+  raise_descriptor_limit();
+  const Scenario scenario = load_scenario(up.scenario, models);
+  return Up(up, scenario, ticks_to_run(scenario, up.run.ticks) - 1).run();
+}
+
+}  // namespace tickgrid

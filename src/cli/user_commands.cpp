@@ -1,0 +1,145 @@
+// The options of the commands in commands.hpp.
+#include "cli/command_line.hpp"
+#include "cli/commands.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr const char* kLocal = "On this machine";
+constexpr const char* kMany = "On many machines";
+constexpr const char* kOperate = "Driving a run";
+
+CLI::Option* add_workers(CLI::App& command, const char* name, auto& workers, i64 least, const char* summary) {
+  return command.add_option(name, workers, summary)
+      ->type_name("N")
+      ->transform(whole_number(least, kMostWorkersOnAMachine));
+}
+
+CLI::Option* add_path(CLI::App& command, const char* name, const char* kind, Path& path, const char* summary) {
+  const CLI::Validator not_empty([](std::string& text) { return text.empty() ? "must not be empty" : ""; }, "");
+  return command.add_option(name, path, summary)->type_name(kind)->check(not_empty);
+}
+
+void add_inputs(CLI::App& command, Path& inputs) {
+  add_path(command, "--inputs", "FILE", inputs, "Live inputs, as GET /v1/inputs gives them");
+}
+
+void add_reference(CommandLine& line) {
+  auto [command, reference] =
+      line.add<ReferenceArguments>(kLocal, "reference", "Run in one process, and print each tick's totals and digest");
+  add_scenario(command, reference.scenario);
+  add_ticks(command, reference.ticks);
+  add_inputs(command, reference.inputs);
+}
+
+void add_up(CommandLine& line) {
+  auto [command, up] = line.add<UpArguments>(kLocal, "up", "Start a whole cluster, or resume one");
+  add_scenario(command, up.scenario);
+  add_workers(command, "--workers", up.workers, 1, "How many workers to start")->required();
+  add_path(command, "--dir", "DIR", up.dir, "Where the run keeps everything")->required();
+  command.add_option("--listen", up.listen, "The gateway; port 0 is any")
+      ->type_name("HOST:PORT")
+      ->check(host_and_port())
+      ->capture_default_str();
+  add_run_options(command, up.run);
+  add_memory(command, "--worker-memory", up.worker_memory_bytes);
+  command.add_flag("--stay", up.stay, "Keep answering after the last tick, until SIGINT or SIGTERM");
+  command.add_flag("--json", up.json, "Print each tick record, in place of the progress display");
+  command.add_flag("--insecure", up.insecure, "Let the gateway listen off loopback, open to all");
+}
+
+void add_scale(CommandLine& line) {
+  auto [command, scale] = line.add<ScaleArguments>(kLocal, "scale", "Have a running `up` add or drain workers");
+  add_path(command, "--dir", "DIR", scale.dir, "The folder of that `up`")->required();
+  add_workers(command, "--workers", scale.workers, 1, "How many there should be")->required();
+}
+
+void add_init(CommandLine& line) {
+  auto [command, init] = line.add<InitArguments>(kMany, "init", "Write a cluster file and its credentials");
+  ClusterFile& cluster = init.cluster;
+  const auto add_names = [&app = command](const char* name, Names& names, const char* summary) {
+    return app.add_option(name, names, summary)->type_name("NAMES")->allow_extra_args(false);
+  };
+  add_scenario(command, init.scenario);
+  add_path(command, "--dir", "DIR", init.dir, "The folder to write, which every machine gets")->required();
+  add_names("--machines", cluster.machines, "Host names or addresses, such as head,node[1-99]")->required();
+  add_names("--etcd", cluster.etcd, "3 or 5 of them; by default the first three");
+  add_names("--coordinators", cluster.coordinators, "By default the second and the third");
+  add_names("--gateways", cluster.gateways, "By default the first");
+  add_names("--no-workers", cluster.no_workers, "Machines that run no workers");
+  add_names("--no-store", cluster.no_store, "Machines that run no store");
+  add_names("--external-etcd", cluster.external_etcd, "Use this etcd instead")
+      ->type_name("HOST:PORT,...")
+      ->delimiter(',');
+  add_path(command, "--external-etcd-credentials", "DIR", cluster.external_etcd_credentials,
+           "Holds authority.pem, member.pem and member.key; relative to --dir");
+  command.add_option("--base-port", cluster.base_port, "The gateways' HTTP port; the other ports follow it")
+      ->type_name("PORT")
+      ->transform(whole_number(ClusterFile::kLeastBasePort, ClusterFile::kMostBasePort))
+      ->capture_default_str();
+  add_workers(command, "--workers-per-machine", cluster.workers_per_machine, 1, "By default one for each core");
+  add_memory(command, "--worker-memory", cluster.worker_memory_bytes);
+  add_run_options(command, cluster.run);
+  command.add_flag("--open-metrics", cluster.open_metrics, "Serve each role's /metrics to the network");
+  command.add_flag("--insecure", cluster.insecure, "No TLS and no tokens: whoever can connect may do anything");
+}
+
+void add_node(CommandLine& line) {
+  auto [command, node] = line.add<NodeArguments>(kMany, "node", "Start and watch this machine's roles");
+  add_path(command, "CLUSTER", "", node.cluster, "The folder that `init` wrote")->required();
+  command.add_option("--name", node.name, "By which others reach this machine; by default its host name");
+  add_path(command, "--data", "DIR", node.data, "On this machine's own disk")->default_str(node.data);
+  add_workers(command, "--workers", node.workers, 0, "Overrides the cluster file, for this machine");
+  command.add_option("--grace", node.grace_s, "How long it may take to drain or save after SIGTERM")
+      ->type_name("SECONDS")
+      ->transform(number(0, RunOptions::kMostSeconds))
+      ->capture_default_str();
+  command.add_flag("--stay", node.stay, "Keep running after the last tick");
+}
+
+void add_location(CLI::App& command, RunLocation& where) {
+  CLI::App& run = *command.add_option_group("Which run")->require_option(1);
+  add_path(run, "--dir", "DIR", where.dir, "The folder of an `up`");
+  add_path(run, "--cluster", "DIR", where.cluster, "The folder that `init` wrote");
+  run.add_option("--url", where.url, "A gateway, such as https://head:8700")->type_name("URL");
+  add_path(command, "--token-file", "FILE", where.token_file, "Holds the token to show");
+  add_path(command, "--authority", "FILE", where.authority, "With --url: the cluster's authority.pem");
+}
+
+void add_status(CommandLine& line) {
+  auto [command, status] = line.add<StatusArguments>(kOperate, "status", "Show the run and its workers");
+  add_location(command, status.where);
+  command.add_flag("--watch", status.watch, "Again every second");
+  command.add_flag("--json", status.json, "As GET /v1/status gives it");
+}
+
+void add_drain(CommandLine& line) {
+  auto [command, drain] = line.add<DrainArguments>(kOperate, "drain", "Move all tiles off workers, which then exit");
+  add_location(command, drain.where);
+  command.add_option("WORKERS", drain.workers, "Their ids")->type_name("");
+  command.add_option("--machine", drain.machine, "All workers of this machine");
+}
+
+void add_order(CommandLine& line, const char* name, const char* summary) {
+  auto [command, order] = line.add<OrderArguments>(kOperate, name, summary);
+  order.order = name;
+  add_location(command, order.where);
+}
+
+}  // namespace
+
+void add_user_commands(CommandLine& line) {
+  add_reference(line);
+  add_up(line);
+  add_scale(line);
+  add_init(line);
+  add_node(line);
+  add_status(line);
+  add_drain(line);
+  add_order(line, "pause", "Bring the run to rest on one tick");
+  add_order(line, "resume", "Go on after a pause");
+  add_order(line, "save", "Take a checkpoint now, and wait until it is saved");
+  add_order(line, "stop", "Save, and have every process exit");
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/basics.hpp"
+#include "io/process/files.hpp"
+
+namespace tickgrid {
+
+struct Invocation {
+  Path program;
+  std::vector<std::string> arguments;
+  /// "NAME=value". Without it, the child has ours.
+  std::optional<std::vector<std::string>> environment;
+  /// If empty, ours.
+  Path working_folder;
+  int niceness = 0;
+};
+
+struct Exit {
+  bool success = false;
+  std::string description;  ///< such as "was killed by signal 9"
+};
+
+/// A process that cannot outlive this object, nor the thread that made it: the kernel kills it if that thread ends,
+/// even by SIGKILL. It has a process group of its own, so that Ctrl-C does not reach it.
+class Child {
+ public:
+  /// Its output goes to `output`. Of our other descriptors it gets only `inherited`. Throws a std::system_error.
+  Child(const Invocation& invocation, int output, int inherited);
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child();
+
+  pid_t pid() const { return pid_; }
+  /// For any thread. It can never reach another process that has taken over the pid.
+  void signal(int number) const;
+  /// Nothing if it is still running after `patience`.
+  std::optional<Exit> wait(Duration patience) const;
+
+ private:
+  pid_t pid_ = 0;
+  UniqueFd handle_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,43 @@
+// The small files with which commands describe a run. Failures are UserErrors that name the path.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "io/process/descriptor.hpp"
+
+namespace tickgrid {
+
+using Path = std::filesystem::path;
+
+/// Nothing if the path is not a readable file.
+std::optional<std::string> read_file(const Path& path);
+std::string read_required_file(const Path& path);
+
+enum class Keeping {
+  transient,  ///< may be lost with the power
+  durable,
+  secret,  ///< durable, and never readable by anybody but its owner
+};
+
+/// A reader sees the old contents or the new, never a mixture.
+void replace_file(const Path& path, std::string_view contents, Keeping keeping);
+
+void create_writable_folder(const Path& path);
+
+/// Exclusive use of a folder. It lasts until this object, and every child that inherits descriptor(), is gone.
+class FolderLock {
+ public:
+  /// Waits a moment, for the children of an owner that has just been killed.
+  explicit FolderLock(const Path& folder);
+
+  static bool is_held(const Path& folder);
+  int descriptor() const { return file_.get(); }
+
+ private:
+  UniqueFd file_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,105 @@
+#include "io/process/ports.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <netdb.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <memory>
+#include <system_error>
+
+#include "io/process/resources.hpp"
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid {
+namespace {
+
+// Above `node`'s ports, and below Linux's ephemeral ones.
+constexpr u32 kFirstPort = 16384;
+constexpr u32 kPortCount = 16384;
+
+/// A socket for the address, after `step`, which is bind or connect. On failure there is none, and errno says why.
+UniqueFd open_socket(const HostAndPort& where, int (*step)(int, const sockaddr*, socklen_t)) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(where.host.c_str(), std::to_string(where.port).c_str(), &hints, &found) != 0) {
+    errno = EADDRNOTAVAIL;
+    return UniqueFd();
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
+  UniqueFd socket(::socket(found->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int yes = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  const bool opened = socket && (step(socket.get(), found->ai_addr, found->ai_addrlen) == 0 || errno == EINPROGRESS);
+  return opened ? std::move(socket) : UniqueFd();
+}
+
+/// A name in the abstract namespace of Unix sockets, which has one owner, and is freed when the owner dies.
+UniqueFd claim_name(const std::string& name) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  UniqueFd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const bool claimed = socket && ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
+  return claimed ? std::move(socket) : UniqueFd();
+}
+
+[[noreturn]] void refuse_to_listen(const Address& address, int error) {
+  throw UserError(fmt::format("cannot listen on {}: {}; {}", address, std::system_category().message(error),
+                              error == EADDRINUSE ? "free the port, or choose another" : "choose another address"));
+}
+
+}  // namespace
+
+HostAndPort parse_address(const Address& address) {
+  if (const auto parts = split_address(address)) return *parts;
+  throw UserError(fmt::format("\"{}\" is not an address; write HOST:PORT, such as 127.0.0.1:8700", address));
+}
+
+bool is_loopback(const std::string& host) {
+  in_addr ip{};
+  return host == "localhost" || host == "::1" ||
+         (::inet_pton(AF_INET, host.c_str(), &ip) == 1 && ntohl(ip.s_addr) >> 24 == IN_LOOPBACKNET);
+}
+
+PortBook::PortBook() : next_(random_word() % kPortCount) {}
+
+void PortBook::reserve(const Address& address) {
+  if (const int error = try_to_reserve(parse_address(address))) refuse_to_listen(address, error);
+}
+
+Address PortBook::reserve_any() {
+  for (u32 tried = 0; tried < kPortCount; ++tried) {
+    const HostAndPort candidate{"127.0.0.1", std::uint16_t(kFirstPort + next_++ % kPortCount)};
+    const int error = try_to_reserve(candidate);
+    if (error == 0) return join_address(candidate);
+    if (error != EADDRINUSE) refuse_to_listen(join_address(candidate), error);
+  }
+  throw UserError(fmt::format("no port from {} to {} is free", kFirstPort, kFirstPort + kPortCount - 1));
+}
+
+int PortBook::try_to_reserve(const HostAndPort& where) {
+  UniqueFd reservation = claim_name("tickgrid/" + join_address(where));
+  if (!reservation || !open_socket(where, ::bind)) return errno;
+  reservations_.push_back(std::move(reservation));
+  return 0;
+}
+
+Beacon::Beacon(const Address& address) : listener_(open_socket(parse_address(address), ::bind)) {
+  if (!listener_ || ::listen(listener_.get(), SOMAXCONN) != 0) refuse_to_listen(address, errno);
+}
+
+void Beacon::clear() const {
+  for (int cleared = 0; cleared < SOMAXCONN; ++cleared) {
+    if (!UniqueFd(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC))) return;
+  }
+}
+
+bool Beacon::is_lit(const Address& address, Duration patience) {
+  const UniqueFd socket = open_socket(parse_address(address), ::connect);
+  pollfd connected{.fd = socket.get(), .events = POLLOUT};
+  return socket && ::poll(&connected, 1, int(in_ms(patience))) == 1 && connected.revents == POLLOUT;
+}
+
+}  // namespace tickgrid

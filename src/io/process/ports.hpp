@@ -1,0 +1,52 @@
+// Choosing and trying TCP ports before any process is started on them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/address.hpp"
+#include "io/process/descriptor.hpp"
+
+namespace tickgrid {
+
+/// Throws a UserError unless the address is "host:port" or "[IPv6]:port".
+HostAndPort parse_address(const Address& address);
+
+/// Whether it is "localhost", or an IP address of the loopback interface.
+bool is_loopback(const std::string& host);
+
+/// Reserves ports against every other PortBook in this network namespace, for as long as it lives, whether or not
+/// something listens on them.
+class PortBook {
+ public:
+  PortBook();
+
+  /// Throws a UserError if the address is reserved, in use, or not of this machine.
+  void reserve(const Address& address);
+  /// A free port on loopback. It is below the range from which the kernel takes the ports of outgoing connections, so
+  /// it stays free while its process is being started again.
+  Address reserve_any();
+
+ private:
+  /// Returns an errno, or 0.
+  int try_to_reserve(const HostAndPort& where);
+
+  std::vector<UniqueFd> reservations_;
+  u32 next_;
+};
+
+/// A port that is open, and says nothing. Being open is its message.
+class Beacon {
+ public:
+  /// Throws a UserError if it cannot listen.
+  explicit Beacon(const Address& address);
+
+  /// Hangs up on those who have looked, to make room for more.
+  void clear() const;
+  static bool is_lit(const Address& address, Duration patience);
+
+ private:
+  UniqueFd listener_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,71 @@
+// Keeps a machine's processes running, for `up` and for `node`.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+
+#include "io/process/child.hpp"
+#include "protocol/ids.hpp"
+
+namespace tickgrid {
+
+/// A process, as processes.json lists it.
+struct Listing {
+  std::string role;
+  u32 id = 0;
+  Path data_dir;
+  Address address;
+  Address metrics;
+};
+
+/// How one process is started. Each job has a thread to itself, so its calls may block, though not for long after a
+/// stop is requested. An exception is reported, and the call is made again later.
+class Job {
+ public:
+  virtual ~Job() = default;
+
+  /// Nothing if the process must not start yet.
+  virtual std::optional<Invocation> prepare(const std::stop_token& stop) = 0;
+  /// Called several times a second while the process runs. False has it killed, and prepared again.
+  virtual bool tend() { return true; }
+};
+
+/// A job that is always started in the same way.
+std::unique_ptr<Job> plain_job(Invocation invocation);
+
+/// Tells the operator something. It is called from any thread.
+using Notify = std::function<void(const std::string&)>;
+
+/// Starts again any process that ends, except a worker that was drained. Keeps FOLDER/processes.json current, and each
+/// process's output, up to a bound, in FOLDER/logs. Its destructor kills them all, and waits until they are gone.
+class Supervisor {
+ public:
+  Supervisor(Path folder, const FolderLock& lock, Notify notify);
+  ~Supervisor();
+
+  void start(Listing listing, std::unique_ptr<Job> job);
+
+  /// The workers that have not been drained and are not being drained, oldest first.
+  std::vector<u32> workers() const;
+  /// Asks a worker to hand over its tiles and exit. It is not started again, however it ends.
+  void drain(u32 worker);
+  bool any_worker_runs() const;
+
+ private:
+  class Keeper;
+
+  void write_listings();
+
+  Path folder_;
+  int lock_descriptor_;
+  Notify notify_;
+  mutable std::mutex mutex_;
+  std::vector<std::unique_ptr<Keeper>> keepers_;
+};
+
+/// Returns early, with false, if a stop is requested.
+bool sleep_for(Duration duration, const std::stop_token& stop);
+
+}  // namespace tickgrid
