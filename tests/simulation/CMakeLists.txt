@@ -1,0 +1,15 @@
+file(GLOB world_sources CONFIGURE_DEPENDS world/*.cpp)
+add_library(simulated_world STATIC ${world_sources})
+target_include_directories(simulated_world PUBLIC .)
+target_link_libraries(simulated_world PUBLIC tickgrid_protocol)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp checkers/*.cpp)
+add_executable(simulate ${sources})
+target_link_libraries(simulate PRIVATE simulated_world tickgrid_models)
+
+if(TICKGRID_SANITIZE)
+  add_test(NAME simulation COMMAND simulate --seeds 100)
+else()
+  add_test(NAME simulation COMMAND simulate --seeds 2000)
+endif()
+set_tests_properties(simulation PROPERTIES TIMEOUT 3000 RUN_SERIAL ON)

@@ -1,0 +1,99 @@
+#include "burrows.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "tickgrid/model.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+/// Moles hop from cell to cell, and each leaves a mound that depends on all who came before, in order.
+class Burrows {
+ public:
+  static constexpr std::string_view name = "burrows";
+
+  struct Cells {
+    Plane<std::uint16_t> mound;
+  };
+  struct Far {
+    std::array<u32, 4> memory;
+  };
+  static constexpr std::tuple fields{Field{"mound", &Cells::mound, Visibility::near}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
+  static constexpr std::array totals{Total{"cells"}};
+
+  explicit Burrows(const Setup& setup)
+      : corner_(point_in(setup.settings)),
+        side_(u32(setup.settings["side"].integer(1, 1 << 20))),
+        reach_(u32(setup.settings["reach"].integer(1, 1 << 20))) {
+    for (u64 mole = 0; mole < kMoles; ++mole) {
+      const u64 chance = hash_pair(setup.seed, mole);
+      releases_.push_back({0, {corner_.x + u32(chance) % side_, corner_.y + u32(chance >> 32) % side_}});
+    }
+  }
+
+  u32 reach() const { return reach_; }
+  void add_input(const Settings& input, Tick tick) { releases_.push_back({tick, point_in(input)}); }
+  bool ignites(Square square, Tick tick) const {
+    return std::ranges::any_of(releases_, [&](const Release& release) { return release.is_in(square, tick); });
+  }
+
+  void step(Tile<Burrows>& tile) const {
+    Plane<std::uint16_t>& mound = tile.cells().mound;
+    const auto was = tile.before(&Cells::mound);
+    u64 mood = hash_pair(morton(tile.origin()), u64(tile.tick()));
+    for (int i = 0; i < kTileSide; ++i) mood += was[-1][i] + was[kTileSide][i] + was[i][-1] + was[i][kTileSide];
+
+    const auto visit = [&](int row, int column, u64 memory) {
+      mood = hash_pair(mood, memory + mound[row][column]);
+      mound[row][column] = std::uint16_t(mood | 1);
+      const Point from{tile.origin().x + u32(column), tile.origin().y + u32(row)};
+      const Point to{hop(from.x, corner_.x, u32(mood >> 8)), hop(from.y, corner_.y, u32(mood >> 32))};
+      tile.send(to, Far{{u32(mood), u32(mood >> 32), from.x, from.y}});
+    };
+    for (const auto& arrival : tile.arrivals()) {
+      const auto memory = arrival.message().memory;
+      visit(arrival.row(), arrival.column(), hash_pair(memory[0] ^ memory[2], memory[1] ^ memory[3]));
+    }
+    for (const Release& release : releases_)
+      if (release.is_in(tile.square(), tile.tick())) visit(release.at.y % kTileSide, release.at.x % kTileSide, 0);
+
+    if (mood % 16 == 0) mound = {};
+    tile.activate_where(mound);
+    tile.add(0, count(tile.active()));
+    if (mood % 3 != 0) tile.sleep();
+  }
+
+ private:
+  static constexpr u64 kMoles = 8;
+
+  struct Release {
+    Tick tick = 0;
+    Point at;
+
+    bool is_in(Square square, Tick now) const {
+      return now == tick && u64(at.x - square.x) < u64(square.side) && u64(at.y - square.y) < u64(square.side);
+    }
+  };
+
+  static Point point_in(const Settings& settings) {
+    return {u32(settings["x"].integer(0, 1 << 30)), u32(settings["y"].integer(0, 1 << 30))};
+  }
+
+  u32 hop(u32 from, u32 corner, u32 chance) const {
+    const i64 to = i64{from} + chance % (2 * reach_ + 1) - reach_;
+    return to >= corner && to < corner + side_ ? u32(to) : from;
+  }
+
+  Point corner_;
+  u32 side_;
+  u32 reach_;
+  std::vector<Release> releases_;
+};
+
+}  // namespace
+
+ModelEntry burrows() { return model<Burrows>(); }
+
+}  // namespace tickgrid::sim

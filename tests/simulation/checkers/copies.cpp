@@ -1,0 +1,85 @@
+#include "checkers/copies.hpp"
+
+#include "checkers/promise.hpp"
+#include "protocol/store/files.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+bool is_sound(const Drive::Files& files, const std::string& file) {
+  const auto found = files.find(file);
+  return found != files.end() && chunk_file_damage(*parse_chunk_file_name(file), found->second.span()).empty();
+}
+
+}  // namespace
+
+CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(cluster), log_(log) {
+  for (Post* post : cluster.posts_of(Role::store)) {
+    post->drive->on_change = [this, store = StoreId{post->id}](const std::string& file, bool present) {
+      const auto key = parse_chunk_file_name(file);
+      if (!key) return;
+      if (present) {
+        synced_[file].insert(store);
+        return;
+      }
+      synced_[file].erase(store);
+      const Books& books = log_.books();
+      const auto is_of = [&](const auto& manifest) { return manifest && manifest->order == key->name.entry; };
+      demand(key->name.kind == ChunkName::Kind::checkpoint && !is_of(books.saved) && !is_of(books.previous), "saved",
+             "store {} removes {}, which is still needed", raw(store), file);
+    };
+  }
+}
+
+void CopiesChecker::check_manifest(const Manifest& manifest) const {
+  std::vector<Range> ranges;
+  for (const CheckpointChunk& chunk : manifest.chunks) {
+    if (chunk.ref.size > 0) check_counts(chunk.ref);
+    ranges.push_back(chunk.range);
+  }
+  std::ranges::sort(ranges);
+  TileKey covered = 0;
+  for (const Range range : ranges) {
+    demand(range.from == covered, "saved", "the chunks of tick {} overlap or leave a gap", manifest.tick);
+    covered = range.end;
+  }
+  demand(covered == kEndKey, "saved", "the chunks of tick {} leave out the last keys", manifest.tick);
+}
+
+void CopiesChecker::check_counts(const ChunkRef& chunk) const {
+  const std::string file = chunk_file_name(key_of(chunk));
+  const auto synced = synced_.find(file);
+  const std::size_t copies = synced == synced_.end() ? 0 : synced->second.size();
+  demand(copies >= kQuorum, "saved", "{} counts with {} durable copies", file, copies);
+}
+
+bool CopiesChecker::all_repaired() const {
+  return std::ranges::all_of(relied_on(), [this](const ChunkRef& chunk) {
+    const std::string file = chunk_file_name(key_of(chunk));
+    return written_off_.contains(file) || std::ranges::all_of(chunk.stores, [&](StoreId store) {
+             return cluster_.is_retired(store) || is_sound(cluster_.drive_of(store).durable(), file);
+           });
+  });
+}
+
+bool CopiesChecker::can_spare(StoreId store, const Drive::Files& contents) const {
+  return std::ranges::all_of(cluster_.drive_of(store).durable(), [&](const auto& entry) {
+    const std::string& file = entry.first;
+    const auto synced = synced_.find(file);
+    if (synced == synced_.end() || synced->second.size() < kQuorum || is_sound(contents, file)) return true;
+    return std::ranges::any_of(synced->second, [&](StoreId other) {
+      return other != store && is_sound(cluster_.drive_of(other).durable(), file);
+    });
+  });
+}
+
+std::vector<ChunkRef> CopiesChecker::relied_on() const {
+  std::vector<ChunkRef> chunks;
+  const Books& books = log_.books();
+  if (books.saved)
+    for (const CheckpointChunk& chunk : books.saved->chunks) chunks.push_back(chunk.ref);
+  for (const ArchiveRef& archive : books.archives) chunks.push_back(archive.chunk);
+  return chunks;
+}
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "cluster.hpp"
+
+namespace tickgrid::sim {
+
+/// Looks at the disks themselves. Whatever the log relies on was durable on a quorum of them when it was logged, and
+/// no store removes it while it is relied on.
+class CopiesChecker {
+ public:
+  CopiesChecker(Cluster& cluster, const RunState& log);
+
+  void check_manifest(const Manifest& manifest) const;
+  void check_counts(const ChunkRef& chunk) const;
+
+  /// Whether every chunk that the log relies on is sound on each of its stores that still exists.
+  bool all_repaired() const;
+  /// Whether the store's disk may be given these contents: a chunk that has counted must keep one sound copy.
+  bool can_spare(StoreId store, const Drive::Files& contents) const;
+  /// A fault has destroyed every copy, on purpose.
+  void write_off(const std::string& file) { written_off_.insert(file); }
+
+ private:
+  std::vector<ChunkRef> relied_on() const;
+
+  Cluster& cluster_;
+  const RunState& log_;
+  /// For each file, the stores that have synced it and not removed it. Faults do not show here.
+  std::map<std::string, std::set<StoreId>> synced_;
+  std::set<std::string> written_off_;
+};
+
+}  // namespace tickgrid::sim

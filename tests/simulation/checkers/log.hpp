@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/machine.hpp"
+
+namespace tickgrid::sim {
+
+/// Follows what etcd really commits. The log is one chain, which a deposed leader never extends; and nothing is
+/// stepped, published or acknowledged but as that log has sealed it.
+class LogChecker {
+ public:
+  /// Returns the entry that the transaction adds to the log, if any.
+  std::optional<Entry> commit(const Transaction& transaction);
+
+  void check_frame(const Frame& frame, const Address& to) const;
+  void check_record(const TickRecord& record) const;
+  /// The epoch was in force at that tick, in its generation.
+  void check_epoch(Epoch epoch, Tick tick) const;
+  void check_table(Epoch epoch, Tick first_tick, const Table& table) const;
+  void check_called_saved(Tick tick) const;
+  void check_acknowledged(const Input& input) const;
+
+  const RunState& state() const { return state_; }
+
+ private:
+  struct Reign {
+    Generation generation{};
+    Layout layout;
+  };
+
+  void apply(const Entry& entry);
+  void check_sealed(Generation generation, Tick tick) const;
+
+  RunState state_;
+  Term term_{};
+  std::string unfinished_entry_;
+  std::map<Generation, Tick> horizons_;
+  std::map<Epoch, Reign> reigns_;
+  Tick highest_saved_ = kNoTick;
+};
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,88 @@
+#include "checkers/referee.hpp"
+
+#include "checkers/promise.hpp"
+#include "world/describe.hpp"
+
+namespace tickgrid::sim {
+
+Referee::Referee(World& world, Cluster& cluster, const Plan& plan)
+    : ticks_may_be_late(plan.weather != Weather::calm || plan.run.period == 0ms),
+      world_(world),
+      plan_(plan),
+      truth_(plan.scenario),
+      copies_(cluster, log_.state()) {
+  world.on_send = [this](Process&, const Send& send) { see_send(send); };
+  world.etcd.on_commit = [this](const Transaction& transaction) {
+    if (const auto entry = log_.commit(transaction)) see_entry(*entry);
+  };
+}
+
+void Referee::see_note(const Process& process, const Note& note) {
+  if (note.event == "alarm") see_alarm(process.name() + ": " + note.text);
+}
+
+void Referee::see_record(const TickRecord& record) {
+  truth_.claim_tally(record.tick, record.tally);
+  if (log()) log_.check_record(record);
+}
+
+void Referee::conclude() const { truth_.check(forgot_ && alarmed_ ? *forgot_ : state().schedule().inputs()); }
+
+void Referee::turn_back(LogChecker older) {
+  forgot_ = state().schedule().inputs();
+  log_ = std::move(older);
+}
+
+void Referee::see_send(const Send& send) {
+  if (const auto* frame = std::get_if<Frame>(&send.message); frame && log()) log_.check_frame(*frame, send.to);
+  if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
+  if (const auto* feed = std::get_if<Feed>(&send.message); feed && feed->status.reason.starts_with("etcd has lost"))
+    see_alarm(feed->status.reason);
+}
+
+void Referee::see_entry(const Entry& entry) {
+  if (world_.timeline.traces(Timeline::Detail::notes)) world_.timeline.trace("etcd", "{}", describe(entry));
+  for (const BookChange& change : entry.books) {
+    std::visit(Overloaded{[&](const Records& published) {
+                            for (const TickRecord& record : published.records) {
+                              see_record(record);
+                              highest_published_ = std::max(highest_published_, record.tick);
+                            }
+                          },
+                          [&](const Manifest& manifest) {
+                            if (log()) copies_.check_manifest(manifest);
+                            truth_.claim_tally(manifest.tick, manifest.tally);
+                          },
+                          [&](const ArchiveRef& archive) { copies_.check_counts(archive.chunk); },
+                          [&](Previous fate) {
+                            demand(fate == Previous::released || checkpoint_destroyed || forgot_, "saved",
+                                   "a saved tick is given up though each of its chunks has a copy");
+                          },
+                          [&](const Alarm& alarm) { see_alarm(alarm.reason); }, [](const auto&) {}},
+               change);
+  }
+  // A new generation that starts where the old one rests undoes nothing.
+  const Schedule& schedule = state().schedule();
+  const bool rolls_back = std::exchange(horizon_, schedule.horizon()) > schedule.horizon();
+  demand(!rolls_back || plan_.weather >= Weather::rough, "no-rollback",
+         "entry {} rolls back, though no worker has failed", raw(entry.index));
+}
+
+void Referee::see_published(const Published& published) {
+  see_record(published.record);
+  const Tick tick = published.record.tick;
+  if (tick <= highest_published_) return;
+  const Duration gap = world_.timeline.now() - std::exchange(published_at_, world_.timeline.now());
+  const bool is_timed =
+      !ticks_may_be_late && plan_.run.cutover == CutoverMode::slices && tick == highest_published_ + 1;
+  demand(!is_timed || gap == world_.timeline.now() || gap <= 2 * plan_.run.period, "on-time",
+         "tick {} comes {:.0f} ms after the one before", tick, in_ms(gap));
+  highest_published_ = tick;
+}
+
+void Referee::see_alarm(std::string_view text) {
+  demand(forgot_.has_value(), "alarm", "{}", text);
+  alarmed_ = true;
+}
+
+}  // namespace tickgrid::sim

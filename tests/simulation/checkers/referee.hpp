@@ -1,0 +1,57 @@
+#pragma once
+
+#include "checkers/copies.hpp"
+#include "checkers/log.hpp"
+#include "checkers/truth.hpp"
+
+namespace tickgrid::sim {
+
+/// Watches etcd, the wire and the notes, and shows each checker what concerns it. It checks for itself what depends on
+/// the weather: that no rollback, alarm or late tick comes without cause.
+class Referee {
+ public:
+  Referee(World& world, Cluster& cluster, const Plan& plan);
+
+  void see_note(const Process& process, const Note& note);
+  void see_record(const TickRecord& record);
+  /// The end of the run: compares all that was claimed with the reference.
+  void conclude() const;
+
+  /// Null once etcd has gone back.
+  const LogChecker* log() const { return forgot_ ? nullptr : &log_; }
+  /// What etcd holds now.
+  const RunState& state() const { return log_.state(); }
+  /// For etcd to go back to.
+  LogChecker remember() const { return log_; }
+  /// From here on the log is no measure of anything, and an alarm has cause.
+  void turn_back(LogChecker older);
+
+  TruthChecker& truth() { return truth_; }
+  CopiesChecker& copies() { return copies_; }
+  Tick highest_published() const { return highest_published_; }
+  bool alarmed() const { return alarmed_; }
+
+  /// Excuses from here on: ticks may be late, or the saved tick may go back.
+  bool ticks_may_be_late = false;
+  bool checkpoint_destroyed = false;
+
+ private:
+  void see_send(const Send& send);
+  void see_entry(const Entry& entry);
+  void see_published(const Published& published);
+  void see_alarm(std::string_view text);
+
+  World& world_;
+  const Plan& plan_;
+  LogChecker log_;
+  TruthChecker truth_;
+  CopiesChecker copies_;
+  /// The inputs that etcd held when it went back.
+  std::optional<std::vector<Input>> forgot_;
+  bool alarmed_ = false;
+  Tick horizon_ = kNoTick;
+  Tick highest_published_ = kNoTick;
+  Duration published_at_{};
+};
+
+}  // namespace tickgrid::sim

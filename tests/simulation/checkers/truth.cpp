@@ -1,0 +1,60 @@
+#include "checkers/truth.hpp"
+
+#include "base/hash.hpp"
+#include "checkers/promise.hpp"
+#include "grid/reference.hpp"
+
+namespace tickgrid::sim {
+
+void TruthChecker::claim_tally(Tick tick, const Tally& tally) {
+  std::optional<Tally>& first = claims_[tick].tally;
+  demand(first.value_or(tally) == tally, "replay", "tick {} is published with two different tallies", tick);
+  first = tally;
+}
+
+void TruthChecker::claim_cells(Tick tick, const Window& window, std::span<const Bytes> parts) {
+  claims_[tick].windows.emplace_back(window, sum_rows(parts));
+}
+
+void TruthChecker::check(std::span<const Input> inputs) const {
+  check_inputs(inputs);
+  Reference reference(*scenario_.kernel);
+  for (const Input& input : inputs) reference.add_input(input.json, input.tick);
+  Tick stepped = kNoTick;
+  Tally tally;
+  for (const auto& [tick, claims] : claims_) {
+    demand(tick >= 0 && tick < scenario_.ticks, "state", "the run has no tick {}", tick);
+    for (; stepped < tick; ++stepped) tally = reference.step();
+    const Tally claimed = claims.tally.value_or(tally);
+    demand(claimed.applied == tally.applied, "exactly-once", "tick {} applied {} messages, not the reference's {}",
+           tick, claimed.applied.count, tally.applied.count);
+    demand(claimed == tally, "state", "tick {} differs from the reference", tick);
+    for (const auto& [window, rows] : claims.windows) {
+      const Ledger expected = sum_rows(std::array{reference.capture(window)});
+      demand(rows == expected, "whole-answer", "an answer for tick {} has {} rows that are not the reference's {}",
+             tick, rows.count, expected.count);
+    }
+  }
+}
+
+void TruthChecker::check_inputs(std::span<const Input> inputs) const {
+  std::map<std::string, const Input*> by_key;
+  for (const Input& input : inputs)
+    demand(by_key.emplace(input.key, &input).second, "inputs", "input {} is in the log twice", input.key);
+  for (const Input& input : acknowledged_) {
+    const auto logged = by_key.find(input.key);
+    demand(logged != by_key.end(), "inputs", "input {} was acknowledged and is not in the log", input.key);
+    demand(logged->second->tick == input.tick && logged->second->json == input.json, "inputs",
+           "input {} was acknowledged for tick {} and is logged for {}", input.key, input.tick, logged->second->tick);
+  }
+}
+
+Ledger TruthChecker::sum_rows(std::span<const Bytes> parts) const {
+  const std::size_t length = row_bytes(scenario_.kernel->schema());
+  Ledger rows;
+  for (const Bytes& part : parts)
+    for (std::size_t at = 0; at < part.size(); at += length) rows += {1, hash_bytes(part.slice(at, length).span())};
+  return rows;
+}
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "grid/scenario.hpp"
+#include "grid/window.hpp"
+#include "protocol/schedule.hpp"
+
+namespace tickgrid::sim {
+
+/// Published state equals the reference's, and a query's answer is one whole tick of it. Which inputs a run has is
+/// known only at its end, so claims are collected and checked then.
+class TruthChecker {
+ public:
+  explicit TruthChecker(const Scenario& scenario) : scenario_(scenario) {}
+
+  void claim_tally(Tick tick, const Tally& tally);
+  void claim_cells(Tick tick, const Window& window, std::span<const Bytes> parts);
+  /// A client was told that this input is durable and bound to its tick.
+  void claim_input(Input input) { acknowledged_.push_back(std::move(input)); }
+
+  void check(std::span<const Input> inputs) const;
+
+ private:
+  struct Claims {
+    std::optional<Tally> tally;
+    std::vector<std::pair<Window, Ledger>> windows;
+  };
+
+  Ledger sum_rows(std::span<const Bytes> parts) const;
+  void check_inputs(std::span<const Input> inputs) const;
+
+  const Scenario& scenario_;
+  std::map<Tick, Claims> claims_;
+  std::vector<Input> acknowledged_;
+};
+
+}  // namespace tickgrid::sim

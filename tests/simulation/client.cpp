@@ -1,0 +1,173 @@
+#include "client.hpp"
+
+#include "checkers/promise.hpp"
+
+namespace tickgrid::sim {
+
+using namespace gateway;
+
+namespace {
+
+constexpr std::size_t kMostAsked = 16;
+
+}  // namespace
+
+Client::Client(World& world, Cluster& cluster, Referee& referee, const Plan& plan, Post& post)
+    : world_(world), cluster_(cluster), referee_(referee), plan_(plan), post_(post) {
+  post.process.after_advance = [this] { collect(); };
+  post.process.on_end = [this, restart = post.process.on_end](bool finished) {
+    asked_.clear();
+    catching_up_ = false;
+    last_streamed_ = kNoTick;
+    restart(finished);
+  };
+  act();
+}
+
+std::string Client::grievance() const {
+  if (next_record_ < plan_.run.ticks) return fmt::format("lacks the record of tick {}", next_record_);
+  if (plan_.clients && highest_answered_ < plan_.run.ticks - 1) return "has no answer from the last tick";
+  return input_ ? "does not know the fate of input " + input_->key : "";
+}
+
+void Client::act() {
+  Random& random = world_.random;
+  world_.timeline.after(random.scale(20ms, 400ms), [this] { act(); });
+  if (!post_.process.alive()) return;
+  catch_up();
+  if (!plan_.clients || asked_.size() >= kMostAsked) return;
+  query();
+  if (input_ || (!winding_down_ && random.one_in(20))) send_input();
+  if (winding_down_) {
+    if (referee_.state().books().intent != Intent::run) ask(Intent::run, [](const Result&) {});
+    return;
+  }
+  if (random.one_in(6)) look_up_table();
+  if (random.one_in(12)) operate();
+  if (random.one_in(60)) next_record_ = random.between(Tick{0}, next_record_);
+}
+
+void Client::ask(Request request, OnResult on_result) {
+  const RequestId id{++requests_};
+  asked_[id] = std::move(on_result);
+  post_.process.post([this, id, request = std::move(request)](Instant now) { post_.gateway->ask(now, id, request); });
+}
+
+void Client::collect() {
+  for (const Publication& publication : post_.gateway->take_published()) see_publication(publication);
+  for (const Answer& answer : post_.gateway->take_answers()) {
+    for (const RequestId request : answer.requests) {
+      const auto asked = asked_.extract(request);
+      demand(!asked.empty(), "in-order", "request {} is answered twice", raw(request));
+      if (const auto* refusal = std::get_if<Refusal>(&answer.result))
+        world_.timeline.trace(post_.process.name(), "refuses request {}: {}", raw(request), refusal->detail);
+      asked.mapped()(answer.result);
+    }
+  }
+}
+
+void Client::see_publication(const Publication& publication) {
+  const Tick tick = publication.record.tick;
+  referee_.see_record(publication.record);
+  if (publication.repeat) return;
+  demand(tick > last_streamed_, "in-order", "the stream has tick {} after {}", tick, last_streamed_);
+  last_streamed_ = tick;
+  highest_seen_ = std::max(highest_seen_, tick);
+  if (tick == next_record_) ++next_record_;
+}
+
+void Client::catch_up() {
+  const std::optional<StreamHead> head = post_.gateway->stream_head();
+  if (!head || head->published < next_record_ || std::exchange(catching_up_, true)) return;
+  ask(AskRecords{next_record_}, [this, from = next_record_](const Result& result) {
+    catching_up_ = false;
+    const auto* found = std::get_if<Records>(&result);
+    if (found == nullptr) return;
+    Tick expected = from;
+    for (const TickRecord& record : found->records) {
+      demand(record.tick == expected, "in-order", "the records have tick {} in place of {}", record.tick, expected);
+      referee_.see_record(record);
+      ++expected;
+    }
+    next_record_ = std::max(next_record_, expected);
+  });
+}
+
+void Client::query() {
+  Random& random = world_.random;
+  const Box& land = plan_.land;
+  Window window{{land.x - land.width, land.y - land.height, 3 * land.width, 3 * land.height}, random.pick({3, 7, 16})};
+  if (random.one_in(2)) {
+    const i64 side = random.between(1, 130);
+    window = {{land.x + random.between(-side, land.width), land.y + random.between(-side, land.height), side, side}, 1};
+  }
+  const Tick min_tick = random.one_in(5) ? std::min(highest_seen_ + random.between(1, 8), plan_.run.ticks - 1) : 0;
+
+  ask(AskCells{window, min_tick}, [this, window, floor = std::max(min_tick, highest_seen_)](const Result& result) {
+    const auto* cells = std::get_if<Cells>(&result);
+    if (cells == nullptr) return;
+    world_.timeline.trace(post_.process.name(), "answers a query from tick {}", cells->tick);
+    demand(cells->tick >= floor, "in-order", "{} answers from tick {}, after {}", post_.process.name(), cells->tick,
+           floor);
+    demand(cells->tick <= referee_.highest_published(), "whole-answer", "tick {} is not published", cells->tick);
+    if (const LogChecker* log = referee_.log()) log->check_epoch(cells->epoch, cells->tick);
+    referee_.truth().claim_cells(cells->tick, window, cells->parts);
+    highest_seen_ = std::max(highest_seen_, cells->tick);
+    highest_answered_ = std::max(highest_answered_, cells->tick);
+  });
+}
+
+void Client::look_up_table() {
+  const Schedule& schedule = referee_.state().schedule();
+  if (schedule.layouts().empty()) return;
+  const Epoch epoch{world_.random.between(u64{1}, raw(schedule.newest().epoch))};
+  ask(AskTable{epoch}, [this, epoch](const Result& result) {
+    const auto* found = std::get_if<EpochTable>(&result);
+    if (found != nullptr && referee_.log()) referee_.log()->check_table(epoch, found->first_tick, found->table);
+  });
+}
+
+void Client::send_input() {
+  if (!input_) {
+    const auto json = draw_input(world_.random, plan_);
+    if (!json) return;
+    input_ = {fmt::format("{}-{}", post_.id, requests_), *json};
+  }
+  ask(*input_, [this, sent = *input_](const Result& result) {
+    if (const auto* done = std::get_if<Done>(&result)) {
+      const Input input{done->tick, sent.key, sent.json};
+      if (const LogChecker* log = referee_.log()) log->check_acknowledged(input);
+      referee_.truth().claim_input(input);
+    } else if (std::get<Refusal>(result).kind == Refusal::Kind::unavailable) {
+      return;
+    }
+    if (input_ && input_->key == sent.key) input_.reset();
+  });
+}
+
+void Client::operate() {
+  Random& random = world_.random;
+  const auto ignore = [](const Result&) {};
+  const std::vector<Post*> workers = cluster_.staying_workers();
+  if (referee_.state().books().intent != Intent::run && !random.one_in(3)) {
+    ask(Intent::run, ignore);
+  } else if (random.one_in(6)) {
+    referee_.ticks_may_be_late = true;
+    ask(Intent::pause, ignore);
+  } else if (random.one_in(5) && workers.size() > 1) {
+    Post& worker = *random.pick_from(workers);
+    worker.leaving = true;
+    ask(Command::Drain{WorkerId{worker.id}}, ignore);
+  } else if (random.one_in(4)) {
+    cluster_.add_worker(false);
+  } else if (random.one_in(2)) {
+    ask(Command::Repartition{}, ignore);
+  } else {
+    ask(Command::Save{}, [this](const Result& result) {
+      const auto* done = std::get_if<Done>(&result);
+      if (done != nullptr && referee_.log()) referee_.log()->check_called_saved(done->tick);
+    });
+  }
+}
+
+}  // namespace tickgrid::sim

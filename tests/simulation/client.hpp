@@ -1,0 +1,52 @@
+#pragma once
+
+#include "checkers/referee.hpp"
+
+namespace tickgrid::sim {
+
+/// A forecaster and operator at one gateway, across that gateway's restarts. It follows the tick stream, queries,
+/// sends inputs and commands, and checks that what it is told comes in order.
+class Client {
+ public:
+  Client(World& world, Cluster& cluster, Referee& referee, const Plan& plan, Post& post);
+
+  /// From now on it asks only for what it needs to be content, and for the run to go on if it is paused.
+  void wind_down() { winding_down_ = true; }
+  /// What it still waits for: every tick's record, an answer from the last tick, the fate of its input. Empty if
+  /// nothing.
+  std::string grievance() const;
+
+ private:
+  using OnResult = std::function<void(const gateway::Result&)>;
+
+  void act();
+  void ask(gateway::Request request, OnResult on_result);
+  void collect();
+
+  void see_publication(const gateway::Publication& publication);
+  void catch_up();
+  void query();
+  void look_up_table();
+  void send_input();
+  void operate();
+
+  World& world_;
+  Cluster& cluster_;
+  Referee& referee_;
+  const Plan& plan_;
+  Post& post_;
+  bool winding_down_ = false;
+  std::map<gateway::RequestId, OnResult> asked_;
+  u64 requests_ = 0;
+
+  /// The first tick whose record it lacks.
+  Tick next_record_ = 0;
+  bool catching_up_ = false;
+  Tick last_streamed_ = kNoTick;  ///< in this life of the gateway
+  Tick highest_seen_ = kNoTick;   ///< in any life, in the stream or in an answer
+  Tick highest_answered_ = kNoTick;
+  /// Sent again until it is acknowledged or refused for good.
+  std::optional<Command::AddInput> input_;
+};
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,99 @@
+#include "cluster.hpp"
+
+#include "protocol/store/store.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr std::array kRoleNames{"worker", "coordinator", "store", "gateway"};
+/// Stores share the workers' nodes. Coordinators and gateways have their own, so that they can be cut off alone.
+constexpr NodeId kFirstCoordinatorNode = 100'000;
+constexpr NodeId kFirstGatewayNode = 200'000;
+constexpr u64 kAmpleMemoryBytes = 1024 * MiB;
+
+}  // namespace
+
+Post::Post(World& world, Role its_role, u32 its_id, NodeId node)
+    : role(its_role),
+      id(its_id),
+      drive(role == Role::store ? std::make_unique<Drive>(world.timeline, world.random) : nullptr),
+      process(world, fmt::format("{}{}", kRoleNames[raw(role)], id), node, drive.get()) {}
+
+Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
+  for (u32 id = 0; id < plan.coordinators; ++id)
+    coordinators_.push_back(add(Role::coordinator, id, kFirstCoordinatorNode + id).process.name());
+  for (u32 id = 0; id < plan.stores; ++id) stores_.push_back(&add(Role::store, id, id));
+  for (u32 id = 0; id < plan.gateways; ++id) add(Role::gateway, id, kFirstGatewayNode + id);
+  while (workers_added_ < plan.workers) add_worker(false);
+}
+
+void Cluster::add_worker(bool ample_memory) {
+  const u32 id = workers_added_++;
+  const bool ample = ample_memory || plan_.scarce_memory_bytes == 0;
+  add(Role::worker, id, id / plan_.workers_per_node).memory_bytes =
+      ample ? kAmpleMemoryBytes : kWorkerReserveBytes + plan_.scarce_memory_bytes;
+}
+
+std::vector<Post*> Cluster::posts_of(Role role) {
+  std::vector<Post*> found;
+  for (Post& post : posts_)
+    if (post.role == role && !post.retired) found.push_back(&post);
+  return found;
+}
+
+std::vector<Post*> Cluster::staying_workers() {
+  std::vector<Post*> workers = posts_of(Role::worker);
+  std::erase_if(workers, [](const Post* post) { return post->leaving; });
+  return workers;
+}
+
+Post& Cluster::add(Role role, u32 id, NodeId node) {
+  Post& post = posts_.emplace_back(world_, role, id, node);
+  post.process.slowest_step = world_.random.between(plan_.slowest_step / 2, plan_.slowest_step);
+  post.process.on_end = [this, &post](bool finished) {
+    post.gateway = nullptr;
+    post.retired |= finished && post.role == Role::worker;
+    world_.timeline.after(world_.random.scale(20ms, slowest_restart), [this, &post] { start(post); });
+  };
+  world_.timeline.after(world_.random.between(0ms, 200ms), [this, &post] { start(post); });
+  return post;
+}
+
+void Cluster::start(Post& post) {
+  if (post.retired) return;
+  // Only coordinators must come back at the same port. For the rest, either has its dangers.
+  if (post.role != Role::coordinator && world_.random.one_in(2)) ++post.port;
+  const Address address = post.process.name() + (post.port > 0 ? fmt::format(":{}", post.port) : "");
+  post.process.start(address, make_machine(post, address));
+}
+
+std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& address) {
+  const Incarnation incarnation{world_.random.next()};
+  const std::string node = fmt::format("node{}", post.process.node());
+  switch (post.role) {
+    case Role::worker:
+      return make_worker(plan_.scenario, {.self = {WorkerId{post.id}, incarnation, address, node},
+                                          .coordinators = coordinators_,
+                                          .memory_bytes = post.memory_bytes,
+                                          .bulk_sharers = plan_.workers_per_node,
+                                          .stopwatch = [&post] { return post.process.stopwatch(); },
+                                          .resident_bytes = [] { return kWorkerReserveBytes; }});
+    case Role::coordinator: {
+      CoordinatorOptions options = plan_.run;
+      options.id = CoordinatorId{post.id};
+      options.incarnation = incarnation;
+      options.address = address;
+      return make_coordinator(plan_.scenario, options);
+    }
+    case Role::store:
+      return make_store({{StoreId{post.id}, address, node}, incarnation, coordinators_, post.drive->list()});
+    case Role::gateway:
+      break;
+  }
+  auto machine = std::make_unique<gateway::Gateway>(plan_.scenario.kernel->schema(),
+                                                    GatewayOptions{incarnation, coordinators_, node});
+  post.gateway = machine.get();
+  return machine;
+}
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "plan.hpp"
+#include "protocol/gateway/gateway.hpp"
+#include "world/process.hpp"
+
+namespace tickgrid::sim {
+
+enum class Role : u8 { worker, coordinator, store, gateway };
+
+/// A place in the cluster, which one process after another fills.
+struct Post {
+  Post(World& world, Role its_role, u32 its_id, NodeId node);
+
+  Role role;
+  u32 id;
+  std::unique_ptr<Drive> drive;  ///< a store's
+  Process process;
+  /// A gateway's machine, while the process is alive.
+  gateway::Gateway* gateway = nullptr;
+  u64 memory_bytes = 0;
+  u32 port = 0;
+  /// It was drained or destroyed, and is not started again.
+  bool retired = false;
+  /// It has been asked to drain.
+  bool leaving = false;
+};
+
+/// The production machines, under a supervisor that starts again whatever dies.
+class Cluster {
+ public:
+  Cluster(World& world, const Plan& plan);
+
+  void add_worker(bool ample_memory);
+
+  std::deque<Post>& posts() { return posts_; }
+  /// Those that are not retired.
+  std::vector<Post*> posts_of(Role role);
+  /// The workers that can be counted on to stay.
+  std::vector<Post*> staying_workers();
+  const Drive& drive_of(StoreId store) const { return *stores_.at(raw(store))->drive; }
+  bool is_retired(StoreId store) const { return stores_.at(raw(store))->retired; }
+
+  /// How long the supervisor may take to start a process again.
+  Duration slowest_restart = 200ms;
+
+ private:
+  Post& add(Role role, u32 id, NodeId node);
+  void start(Post& post);
+  std::unique_ptr<Machine> make_machine(Post& post, const Address& address);
+
+  World& world_;
+  const Plan& plan_;
+  std::deque<Post> posts_;
+  std::vector<Post*> stores_;
+  std::vector<Address> coordinators_;
+  u32 workers_added_ = 0;
+};
+
+}  // namespace tickgrid::sim

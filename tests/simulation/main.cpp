@@ -1,0 +1,36 @@
+// The deterministic simulator: production state machines, simulated networks, disks, clocks and etcd, one seed.
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <thread>
+
+#include "control_plane.hpp"
+#include "sweep.hpp"
+
+int main(int argc, char** argv) try {
+  using namespace tickgrid;
+  using Detail = sim::Timeline::Detail;
+
+  sim::Sweep sweep{.seeds = 100, .jobs = std::thread::hardware_concurrency()};
+  std::optional<u64> replayed;
+  bool messages = false;
+  std::vector<u32> workers;
+
+  CLI::App app("Runs whole tickgrid clusters under simulated faults, and checks every promise.");
+  app.add_option("--seeds", sweep.seeds, "How many seeds to run")->capture_default_str();
+  app.add_option("--first", sweep.first_seed, "The first of them")->capture_default_str();
+  app.add_option("--jobs", sweep.jobs, "How many at once")->check(CLI::PositiveNumber)->capture_default_str();
+  app.add_option("--most-failures", sweep.most_failures, "Stop after this many")->capture_default_str();
+  auto* replay = app.add_option("--replay", replayed, "Run this one seed, and print its transcript");
+  app.add_flag("--messages", messages, "Put every message in the transcript")->needs(replay);
+  app.add_option("--workers", workers, "Measure the control plane at these sizes instead")->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+
+  if (replayed) return sim::replay(*replayed, messages ? Detail::messages : Detail::notes) ? 0 : 1;
+  if (workers.empty()) return sim::run_sweep(sweep, argv[0]) ? 0 : 1;
+  sim::print_control_plane_heading();
+  for (const u32 count : workers) sim::measure_control_plane(count);
+  return 0;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}

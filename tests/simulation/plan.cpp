@@ -1,0 +1,151 @@
+#include "plan.hpp"
+
+#include "bundled.hpp"
+#include "burrows.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+/// Morton keys jump here, so the land lies across a seam of the curve.
+constexpr i64 kSeam = 1 << 20;
+constexpr i64 kLifeCorner = kMapSide / 2;
+
+Scenario make_scenario(std::string_view model, u64 seed, Tick ticks, const std::string& settings,
+                       const std::string& pattern = {}) {
+  const std::array models{models::hotspot(), models::life(), burrows()};
+  const std::string text =
+      fmt::format("model = \"{0}\"\nseed = {1}\nticks = {2}\n[{0}]\n{3}", model, seed, ticks, settings);
+  return read_scenario("simulation", text, models, [&](const std::string&) { return pattern; });
+}
+
+Point draw_point(Random& random, const Box& land) {
+  const i64 x = land.x + random.between(i64{0}, land.width - 1);
+  const i64 y = land.y + random.between(i64{0}, land.height - 1);
+  return {u32(x), u32(y)};
+}
+
+/// A spot that grows or shrinks, drifts, and may be a ring or go out.
+std::string draw_keys(Random& random, const Box& land, Tick first_tick, Tick ticks) {
+  std::string keys;
+  Point centre = draw_point(random, land);
+  Tick tick = first_tick;
+  for (int key = 0; key < 3; ++key) {
+    const i64 radius = key == 2 && random.one_in(4) ? 0 : random.between(i64{1}, land.width / 4);
+    const i64 hole = random.one_in(3) ? radius / 2 : 0;
+    keys += fmt::format("{}[{}, {}, {}, {}, {}]", key > 0 ? ", " : "", tick, centre.x, centre.y, radius, hole);
+    tick += random.between(Tick{1}, ticks / 2 + 1);
+    centre = draw_point(random, {centre.x - 30, centre.y - 30, 60, 60});
+  }
+  return "[" + keys + "]";
+}
+
+std::string draw_hotspot(Random& random, const Box& land, Tick ticks) {
+  const int rate = random.pick({0, 100, 1600, 6000});
+  std::string settings = fmt::format("ember_rate = {}\nember_reach = {}\n", rate, random.pick({0, 20, 90, 600}));
+  for (int spot = random.between(1, 4); spot > 0; --spot) {
+    const Tick first_tick = random.one_in(3) ? random.between(Tick{0}, ticks) : 0;
+    settings += "[[hotspot.spots]]\nrounds = 1\nkeys = " + draw_keys(random, land, first_tick, ticks) + "\n";
+  }
+  return settings;
+}
+
+std::string draw_soup(Random& random, i64 side) {
+  std::string pattern = fmt::format("x = {0}, y = {0}\n", side);
+  for (i64 row = 0; row < side; ++row) {
+    for (i64 column = 0; column < side; ++column) pattern += random.one_in(3) ? 'o' : 'b';
+    pattern += row + 1 < side ? "$\n" : "!\n";
+  }
+  return pattern;
+}
+
+void draw_scenario(Random& random, Plan& plan) {
+  const Tick ticks = plan.run.ticks;
+  const u64 seed = random.below(1000);
+  const i64 side = random.between(i64{60}, i64{400});
+  plan.land = {kSeam - side / 2, kSeam - side / 3, side, side};
+  if (random.one_in(6)) {
+    plan.land = {kLifeCorner, kLifeCorner, side / 3, side / 3};
+    plan.scenario = make_scenario("life", seed, ticks, "pattern = \"soup.rle\"\n", draw_soup(random, side / 3));
+  } else if (random.one_in(3)) {
+    const std::string settings = fmt::format("x = {}\ny = {}\nside = {}\nreach = {}\n", plan.land.x, plan.land.y, side,
+                                             random.pick({10, 70, 300}));
+    plan.scenario = make_scenario("burrows", seed, ticks, settings);
+  } else {
+    plan.scenario = make_scenario("hotspot", seed, ticks, draw_hotspot(random, plan.land, ticks));
+  }
+}
+
+void draw_run(Random& random, Plan& plan) {
+  CoordinatorOptions& run = plan.run;
+  run.period = random.pick<Duration>({0ms, 50ms, 100ms, 100ms});
+  run.ticks = random.one_in(20) ? random.between(1, 10) : random.between(30, 160);
+  run.archive_every = random.pick({8u, 40u, 400u});
+  run.cutover = random.pick({CutoverMode::pause, CutoverMode::slices, CutoverMode::slices});
+  run.balance = !random.one_in(8);
+  run.repartition_every = random.pick<Duration>({0ms, 100ms, 500ms, 3s});
+  run.checkpoint_every = random.pick<Duration>({0ms, 100ms, 1s, 1s, 5s});
+  run.expected_workers = plan.workers;
+  // Unpaced, the run would be over before the first fault if stepping were as quick as it really is.
+  plan.slowest_step = run.period == 0ms ? random.scale(200us, 5ms) : random.scale(20us, 150us);
+}
+
+}  // namespace
+
+Plan draw_plan(Random& random) {
+  using enum Weather;
+  Plan plan;
+  plan.weather = random.pick({calm, gentle, gentle, gentle, rough, rough, rough, rough, rough, rough, rough, amnesia});
+  plan.workers = random.one_in(16) ? random.between(20u, 45u) : random.between(1u, 7u);
+  plan.workers_per_node = random.pick({1u, 1u, 2u, 4u});
+  plan.stores = random.pick({3u, 3u, 4u, 6u});
+  plan.coordinators = random.pick({1u, 2u, 2u, 3u});
+  plan.gateways = random.between(1u, 2u);
+  if (plan.weather >= rough && random.one_in(5)) plan.scarce_memory_bytes = random.between(400 * KiB, 4 * MiB);
+  plan.network.latency = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
+  plan.network.jitter = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
+  plan.network.node_bytes_per_s = plan.weather == calm ? 220e6 : random.pick({12.5e6, 220e6, 1e9});
+  plan.network.patience = random.between(1500ms, 5s);
+  draw_run(random, plan);
+  draw_scenario(random, plan);
+  plan.storm = 3s + plan.run.ticks * random.between(60ms, 150ms);
+  plan.mean_fault_gap = random.scale(200ms, 3s);
+  return plan;
+}
+
+Plan wide_plan(u32 workers) {
+  constexpr Tick kTicks = 100;
+  const auto radius = static_cast<i64>(44 * std::sqrt(workers));
+  const std::string settings =
+      fmt::format("ember_rate = 100\nember_reach = 64\n[[hotspot.spots]]\nrounds = 1\nkeys = [[0, {0}, {0}, {1}, 0]]\n",
+                  kSeam, radius);
+  Plan plan{.scenario = make_scenario("hotspot", 1, kTicks, settings),
+            .land = {kSeam - radius, kSeam - radius, 2 * radius, 2 * radius},
+            .run = {.expected_workers = workers, .ticks = kTicks, .repartition_every = 3s},
+            .workers = workers,
+            .workers_per_node = 4,
+            .stores = std::max(3u, workers / 4),
+            .network = {.latency = 1ms, .node_bytes_per_s = 220e6},
+            .clients = false};
+  return plan;
+}
+
+std::string describe(const Plan& plan) {
+  constexpr std::array kWeathers{"calm", "gentle", "rough", "amnesia"};
+  const CoordinatorOptions& run = plan.run;
+  return fmt::format(
+      "{} weather for {:.0f} ms; {} workers, {} stores, {} coordinators, {} gateways; {} ticks of {} at {} ms, "
+      "cutover {}, balance {}, repartition every {} ms, checkpoint every {} ms, scarce memory {}",
+      kWeathers[raw(plan.weather)], in_ms(plan.storm), plan.workers, plan.stores, plan.coordinators, plan.gateways,
+      run.ticks, plan.scenario.model, in_ms(run.period), run.cutover == CutoverMode::pause ? "pause" : "slices",
+      run.balance, in_ms(run.repartition_every), in_ms(run.checkpoint_every), plan.scarce_memory_bytes);
+}
+
+std::optional<std::string> draw_input(Random& random, const Plan& plan) {
+  if (plan.scenario.model == "hotspot")
+    return fmt::format(R"({{"spot": {{"rounds": 1, "keys": {}}}}})", draw_keys(random, plan.land, 0, 20));
+  if (plan.scenario.model != "burrows") return std::nullopt;
+  const Point at = draw_point(random, plan.land);
+  return fmt::format(R"({{"x": {}, "y": {}}})", at.x, at.y);
+}
+
+}  // namespace tickgrid::sim

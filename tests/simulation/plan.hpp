@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/roles.hpp"
+#include "world/network.hpp"
+
+namespace tickgrid::sim {
+
+/// How badly a run is treated, and so what may be demanded of it.
+enum class Weather : u8 {
+  calm,     ///< no faults: every tick must be on time
+  gentle,   ///< no fault that excuses a rollback
+  rough,    ///< anything, but for the loss of the last copy of an archive
+  amnesia,  ///< rough, and etcd goes back to an older state: the run may halt with an alarm
+};
+
+/// All that a seed decides before the run begins.
+struct Plan {
+  Weather weather = Weather::calm;
+  Scenario scenario;
+  /// Where the scenario's cells are, roughly.
+  Box land;
+  CoordinatorOptions run;
+
+  u32 workers = 1;
+  u32 workers_per_node = 1;
+  u32 stores = 3;
+  u32 coordinators = 2;
+  u32 gateways = 1;
+  /// 0: ample.
+  u64 scarce_memory_bytes = 0;
+  Duration slowest_step = 100us;
+  Network::Conditions network;
+
+  /// Faults strike until the storm ends.
+  Duration storm{};
+  Duration mean_fault_gap = 1s;
+  bool clients = true;
+};
+
+Plan draw_plan(Random& random);
+/// A calm run with one tile or two for each worker, in which the control plane is nearly all there is to measure.
+Plan wide_plan(u32 workers);
+std::string describe(const Plan& plan);
+
+/// A live input that suits the scenario's model; nothing if it takes none.
+std::optional<std::string> draw_input(Random& random, const Plan& plan);
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,66 @@
+#include "simulation.hpp"
+
+#include "checkers/promise.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr Duration kLookEvery = 500ms;
+/// Without faults, this long with no new tick means that the run is stuck. A scrub finds damage within about 30 s.
+constexpr Duration kPatience = 60s;
+constexpr Duration kLongestCalm = 600s;
+
+}  // namespace
+
+Simulation::Simulation(Plan plan, u64 seed, Timeline::Detail detail)
+    : plan_(std::move(plan)),
+      world_(seed, plan_.network, detail),
+      cluster_(world_, plan_),
+      referee_(world_, cluster_, plan_),
+      storm_(world_, cluster_, referee_, plan_) {
+  for (Post* post : cluster_.posts_of(Role::gateway)) clients_.emplace_back(world_, cluster_, referee_, plan_, *post);
+  world_.on_note = [this](Process& process, const Note& note) {
+    ++events_[note.event];
+    referee_.see_note(process, note);
+    storm_.see_note(process, note);
+  };
+  world_.timeline.trace("plan", "{}\n{}", describe(plan_), plan_.scenario.text);
+}
+
+void Simulation::run() {
+  Timeline& timeline = world_.timeline;
+  const auto pass = [&](Duration time) { timeline.run_until(timeline.now() + time, [] { return false; }); };
+  pass(plan_.storm - timeline.now());
+  timeline.trace("plan", "the storm is over");
+  cluster_.slowest_restart = 200ms;
+  for (Client& client : clients_) client.wind_down();
+
+  Duration progressed_at = timeline.now() + Storm::kLongestFault;
+  for (std::string owed = outstanding(); !owed.empty() && !referee_.alarmed(); owed = outstanding()) {
+    demand(timeline.now() < std::min(progressed_at + kPatience, plan_.storm + kLongestCalm), "progress", "{}", owed);
+    if (is_halted_for_memory()) cluster_.add_worker(true);
+    const Tick before = referee_.state().schedule().recorded();
+    pass(kLookEvery);
+    if (referee_.state().schedule().recorded() > before) progressed_at = std::max(progressed_at, timeline.now());
+  }
+  if (referee_.alarmed()) pass(Storm::kLongestFault);
+  referee_.conclude();
+}
+
+std::string Simulation::outstanding() {
+  const RunState& state = referee_.state();
+  if (state.saved_tick() != plan_.run.ticks - 1)
+    return fmt::format("the run stays at tick {}, with tick {} saved", state.schedule().recorded(), state.saved_tick());
+  for (const Client& client : clients_)
+    if (const std::string grievance = client.grievance(); !grievance.empty()) return "a client " + grievance;
+  return referee_.copies().all_repaired() ? "" : "a chunk stays short of a copy";
+}
+
+bool Simulation::is_halted_for_memory() {
+  const Post& post = *cluster_.posts_of(Role::gateway).front();
+  if (plan_.scarce_memory_bytes == 0 || post.gateway == nullptr) return false;
+  const Status status = post.gateway->overview().status;
+  return status.phase == RunPhase::halted && status.reason.find("memory") != std::string::npos;
+}
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "client.hpp"
+#include "storm.hpp"
+
+namespace tickgrid::sim {
+
+/// One run of a whole cluster: a storm of faults, then a calm in which it must finish, then the verdict.
+class Simulation {
+ public:
+  Simulation(Plan plan, u64 seed, Timeline::Detail detail);
+
+  /// Throws Broken if a checker objects, and Violation if a machine does.
+  void run();
+
+  /// How often each step of the protocol was taken.
+  const std::map<std::string_view, u64>& events() const { return events_; }
+
+  World& world() { return world_; }
+  Cluster& cluster() { return cluster_; }
+  const Referee& referee() const { return referee_; }
+
+ private:
+  /// What is still owed. Empty once the run is finished, saved, repaired and told to every client.
+  std::string outstanding();
+  bool is_halted_for_memory();
+
+  Plan plan_;
+  World world_;
+  Cluster cluster_;
+  Referee referee_;
+  Storm storm_;
+  std::deque<Client> clients_;
+  std::map<std::string_view, u64> events_;
+};
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,278 @@
+#include "storm.hpp"
+
+#include "base/hash.hpp"
+#include "protocol/store/files.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr u64 kAmbushGroups = 4;
+
+}  // namespace
+
+std::span<const Storm::Kind> Storm::kinds() {
+  using enum Weather;
+  static constexpr Kind kKinds[] = {
+      {"kill", gentle, &Storm::kill},
+      {"kill", gentle, &Storm::kill},
+      {"pause", gentle, &Storm::pause},
+      {"stall briefly", gentle, &Storm::stall_briefly},
+      {"break links", gentle, &Storm::break_links},
+      {"break links", gentle, &Storm::break_links},
+      {"cut off a coordinator", gentle, &Storm::cut_off_coordinator},
+      {"terminate a worker", gentle, &Storm::terminate_worker},
+      {"upset etcd", gentle, &Storm::upset_etcd},
+      {"stop etcd", gentle, &Storm::stop_etcd},
+      {"fail writes", gentle, &Storm::fail_writes},
+      {"slow a disk", gentle, &Storm::slow_disk},
+      {"damage a file", gentle, &Storm::damage_file},
+      {"swap a disk", gentle, &Storm::swap_disk},
+      {"partition", rough, &Storm::partition},
+      {"lose a node", rough, &Storm::lose_node},
+      {"lose all power", rough, &Storm::lose_all_power},
+      {"destroy a worker", rough, &Storm::destroy_worker},
+      {"destroy a store", rough, &Storm::destroy_store},
+      {"destroy a checkpoint", rough, &Storm::destroy_checkpoint},
+  };
+  return kKinds;
+}
+
+Storm::Storm(World& world, Cluster& cluster, Referee& referee, const Plan& plan)
+    : world_(world), random_(world.random), cluster_(cluster), referee_(referee), plan_(plan) {
+  if (plan.weather == Weather::calm) return;
+  while (chosen_.empty())
+    for (const Kind& kind : kinds())
+      if (kind.least_weather <= plan.weather && random_.one_in(3)) chosen_.push_back(kind);
+  if (random_.one_in(3)) ambush_ = random_.below(kAmbushGroups);
+  if (plan.weather == Weather::amnesia)
+    world.timeline.at(random_.between(0s, plan.storm / 2), [this] { turn_etcd_back(); });
+  cluster.slowest_restart = random_.scale(100ms, kLongestFault);
+  strike_next();
+}
+
+void Storm::strike_next() {
+  world_.timeline.after(random_.between(0s, 2 * plan_.mean_fault_gap), [this] {
+    if (!raging()) return;
+    const Kind& kind = random_.pick_from(chosen_);
+    world_.timeline.trace("FAULT", "{}", kind.name);
+    (this->*kind.strike)();
+    strike_next();
+  });
+}
+
+void Storm::see_note(Process& process, const Note& note) {
+  if (!raging() || hash_text(note.event) % kAmbushGroups != ambush_ || !random_.one_in(12)) return;
+  if (plan_.weather == Weather::gentle && process.name().starts_with("worker")) return;
+  world_.timeline.trace("FAULT", "ambush {}", process.name());
+  if (random_.one_in(2)) return process.kill();
+  world_.timeline.after(random_.between(0ms, 3ms),
+                        [this, &process] { random_.one_in(2) ? process.kill() : process.pause(any_length()); });
+}
+
+Post& Storm::any(Role role) {
+  const std::vector<Post*> posts = cluster_.posts_of(role);
+  return *random_.pick_from(posts);
+}
+
+Post& Storm::any_mortal() {
+  if (plan_.weather >= Weather::rough && random_.one_in(3)) return any(Role::worker);
+  return any(random_.pick({Role::coordinator, Role::coordinator, Role::store, Role::gateway}));
+}
+
+// ---- Processes and the network ----
+
+void Storm::kill() { any_mortal().process.kill(); }
+
+void Storm::pause() {
+  Process& process = any_mortal().process;
+  const Duration length = any_length();
+  world_.timeline.trace(process.name(), "is paused for {:.0f} ms", in_ms(length));
+  process.pause(length);
+}
+
+/// Stalls do not run into each other, so none lasts a second.
+void Storm::stall_briefly() {
+  Process& worker = any(Role::worker).process;
+  if (!worker.alive() || world_.timeline.now() < next_stall_at_) return;
+  const Duration length = random_.between(100ms, 990ms);
+  next_stall_at_ = world_.timeline.now() + length + 500ms;
+  world_.timeline.trace(worker.name(), "stalls for {:.0f} ms", in_ms(length));
+  random_.one_in(2) ? worker.pause(length) : world_.network.stall_links(worker.endpoint(), 2, length);
+}
+
+void Storm::break_links() {
+  const u64 one_in = random_.pick<u64>({1, 3, 10});
+  for (Post& post : cluster_.posts())
+    if (post.process.alive() && random_.one_in(2)) world_.network.break_links(post.process.endpoint(), one_in);
+}
+
+std::vector<NodeId> Storm::nodes() {
+  std::set<NodeId> nodes;
+  for (const Post& post : cluster_.posts()) nodes.insert(post.process.node());
+  return {nodes.begin(), nodes.end()};
+}
+
+void Storm::cut(std::span<const NodeId> from, std::span<const NodeId> to, bool both_ways) {
+  std::vector<std::pair<NodeId, NodeId>> cuts;
+  for (const NodeId a : from) {
+    for (const NodeId b : to) {
+      if (a == b) continue;
+      cuts.emplace_back(a, b);
+      if (both_ways) cuts.emplace_back(b, a);
+    }
+  }
+  const Duration length = any_length();
+  world_.timeline.trace("network", "{} {} {} for {:.0f} ms", fmt::join(from, ","), both_ways ? "<-x->" : "-x->",
+                        fmt::join(to, ","), in_ms(length));
+  for (const auto& [a, b] : cuts) world_.network.cut(a, b);
+  world_.timeline.after(length, [this, cuts] {
+    for (const auto& [a, b] : cuts) world_.network.heal(a, b);
+  });
+}
+
+void Storm::cut_off_coordinator() {
+  const std::array one{any(Role::coordinator).process.node()};
+  std::vector<NodeId> rest = random_.one_in(4) ? std::vector<NodeId>{} : nodes();
+  if (rest.empty() || random_.one_in(2)) rest.push_back(Etcd::kNode);
+  const bool both_ways = random_.one_in(2);
+  random_.one_in(2) ? cut(one, rest, both_ways) : cut(rest, one, both_ways);
+}
+
+void Storm::partition() {
+  std::array<std::vector<NodeId>, 3> sides;  // the third reaches both
+  std::vector<NodeId> all = nodes();
+  all.push_back(Etcd::kNode);
+  const u64 count = random_.pick<u64>({2, 3});
+  for (const NodeId node : all) sides[random_.below(count)].push_back(node);
+  if (random_.one_in(3)) sides = {std::vector{random_.pick_from(all)}, random_.one_in(2) ? all : sides[1], {}};
+  const bool both_ways = random_.one_in(2);
+  random_.one_in(2) ? cut(sides[0], sides[1], both_ways) : cut(sides[1], sides[0], both_ways);
+}
+
+void Storm::cut_power(Post& post) {
+  post.process.kill(false);
+  if (post.drive) post.drive->lose_power();
+}
+
+void Storm::lose_node() {
+  const NodeId node = any(Role::worker).process.node();
+  for (Post& post : cluster_.posts())
+    if (post.process.node() == node) cut_power(post);
+}
+
+void Storm::lose_all_power() {
+  for (Post& post : cluster_.posts()) cut_power(post);
+}
+
+void Storm::terminate_worker() {
+  const std::vector<Post*> workers = cluster_.staying_workers();
+  Post& worker = *random_.pick_from(workers);
+  if (workers.size() < 2) return cluster_.add_worker(false);
+  // One that has not heard of a leader yet exits at once, though a leader may just have counted on it.
+  if (plan_.weather == Weather::gentle && referee_.highest_published() < 0) return;
+  worker.leaving = true;
+  worker.process.deliver(Terminate{});
+}
+
+void Storm::destroy_worker() {
+  const std::vector<Post*> workers = cluster_.staying_workers();
+  if (workers.size() < 2) cluster_.add_worker(false);
+  Post& worker = *random_.pick_from(workers);
+  worker.retired = true;
+  cut_power(worker);
+}
+
+// ---- etcd ----
+
+void Storm::upset_etcd() {
+  ++world_.etcd.moods;
+  world_.etcd.slowest_answer = random_.scale(2ms, 200ms);
+  world_.timeline.after(any_length(), [this] {
+    if (--world_.etcd.moods == 0) world_.etcd.slowest_answer = 4ms;
+  });
+}
+
+void Storm::stop_etcd() {
+  ++world_.etcd.outages;
+  world_.timeline.after(any_length(), [this] { --world_.etcd.outages; });
+}
+
+void Storm::turn_etcd_back() {
+  world_.timeline.after(any_length(), [this, contents = world_.etcd.contents(), log = referee_.remember()] {
+    world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
+    if (random_.one_in(2)) lose_all_power();
+    world_.etcd.turn_back(contents);
+    referee_.turn_back(log);
+  });
+}
+
+// ---- Disks ----
+
+void Storm::fail_writes() {
+  Drive& drive = *any(Role::store).drive;
+  drive.health = random_.pick({Drive::Health::full, Drive::Health::failing_fsync});
+  world_.timeline.after(any_length(), [&drive] { drive.health = Drive::Health::good; });
+}
+
+void Storm::slow_disk() {
+  Drive& drive = *any(Role::store).drive;
+  drive.slowest_request = random_.scale(100ms, 3s);
+  world_.timeline.after(any_length(), [&drive] { drive.slowest_request = 5ms; });
+}
+
+void Storm::damage_file() {
+  Post& store = any(Role::store);
+  Drive::Files files = store.drive->durable();
+  if (files.empty()) return;
+  auto& [name, bytes] = random_.pick_from(files);
+  if (bytes.empty()) return;
+  std::string text(bytes.text());
+  const std::size_t at = random_.below(random_.one_in(4) ? std::min(text.size(), kChunkHeaderBytes) : text.size());
+  if (random_.one_in(2))
+    text.resize(at);
+  else
+    text[at] = static_cast<char>(text[at] ^ 1 << random_.below(8));
+  bytes = Bytes::copy_of(text);
+  if (!referee_.copies().can_spare(StoreId{store.id}, files)) return;
+  world_.timeline.trace(store.process.name(), "has {} damaged", name);
+  store.drive->overwrite(std::move(files));
+}
+
+/// The store comes back with an empty disk, or with the one that it has now.
+void Storm::swap_disk() {
+  Post& store = any(Role::store);
+  world_.timeline.after(any_length(),
+                        [this, &store, older = random_.one_in(2) ? Drive::Files{} : store.drive->durable()] {
+                          if (store.retired) return;
+                          cut_power(store);
+                          if (!referee_.copies().can_spare(StoreId{store.id}, older)) return;
+                          world_.timeline.trace(store.process.name(), "gets a disk with {} files", older.size());
+                          store.drive->overwrite(older);
+                        });
+}
+
+void Storm::destroy_store() {
+  Post& store = any(Role::store);
+  cut_power(store);
+  if (cluster_.posts_of(Role::store).size() <= kQuorum || !referee_.copies().can_spare(StoreId{store.id}, {})) return;
+  world_.timeline.trace(store.process.name(), "is gone for good");
+  store.retired = true;
+  store.drive->overwrite({});
+}
+
+/// More than the design promises to survive. The run must still find its way, from an older tick or from the start.
+void Storm::destroy_checkpoint() {
+  const std::optional<Manifest>& saved = referee_.state().books().saved;
+  if (!saved || saved->tick == plan_.run.ticks - 1 || !random_.one_in(3)) return;
+  const std::string file = chunk_file_name(key_of(random_.pick_from(saved->chunks).ref));
+  world_.timeline.trace("stores", "all lose {}", file);
+  referee_.checkpoint_destroyed = true;
+  referee_.copies().write_off(file);
+  for (Post* store : cluster_.posts_of(Role::store)) {
+    Drive::Files files = store->drive->durable();
+    files.erase(file);
+    store->drive->overwrite(std::move(files));
+  }
+}
+
+}  // namespace tickgrid::sim

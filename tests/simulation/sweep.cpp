@@ -1,0 +1,105 @@
+#include "sweep.hpp"
+
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <sstream>
+
+#include "checkers/promise.hpp"
+#include "simulation.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr rlim_t kMostCpuSeconds = 300;
+
+/// The first line says what went wrong, or is empty. Each of the rest is an event and its count.
+std::string run_seed(u64 seed, Timeline::Detail detail) {
+  Random random(seed);
+  Plan plan = draw_plan(random);
+  Simulation simulation(std::move(plan), random.next(), detail);
+  std::string report;
+  try {
+    simulation.run();
+  } catch (const Broken& broken) {
+    report = broken.what();
+  } catch (const std::exception& error) {
+    report = fmt::format("invariant: {}", error.what());
+  }
+  report += '\n';
+  for (const auto& [event, count] : simulation.events()) report += fmt::format("{} {}\n", event, count);
+  return report;
+}
+
+struct Child {
+  u64 seed = 0;
+  int pipe = -1;
+};
+
+std::pair<pid_t, Child> spawn(u64 seed) {
+  std::array<int, 2> ends{};
+  std::fflush(stdout);
+  ensure(pipe(ends.data()) == 0, "cannot make a pipe");
+  const pid_t pid = fork();
+  ensure(pid >= 0, "cannot fork");
+  if (pid == 0) {
+    const rlimit limit{kMostCpuSeconds, kMostCpuSeconds};
+    setrlimit(RLIMIT_CPU, &limit);
+    const std::string report = run_seed(seed, Timeline::Detail::none);  // far less than a pipe holds
+    std::exit(write(ends[1], report.data(), report.size()) == std::ssize(report) ? 0 : 1);
+  }
+  close(ends[1]);
+  return {pid, {seed, ends[0]}};
+}
+
+std::string read_report(const Child& child, int status) {
+  std::string report(64 * KiB, '\0');
+  report.resize(static_cast<std::size_t>(std::max<ssize_t>(read(child.pipe, report.data(), report.size()), 0)));
+  close(child.pipe);
+  if (WIFSIGNALED(status)) return fmt::format("crash: {}\n", strsignal(WTERMSIG(status)));
+  return WEXITSTATUS(status) == 0 ? report : "crash: see above\n";
+}
+
+struct Reach {
+  u64 seeds = 0;
+  u64 times = 0;
+};
+
+}  // namespace
+
+bool run_sweep(const Sweep& sweep, std::string_view program) {
+  std::map<pid_t, Child> children;
+  std::map<std::string, Reach> reached;
+  u64 begun = 0;
+  u64 failures = 0;
+  while (true) {
+    while (children.size() < sweep.jobs && begun < sweep.seeds && failures < sweep.most_failures)
+      children.insert(spawn(sweep.first_seed + begun++));
+    if (children.empty()) break;
+    int status = 0;
+    const Child child = children.extract(wait(&status)).mapped();
+    std::istringstream report(read_report(child, status));
+    std::string line;
+    if (std::getline(report, line); !line.empty()) {
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}\n", child.seed, line, program);
+      ++failures;
+    }
+    for (u64 times = 0; report >> line >> times;)
+      reached[line] = {reached[line].seeds + 1, reached[line].times + times};
+  }
+  fmt::print("{:<28}{:>8}{:>12}\n", "event", "seeds", "times");
+  for (const auto& [event, reach] : reached) fmt::print("{:<28}{:>8}{:>12}\n", event, reach.seeds, reach.times);
+  fmt::print("{} of {} seeds failed\n", failures, begun);
+  return failures == 0;
+}
+
+bool replay(u64 seed, Timeline::Detail detail) {
+  const std::string report = run_seed(seed, detail);
+  const std::string failure = report.substr(0, report.find('\n'));
+  fmt::print("seed {} {}\n", seed, failure.empty() ? "passed" : "FAILED: " + failure);
+  return failure.empty();
+}
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "protocol/messages.hpp"
+
+namespace tickgrid::sim {
+
+/// For transcripts: a value's type and members, as in `Receipt{1 17 3}`. Long lists are cut short.
+std::string describe(const Message& message);
+std::string describe(const Entry& entry);
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,133 @@
+#include "world/network.hpp"
+
+namespace tickgrid::sim {
+
+struct Link {
+  struct Packet {
+    Duration arrival;
+    EncodedMessage message;
+  };
+
+  std::weak_ptr<Endpoint> sender;
+  Address from;
+  NodeId from_node = 0;
+  Address to;
+  Lane lane = Lane::control;
+  /// The life of the peer that it is connected to, if it is.
+  std::shared_ptr<Endpoint> receiver;
+  std::deque<Packet> packets;
+  bool pumping = false;
+  Duration stalled_until{};
+  Duration broken_at = -1s;
+};
+
+namespace {
+
+constexpr u64 kFramingBytes = 16;
+constexpr Duration kRedialEvery = 100ms;
+constexpr Duration kRetransmitEvery = 40ms;
+
+u64 wire_bytes(const EncodedMessage& message) { return kFramingBytes + message.head.size() + message.body.size(); }
+
+void count(Traffic& traffic, const EncodedMessage& message) {
+  ++traffic.messages;
+  traffic.bytes += wire_bytes(message);
+}
+
+void hand_over(const Link& link, Endpoint& receiver, EncodedMessage encoded) {
+  if (!receiver.open) return;
+  count(receiver.received[raw(link.lane)], encoded);
+  std::optional<Message> message = decode_message(encoded.head, std::move(encoded.body));
+  ensure(message.has_value(), "a message does not survive the codec");
+  receiver.deliver(Received{link.from, std::move(*message)});
+}
+
+}  // namespace
+
+std::shared_ptr<Endpoint> Network::open(Address address, NodeId node, std::function<void(Event)> deliver) {
+  return listeners_[address] = std::make_shared<Endpoint>(Endpoint{address, node, std::move(deliver)});
+}
+
+void Network::close(Endpoint& endpoint, bool reset) {
+  endpoint.open = false;
+  for (const auto& [peer, link] : std::exchange(endpoint.links, {}))
+    link->packets.resize(random_.below(link->packets.size() + 1));
+  for (const std::weak_ptr<Link>& each : std::exchange(links_to_[endpoint.address], {})) {
+    const auto link = each.lock();
+    if (link && reset && link->receiver.get() == &endpoint && !is_cut(endpoint.node, link->from_node)) break_link(link);
+  }
+  listeners_.erase(Address(endpoint.address));
+}
+
+void Network::send(const std::shared_ptr<Endpoint>& from, Send send) {
+  std::shared_ptr<Link>& link = from->links[{send.to, send.lane}];
+  if (!link) link = std::make_shared<Link>(Link{from, from->address, from->node, send.to, send.lane});
+  EncodedMessage encoded = encode_message(std::move(send.message));
+  count(from->sent[raw(send.lane)], encoded);
+
+  const auto listener = listeners_.find(send.to);
+  const NodeId to_node = listener == listeners_.end() ? from->node : listener->second->node;
+  const Duration arrival = arrival_time(from->node, to_node, wire_bytes(encoded));
+  link->packets.push_back({std::max(arrival, link->broken_at + kRedialEvery), std::move(encoded)});
+  if (!link->pumping) pump_at(link->packets.front().arrival, link);
+}
+
+void Network::break_links(Endpoint& from, u64 one_in) {
+  for (const auto& [peer, link] : from.links)
+    if (random_.one_in(one_in)) break_link(link);
+}
+
+void Network::stall_links(Endpoint& from, u64 one_in, Duration length) {
+  for (const auto& [peer, link] : from.links)
+    if (random_.one_in(one_in)) link->stalled_until = std::max(link->stalled_until, timeline_.now() + length);
+}
+
+Duration Network::arrival_time(NodeId from, NodeId to, u64 bytes) {
+  if (from == to) return timeline_.now() + random_.between(10us, 50us);
+  Duration& free_at = uplink_free_at_[from];
+  free_at = std::max(free_at, timeline_.now()) +
+            Duration(static_cast<i64>(1e9 * static_cast<double>(bytes) / conditions_.node_bytes_per_s));
+  return free_at + conditions_.latency + random_.between(0ns, conditions_.jitter);
+}
+
+void Network::pump_at(Duration when, const std::shared_ptr<Link>& link) {
+  link->pumping = true;
+  timeline_.at(when, [this, link] {
+    link->pumping = false;
+    pump(link);
+  });
+}
+
+void Network::pump(const std::shared_ptr<Link>& link) {
+  const Duration now = timeline_.now();
+  while (!link->packets.empty()) {
+    const Duration due = std::max(link->packets.front().arrival, link->stalled_until);
+    if (due > now) return pump_at(due, link);
+    if (const auto listener = listeners_.find(link->to); !link->receiver && listener != listeners_.end()) {
+      link->receiver = listener->second;
+      links_to_[link->to].push_back(link);
+    }
+    if (link->receiver && is_cut(link->from_node, link->receiver->node))
+      return now - due > conditions_.patience ? break_link(link) : pump_at(now + kRetransmitEvery, link);
+    if (!link->receiver || !link->receiver->open) return break_link(link);
+    hand_over(*link, *link->receiver, std::move(link->packets.front().message));
+    link->packets.pop_front();
+  }
+}
+
+void Network::break_link(const std::shared_ptr<Link>& link) {
+  auto lost = std::exchange(link->packets, {});
+  const auto receiver = std::exchange(link->receiver, nullptr);
+  // What had reached the peer's socket may yet be read, even after what the next connection brings.
+  if (receiver && !is_cut(link->from_node, receiver->node) && random_.one_in(3)) {
+    lost.resize(random_.below(lost.size() + 1));
+    timeline_.after(random_.scale(1ms, 3s), [link, receiver, lost] {
+      for (const Link::Packet& packet : lost) hand_over(*link, *receiver, packet.message);
+    });
+  }
+  link->broken_at = timeline_.now();
+  if (const auto sender = link->sender.lock(); sender && sender->open)
+    sender->deliver(LinkBroken{link->to, link->lane});
+}
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <unordered_map>
+
+#include "protocol/codec.hpp"
+#include "protocol/machine.hpp"
+#include "world/random.hpp"
+#include "world/timeline.hpp"
+
+namespace tickgrid::sim {
+
+/// A simulated computer. "Machine" is taken: it means a role's state machine.
+using NodeId = u32;
+
+struct Traffic {
+  u64 messages = 0;
+  u64 bytes = 0;
+};
+
+struct Link;
+
+/// One life of one process, as the network sees it.
+struct Endpoint {
+  Address address;
+  NodeId node = 0;
+  std::function<void(Event)> deliver;
+  bool open = true;
+  std::map<std::pair<Address, Lane>, std::shared_ptr<Link>> links;
+  /// By lane.
+  std::array<Traffic, 3> sent;
+  std::array<Traffic, 3> received;
+};
+
+/// Ordered links between nodes, which carry messages through the real codec. All that a node sends to others passes
+/// one queue, at the node's bandwidth.
+class Network {
+ public:
+  struct Conditions {
+    Duration latency = 100us;
+    Duration jitter = 100us;
+    double node_bytes_per_s = 1e9;
+    /// How long a link that cannot deliver waits before it counts as broken.
+    Duration patience = 2s;
+  };
+
+  Network(Timeline& timeline, Random& random, Conditions conditions)
+      : timeline_(timeline), random_(random), conditions_(conditions) {}
+
+  std::shared_ptr<Endpoint> open(Address address, NodeId node, std::function<void(Event)> deliver);
+  /// With `reset`, the peers' links to it break at once. Without, as in a power cut, only when they are next used.
+  void close(Endpoint& endpoint, bool reset);
+  void send(const std::shared_ptr<Endpoint>& from, Send send);
+
+  /// Until it is healed as often, nothing passes from the one node to the other.
+  void cut(NodeId from, NodeId to) { cuts_.insert({from, to}); }
+  void heal(NodeId from, NodeId to) { cuts_.erase(cuts_.find({from, to})); }
+  bool is_cut(NodeId from, NodeId to) const { return cuts_.contains({from, to}); }
+
+  /// Each of these strikes one in `one_in` of the endpoint's links.
+  void break_links(Endpoint& from, u64 one_in);
+  void stall_links(Endpoint& from, u64 one_in, Duration length);
+
+ private:
+  Duration arrival_time(NodeId from, NodeId to, u64 bytes);
+  void pump_at(Duration when, const std::shared_ptr<Link>& link);
+  void pump(const std::shared_ptr<Link>& link);
+  void break_link(const std::shared_ptr<Link>& link);
+
+  Timeline& timeline_;
+  Random& random_;
+  Conditions conditions_;
+  std::unordered_map<Address, std::shared_ptr<Endpoint>> listeners_;
+  std::map<Address, std::vector<std::weak_ptr<Link>>> links_to_;
+  std::multiset<std::pair<NodeId, NodeId>> cuts_;
+  std::unordered_map<NodeId, Duration> uplink_free_at_;
+};
+
+}  // namespace tickgrid::sim

@@ -1,0 +1,110 @@
+#include "world/process.hpp"
+
+#include "world/describe.hpp"
+
+namespace tickgrid::sim {
+
+void Process::start(Address address, std::unique_ptr<Machine> machine) {
+  world_.timeline.trace(name_, "starts at {}", address);
+  machine_ = std::move(machine);
+  endpoint_ = world_.network.open(std::move(address), node_, [this](Event event) { deliver(std::move(event)); });
+  origin_ = Instant(world_.random.scale(1ms, 24h * 400) - world_.timeline.now());
+  rate_ = 1 + world_.random.between(-500, 500) * 1e-6;
+  busy_until_ = world_.timeline.now();
+  wake_at(busy_until_);
+}
+
+void Process::kill(bool reset) {
+  if (alive()) end(reset, false);
+}
+
+void Process::pause(Duration length) { busy_until_ = std::max(busy_until_, world_.timeline.now() + length); }
+
+void Process::deliver(Event event) {
+  if (!alive()) return;
+  inbox_.emplace_back(std::move(event));
+  wake_at(world_.timeline.now());
+}
+
+void Process::post(std::function<void(Instant)> call) {
+  if (!alive()) return;
+  inbox_.emplace_back(std::move(call));
+  wake_at(world_.timeline.now());
+}
+
+Instant Process::stopwatch() {
+  busy_until_ = std::max(busy_until_, world_.timeline.now()) + world_.random.between(slowest_step / 2, slowest_step);
+  return clock_at(busy_until_);
+}
+
+Instant Process::clock_at(Duration time) const {
+  return origin_ + Duration(static_cast<i64>(static_cast<double>(time.count()) * rate_));
+}
+
+void Process::wake_at(Duration when) {
+  when = std::max(when, busy_until_);
+  if (when >= wake_at_) return;
+  wake_at_ = when;
+  world_.timeline.at(when, [this, when] {
+    if (wake_at_ != when) return;
+    wake_at_ = Duration::max();
+    if (busy_until_ > when) return wake_at(busy_until_);
+    run();
+  });
+}
+
+void Process::run() {
+  const Duration time = world_.timeline.now();
+  const Instant now = clock_at(time);
+  Instant next;
+  try {
+    for (auto& item : std::exchange(inbox_, {}))
+      std::visit(Overloaded{[&](Event& event) { machine_->handle(now, std::move(event)); },
+                            [&](std::function<void(Instant)>& call) { call(now); }},
+                 item);
+    next = machine_->advance(now);
+  } catch (const std::exception& error) {
+    throw Violation(fmt::format("{} threw: {}", name_, error.what()));
+  }
+  busy_until_ = std::max(busy_until_, time) + world_.random.between(10us, 40us);
+  const auto life = endpoint_;
+  carry_out(machine_->take_effects());
+  if (!life->open) return;
+  after_advance();
+  if (next == kNever) return;
+  const Duration wait = next <= now ? 0ns : std::min<Duration>(next - now, 1h);
+  wake_at(time + Duration(static_cast<i64>(static_cast<double>(wait.count()) / rate_)) + 1us);
+}
+
+void Process::carry_out(Effects effects) {
+  const auto life = endpoint_;
+  const auto reply = [life](auto result) {
+    if (life->open) life->deliver(std::move(result));
+  };
+  for (const Note& note : effects.notes) {
+    world_.timeline.trace(name_, "{}: {}", note.event, note.text);
+    world_.on_note(*this, note);
+    if (!life->open) return;
+  }
+  for (Send& send : effects.sends) {
+    if (world_.timeline.traces(Timeline::Detail::messages))
+      world_.timeline.trace(name_, "  -> {} {}", send.to, describe(send.message));
+    world_.on_send(*this, send);
+    world_.network.send(life, std::move(send));
+  }
+  for (Transaction& transaction : effects.transactions) world_.etcd.submit(node_, std::move(transaction), reply);
+  for (DiskRequest& request : effects.disk_requests) drive_->submit(std::move(request), reply);
+  if (effects.exit) end(true, true);
+}
+
+void Process::end(bool reset, bool finished) {
+  world_.timeline.trace(name_, "{}", finished ? "exits" : "dies");
+  machine_.reset();
+  inbox_.clear();
+  wake_at_ = Duration::max();
+  world_.network.close(*endpoint_, reset);
+  if (drive_) drive_->interrupt();
+  on_end(finished);
+}
+
+}  // namespace tickgrid::sim

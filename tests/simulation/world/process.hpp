@@ -1,0 +1,75 @@
+#pragma once
+
+#include "world/drive.hpp"
+#include "world/etcd.hpp"
+
+namespace tickgrid::sim {
+
+class Process;
+
+/// All that processes share, and the taps through which they are watched.
+struct World {
+  World(u64 seed, Network::Conditions conditions, Timeline::Detail detail)
+      : random(seed), timeline(detail), network(timeline, random, conditions), etcd(timeline, random, network) {}
+
+  Random random;
+  Timeline timeline;
+  Network network;
+  Etcd etcd;
+
+  std::function<void(Process&, const Send&)> on_send = [](Process&, const Send&) {};
+  /// Comes before the effects that came with the note, so that a process killed here takes them with it.
+  std::function<void(Process&, const Note&)> on_note = [](Process&, const Note&) {};
+};
+
+/// The simulator's host: it runs one life after another of a state machine, each with a clock of its own.
+class Process {
+ public:
+  Process(World& world, std::string name, NodeId node, Drive* drive = nullptr)
+      : world_(world), name_(std::move(name)), node_(node), drive_(drive) {}
+
+  void start(Address address, std::unique_ptr<Machine> machine);
+  /// With `reset`, its peers hear that their links are closed.
+  void kill(bool reset = true);
+  void pause(Duration length);
+  void deliver(Event event);
+  /// Calls into the machine from its own loop, as a gateway's HTTP threads do. It is dropped if the process dies first.
+  void post(std::function<void(Instant)> call);
+
+  /// The process's clock, after some work: reading it takes time, which is how stepping a tile does.
+  Instant stopwatch();
+
+  const std::string& name() const { return name_; }
+  NodeId node() const { return node_; }
+  bool alive() const { return machine_ != nullptr; }
+  /// Of the present life, or of the last.
+  Endpoint& endpoint() { return *endpoint_; }
+
+  /// The most time that passes between two readings of the stopwatch.
+  Duration slowest_step = 100us;
+  std::function<void()> after_advance = [] {};
+  /// The life has ended, by Effects::exit if `finished`.
+  std::function<void(bool finished)> on_end = [](bool) {};
+
+ private:
+  Instant clock_at(Duration time) const;
+  void wake_at(Duration when);
+  void run();
+  void carry_out(Effects effects);
+  void end(bool reset, bool finished);
+
+  World& world_;
+  std::string name_;
+  NodeId node_;
+  Drive* drive_;
+
+  std::unique_ptr<Machine> machine_;
+  std::shared_ptr<Endpoint> endpoint_;
+  std::deque<std::variant<Event, std::function<void(Instant)>>> inbox_;
+  Instant origin_;
+  double rate_ = 1;
+  Duration busy_until_{};
+  Duration wake_at_ = Duration::max();
+};
+
+}  // namespace tickgrid::sim
