@@ -65,7 +65,7 @@ void BulkWindow::end_round(Instant now) {
     const double fit = in_ms(base + kTargetQueueing) / in_ms(round_best_);
     window_bytes_ = static_cast<u64>(static_cast<double>(window_bytes_) * std::clamp(fit, 0.5, 0.85));
   } else if (round_peak_bytes_ >= window_bytes_ / 2) {
-    window_bytes_ += queueing < kTargetQueueing / 2 ? window_bytes_ / 2 : kLeastBytes / 4;
+    window_bytes_ += queueing < kTargetQueueing / 2 ? window_bytes_ / 4 : kLeastBytes / 4;
   }
   window_bytes_ = std::max(window_bytes_, kLeastBytes);
   round_began_ = now;

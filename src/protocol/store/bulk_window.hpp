@@ -19,6 +19,7 @@ class BulkWindow {
 
   /// How many bytes to send in the next part; 0 if the window, or `cap_bytes` if that is less, is full.
   u64 next_part_bytes(u64 cap_bytes) const;
+  bool idle() const { return flights_.empty(); }
 
   /// The part of `chunk` that ends at offset `end` has been sent, or asked for.
   void sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes);
@@ -42,7 +43,7 @@ class BulkWindow {
 
   std::deque<Flight> flights_;
   u64 flying_bytes_ = 0;
-  u64 window_bytes_ = 2 * kLeastBytes;
+  u64 window_bytes_ = kLeastBytes;
 
   /// A round ends when a part that was sent in it has arrived. Its best trip is free of most jitter.
   Instant round_began_ = Instant::min();

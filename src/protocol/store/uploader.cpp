@@ -121,8 +121,8 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
                    ChunkPart{upload.name, size, upload.hash, copy.sent, upload.bytes.slice(copy.sent, length)});
       copy.sent += length;
       copy.finished = copy.sent == size;
+      if (route.window.idle()) route.timeout_at = now + kSilence;
       route.window.sent(now, upload.name, copy.sent, length);
-      route.timeout_at = std::min(route.timeout_at, now + kSilence);
     }
   }
 }

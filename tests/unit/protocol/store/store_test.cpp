@@ -1,0 +1,178 @@
+#include "protocol/store/store.hpp"
+
+#include "fixtures.hpp"
+
+namespace tickgrid::store_test {
+namespace {
+
+/// Store 0, on a disk that does nothing until it is told to.
+class StoreTest : public testing::Test {
+ protected:
+  void start() {
+    StoreOptions options{kStores[0], Incarnation{1}, {"leader"}};
+    for (const auto& [name, bytes] : files) options.files.push_back(name);
+    store_ = make_store(options);
+    advance();
+  }
+
+  Lines receive(const Address& from, Message message) {
+    store_->handle(now_, Received{from, std::move(message)});
+    return advance();
+  }
+
+  Lines work_disk() {
+    Lines lines;
+    while (!requests_.empty()) {
+      for (const DiskRequest& request : std::exchange(requests_, {})) store_->handle(now_, perform(request));
+      std::ranges::copy(advance(), std::back_inserter(lines));
+    }
+    return lines;
+  }
+
+  Lines wait(Duration length) {
+    Lines lines;
+    for (const Instant end = now_ + length; now_ < end;) {
+      now_ += kBeatEvery;
+      std::ranges::copy(advance(), std::back_inserter(lines));
+      std::ranges::copy(work_disk(), std::back_inserter(lines));
+    }
+    return lines;
+  }
+
+  std::map<std::string, Bytes> files;
+  std::string write_error;
+  std::optional<StoreBeat> beat;
+
+ private:
+  Lines advance() {
+    store_->advance(now_);
+    const Effects effects = store_->take_effects();
+    std::ranges::copy(effects.disk_requests, std::back_inserter(requests_));
+    for (const Send& send : effects.sends)
+      if (const auto* sent = std::get_if<StoreBeat>(&send.message)) beat = *sent;
+    return transcript(effects.sends);
+  }
+
+  DiskResult perform(const DiskRequest& request) {
+    using enum DiskRequest::Kind;
+    if (request.kind == remove) files.erase(request.file);
+    if (request.kind == write && write_error.empty()) files[request.file] = request.bytes;
+    if (request.kind != read) return {request.id, request.kind == write ? write_error : ""};
+    if (!files.contains(request.file)) return {request.id, "no such file", true};
+    return {request.id, "", false, files[request.file]};
+  }
+
+  Instant now_{1h};
+  std::unique_ptr<Machine> store_;
+  std::vector<DiskRequest> requests_;
+};
+
+TEST_F(StoreTest, SaysSyncedOnlyOnceTheDiskHas) {
+  const Chunk chunk("0123456789");
+  start();
+  EXPECT_EQ(receive("w", chunk.part(0, 4)), Lines{"w: receiving 4"});
+  EXPECT_EQ(receive("w", chunk.part(2, 10)), Lines{"w: receiving 10"});
+  EXPECT_EQ(receive("w", chunk.part(10, 10)), Lines{"w: receiving 10"});
+  EXPECT_EQ(work_disk(), Lines{"w: synced 10"});
+  EXPECT_EQ(receive("w", chunk.part(10, 10)), Lines{"w: synced 10"});
+  EXPECT_EQ(files.at(chunk.file_name()).text(), chunk.file().text());
+}
+
+TEST_F(StoreTest, RefusesAGapAWrongHashAndTheRestOfAnAbandonedUpload) {
+  Chunk chunk("0123456789");
+  start();
+  EXPECT_EQ(receive("w", chunk.part(4, 10)), Lines{"w: failed 0"});
+  receive("w", chunk.part(0, 4));
+  wait(10s);
+  EXPECT_EQ(receive("w", chunk.part(4, 10)), Lines{"w: failed 0"});
+  ++chunk.ref.hash;
+  EXPECT_EQ(receive("w", chunk.whole()), (Lines{"w: receiving 10", "w: failed 0"}));
+  work_disk();
+  EXPECT_TRUE(files.empty());
+}
+
+TEST_F(StoreTest, DoesNotVouchForAFileThatItMerelyFound) {
+  const Chunk chunk("0123456789");
+  files[chunk.file_name()] = chunk.file();  // perhaps only in the page cache
+  start();
+  work_disk();
+  EXPECT_EQ(receive("w", chunk.whole()), Lines{"w: receiving 10"});
+  EXPECT_EQ(work_disk(), Lines{"w: synced 10"});
+}
+
+TEST_F(StoreTest, ReportsAFailedWriteUntilAProbeWorks) {
+  start();
+  write_error = "no space left on device";
+  receive("w", Chunk("0123456789").whole());
+  EXPECT_EQ(work_disk(), Lines{"w: failed 10"});
+  wait(3s);
+  EXPECT_EQ(beat->trouble, "no space left on device");
+  write_error.clear();
+  wait(2s);
+  EXPECT_EQ(beat->trouble, "");
+  EXPECT_TRUE(files.empty());
+}
+
+TEST_F(StoreTest, WithholdsAcknowledgementsWhileTheDiskLags) {
+  const Chunk small("0123456789");
+  start();
+  receive("w", Chunk(std::string(65 * MiB, 'x'), 8).whole());
+  EXPECT_EQ(receive("v", small.part(0, 4)), Lines{});
+  EXPECT_THAT(work_disk(), testing::Contains("v: receiving 4"));
+}
+
+TEST_F(StoreTest, ServesSoundChunksAndDeniesDamagedOnes) {
+  const Chunk sound("0123456789", 1);
+  const Chunk cut("0123456789", 2);
+  files = {{sound.file_name(), sound.file()}, {cut.file_name(), cut.file().slice(0, 50)}};
+  start();
+  receive("a", ChunkRequest{sound.ref.name, sound.ref.hash, 4, 100});
+  receive("b", ChunkRequest{cut.ref.name, cut.ref.hash, 0, 2});
+  EXPECT_THAT(work_disk(), testing::UnorderedElementsAre("a: part 4+6", "b: missing"));
+  EXPECT_EQ(receive("c", ChunkRequest{sound.ref.name, sound.ref.hash + 1, 0, 2}), Lines{"c: missing"});
+}
+
+TEST_F(StoreTest, PrunesOnlyDeadCheckpointsAndIgnoresAnOlderKeep) {
+  const Chunk dead("a", 1), live("b", 2), under_way("c", 5), archive("d", 1, ChunkName::Kind::archive);
+  for (const Chunk* chunk : {&dead, &live, &under_way, &archive}) files[chunk->file_name()] = chunk->file();
+  start();
+  receive("leader", Keep{.version = LogIndex{9}, .dead_before = LogIndex{5}, .live = {LogIndex{2}}});
+  receive("deposed", Keep{.version = LogIndex{8}, .dead_before = LogIndex{8}});
+  wait(1s);
+  EXPECT_THAT(files, testing::UnorderedElementsAre(testing::Key(live.file_name()), testing::Key(under_way.file_name()),
+                                                   testing::Key(archive.file_name())));
+}
+
+TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
+  Chunk chunk("0123456789");
+  chunk.ref.stores.pop_back();
+  start();
+  receive("leader", Keep{.version = LogIndex{9}, .chunks = {chunk.ref}, .stores = kStores});
+  EXPECT_EQ(wait(1s), Lines{});
+  EXPECT_EQ(beat->missing_chunks, 1u);
+  EXPECT_EQ(wait(1500ms), Lines{"s1: request 0+10"});
+  receive("s1", chunk.whole());
+  wait(1s);
+  EXPECT_EQ(beat->missing_chunks, 0u);
+
+  files[chunk.file_name()] = chunk.file().slice(0, 55);
+  EXPECT_THAT(wait(40s), testing::Contains("s1: request 0+10")) << "a scrub finds rot that nobody reads";
+}
+
+TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
+  files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
+  start();
+  EXPECT_FALSE(beat);
+  work_disk();
+  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
+
+  receive("leader", Witness{{LogIndex{7}, 77}, true});
+  receive("deposed", Witness{{LogIndex{6}, 66}, true});
+  EXPECT_EQ(beat->witnessed.index, LogIndex{5});
+  work_disk();
+  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{7}, 77}));
+  EXPECT_EQ(parse_witness_file(files.at(std::string(kWitnessFile)).span()), beat->witnessed);
+}
+
+}  // namespace
+}  // namespace tickgrid::store_test

@@ -1,0 +1,103 @@
+#include "fixtures.hpp"
+#include "protocol/store/fetcher.hpp"
+
+namespace tickgrid::store_test {
+namespace {
+
+using enum ChunkAck::State;
+
+class UploaderTest : public testing::Test {
+ protected:
+  Lines after(Duration wait, bool yield = false) {
+    Effects effects;
+    uploader.advance(now += wait, yield, effects);
+    return transcript(effects.sends);
+  }
+
+  Instant now{1h};
+  Uploader uploader{1};
+  const Chunk chunk{"0123456789"};
+};
+
+TEST_F(UploaderTest, YieldsThenCountsOnAQuorumAndLetsALaggardGo) {
+  uploader.add(chunk.ref, chunk.bytes, kStores);
+  EXPECT_EQ(after(0ms, true), Lines{});
+  EXPECT_EQ(after(0ms), (Lines{"s0: part 0+10", "s1: part 0+10", "s2: part 0+10"}));
+  uploader.handle(now, chunk.ack(0, synced));
+  uploader.handle(now, chunk.ack(0, synced));
+  uploader.handle(now, chunk.ack(1, receiving, 10));
+  uploader.handle(now, Chunk("other bytes by that name").ack(2, synced));
+  EXPECT_FALSE(uploader.all_count());
+  uploader.handle(now, chunk.ack(1, synced));
+  EXPECT_TRUE(uploader.all_count());
+  EXPECT_TRUE(uploader.busy());
+  after(Uploader::kLinger);
+  EXPECT_FALSE(uploader.busy());
+}
+
+TEST_F(UploaderTest, ResumesAfterABreakStartsOverAfterAFailureAndAsksAfterASilence) {
+  uploader.add(chunk.ref, chunk.bytes, kStores);
+  after(0ms);
+  uploader.handle(now, chunk.ack(0, receiving, 4));
+  uploader.handle(now, LinkBroken{"s0", Lane::bulk});
+  uploader.handle(now, chunk.ack(1, receiving, 10));
+  uploader.handle(now, chunk.ack(1, failed));
+  uploader.handle(now, chunk.ack(2, receiving, 10));
+  EXPECT_EQ(after(500ms), (Lines{"s0: part 4+6", "s1: part 0+10"}));
+  EXPECT_EQ(after(1s), Lines{"s2: part 10+0"});
+}
+
+class FetcherTest : public testing::Test {
+ protected:
+  FetcherTest() { fetcher.want(chunk.ref, kStores); }
+
+  /// The store that is asked next.
+  StoreId asked_after(Duration wait) {
+    Effects effects;
+    fetcher.advance(now += wait, effects);
+    EXPECT_EQ(effects.sends.size(), 1u);
+    asked = transcript(effects.sends).at(0).substr(4);
+    return std::ranges::find(kStores, effects.sends.at(0).to, &StoreLocation::address)->id;
+  }
+
+  Instant now{1h};
+  Fetcher fetcher{"m1", Fetcher::Urgency::urgent};
+  const Chunk chunk{"0123456789"};
+  std::string asked;
+};
+
+TEST_F(FetcherTest, AsksTheNearestStoreAndCarriesOnElsewhereWhenItFallsSilent) {
+  EXPECT_EQ(asked_after(0ms), StoreId{1});
+  fetcher.handle(now, chunk.part(0, 4));
+  EXPECT_NE(asked_after(2s), StoreId{1});
+  EXPECT_EQ(asked, "request 4+6");
+  fetcher.handle(now, chunk.part(4, 10));
+  EXPECT_TRUE(fetcher.busy());
+  EXPECT_EQ(fetcher.take_fetched().at(0).bytes.text(), "0123456789");
+  EXPECT_FALSE(fetcher.busy());
+}
+
+TEST_F(FetcherTest, NeverHandsOverBytesThatMissTheirHash) {
+  asked_after(0ms);
+  ChunkPart wrong = chunk.whole();
+  wrong.bytes = Bytes::copy_of("0123456780");
+  fetcher.handle(now, wrong);
+  EXPECT_TRUE(fetcher.take_fetched().empty());
+  EXPECT_NE(asked_after(0ms), StoreId{1});
+  EXPECT_EQ(asked, "request 0+10");
+}
+
+TEST_F(FetcherTest, CallsAChunkLostOnlyWhenEveryStoreDeniesIt) {
+  const auto deny = [&](Duration wait) { fetcher.handle(now, ChunkMissing{chunk.ref.name, asked_after(wait)}); };
+  asked_after(0ms);
+  deny(2s);
+  deny(0ms);
+  EXPECT_TRUE(fetcher.lost().empty()) << "the silent one may have it";
+  deny(1s);
+  deny(0ms);
+  deny(0ms);
+  EXPECT_EQ(fetcher.lost(), std::vector{chunk.ref.name});
+}
+
+}  // namespace
+}  // namespace tickgrid::store_test
