@@ -10,12 +10,14 @@ import re
 import signal
 import sys
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 from harness import figures, golden
+from harness.capped import CappedCluster
 from harness.gateway import Gateway
 from harness.local import TICKGRID, LocalCluster
+from harness.network import Network
 from harness.observer import Observer, RemoteCluster
 from harness.summary import summary
 
@@ -35,6 +37,7 @@ def parse(words):
     where = parser.add_mutually_exclusive_group(required=True)
     where.add_argument("--workers", type=int, help="start a local cluster with this many")
     where.add_argument("--attach", metavar="URL", help="watch the cluster behind this gateway")
+    add("--link-mbit", type=int, metavar="N", help="cap each worker's link, both ways; needs root")
     add("--ca", metavar="FILE", help="with --attach: the authority that signed the gateway's certificate")
     add("--token-file", metavar="FILE", help="with --attach: holds a token")
     add("--tickgrid", default=TICKGRID, metavar="PROGRAM", help="the build to measure")
@@ -52,16 +55,23 @@ def parse(words):
     options, options.for_up = parser.parse_known_args(words)
     if options.attach and (options.for_up or any(each["action"] != "drain" for each in options.events)):
         parser.error("--kill, --scale and the options of `tickgrid up` need --workers")
+    if options.link_mbit and (options.attach or any(each["action"] == "scale" for each in options.events)):
+        parser.error("--link-mbit goes with neither --attach nor --scale")
     options.ticks = options.ticks or int(re.search(r"^ticks *= *([\d_]+)", Path(options.scenario).read_text(), re.M)[1])
     return options
 
 
-def open_cluster(options, folder):
+def open_cluster(options, stack):
     if options.attach:
         token = Path(options.token_file).read_text().strip() if options.token_file else None
         return RemoteCluster(Gateway(options.attach, options.ca, token))
-    for_up = ["--stay", "--tick-ms", options.tick_ms, "--ticks", options.ticks, *options.for_up]
-    return LocalCluster(options.scenario, options.workers, folder, for_up, options.tickgrid)
+    folder = stack.enter_context(tempfile.TemporaryDirectory(dir=options.scratch))
+    run = [options.scenario, options.workers, folder]
+    settings = ["--tick-ms", options.tick_ms, "--ticks", options.ticks, *options.for_up]
+    if options.link_mbit:
+        network = stack.enter_context(closing(Network()))
+        return CappedCluster(network, options.link_mbit, *run, settings, options.tickgrid)
+    return LocalCluster(*run, ["--stay", *settings], options.tickgrid)
 
 
 def expected_totals(options):
@@ -84,7 +94,7 @@ def check_totals(ticks, against, expected):
 
 def observe(options):
     with ExitStack() as stack:
-        cluster = open_cluster(options, stack.enter_context(tempfile.TemporaryDirectory(dir=options.scratch)))
+        cluster = open_cluster(options, stack)
         stack.callback(cluster.stop)
         cluster.gateway.patience_s = options.patience
         if options.forecasters:

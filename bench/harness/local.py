@@ -22,6 +22,26 @@ def private_address():
         return "%s:%d" % probe.getsockname()
 
 
+def listed_processes(folder, role=None):
+    try:
+        listed = json.loads((folder / "processes.json").read_text())
+    except FileNotFoundError:
+        return []
+    return [process for process in listed if role in (None, process["role"])]
+
+
+def kill_with_children(supervisor, folder):
+    """Kills `up` or `node` and all that it started, giving none of them the chance to react."""
+    if supervisor.poll() is not None:
+        return
+    supervisor.send_signal(signal.SIGSTOP)
+    for process in listed_processes(folder):
+        with suppress(ProcessLookupError):
+            os.kill(process["pid"], signal.SIGKILL)
+    supervisor.kill()
+    supervisor.wait()
+
+
 class LocalCluster:
     """Keeps the run in `folder`/run, and what `up` prints beside it."""
 
@@ -50,24 +70,14 @@ class LocalCluster:
         return (self.folder / "stderr").read_text(errors="replace")
 
     def processes(self, role=None):
-        try:
-            listed = json.loads((self.run_dir / "processes.json").read_text())
-        except FileNotFoundError:
-            return []
-        return [process for process in listed if role in (None, process["role"])]
+        return listed_processes(self.run_dir, role)
 
     def scale(self, workers):
         command = [self.program, "scale", "--dir", self.run_dir, "--workers", str(workers)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=self.gateway.patience_s)
 
     def crash(self):
-        """Kills `up` and all that it started, at once."""
-        self.up.send_signal(signal.SIGSTOP)
-        for process in self.processes():
-            with suppress(ProcessLookupError):
-                os.kill(process["pid"], signal.SIGKILL)
-        self.up.kill()
-        self.up.wait()
+        kill_with_children(self.up, self.run_dir)
 
     def stop(self):
         self.up.terminate()

@@ -12,7 +12,7 @@
 namespace tickgrid {
 
 TlsContext load_credentials(const Credentials& credentials) {
-  const TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   ensure(context != nullptr, "OpenSSL cannot make a context");
   SSL_CTX* const tls = context.get();
   const auto require = [](int status, const std::filesystem::path& file, std::string_view mend) {
