@@ -3,7 +3,7 @@
 BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libboost-json1.81-dev \
   libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
-  golly spin iproute2 nftables
+  golly spin iproute2 nftables prometheus
 FORMAT_PACKAGES := git clang-format-16 black
 LINT_PACKAGES := git clang-tidy-16 python3-pyflakes
 SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,6 +13,7 @@ struct HostAndPort {
   std::uint16_t port = 0;
 };
 
+/// Nothing unless it is "host:port" or "[IPv6]:port".
 std::optional<HostAndPort> split_address(std::string_view address);
 Address join_address(const HostAndPort& parts);
 

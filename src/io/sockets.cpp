@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
-#include <charconv>
 
 #include "io/log.hpp"
 #include "tickgrid/settings.hpp"
@@ -20,23 +19,6 @@ std::vector<Tcp::endpoint> ipv4_first(const Tcp::resolver::results_type& results
 }
 
 }  // namespace
-
-std::optional<HostAndPort> split_address(std::string_view address) {
-  const std::size_t colon = address.rfind(':');
-  if (colon == std::string_view::npos) return std::nullopt;
-  std::string_view host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  HostAndPort parts{std::string(host)};
-  const char* const end = address.data() + address.size();
-  const auto parsed = std::from_chars(address.data() + colon + 1, end, parts.port);
-  if (host.empty() || parsed.ec != std::errc{} || parsed.ptr != end) return std::nullopt;
-  return parts;
-}
-
-Address join_address(const HostAndPort& parts) {
-  const bool ipv6 = parts.host.find(':') != std::string::npos;
-  return ipv6 ? fmt::format("[{}]:{}", parts.host, parts.port) : fmt::format("{}:{}", parts.host, parts.port);
-}
 
 void resolve(asio::io_context& context, const Address& address, std::function<void(std::vector<Tcp::endpoint>)> done) {
   const auto parts = split_address(address);

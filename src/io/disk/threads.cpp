@@ -10,6 +10,8 @@
 namespace tickgrid {
 namespace {
 
+using Kind = DiskRequest::Kind;
+
 constexpr int kThreads = 3;
 constexpr std::array<std::string_view, 3> kKindNames{"write", "read", "remove"};
 
@@ -40,6 +42,7 @@ void DiskThreads::work() {
     asio::post(context_, [this, job = *job, result = carry_out(job->request)] { report(job, result); });
     const std::lock_guard lock(mutex_);
     busy_files_.erase(job->request.file);
+    if (job->request.kind == Kind::remove) removing_ = false;
     changed_.notify_one();
   }
 }
@@ -47,12 +50,12 @@ void DiskThreads::work() {
 std::optional<DiskThreads::Job> DiskThreads::take_job() {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
-    const auto first =
-        std::ranges::find_if(waiting_, [this](const Job& job) { return !busy_files_.contains(job.request.file); });
-    if (first != waiting_.end()) {
-      Job job = std::move(*first);
-      waiting_.erase(first);
+    for (auto place = waiting_.begin(); place != waiting_.end(); ++place) {
+      if (!may_begin(place)) continue;
+      Job job = std::move(*place);
+      waiting_.erase(place);
       busy_files_.insert(job.request.file);
+      removing_ |= job.request.kind == Kind::remove;
       return job;
     }
     changed_.wait(lock);
@@ -60,8 +63,14 @@ std::optional<DiskThreads::Job> DiskThreads::take_job() {
   return std::nullopt;
 }
 
+/// One removal at a time: where the disk discards what is freed, several at once delay etcd's fsync.
+bool DiskThreads::may_begin(std::list<Job>::const_iterator job) const {
+  const DiskRequest& request = job->request;
+  if (busy_files_.contains(request.file) || (removing_ && request.kind == Kind::remove)) return false;
+  return std::none_of(waiting_.begin(), job, [&](const Job& earlier) { return earlier.request.file == request.file; });
+}
+
 DiskResult DiskThreads::carry_out(const DiskRequest& request) {
-  using Kind = DiskRequest::Kind;
   DiskResult result{.id = request.id};
   try {
     if (request.kind == Kind::write) folder_.write(request.file, request.bytes.span());

@@ -38,6 +38,7 @@ class DiskThreads {
 
   void work();
   std::optional<Job> take_job();
+  bool may_begin(std::list<Job>::const_iterator job) const;
   DiskResult carry_out(const DiskRequest& request);
   void report(const Job& job, DiskResult result);
 
@@ -50,6 +51,7 @@ class DiskThreads {
   std::condition_variable changed_;
   std::list<Job> waiting_;
   std::set<std::string> busy_files_;
+  bool removing_ = false;
   bool stopping_ = false;
   std::vector<std::thread> threads_;
 };

@@ -1,4 +1,5 @@
-#include <future>
+#include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include "base/hash.hpp"
 #include "io/links/wire.hpp"
@@ -172,6 +173,46 @@ TEST(Links, APeerOutOfReachIsDialledAtMostTenTimesASecond) {
     }
     EXPECT_GE(clock_now() - began, 300ms);
   }
+}
+
+/// As a partition does: every packet is dropped without a word.
+void deafen(int socket) {
+  sock_filter drop = BPF_STMT(BPF_RET, 0);
+  const sock_fprog program{1, &drop};
+  ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+}
+
+TEST(Links, SilenceBreaksALinkWhetherItIsIdleOrBusyOrBeingMade) {
+  asio::io_context context;
+  Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  const Address peer = join_address({"127.0.0.1", acceptor.local_endpoint().port()});
+  Puppet sender;
+  std::vector<Tcp::socket> sockets;
+  for (const Lane lane : {Lane::control, Lane::tick}) {
+    sender.send(peer, lane, Receipt{});
+    Tcp::socket& socket = sockets.emplace_back(acceptor.accept());
+    socket.wait(Tcp::socket::wait_read);
+    socket.send(asio::buffer(hello_line({.build = build_id(), .cluster = hash_text(""), .address = peer})));
+    deafen(socket.native_handle());
+  }
+  deafen(acceptor.native_handle());
+  sender.send(peer, Lane::tick, Receipt{});
+  sender.send(peer, Lane::bulk, Receipt{});
+  std::vector<Lane> broken;
+  while (broken.size() < kLanes) broken.push_back(sender.next<LinkBroken>().lane);
+  EXPECT_THAT(broken, testing::UnorderedElementsAre(Lane::control, Lane::tick, Lane::bulk));
+}
+
+TEST(Links, AnotherVersionOrBuildIsToldWhatOursIs) {
+  Puppet receiver;
+  for (const std::string& hello :
+       {std::string("tickgrid 999 whatever may follow\n"),
+        hello_line({.build = "0ther", .cluster = hash_text(""), .address = "somewhere:1"})}) {
+    const Stranger other(receiver.address());
+    other.say(hello);
+    EXPECT_THAT(other.listen(), testing::HasSubstr(build_id()));
+  }
+  EXPECT_EQ(receiver.metric("tickgrid_link_refusals_total"), 2);
 }
 
 TEST(Links, ALinkBreaksRatherThanQueueWithoutBound) {
