@@ -16,7 +16,7 @@ endfunction()
 
 tickgrid_unit_tests(base tickgrid_base)
 tickgrid_unit_tests(grid tickgrid_models tickgrid_grid)
-tickgrid_unit_tests(partition tickgrid_partition)
+tickgrid_unit_tests(partition tickgrid_balancing rapidcheck)
 tickgrid_unit_tests(protocol tickgrid_models tickgrid_protocol simulated_world)
 tickgrid_unit_tests(io tickgrid_io)
 tickgrid_unit_tests(cli tickgrid_models tickgrid_cli)

@@ -1,56 +1,126 @@
 #include "partition/balancer.hpp"
 
-#include <algorithm>
+#include <utility>
+
+#include "partition/planning.hpp"
+#include "partition/slicing.hpp"
 
 namespace tickgrid {
+namespace {
+
+/// Differences in time that no move is worth: at any pace, and as a share of a paced tick.
+constexpr double kNegligibleNs = 250'000;
+constexpr double kNegligibleShare = 0.008;
+constexpr Tick kTicksBetweenMerges = 8;
+constexpr Tick kTicksBetweenPauses = 10;
+
+std::vector<Seat> by_worker(std::span<const Seat> seats) {
+  std::vector<Seat> sorted(seats.begin(), seats.end());
+  if (!std::ranges::is_sorted(sorted, {}, &Seat::worker)) std::ranges::sort(sorted, {}, &Seat::worker);
+  return sorted;
+}
+
+bool same_members(std::span<const Seat> a, std::span<const Seat> b) {
+  return std::ranges::equal(
+      a, b, {}, [](const Seat& seat) { return std::pair(seat.worker, seat.leaving); },
+      [](const Seat& seat) { return std::pair(seat.worker, seat.leaving); });
+}
+
+bool possible(const Move& move, const Table& table) {
+  const std::size_t row = table.row_at(move.range.from);
+  return table.rows[row].worker == move.source && move.range.end <= table.range_of(row).end;
+}
+
+/// Lifts the budgets of those who would otherwise run out of memory: a late tick costs less than a rollback.
+void hurry(std::vector<Seat>& seats, const Draft& before, std::span<const Transfer> transfers) {
+  for (const auto& [move, side] : transfers) {
+    const Account& source = before.accounts()[before.seat_of(move.source)];
+    if (source.peak_bytes <= static_cast<double>(source.seat.capacity_bytes)) continue;
+    for (const WorkerId worker : {move.source, move.target}) seats[before.seat_of(worker)].slice_bytes = UINT64_MAX;
+  }
+}
+
+}  // namespace
 
 struct Balancer::State {
   u32 reach = 0;
-  std::vector<OwnedPiece> pieces;
+  Tuning tuning;
+  Forecast forecast{tuning};
+  std::vector<Transfer> transfers;  ///< planned, and not yet returned as moves
+  std::vector<Seat> seats;          ///< as of the last plan
+  bool news = false;                ///< whether a survey has come since
   bool requested = false;
-  Tick next_tick = 0;
-  std::size_t turn = 0;
+  int next_shuffle = 1;
+  Tick next_merge = 0;
+  Tick next_pause = 0;
+
+  Aims take_aims(const Situation& situation);
 };
 
-Balancer::Balancer(u32 reach) : state_(std::make_unique<State>(State{.reach = reach})) {}
+Aims Balancer::State::take_aims(const Situation& situation) {
+  const double caution = situation.sliced ? 1 : 2;
+  Aims aims{.reach = reach,
+            .balance =
+                situation.balance && (situation.sliced || situation.tick >= next_pause || !situation.ignitions.empty()),
+            .tolerance = caution * tuning.tolerance + tuning.noise_tolerance * forecast.noise(),
+            .negligible_ns = caution * std::max(kNegligibleNs, kNegligibleShare * situation.budget_ns),
+            .tidy = situation.tick >= next_merge};
+  if (aims.tidy) next_merge = situation.tick + kTicksBetweenMerges * (situation.sliced ? 1 : 8);
+  const auto is_requested = [](const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; };
+  if (requested && forecast.surveyed() && std::ranges::none_of(transfers, is_requested)) {
+    aims.shuffle = std::exchange(next_shuffle, -next_shuffle);
+    requested = false;
+  }
+  return aims;
+}
+
+Balancer::Balancer(u32 reach, const Tuning& tuning) : state_(std::make_unique<State>(State{reach, tuning})) {}
 Balancer::Balancer(Balancer&&) noexcept = default;
 Balancer& Balancer::operator=(Balancer&&) noexcept = default;
 Balancer::~Balancer() = default;
 
 void Balancer::observe(const Survey& survey) {
-  state_->pieces.clear();
-  for (const Profile& profile : survey.profiles) {
-    for (const Piece& piece : profile.pieces) state_->pieces.push_back({piece, profile.worker});
-  }
-  std::ranges::sort(state_->pieces, {}, [](const OwnedPiece& owned) { return owned.piece.range; });
+  state_->forecast.observe(survey);
+  state_->news = true;
 }
 
-void Balancer::request_repartition() { state_->requested = true; }
+void Balancer::request_repartition() { state_->requested = state_->news = true; }
 
 std::vector<Move> Balancer::plan(const Situation& situation) {
-  const Table& table = situation.table;
-  const bool draining = std::ranges::any_of(
-      situation.seats, [&](const Seat& seat) { return seat.leaving && !table.ranges_of(seat.worker).empty(); });
-  const bool due = situation.balance && situation.tick >= state_->next_tick && !state_->pieces.empty();
-  if (!draining && !due && !state_->requested) return {};
-  const auto reason = draining ? MoveReason::drain : state_->requested ? MoveReason::requested : MoveReason::time;
-  state_->turn += state_->requested;
-  state_->requested = false;
-  state_->next_tick = situation.tick + 20;
-  std::vector<Seat> seats(situation.seats.begin(), situation.seats.end());
-  std::ranges::rotate(seats, seats.begin() + state_->turn % seats.size());
-  const Table goal = cut(state_->pieces, seats);
-  std::vector<Move> moves;
-  for (TileKey from = 0; from < kEndKey;) {
-    const TileKey end = std::min(table.range_of(table.row_at(from)).end, goal.range_of(goal.row_at(from)).end);
-    if (table.owner_of(from) != goal.owner_of(from)) {
-      moves.push_back({{from, end}, table.owner_of(from), goal.owner_of(from), reason});
-    }
-    from = end;
+  State& state = *state_;
+  const bool ignites = !situation.ignitions.empty();
+  if (ignites) state.forecast.ignite(situation.tick, situation.ignitions);
+  if (!state.forecast.surveyed() && !ignites) return {};
+  std::vector<Seat> seats = by_worker(situation.seats);
+  const Outlook outlook = state.forecast.outlook(situation.tick);
+  std::erase_if(state.transfers, [&](const Transfer& transfer) { return !possible(transfer.move, situation.table); });
+
+  if (std::exchange(state.news, false) || ignites || !same_members(seats, state.seats)) {
+    Draft draft(situation.table, seats, state.forecast, outlook);
+    state.seats = seats;
+    revise(draft, state.take_aims(situation), state.transfers, state.tuning);
+    state.transfers = draft.transfers();
+    std::ranges::stable_partition(state.transfers,
+                                  [](const Transfer& t) { return t.move.reason != MoveReason::requested; });
+    hurry(seats, draft, state.transfers);
   }
-  return moves;
+  if (state.transfers.empty()) return {};
+  if (!situation.sliced) {
+    for (Seat& seat : seats) seat.slice_bytes = UINT64_MAX;
+    state.next_pause = situation.tick + kTicksBetweenPauses;
+  }
+  return take_slices(state.transfers, seats, outlook);
 }
 
-u32 Balancer::workers_needed(const Situation&) const { return 0; }
+u32 Balancer::workers_needed(const Situation& situation) const {
+  double bytes = state_->forecast.expected_bytes(situation.tick);
+  for (const Piece& piece : situation.ignitions) bytes += static_cast<double>(piece.bytes);
+  double room_bytes = 0;
+  for (const Seat& seat : situation.seats) room_bytes += kMostFill * static_cast<double>(seat.capacity_bytes);
+  if (bytes <= room_bytes) return 0;
+  const auto seats = static_cast<double>(situation.seats.size());
+  // A tenth to spare, so that the run does not halt again at once.
+  return static_cast<u32>(std::clamp(std::ceil(1.1 * seats * bytes / (room_bytes + 1)), seats + 1, 1e9));
+}
 
 }  // namespace tickgrid

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "partition/load.hpp"
+#include "partition/tuning.hpp"
 
 namespace tickgrid {
 
@@ -38,7 +39,7 @@ struct Situation {
 class Balancer {
  public:
   /// `reach` is the model's, in cells.
-  explicit Balancer(u32 reach);
+  explicit Balancer(u32 reach, const Tuning& tuning = {});
   Balancer(Balancer&&) noexcept;
   Balancer& operator=(Balancer&&) noexcept;
   ~Balancer();

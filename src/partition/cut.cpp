@@ -1,31 +1,95 @@
-#include <algorithm>
+#include <unordered_set>
 
 #include "partition/balancer.hpp"
+#include "partition/planning.hpp"
 
 namespace tickgrid {
+namespace {
 
-Table cut(std::span<const OwnedPiece> pieces, std::span<const Seat> seats) {
-  ensure(!seats.empty(), "a table needs a worker");
-  std::vector<WorkerId> workers;
-  for (const Seat& seat : seats) {
-    if (!seat.leaving) workers.push_back(seat.worker);
+/// Holds what no seated worker does, until that is drained from it.
+constexpr WorkerId kNobody{UINT32_MAX};
+/// A boundary may be off by this much of a share, to lie on a coarser seam.
+constexpr double kSeamSlack = 0.01;
+constexpr int kRevisions = 16;
+
+void extend(Table& table, TileKey from, WorkerId worker) {
+  if (!table.rows.empty() && table.rows.back().from == from) table.rows.pop_back();
+  if (table.rows.empty() || table.rows.back().worker != worker) table.rows.push_back({from, worker});
+}
+
+/// One range for each seat, with equal amounts of `measure`. Seats of one machine are side by side.
+Table even_cut(const LoadMap& map, std::vector<Seat> seats, double Load::*measure) {
+  std::ranges::stable_sort(seats, {}, &Seat::machine);
+  const double total = map.total().level.*measure;
+  const double share = total / static_cast<double>(seats.size());
+  const auto bracket = [&](double amount) {
+    return map.bracket(kAllKeys, Side::front, [&](const Estimate& part) { return part.level.*measure <= amount; });
+  };
+  const auto before = [&](TileKey key) { return map.in({0, key}).level.*measure; };
+  Table table{{{0, seats.front().worker}}};
+  for (std::size_t seat = 1; seat < seats.size(); ++seat) {
+    const double wanted = share * static_cast<double>(seat);
+    const auto [under, over] = bracket(wanted);
+    const double nearest = before(wanted - before(under) <= before(over) - wanted ? under : over);
+    if (nearest <= before(table.rows.back().from) || nearest >= total) continue;
+    const TileKey least = bracket(nearest - kSeamSlack * share).over;
+    const TileKey most = bracket(nearest + kSeamSlack * share).under;
+    const TileKey seam = coarsest_seam(std::min(least, most), std::max(least, most));
+    if (seam > table.rows.back().from && seam < kEndKey) extend(table, seam, seats[seat].worker);
   }
-  if (workers.empty()) workers.push_back(seats.front().worker);
-  const auto weight = [](const Piece& piece) { return 1.0 + piece.cost_ns + piece.bytes / 8.0; };
-  double total = 0;
-  for (const OwnedPiece& owned : pieces) total += weight(owned.piece);
-  Table table{{{0, workers.front()}}};
-  double before = 0;
+  return table;
+}
+
+Table as_owned(std::span<const OwnedPiece> pieces, std::span<const Seat> seats) {
+  std::unordered_set<WorkerId> seated;
+  for (const Seat& seat : seats) seated.insert(seat.worker);
+  Table table;
   TileKey done = 0;
   for (const auto& [piece, owner] : pieces) {
-    const auto share = static_cast<std::size_t>((before + weight(piece) / 2) / total * workers.size());
-    const WorkerId worker = workers[std::min(share, workers.size() - 1)];
-    if (done == 0) table.rows.back().worker = worker;
-    if (worker != table.rows.back().worker) table.rows.push_back({coarsest_seam(done, piece.range.from), worker});
-    before += weight(piece);
+    extend(table, coarsest_seam(done, piece.range.from), owner && seated.contains(*owner) ? *owner : kNobody);
     done = piece.range.end;
   }
   return table;
+}
+
+Table revised(Table table, std::span<const Seat> seats, Forecast& forecast) {
+  const Tuning tuning;
+  for (int revision = 0; revision < kRevisions; ++revision) {
+    Draft draft(table, seats, forecast, forecast.outlook(0));
+    revise(draft, {.tolerance = 2 * tuning.tolerance, .tidy = true}, {}, tuning);
+    if (draft.transfers().empty()) break;
+    std::vector<Move> moves;
+    for (const Transfer& transfer : draft.transfers()) moves.push_back(transfer.move);
+    table = table.after(moves);
+  }
+  return table;
+}
+
+}  // namespace
+
+Table cut(std::span<const OwnedPiece> pieces, std::span<const Seat> seats) {
+  ensure(!seats.empty(), "a table needs a worker");
+  std::vector<Seat> staying(seats.begin(), seats.end());
+  std::erase_if(staying, [](const Seat& seat) { return seat.leaving; });
+  if (staying.empty()) staying.assign(seats.begin(), seats.end());
+  for (Seat& seat : staying) seat.leaving = false;
+  if (pieces.empty()) return {{{0, staying.front().worker}}};
+
+  const bool costed = std::ranges::any_of(pieces, [](const OwnedPiece& owned) { return owned.piece.cost_ns > 0; });
+  Survey survey{.profiles = {{.worker = kNobody}}};
+  for (const auto& [piece, owner] : pieces) {
+    survey.profiles[0].pieces.push_back({piece.range, costed ? piece.cost_ns : piece.bytes + 1, piece.bytes});
+  }
+  Forecast forecast{Tuning{}};
+  forecast.observe(survey);
+  const LoadMap& map = forecast.outlook(0).map;
+
+  Table table = as_owned(pieces, staying);
+  if (table == Table{{{0, kNobody}}}) table = even_cut(map, staying, &Load::work_ns);
+  std::vector<Seat> with_nobody = staying;
+  with_nobody.push_back({.worker = kNobody, .leaving = true});
+  table = revised(std::move(table), with_nobody, forecast);
+  return table.ranges_of(kNobody).empty() ? table : even_cut(map, staying, &Load::bytes);
 }
 
 }  // namespace tickgrid

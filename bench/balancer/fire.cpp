@@ -1,0 +1,157 @@
+#include "fire.hpp"
+
+#include <cmath>
+#include <fstream>
+#include <numbers>
+#include <random>
+#include <sstream>
+
+#include "base/document.hpp"
+
+namespace tickgrid::balancing {
+namespace {
+
+constexpr double kHome = 1'048'000;
+
+struct Ring {
+  Spot::Key shape;
+  u32 rounds = 0;
+
+  bool touches(Square square) const {
+    const double half = static_cast<double>(square.side) / 2;
+    const double dx = std::abs(static_cast<double>(square.x) + half - shape.x);
+    const double dy = std::abs(static_cast<double>(square.y) + half - shape.y);
+    const auto squared = [](double a, double b) { return a * a + b * b; };
+    return squared(std::max(dx - half, 0.0), std::max(dy - half, 0.0)) < shape.radius * shape.radius &&
+           squared(dx + half, dy + half) >= shape.hole * shape.hole;
+  }
+};
+
+Spot::Key shape_at(const Spot& spot, Tick tick) {
+  const auto next = std::ranges::upper_bound(spot.keys, tick, {}, &Spot::Key::tick);
+  if (next == spot.keys.begin()) return {};
+  if (next == spot.keys.end()) return spot.keys.back();
+  const Spot::Key& last = next[-1];
+  const double share = static_cast<double>(tick - last.tick) / static_cast<double>(next->tick - last.tick);
+  return {tick, std::lerp(last.x, next->x, share), std::lerp(last.y, next->y, share),
+          std::lerp(last.radius, next->radius, share), std::lerp(last.hole, next->hole, share)};
+}
+
+/// rings[first ..] are those that touch the node's parent.
+void paint(Range node, std::vector<Ring>& rings, std::size_t first, u64 tile_bytes, std::vector<Piece>& tiles) {
+  const std::size_t end = rings.size();
+  const Square square = square_of(node);
+  u32 rounds = 0;
+  for (std::size_t i = first; i < end; ++i) {
+    if (!rings[i].touches(square)) continue;
+    rounds = std::max(rounds, rings[i].rounds);
+    rings.push_back(Ring(rings[i]));
+  }
+  if (rings.size() == end) return;
+  if (node.width() == 1) tiles.push_back({node, rounds == 0 ? 0 : 5000 + 750 * u64{rounds}, tile_bytes});
+  for (TileKey from = node.from; node.width() > 1 && from < node.end; from += node.width() / 4) {
+    paint({from, from + node.width() / 4}, rings, end, tile_bytes, tiles);
+  }
+  rings.resize(end);
+}
+
+double radius_for(double tiles) { return kTileSide * std::sqrt(tiles / std::numbers::pi); }
+
+}  // namespace
+
+std::vector<Piece> Fire::tiles_at(Tick tick) const {
+  std::vector<Ring> rings;
+  for (const Spot& spot : spots) rings.push_back({shape_at(spot, tick), spot.rounds});
+  std::vector<Piece> tiles;
+  paint(kAllKeys, rings, 0, tile_bytes, tiles);
+  return tiles;
+}
+
+std::vector<Piece> Fire::ignitions_at(Tick tick) const {
+  Fire starting = *this;
+  std::erase_if(starting.spots, [&](const Spot& spot) { return spot.keys.front().tick != tick; });
+  std::vector<Piece> tiles = starting.tiles_at(tick);
+  for (Piece& tile : tiles) tile.cost_ns = 0;
+  return tiles;
+}
+
+Fire read_fire(const std::filesystem::path& scenario) {
+  std::ostringstream text;
+  text << std::ifstream(scenario).rdbuf();
+  const Document document = Document::from_toml(scenario.string(), text.str());
+  const Settings model = document.root()["hotspot"];
+  Fire fire{.ticks = document.root()["ticks"].integer(1, INT32_MAX),
+            .reach = static_cast<u32>(model["ember_reach"].integer(0, 32767)),
+            .embers_per_tile = model["ember_rate"].number(0, 65536) / 16};
+  for (const Settings& listed : model["spots"].list()) {
+    Spot& spot = fire.spots.emplace_back(Spot{static_cast<u32>(listed["rounds"].integer(1, 4096))});
+    for (const Settings& key : listed["keys"].list()) {
+      const auto at = [values = key.list()](std::size_t i) { return values.at(i).number(0, kMapSide); };
+      spot.keys.push_back({static_cast<Tick>(at(0)), at(1), at(2), at(3), at(4)});
+    }
+  }
+  return fire;
+}
+
+Fire steady(double tiles) {
+  const double r = radius_for(tiles);
+  return {.ticks = 400, .spots = {{16, {{0, kHome, kHome, r, 0}}}, {96, {{0, kHome, kHome, r, 0.9 * r}}}}};
+}
+
+Fire wandering(double tiles) {
+  const double r = radius_for(tiles / 2);
+  return {.ticks = 400,
+          .spots = {{40, {{0, kHome, kHome, r, 0}, {400, kHome + 3 * r, kHome - r, r, 0}}},
+                    {40, {{0, 2 * kHome, kHome, r, 0}, {200, 2 * kHome, kHome, r, 0}, {205, 2 * kHome, kHome, 0, 0}}}}};
+}
+
+Fire with_embers_of_gold(double tiles) {
+  const double r = radius_for(tiles);
+  return {.ticks = 400,
+          .spots = {{16, {{0, kHome, kHome, r, 0}}},
+                    {2200, {{50, kHome + r / 2, kHome, r / 12, 0}}},
+                    {2200, {{120, kHome - r / 2, kHome, r / 20, 0}, {400, kHome - r / 2, kHome + r / 4, r / 20, 0}}}}};
+}
+
+Fire scattered(double tiles) {
+  constexpr int kFires = 300;
+  std::mt19937 random(1);
+  const auto up_to = [&](double most) { return most * static_cast<double>(random()) / 0x1p32; };
+  Fire fire{.ticks = 400, .reach = 256};
+  for (int i = 0; i < kFires; ++i) {
+    const double x = kHome + up_to(400'000);
+    const double y = kHome + up_to(400'000);
+    const double r = radius_for(up_to(3 * tiles / kFires));
+    const auto start = static_cast<Tick>(std::max(up_to(450) - 150, 0.0));
+    fire.spots.push_back({4 + static_cast<u32>(up_to(80)),
+                          {{start, x, y, r / 3, 0}, {start + 100, x, y, r, 0}, {start + 400, x + r, y, 0, 0}}});
+  }
+  return fire;
+}
+
+Fire thin_front(double tiles) {
+  const double r = tiles * kTileSide / 16;
+  return {.ticks = 400,
+          .reach = 64,
+          .tile_bytes = 5000,
+          .spots = {{96, {{0, kHome, kHome, r - 4000, r - 4080}, {400, kHome, kHome, r, r - 80}}}}};
+}
+
+Fire with_scar(double tiles) {
+  const double r = radius_for(tiles);
+  return {.ticks = 400,
+          .reach = 512,
+          .tile_bytes = 100'000,
+          .embers_per_tile = 5,
+          .spots = {{0, {{0, kHome, kHome, r / 2, 0}, {400, kHome, kHome, r, 0}}},
+                    {200, {{0, kHome, kHome, r / 2, 0.4 * r}, {400, kHome, kHome, r, 0.9 * r}}}}};
+}
+
+Fire sudden(double tiles) {
+  return {.ticks = 400,
+          .spots = {{32, {{0, kHome, kHome, radius_for(tiles / 5), 0}}},
+                    {48, {{100, 1.3 * kHome, kHome, radius_for(tiles * 3 / 5), 0}}},
+                    {16, {{250, kHome, 0.7 * kHome, radius_for(tiles / 5), 0}}}}};
+}
+
+}  // namespace tickgrid::balancing

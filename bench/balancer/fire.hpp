@@ -1,0 +1,51 @@
+// Loads to try the balancer on: the hotspot model's spots, at the grain of tiles, with nothing computed.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "partition/load.hpp"
+
+namespace tickgrid::balancing {
+
+struct Spot {
+  struct Key {
+    Tick tick = 0;
+    double x = 0;
+    double y = 0;
+    double radius = 0;
+    double hole = 0;
+  };
+
+  /// As in the hotspot model. Tiles with 0 are asleep.
+  u32 rounds = 1;
+  std::vector<Key> keys;
+};
+
+struct Fire {
+  Tick ticks = 0;
+  u32 reach = 4096;
+  u64 tile_bytes = 33'000;
+  double embers_per_tile = 82;
+  std::vector<Spot> spots;
+
+  /// One piece for each tile, at its cost on a worker of speed 1.
+  std::vector<Piece> tiles_at(Tick tick) const;
+  /// The tiles of the spots that start in `tick`, at no known cost.
+  std::vector<Piece> ignitions_at(Tick tick) const;
+};
+
+/// From a scenario of the hotspot model.
+Fire read_fire(const std::filesystem::path& scenario);
+
+/// Made-up fires, each awkward in its own way, with about `tiles` tiles at their largest.
+Fire wandering(double tiles);
+Fire with_embers_of_gold(double tiles);
+Fire scattered(double tiles);
+Fire thin_front(double tiles);
+Fire with_scar(double tiles);
+Fire sudden(double tiles);
+Fire steady(double tiles);
+
+}  // namespace tickgrid::balancing

@@ -1,0 +1,220 @@
+#include "trial.hpp"
+
+#include <cmath>
+#include <ctime>
+#include <deque>
+#include <numeric>
+#include <random>
+
+#include "partition/neighbours.hpp"
+
+namespace tickgrid::balancing {
+namespace {
+
+constexpr double kMessageNs = 15;
+constexpr double kIdleNs = 100'000;
+constexpr double kPreemptionNs = 4e6;
+constexpr double kPreemptionsPerNs = 0.5e-9;
+/// Only one tile in this many throws embers, all of them to one place.
+constexpr u64 kEmberSampling = 4;
+
+double processor_ms() { return 1000.0 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+struct Worker {
+  double slowness = 1;
+  double hash_bias = 1;  ///< hashing tells only roughly how fast it steps
+  double drift = 0;
+  double smoothed_busy_ns = 0;
+  double busy_ns = 0;
+  double bytes = 0;
+  std::vector<Piece> tiles;
+};
+
+class Trial {
+ public:
+  Trial(const Fire& fire, const Conditions& conditions)
+      : fire_(fire), conditions_(conditions), random_(conditions.seed), balancer_(fire.reach, conditions.tuning) {
+    scale(conditions.workers);
+    std::vector<OwnedPiece> pieces;
+    for (const Piece& piece : fire.ignitions_at(0)) pieces.push_back({piece});
+    table_ = cut(pieces, seats_);
+  }
+
+  Outcome run() && {
+    for (Tick tick = 0; tick < fire_.ticks; ++tick) {
+      TickOutcome& outcome = outcome_.ticks.emplace_back();
+      if (conditions_.scaling.contains(tick)) scale(conditions_.scaling.at(tick));
+      if (tick > 0) seal(tick, outcome);
+      if (outcome.workers_needed > 0) break;
+      step(tick, outcome);
+      if (tick % conditions_.survey_every == 0) surveys_.push_back(survey(tick));
+      if (tick % 50 == 49) count_neighbours();
+    }
+    outcome_.neighbours /= std::max(neighbour_counts_, 1.0);
+    outcome_.cross_worker_share /= std::max(embers_, 1.0);
+    return std::move(outcome_);
+  }
+
+ private:
+  double uniform() { return static_cast<double>(random_()) / 0x1p64; }
+  /// Bell-shaped, with a deviation of 1, and the same with every standard library.
+  double wobble() { return 2 * (uniform() + uniform() + uniform() - 1.5); }
+
+  void scale(u32 workers) {
+    while (workers_.size() < workers) {
+      const auto id = static_cast<u32>(workers_.size());
+      workers_.push_back({std::pow(conditions_.speed_spread, uniform() - 0.5), 1 + 0.1 * wobble()});
+      seats_.push_back({WorkerId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes});
+    }
+    for (Seat& seat : seats_) seat.leaving = raw(seat.worker) >= workers;
+  }
+
+  void seal(Tick tick, TickOutcome& outcome) {
+    const std::vector<Piece> ignitions = fire_.ignitions_at(tick);
+    const Situation situation{
+        tick, table_, seats_, ignitions, conditions_.budget_ns, conditions_.sliced, conditions_.balance};
+    const double start_ms = processor_ms();
+    const bool surveyed = !surveys_.empty() && surveys_.front().tick + conditions_.survey_age <= tick;
+    if (surveyed) balancer_.observe(surveys_.front());
+    if (conditions_.repartition_every > 0 && tick % conditions_.repartition_every == 0) balancer_.request_repartition();
+    outcome.workers_needed = balancer_.workers_needed(situation);
+    if (outcome.workers_needed > 0) return;
+    const std::vector<Move> moves = balancer_.plan(situation);
+    outcome.planning_ms = processor_ms() - start_ms;
+    if (surveyed) surveys_.pop_front();
+
+    outcome.moves = moves.size();
+    std::map<std::pair<WorkerId, Side>, double> links;
+    for (const Move& move : moves) {
+      const auto place = [&](TileKey key) {
+        return std::ranges::lower_bound(tiles_, Range{key, 0}, {}, &Piece::range);
+      };
+      const auto bytes = static_cast<double>((place(move.range.end) - place(move.range.from)) * fire_.tile_bytes);
+      outcome.moved_bytes[move.reason] += bytes;
+      outcome.busiest_link_bytes = std::max({outcome.busiest_link_bytes, links[{move.source, Side::out}] += bytes,
+                                             links[{move.target, Side::in}] += bytes});
+    }
+    if (!moves.empty()) table_ = table_.after(moves);
+    std::erase_if(seats_, [&](const Seat& seat) { return seat.leaving && table_.ranges_of(seat.worker).empty(); });
+  }
+
+  void throw_embers(TileKey key, Worker& sender) {
+    sender.busy_ns += kMessageNs * fire_.embers_per_tile;
+    if (random_() % kEmberSampling != 0) return;
+    const auto fly = [&](u32 from) {
+      return static_cast<u32>(from + kTileSide * uniform() + fire_.reach * (2 * uniform() - 1));
+    };
+    const Point origin = origin_of(key);
+    Worker& receiver = workers_[raw(table_.owner_of(key_of({fly(origin.x), fly(origin.y)})))];
+    receiver.busy_ns += kMessageNs * fire_.embers_per_tile * kEmberSampling;
+    outcome_.cross_worker_share += &receiver != &sender;
+    embers_ += 1;
+  }
+
+  void step(Tick tick, TickOutcome& outcome) {
+    tiles_ = fire_.tiles_at(tick);
+    std::vector<double> slowness;
+    for (Worker& worker : workers_) {
+      worker.drift = 0.98 * worker.drift + 0.2 * conditions_.speed_noise * wobble();
+      slowness.push_back(worker.slowness * std::exp(worker.drift + conditions_.speed_noise * wobble()));
+      worker.tiles.clear();
+      worker.busy_ns = kIdleNs;
+    }
+    std::size_t row = 0;
+    for (Piece tile : tiles_) {
+      while (table_.range_of(row).end <= tile.range.from) ++row;
+      const u32 id = raw(table_.rows[row].worker);
+      if (tile.cost_ns > 0) throw_embers(tile.range.from, workers_[id]);
+      tile.cost_ns = static_cast<u64>(static_cast<double>(tile.cost_ns) * slowness[id] * (0.83 + 0.34 * uniform()));
+      workers_[id].busy_ns += static_cast<double>(tile.cost_ns);
+      workers_[id].tiles.push_back(tile);
+    }
+    std::vector<double> times_ms;
+    for (const Seat& seat : seats_) {
+      Worker& worker = workers_[raw(seat.worker)];
+      times_ms.push_back(worker.busy_ns / 1e6);
+      // No balancer can help a preemption, so it is reported to it but not held against it.
+      const double stolen_ns = uniform() < kPreemptionsPerNs * worker.busy_ns ? kPreemptionNs : 0;
+      worker.smoothed_busy_ns = worker.busy_ns + stolen_ns;
+      const auto bytes = static_cast<double>(worker.tiles.size() * fire_.tile_bytes);
+      outcome.fullest = std::max(outcome.fullest, bytes / static_cast<double>(seat.capacity_bytes));
+      outcome.state_bytes += bytes;
+      outcome.holders += !worker.tiles.empty();
+    }
+    std::ranges::sort(times_ms);
+    outcome.busiest_ms = times_ms.back();
+    outcome.median_ms = times_ms[times_ms.size() / 2];
+    outcome.mean_ms = std::reduce(times_ms.begin(), times_ms.end()) / static_cast<double>(times_ms.size());
+    outcome.seats = static_cast<u32>(seats_.size());
+    outcome.ranges = table_.rows.size();
+  }
+
+  std::vector<Ranges> ranges_by_worker() const {
+    std::vector<Ranges> ranges(workers_.size());
+    for (std::size_t row = 0; row < table_.rows.size(); ++row) {
+      ranges[raw(table_.rows[row].worker)].push_back(table_.range_of(row));
+    }
+    return ranges;
+  }
+
+  Survey survey(Tick tick) {
+    const std::vector<Ranges> ranges = ranges_by_worker();
+    Survey survey{tick};
+    for (const Seat& seat : seats_) {
+      const Worker& worker = workers_[raw(seat.worker)];
+      const double speed = worker.tiles.empty() ? 0 : worker.hash_bias * (1 + 0.05 * wobble()) / worker.slowness;
+      survey.profiles.push_back({seat.worker, speed, static_cast<u64>(worker.smoothed_busy_ns),
+                                 summarise(worker.tiles, ranges[raw(seat.worker)], kProfilePieces)});
+    }
+    return survey;
+  }
+
+  void count_neighbours() {
+    for (const Ranges& ranges : ranges_by_worker()) {
+      if (ranges.empty()) continue;
+      outcome_.neighbours += static_cast<double>(owners_within_reach(table_, ranges, fire_.reach).size() - 1);
+      neighbour_counts_ += 1;
+    }
+  }
+
+  enum class Side : u8 { in, out };
+
+  const Fire& fire_;
+  const Conditions& conditions_;
+  std::mt19937_64 random_;
+  Balancer balancer_;
+  std::vector<Worker> workers_;  ///< by id
+  std::vector<Seat> seats_;
+  Table table_;
+  std::vector<Piece> tiles_;
+  std::deque<Survey> surveys_;
+  Outcome outcome_;
+  double neighbour_counts_ = 0;
+  double embers_ = 0;
+};
+
+}  // namespace
+
+double Outcome::quantile(double share, const std::function<double(const TickOutcome&)>& value,
+                         std::size_t first) const {
+  std::vector<double> values;
+  for (std::size_t tick = first; tick < ticks.size(); ++tick) values.push_back(value(ticks[tick]));
+  if (values.empty()) return 0;
+  std::ranges::sort(values);
+  return values[static_cast<std::size_t>(share * static_cast<double>(values.size() - 1))];
+}
+
+double Outcome::moved_bytes(MoveReason reason) const {
+  double bytes = 0;
+  for (const TickOutcome& tick : ticks) bytes += tick.moved_bytes.contains(reason) ? tick.moved_bytes.at(reason) : 0;
+  return bytes;
+}
+
+double Outcome::unforced_bytes() const {
+  using enum MoveReason;
+  return moved_bytes(time) + moved_bytes(memory) + moved_bytes(ignition) + moved_bytes(merge);
+}
+
+Outcome run_trial(const Fire& fire, const Conditions& conditions) { return Trial(fire, conditions).run(); }
+
+}  // namespace tickgrid::balancing

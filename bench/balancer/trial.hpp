@@ -1,0 +1,66 @@
+// Runs the balancer against a fire and a cluster that exist only as numbers, telling it what a real leader would.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "fire.hpp"
+#include "partition/balancer.hpp"
+
+namespace tickgrid::balancing {
+
+struct Conditions {
+  u32 workers = 24;
+  u64 capacity_bytes = 1024 * MiB;
+  u64 slice_bytes = 1 * MiB;
+  u64 budget_ns = 100'000'000;
+  bool sliced = true;
+  bool balance = true;
+  Tick survey_every = 3;
+  /// From a survey's tick to the first tick that is planned with it.
+  Tick survey_age = 7;
+  Tick repartition_every = 0;
+  /// The slowest worker takes this many times as long as the fastest.
+  double speed_spread = 1.3;
+  /// How much a worker's speed wanders, and jumps from tick to tick. Its tiles' times vary by a tenth besides.
+  double speed_noise = 0.03;
+  /// From each of these ticks on, the workers with a lower id are to be seated, and the others leave.
+  std::map<Tick, u32> scaling;
+  u32 seed = 1;
+  Tuning tuning;
+};
+
+struct TickOutcome {
+  double busiest_ms = 0;
+  double mean_ms = 0;
+  double median_ms = 0;
+  double fullest = 0;  ///< as a share of its capacity
+  double state_bytes = 0;
+  double planning_ms = 0;
+  double busiest_link_bytes = 0;
+  u32 seats = 0;
+  u32 holders = 0;  ///< workers with a tile
+  u32 workers_needed = 0;
+  std::size_t ranges = 0;
+  std::size_t moves = 0;
+  std::map<MoveReason, double> moved_bytes;
+};
+
+struct Outcome {
+  std::vector<TickOutcome> ticks;
+  /// Means over some of the ticks.
+  double neighbours = 0;
+  double cross_worker_share = 0;
+
+  /// Of value(tick), over the ticks from `first` on.
+  double quantile(double share, const std::function<double(const TickOutcome&)>& value, std::size_t first = 30) const;
+  double moved_bytes(MoveReason reason) const;
+  double unforced_bytes() const;
+};
+
+inline double balance_of(const TickOutcome& tick) { return tick.mean_ms > 0 ? tick.busiest_ms / tick.mean_ms : 1; }
+
+/// Throws a Violation if the balancer returns an impossible move. The run ends early if the cluster is full.
+Outcome run_trial(const Fire& fire, const Conditions& conditions);
+
+}  // namespace tickgrid::balancing

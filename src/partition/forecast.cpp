@@ -1,0 +1,153 @@
+#include "partition/forecast.hpp"
+
+#include <queue>
+#include <utility>
+
+#include "partition/fronts.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// It takes this many unchanged pieces to tell that a worker has slowed, rather than that its work has grown.
+constexpr std::size_t kLeastWitnesses = 8;
+/// For tiles that ignite before anything has been measured.
+constexpr double kGuessedNsPerByte = 0.5;
+/// Memory is set aside for the growth of this many ticks beyond the one being sealed.
+constexpr double kReserveTicks = 8;
+constexpr std::size_t kMostIgnitions = 256;
+
+bool follows(Range range, TileKey done) { return range.from >= done && !range.empty() && range.end <= kEndKey; }
+
+/// One step of an alpha-beta filter. Bytes are measured exactly, so only their trend is smoothed.
+Estimate filter(Estimate before, Load measured, double ticks, const Tuning& tuning) {
+  // Load that has vanished from the land around a piece may not haunt it.
+  if (before.level.work_ns > 3 * measured.work_ns && before.level.bytes > 3 * measured.bytes) {
+    before = before * (3 * measured.bytes / before.level.bytes);
+  }
+  const Load expected = before.level + before.trend * ticks;
+  const Load surprise = measured - expected;
+  const double work_ns = expected.work_ns + tuning.level_gain * surprise.work_ns;
+  return {{std::clamp(work_ns, measured.work_ns / 2, 2 * measured.work_ns), measured.bytes},
+          before.trend + surprise * (tuning.trend_gain / ticks)};
+}
+
+}  // namespace
+
+void Forecast::observe(const Survey& survey) {
+  const auto ticks = static_cast<double>(survey.tick - tick_.value_or(survey.tick));
+  line_up(survey);
+  recall(survey.tick);
+  const std::vector<double> slowness = gauges_.observe(survey, slowness_seen(survey), tuning_.slowness_gain);
+  measured_.clear();
+  for (const auto& [piece, profile, afresh, before] : measurements_) {
+    const Load load{static_cast<double>(piece->cost_ns) / slowness[profile], static_cast<double>(piece->bytes)};
+    measured_.append(piece->range, afresh ? Estimate{load, {}} : filter(before, load, ticks, tuning_));
+  }
+  tick_ = survey.tick;
+  expected_is_current_ = false;
+}
+
+/// Puts all the pieces in the order of the curve, but for any that overlap one before.
+void Forecast::line_up(const Survey& survey) {
+  using Next = std::tuple<TileKey, u32, std::size_t>;  // a piece's first key, its profile, its place there
+  std::priority_queue<Next, std::vector<Next>, std::greater<>> queue;
+  for (u32 profile = 0; profile < survey.profiles.size(); ++profile) {
+    const auto& pieces = survey.profiles[profile].pieces;
+    if (!pieces.empty()) queue.emplace(pieces.front().range.from, profile, 0);
+  }
+  measurements_.clear();
+  TileKey done = 0;
+  while (!queue.empty()) {
+    auto [from, profile, index] = queue.top();
+    queue.pop();
+    const TileKey others_from = queue.empty() ? UINT64_MAX : std::get<0>(queue.top());
+    const auto& pieces = survey.profiles[profile].pieces;
+    for (; index < pieces.size() && pieces[index].range.from <= others_from; ++index) {
+      if (!follows(pieces[index].range, done)) continue;
+      measurements_.push_back({&pieces[index], profile});
+      done = pieces[index].range.end;
+    }
+    if (index < pieces.size()) queue.emplace(pieces[index].range.from, profile, index);
+  }
+}
+
+/// Gives each piece the old load of its own keys and of the land around it. So all of that is accounted for, and the
+/// errors from cutting through old pieces cancel within a range.
+void Forecast::recall(Tick tick) {
+  LoadMap ignited;
+  for (; !ignitions_.empty() && ignitions_.front().tick <= tick; ignitions_.pop_front()) {
+    ignited = ignited + ignitions_.front().map;
+  }
+  const bool has_past = tick_ && *tick_ < tick;
+  const bool any_ignited = ignited.total().level.bytes > 0;
+  LoadMap::Reader past(measured_);
+  LoadMap::Reader guessed(ignited);
+  for (auto it = measurements_.begin(); it != measurements_.end(); ++it) {
+    const bool last = it + 1 == measurements_.end();
+    const TileKey end = last ? kEndKey : coarsest_seam(it->piece->range.end, it[1].piece->range.from);
+    it->before = past.up_to(end);
+    it->afresh = !has_past || (any_ignited && guessed.up_to(end).level.bytes > 0);
+  }
+}
+
+/// For each profile, the median ratio of cost to known work, over the pieces that have kept their size.
+std::vector<double> Forecast::slowness_seen(const Survey& survey) const {
+  constexpr std::size_t kMost = 32;
+  std::vector<double> ratios(survey.profiles.size() * kMost);
+  std::vector<std::size_t> counts(survey.profiles.size());
+  for (const auto& [piece, profile, afresh, before] : measurements_) {
+    const double work_ns = before.level.work_ns;
+    const bool same_size = std::abs(static_cast<double>(piece->bytes) - before.level.bytes) < before.level.bytes / 100;
+    if (afresh || !same_size || work_ns < 1 || piece->cost_ns == 0) continue;
+    ratios[profile * kMost + counts[profile]++ % kMost] = static_cast<double>(piece->cost_ns) / work_ns;
+  }
+  std::vector<double> seen(survey.profiles.size());
+  for (std::size_t profile = 0; profile < seen.size(); ++profile) {
+    if (counts[profile] < kLeastWitnesses) continue;
+    seen[profile] = median_of(std::span(ratios).subspan(profile * kMost, std::min(counts[profile], kMost)));
+  }
+  return seen;
+}
+
+void Forecast::ignite(Tick tick, std::span<const Piece> pieces) {
+  const Load known = measured_.total().level;
+  const double ns_per_byte = known.work_ns > 0 && known.bytes > 0 ? known.work_ns / known.bytes : kGuessedNsPerByte;
+  LoadMap map;
+  TileKey done = 0;
+  for (const auto& [range, cost_ns, bytes] : pieces) {
+    if (!follows(range, done)) continue;
+    const double work_ns = cost_ns > 0 ? static_cast<double>(cost_ns) : static_cast<double>(bytes) * ns_per_byte;
+    map.append(range, {{work_ns, static_cast<double>(bytes)}, {}});
+    done = range.end;
+  }
+  if (ignitions_.size() == kMostIgnitions) ignitions_.pop_front();
+  ignitions_.push_back({tick, std::move(map)});
+  expected_is_current_ = false;
+}
+
+Outlook Forecast::outlook_on(const LoadMap& map, Tick tick) const {
+  static const LoadMap nothing;
+  const auto age = static_cast<double>(std::max<Tick>(tick - tick_.value_or(tick), 0));
+  return {.map = map,
+          .unborn = !ignitions_.empty() && ignitions_.back().tick == tick ? ignitions_.back().map : nothing,
+          .cargo_ticks = std::min(age, tuning_.most_trend_ticks),
+          .work_ticks = std::min(age + tuning_.lead_ticks, tuning_.most_trend_ticks),
+          .bytes_ticks = std::min(age, tuning_.most_trend_ticks) + kReserveTicks};
+}
+
+Outlook Forecast::outlook(Tick tick) {
+  if (!std::exchange(expected_is_current_, true)) {
+    LoadMap additions = spill_of(measured_, outlook_on(measured_, tick).work_ticks, tuning_.spilling_growth);
+    for (const Ignition& ignition : ignitions_) additions = additions + ignition.map;
+    expected_ = measured_ + additions;
+  }
+  return outlook_on(expected_, tick);
+}
+
+double Forecast::expected_bytes(Tick tick) const {
+  double bytes = outlook_on(measured_, tick).expect(measured_.total()).bytes;
+  for (const Ignition& ignition : ignitions_) bytes += ignition.map.total().level.bytes;
+  return bytes;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,59 @@
+// From noisy surveys of past ticks to the load of a tick to come.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "partition/gauges.hpp"
+#include "partition/outlook.hpp"
+#include "partition/tuning.hpp"
+
+namespace tickgrid {
+
+class Forecast {
+ public:
+  explicit Forecast(const Tuning& tuning) : tuning_(tuning) {}
+
+  void observe(const Survey& survey);
+  /// Counts tiles that will appear in `tick`, until a survey has measured them.
+  void ignite(Tick tick, std::span<const Piece> pieces);
+
+  bool surveyed() const { return tick_.has_value(); }
+  /// It lasts until the next observe() or ignite().
+  Outlook outlook(Tick tick);
+  /// The whole grid's, in `tick` and a little after.
+  double expected_bytes(Tick tick) const;
+  Pace pace_of(WorkerId worker) const { return gauges_.pace_of(worker); }
+  /// By how much a typical worker's speed differs from one survey to the next, as a share.
+  double noise() const { return gauges_.noise(); }
+
+ private:
+  struct Ignition {
+    Tick tick = 0;
+    LoadMap map;
+  };
+
+  /// A piece of a survey, and what was known of its land before.
+  struct Measurement {
+    const Piece* piece = nullptr;
+    u32 profile = 0;
+    bool afresh = false;  ///< its load has jumped, which is no trend
+    Estimate before;
+  };
+
+  void line_up(const Survey& survey);
+  void recall(Tick tick);
+  std::vector<double> slowness_seen(const Survey& survey) const;
+  Outlook outlook_on(const LoadMap& map, Tick tick) const;
+
+  Tuning tuning_;
+  std::optional<Tick> tick_;  ///< of the last survey
+  LoadMap measured_;
+  std::deque<Ignition> ignitions_;
+  LoadMap expected_;  ///< with ignitions, and with growth where it will happen
+  bool expected_is_current_ = false;
+  Gauges gauges_;
+  std::vector<Measurement> measurements_;  ///< kept for its memory
+};
+
+}  // namespace tickgrid

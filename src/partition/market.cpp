@@ -1,0 +1,159 @@
+#include "partition/market.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// How far along the curve, each way, to look for a target that is near.
+constexpr int kNearbyLots = 12;
+/// A part may be this much smaller than was wanted, to end on a coarser seam.
+constexpr double kSeamSlack = 0.15;
+/// Any move costs an epoch and a line in the operator's log.
+constexpr double kLeastPrice = 0.002;
+
+double value_of(Load load, Load worth) { return load.work_ns * worth.work_ns + load.bytes * worth.bytes; }
+
+Load lesser(Load a, Load b) { return {std::min(a.work_ns, b.work_ns), std::min(a.bytes, b.bytes)}; }
+
+}  // namespace
+
+Market::Market(Draft& draft, const Terms& terms, Load mean, u32 reach, const Tuning& tuning)
+    : draft_(draft), terms_(terms), mean_(mean), reach_(reach), tuning_(tuning) {}
+
+Load Market::room_of(SeatIndex seat) const {
+  const Account& account = draft_.accounts()[seat];
+  if (account.seat.leaving) return {-1, -1};
+  return {std::max(account.pace.work_ns(terms_.ceiling_ns) - account.load.work_ns, 0.0),
+          std::max(static_cast<double>(account.seat.capacity_bytes) * terms_.most_fill - account.peak_bytes, 0.0)};
+}
+
+/// A seat's room as one number, in mean shares. The side of it that is not being shed counts for less.
+double Market::vacancy_of(SeatIndex seat) const {
+  const Load room = room_of(seat);
+  return std::min(room.work_ns / mean_.work_ns * (terms_.worth.work_ns > 0 ? 1 : 3),
+                  room.bytes / mean_.bytes * (terms_.worth.bytes > 0 ? 1 : 3));
+}
+
+/// Roughly what share of the workers within reach of `point` would be new neighbours to a seat.
+double Market::remoteness(Point point, SeatIndex seat, LotIndex without) const {
+  i64 nearest = -1;
+  for (const LotIndex index : draft_.accounts()[seat].lots) {
+    const Lot& lot = draft_.lots()[index];
+    if (lot.vacant() || index == without) continue;
+    for (const Point end : lot.ends) {
+      const i64 distance = std::max(std::abs(i64{end.x} - point.x), std::abs(i64{end.y} - point.y));
+      if (nearest < 0 || distance < nearest) nearest = distance;
+    }
+  }
+  const auto cells = static_cast<double>(std::max<i64>(nearest, 0));
+  return cells / (cells + 2.0 * reach_ + 2 * kBlockSide);
+}
+
+/// The holder beside the lot, the best of those nearby, and the one with most room. Any may be kNone.
+std::array<SeatIndex, 3> Market::targets_for(LotIndex lot, Side side, Load most) {
+  const std::vector<Lot>& lots = draft_.lots();
+  const SeatIndex source = lots[lot].holder;
+  const Load wanted = lesser(most, lots[lot].load);
+  const double enough = std::max(wanted.work_ns / mean_.work_ns, wanted.bytes / mean_.bytes);
+  SeatIndex nearby = kNone;
+  double best = 0;
+  LotIndex other = lots[lot].beside[raw(side)];
+  for (int step = 0; step < kNearbyLots && other != kNone; ++step, other = lots[other].beside[raw(side)]) {
+    const SeatIndex holder = lots[other].holder;
+    const bool same_machine = draft_.accounts()[holder].seat.machine == draft_.accounts()[source].seat.machine;
+    const double appeal = std::min(vacancy_of(holder), enough) / (step + (same_machine ? 6 : 8));
+    if (holder != source && appeal > best) std::tie(nearby, best) = std::pair(holder, appeal);
+  }
+  if (by_vacancy_.empty()) {
+    for (SeatIndex seat = 0; seat < draft_.accounts().size(); ++seat) by_vacancy_.emplace(vacancy_of(seat), seat);
+  }
+  const auto roomiest = std::ranges::find_if(by_vacancy_, [&](const auto& entry) { return entry.second != source; });
+  const SeatIndex adjacent = draft_.holder_beside(lot, side);
+  if (nearby == adjacent) nearby = kNone;
+  const bool another = roomiest != by_vacancy_.end() && roomiest->second != adjacent && roomiest->second != nearby;
+  return {adjacent, nearby, another ? roomiest->second : kNone};
+}
+
+Offer Market::priced(Offer offer) const {
+  const Lot& lot = draft_.lots()[offer.lot];
+  const auto range_price = [&](SeatIndex seat) {
+    return tuning_.range_price * static_cast<double>(draft_.accounts()[seat].lots.size());
+  };
+  const bool all = offer.part == lot.range;
+  const bool joins_here = draft_.holder_beside(offer.lot, offer.side) == offer.target;
+  const bool joins_there = all && draft_.holder_beside(offer.lot, opposite(offer.side)) == offer.target;
+  offer.price = draft_.outlook().cargo_bytes(offer.part) / mean_.bytes;
+  offer.price += range_price(offer.target) * (1 - joins_here - joins_there);
+  if (joins_there && !joins_here) offer.side = opposite(offer.side);
+  if (lot.vacant()) {
+    offer.price -= range_price(lot.holder);
+    return offer;
+  }
+  // Shrinking a lot is a step towards being rid of it.
+  const Point point = lot.ends[raw(offer.side)];
+  const double progress = all ? 1 : offer.load.bytes / (2 * lot.load.bytes + 1);
+  offer.price -=
+      progress * (range_price(lot.holder) + tuning_.distance_price * remoteness(point, lot.holder, offer.lot));
+  if (!joins_here && !joins_there) offer.price += tuning_.distance_price * remoteness(point, offer.target);
+  return offer;
+}
+
+std::optional<Offer> Market::whole(LotIndex lot, SeatIndex target) const {
+  const Lot& all = draft_.lots()[lot];
+  if (!all.load.within(room_of(target))) return std::nullopt;
+  return priced({.lot = lot, .part = all.range, .target = target, .load = all.load});
+}
+
+std::optional<Offer> Market::carve(LotIndex lot, Side side, SeatIndex target, Load most) const {
+  const Outlook& outlook = draft_.outlook();
+  const Range range = draft_.lots()[lot].range;
+  const Load room = room_of(target);
+  if (draft_.lots()[lot].load.within(lesser(most * 1.25, room))) return whole(lot, target);
+  const auto bracket = [&](Load limit) {
+    return outlook.map.bracket(range, side, [&](const Estimate& part) { return outlook.expect(part).within(limit); });
+  };
+  const Load limit = lesser(most, room);
+  const auto [under, over] = bracket(limit);
+  const Load fitting = outlook.in(part_of(range, side, under));
+  const bool one_tile = value_of(fitting, terms_.worth) <= 0;
+  const Load load = one_tile ? outlook.in(part_of(range, side, over)) : fitting;
+  if (value_of(load, terms_.worth) <= 0 || !load.within(room)) return std::nullopt;
+
+  const TileKey near = one_tile ? over : bracket(fitting * (1 - kSeamSlack)).over;
+  const TileKey far = one_tile ? bracket(load).under : under;
+  const Range part = part_of(range, side, coarsest_seam(std::min(near, far), std::max(near, far)));
+  if (part.empty() || !outlook.in(part).within(room)) return std::nullopt;
+  return priced({.lot = lot, .part = part, .side = side, .target = target, .load = outlook.in(part)});
+}
+
+std::optional<Offer> Market::best_offer(SeatIndex source, Load most, SeatIndex target) {
+  std::optional<Offer> best;
+  double best_bargain = 0;
+  for (const LotIndex lot : draft_.accounts()[source].lots) {
+    if (draft_.lots()[lot].moved || value_of(draft_.lots()[lot].load, terms_.worth) <= 0) continue;
+    if (terms_.reason == MoveReason::ignition && draft_.outlook().unborn.hull(draft_.lots()[lot].range).empty())
+      continue;
+    for (const Side side : {Side::front, Side::back}) {
+      for (const SeatIndex taker : target == kNone ? targets_for(lot, side, most) : std::array{target, kNone, kNone}) {
+        if (taker == kNone || taker == source || room_of(taker).bytes <= 0) continue;
+        if (terms_.worth.bytes == 0 && room_of(taker).work_ns <= 0) continue;
+        const std::optional<Offer> offer = carve(lot, side, taker, most);
+        if (!offer) continue;
+        const double relief = value_of(lesser(offer->load, most), terms_.worth);
+        const double bargain = relief / (std::max(offer->price, 0.0) + kLeastPrice);
+        if (bargain > best_bargain) std::tie(best, best_bargain) = std::pair(offer, bargain);
+      }
+    }
+  }
+  return best;
+}
+
+void Market::accept(const Offer& offer, std::optional<MoveReason> reason) {
+  const std::array parties{draft_.lots()[offer.lot].holder, offer.target};
+  const bool ranked = !by_vacancy_.empty();
+  for (const SeatIndex seat : parties) by_vacancy_.erase({vacancy_of(seat), seat});
+  draft_.hand_over(offer.lot, offer.part, offer.side, offer.target, reason.value_or(terms_.reason));
+  if (!ranked) return;
+  for (const SeatIndex seat : parties) by_vacancy_.emplace(vacancy_of(seat), seat);
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,61 @@
+// Finds the cheapest way for a worker to be rid of some load: which end of which range, and to whom.
+#pragma once
+
+#include <limits>
+#include <set>
+
+#include "partition/draft.hpp"
+
+namespace tickgrid {
+
+inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
+/// What one pass over the workers is after, and how far it may fill a target.
+struct Terms {
+  MoveReason reason = MoveReason::time;
+  /// What it is worth to be rid of a nanosecond, and of a byte.
+  Load worth;
+  double ceiling_ns = kUnlimited;
+  /// Of a target's capacity.
+  double most_fill = 1;
+};
+
+/// A part of a lot, and somebody who has room for it.
+struct Offer {
+  LotIndex lot = 0;
+  Range part;
+  Side side = Side::front;
+  SeatIndex target = 0;
+  Load load;
+  /// For the bytes to ship, and for what it does to ranges and neighbours. Negative if it tidies more than it ships.
+  double price = 0;
+};
+
+class Market {
+ public:
+  /// `mean` is a worker's even share.
+  Market(Draft& draft, const Terms& terms, Load mean, u32 reach, const Tuning& tuning);
+
+  /// The offer that sheds most for its price, and not much more than `most`. To `target` alone, if one is named.
+  std::optional<Offer> best_offer(SeatIndex source, Load most, SeatIndex target = kNone);
+  /// All of a lot, if the target has room.
+  std::optional<Offer> whole(LotIndex lot, SeatIndex target) const;
+  void accept(const Offer& offer, std::optional<MoveReason> reason = std::nullopt);
+
+ private:
+  Load room_of(SeatIndex seat) const;
+  double vacancy_of(SeatIndex seat) const;
+  double remoteness(Point point, SeatIndex seat, LotIndex without = kNone) const;
+  std::array<SeatIndex, 3> targets_for(LotIndex lot, Side side, Load most);
+  std::optional<Offer> carve(LotIndex lot, Side side, SeatIndex target, Load most) const;
+  Offer priced(Offer offer) const;
+
+  Draft& draft_;
+  Terms terms_;
+  Load mean_;
+  u32 reach_;
+  const Tuning& tuning_;
+  std::set<std::pair<double, SeatIndex>, std::greater<>> by_vacancy_;  ///< made when first needed
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,212 @@
+// The balancer's contract, call by call. trials_test.cpp judges its decisions over whole runs.
+#include "partition/balancer.hpp"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "arbitrary.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Workers with tiles that never change, surveyed in every tick.
+class Cluster {
+ public:
+  Cluster(u32 workers, std::vector<Piece> all_tiles, Table first)
+      : tiles(std::move(all_tiles)), table(std::move(first)) {
+    for (u32 id = 0; id < workers; ++id) seats.push_back({WorkerId{id}, 0, u64{1} << 50, MiB});
+  }
+
+  std::vector<Piece> tiles_of(u32 worker) const {
+    std::vector<Piece> own = tiles;
+    std::erase_if(own, [&](const Piece& tile) { return table.owner_of(tile.range.from) != WorkerId{worker}; });
+    return own;
+  }
+
+  Situation situation(std::span<const Piece> ignitions = {}) const {
+    return {.tick = tick_ + 1, .table = table, .seats = seats, .ignitions = ignitions, .balance = balance};
+  }
+
+  std::vector<Move> advance(std::span<const Piece> ignitions = {}) {
+    Survey survey{tick_};
+    for (const Seat& seat : seats) {
+      const auto summary = summarise(tiles_of(raw(seat.worker)), table.ranges_of(seat.worker), kProfilePieces);
+      survey.profiles.push_back({.worker = seat.worker, .pieces = summary});
+    }
+    balancer.observe(survey);
+    std::vector<Move> moves = balancer.plan(situation(ignitions));
+    table = table.after(moves);
+    ++tick_;
+    return moves;
+  }
+
+  void settle(int ticks = 100) {
+    while (ticks-- > 0) advance();
+  }
+
+  std::vector<Piece> tiles;
+  Table table;
+  std::vector<Seat> seats;
+  bool balance = true;
+  Balancer balancer{64};
+
+ private:
+  Tick tick_ = 0;
+};
+
+std::vector<Piece> row_of_tiles(TileKey from, u64 count, u64 cost_ns) {
+  std::vector<Piece> tiles;
+  for (TileKey key = from; key < from + count; ++key) tiles.push_back({{key, key + 1}, cost_ns, 32 * KiB});
+  return tiles;
+}
+
+const Table kAllOnOne{{{0, WorkerId{0}}}};
+const Table kHalves{{{0, WorkerId{0}}, {100, WorkerId{1}}}};
+
+RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
+  const u32 workers = 1 + static_cast<u32>(any_up_to(6));
+  Table table = any_table(workers, 12);
+  Balancer balancer(static_cast<u32>(any_magnitude(15)));
+  std::vector<Seat> seats(workers);
+  for (Tick tick = 0; tick < 12; ++tick) {
+    for (u32 id = 0; id < workers; ++id) {
+      if (tick == 0 || any_up_to(9) == 0)
+        seats[id] = {WorkerId{id}, id % 2, any_magnitude(62), any_magnitude(30), any_up_to(4) == 0};
+    }
+    Survey survey{tick - static_cast<Tick>(any_up_to(3))};
+    for (u64 left = any_up_to(3); left > 0; --left) {
+      const double speed = *rc::gen::element(0.0, 1.0, 2.0, -1.0, 1e300, 1e-300, std::nan(""));
+      survey.profiles.push_back({WorkerId{static_cast<u32>(any_up_to(9))}, speed, any_magnitude(62), any_pieces(12)});
+    }
+    if (any_up_to(1) == 0) balancer.observe(survey);
+    if (any_up_to(4) == 0) balancer.request_repartition();
+    const std::vector<Piece> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
+    const Situation situation{tick, table, seats, ignitions, any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0};
+    const u32 needed = balancer.workers_needed(situation);
+    RC_ASSERT(needed == 0 || needed > workers);
+    const std::vector<Move> moves = balancer.plan(situation);
+    for (const Move& move : moves) RC_ASSERT(move.source != move.target && !seats.at(raw(move.target)).leaving);
+    table = table.after(moves);
+    RC_ASSERT(table.valid());
+  }
+}
+
+RC_GTEST_PROP(Balancer, EmptiesLeavingWorkersHoweverSmallTheSlices, ()) {
+  std::vector<Piece> tiles;
+  for (const TileKey key : any_keys(150)) tiles.push_back({{key, key + 1}, any_magnitude(24), 5000});
+  Cluster cluster(5, tiles, any_table(5, 12));
+  cluster.balance = any_up_to(1) == 0;
+  const u64 staying = any_up_to(4);
+  for (Seat& seat : cluster.seats) {
+    seat.slice_bytes = any_magnitude(18);
+    seat.leaving = raw(seat.worker) != staying && any_up_to(2) > 0;
+  }
+  const auto drained = [&] {
+    return std::ranges::none_of(cluster.table.rows,
+                                [&](Table::Row row) { return cluster.seats[raw(row.worker)].leaving; });
+  };
+  for (int tick = 0; tick < 600 && !drained(); ++tick) cluster.advance();
+  RC_ASSERT(drained());
+}
+
+RC_GTEST_PROP(Balancer, MovesATileOnRequestIfThereIsAny, ()) {
+  std::vector<Piece> tiles;
+  for (const TileKey key : any_keys(30)) tiles.push_back({{key, key + 1}, any_magnitude(16), 5000});
+  RC_PRE(!tiles.empty());
+  const u32 workers = 2 + static_cast<u32>(any_up_to(6));
+  Cluster cluster(workers, tiles, any_table(workers, 12));
+  cluster.balance = false;
+  cluster.balancer.request_repartition();
+  u64 moved = 0;
+  for (const Move& move : cluster.advance()) {
+    moved += std::ranges::count_if(tiles, [&](const Piece& tile) { return move.range.overlaps(tile.range); });
+  }
+  RC_ASSERT(moved > 0u);
+  RC_ASSERT(moved <= 3 + tiles.size() / 3);
+}
+
+TEST(Balancer, KeepsSlicesWithinBothSeatsBudgets) {
+  Cluster cluster(3, row_of_tiles(0, 900, 50'000), kAllOnOne);
+  cluster.seats[1].slice_bytes = 100 * KiB;
+  for (int tick = 0; tick < 100; ++tick) {
+    std::array<u64, 3> received{};
+    for (const Move& move : cluster.advance()) received[raw(move.target)] += move.expected_bytes;
+    EXPECT_LE(received[1], 100 * KiB);
+    EXPECT_LE(received[0] + received[1] + received[2], MiB);
+  }
+  EXPECT_NEAR(cluster.tiles_of(1).size(), 300, 30);
+}
+
+TEST(Balancer, IgnoresDifferencesTooSmallToMatter) {
+  Cluster cluster(2, row_of_tiles(0, 110, 2000), kHalves);
+  cluster.settle();
+  EXPECT_EQ(cluster.table, kHalves);
+}
+
+TEST(Balancer, GivesANewcomerTilesEvenInATinyRun) {
+  Cluster cluster(3, row_of_tiles(96, 8, 2000), kHalves);
+  const std::vector<Move> moves = cluster.advance();
+  ASSERT_FALSE(moves.empty());
+  EXPECT_EQ(moves.front().reason, MoveReason::join);
+  EXPECT_FALSE(cluster.tiles_of(2).empty());
+}
+
+TEST(Balancer, LeavesATileThatOutweighsAllElseAlone) {
+  Cluster cluster(4, row_of_tiles(0, 400, 50'000), kAllOnOne);
+  cluster.tiles[200].cost_ns = 60'000'000;
+  cluster.settle();
+  EXPECT_LE(cluster.tiles_of(raw(cluster.table.owner_of(200))).size(), 20u);
+  const Table settled = cluster.table;
+  for (int tick = 0; tick < 50; ++tick) cluster.advance();
+  EXPECT_EQ(cluster.table, settled);
+}
+
+TEST(Balancer, SpreadsAnIgnitionInItsOwnTickWithoutShippingAnything) {
+  Cluster cluster(4, row_of_tiles(0, 400, 50'000), kAllOnOne);
+  cluster.settle();
+  const std::vector<Piece> ignition = row_of_tiles(1 << 20, 4000, 0);
+  for (const Move& move : cluster.advance(ignition)) {
+    EXPECT_EQ(move.reason, MoveReason::ignition);
+    EXPECT_EQ(move.expected_bytes, 0u);
+  }
+  cluster.tiles = ignition;
+  for (u32 worker = 0; worker < 4; ++worker) EXPECT_NEAR(cluster.tiles_of(worker).size(), 1000, 100);
+}
+
+TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
+  Cluster cluster(2, row_of_tiles(0, 120, 0), kHalves);
+  cluster.balance = false;
+  for (Seat& seat : cluster.seats) seat.capacity_bytes = 102 * 32 * KiB;
+  const std::vector<Move> moves = cluster.advance();
+  ASSERT_FALSE(moves.empty());
+  EXPECT_EQ(moves.front().reason, MoveReason::memory);
+  EXPECT_LE(cluster.tiles_of(0).size(), 90u);
+}
+
+TEST(Balancer, SaysHowManyWorkersAFullClusterNeeds) {
+  Cluster cluster(2, row_of_tiles(0, 200, 1000), kHalves);
+  for (Seat& seat : cluster.seats) seat.capacity_bytes = 128 * 32 * KiB;
+  cluster.advance();
+  EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation()), 0u);
+  const std::vector<Piece> ignition = row_of_tiles(1000, 200, 0);
+  ASSERT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 4u);
+  for (const u32 id : {2, 3}) cluster.seats.push_back({WorkerId{id}, 0, 128 * 32 * KiB, MiB});
+  EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 0u);
+  cluster.advance(ignition);
+  cluster.tiles.insert(cluster.tiles.end(), ignition.begin(), ignition.end());
+  for (u32 worker = 0; worker < 4; ++worker) EXPECT_LE(cluster.tiles_of(worker).size(), 128u);
+}
+
+TEST(Balancer, MergesScrapsIntoTheirNeighbours) {
+  Table scraps{{{0, WorkerId{0}}}};
+  for (TileKey key = 20; key < 480; key += 20) {
+    scraps.rows.insert(scraps.rows.end(), {{key, WorkerId{1}}, {key + 1, WorkerId{0}}});
+  }
+  scraps.rows.push_back({510, WorkerId{1}});
+  Cluster cluster(2, row_of_tiles(0, 1000, 50'000), scraps);
+  cluster.settle();
+  EXPECT_LE(cluster.table.rows.size(), 4u);
+}
+
+}  // namespace
+}  // namespace tickgrid

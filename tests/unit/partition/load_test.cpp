@@ -1,0 +1,51 @@
+#include "partition/load.hpp"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "arbitrary.hpp"
+
+namespace tickgrid {
+namespace {
+
+RC_GTEST_PROP(Summary, AddsUpAndKeepsToItsRangesAndItsLimit, ()) {
+  const Table table = any_table(2, 12);
+  const Ranges ranges = table.ranges_of(WorkerId{0});
+  std::vector<Piece> tiles;
+  for (const TileKey key : any_keys(400)) {
+    if (contains(ranges, key)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
+  }
+  const std::size_t limit = any_up_to(40);
+  const std::vector<Piece> summary = summarise(tiles, ranges, limit);
+  RC_ASSERT(summary.size() <= limit + ranges.size());
+
+  auto tile = tiles.begin();
+  for (const Piece& piece : summary) {
+    RC_ASSERT(table.row_at(piece.range.from) == table.row_at(piece.range.end - 1));
+    RC_ASSERT(tile->range.from == piece.range.from);
+    Piece sum;
+    for (; tile != tiles.end() && tile->range.from < piece.range.end; ++tile) {
+      sum = {tile->range, sum.cost_ns + tile->cost_ns, sum.bytes + tile->bytes};
+    }
+    RC_ASSERT(sum.range.end == piece.range.end && sum.cost_ns == piece.cost_ns && sum.bytes == piece.bytes);
+  }
+  RC_ASSERT(tile == tiles.end());
+}
+
+TEST(Summary, SinglesOutACostlyTile) {
+  std::vector<Piece> tiles;
+  for (TileKey key = 0; key < 5000; ++key) tiles.push_back({{key, key + 1}, key == 1234 ? 1000u : 1u, 100});
+  const std::vector<Piece> summary = summarise(tiles, std::array{kAllKeys}, kProfilePieces);
+  EXPECT_EQ(std::ranges::count(summary, Range{1234, 1235}, &Piece::range), 1);
+}
+
+RC_GTEST_PROP(CoarsestSeam, HasTheMostTrailingZeros, ()) {
+  const TileKey least = any_magnitude(49);
+  const TileKey most = least + any_up_to(300);
+  const TileKey seam = coarsest_seam(least, most);
+  RC_ASSERT(least <= seam && seam <= most);
+  for (TileKey key = least; key <= most; ++key) RC_ASSERT(std::countr_zero(key) <= std::countr_zero(seam));
+}
+
+}  // namespace
+}  // namespace tickgrid
