@@ -59,7 +59,8 @@ void apply(const std::string& setting, Conditions& conditions) {
       {"tolerance", &tuning.tolerance},           {"noise_tolerance", &tuning.noise_tolerance},
       {"range_price", &tuning.range_price},       {"distance_price", &tuning.distance_price},
       {"slowness_gain", &tuning.slowness_gain},   {"spilling_growth", &tuning.spilling_growth},
-      {"speed_spread", &conditions.speed_spread}, {"speed_noise", &conditions.speed_noise}};
+      {"merge_overfill", &tuning.merge_overfill}, {"speed_spread", &conditions.speed_spread},
+      {"speed_noise", &conditions.speed_noise}};
   const std::size_t equals = setting.find('=');
   *settings.at(setting.substr(0, equals)) = std::stod(setting.substr(equals + 1));
 }

@@ -264,7 +264,8 @@ void Planner::welcome() {
 }
 
 void Planner::merge() {
-  Market market = this->market({MoveReason::merge, by_work(), level_.time_ns + 0.75 * slack_ns_, most_fill_});
+  Market market =
+      this->market({MoveReason::merge, by_work(), level_.time_ns + tuning_.merge_overfill * slack_ns_, most_fill_});
   for (LotIndex index = 0; index < draft_.lots().size(); ++index) {
     const Lot& lot = draft_.lots()[index];
     if (lot.moved || account(lot.holder).lots.size() < 2) continue;
@@ -290,9 +291,9 @@ void revise(Draft& draft, const Aims& aims, std::span<const Transfer> unfinished
   planner.drain();
   if (aims.shuffle != 0) planner.shuffle();
   if (!aims.balance) return;
+  if (aims.tidy) planner.merge();
   planner.shed_time(MoveReason::time);
   planner.welcome();
-  if (aims.tidy) planner.merge();
 }
 
 }  // namespace tickgrid

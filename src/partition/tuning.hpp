@@ -23,6 +23,8 @@ struct Tuning {
   /// Prices, as shares of a mean worker's bytes: of one more range, and of a range far from its owner's others.
   double range_price = 0.01;
   double distance_price = 0.1;
+  /// A merge may fill its target to this many tolerances above an even share. It then sheds other load.
+  double merge_overfill = 1.5;
 };
 
 }  // namespace tickgrid
