@@ -12,7 +12,8 @@ from harness.local import victim
 from harness.usage import MIB, status_bytes
 from hotspot import Hotspot, spot, steady_fire
 
-WORKER_MEMORY_MIB = 64
+# Workers may use 2.5 times their live state and 48 MiB more, so seven of these must hold 134 MiB.
+WORKER_MEMORY_MIB = 96
 
 
 @pytest.fixture
@@ -22,7 +23,7 @@ def endless(tmp_path):
 
 @pytest.fixture
 def swelling(tmp_path):
-    """Grows to 16 million cells: 122 MiB, which two workers of WORKER_MEMORY_MIB cannot hold, and eight can."""
+    """Grows to 16 million cells: 122 MiB, too much for two workers that must also copy it to save it."""
     growth = spot((0, 1 << 20, 1 << 20, 300, 0), (200, 1 << 20, 1 << 20, 2250, 0))
     return Hotspot([growth], ticks=240, ember_rate=1000, ember_reach=200).write(tmp_path)
 
@@ -80,7 +81,7 @@ def test_an_operator_can_ask_for_a_move(up, endless):
 
 
 def test_workers_stay_within_their_memory(up, reference, swelling):
-    cluster = up(swelling, 8, tick_ms=0, worker_memory=f"{WORKER_MEMORY_MIB}MiB", checkpoint_every=1, stay=True)
+    cluster = up(swelling, 7, tick_ms=0, worker_memory=f"{WORKER_MEMORY_MIB}MiB", checkpoint_every=1, stay=True)
     assert_complete(cluster.stream(239), reference(swelling))
     cluster.await_state("finished")
     assert_within_memory(cluster)
@@ -96,7 +97,7 @@ def test_a_full_cluster_saves_and_halts_until_workers_join(up, reference, swelli
     assert halted["saved_tick"] < 239
     first_workers = cluster.processes("worker")
     assert_within_memory(cluster)
-    cluster.scale(8)
+    cluster.scale(7)
     assert_complete(cluster.stream(239), reference(swelling))
     assert_within_memory(cluster)
     assert all(worker in cluster.processes("worker") for worker in first_workers)
