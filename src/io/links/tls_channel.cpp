@@ -1,5 +1,5 @@
-// Left to itself, OpenSSL makes a system call or two for each record of 16 KiB. Here it reads ahead, and its records
-// are gathered and written together.
+// Left to itself, OpenSSL makes a system call or two for each record of 16 KiB. Here records are read and written
+// in batches, in buffers that an idle link does not keep.
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -90,16 +90,26 @@ class TlsChannel final : public Channel {
 
   static TlsChannel& of(BIO* bio) { return *static_cast<TlsChannel*>(BIO_get_data(bio)); }
 
-  /// Called by OpenSSL, through which nothing may be thrown.
+  /// OpenSSL's own read-ahead would move all that it holds to the front of its buffer, once for each record.
   std::size_t fetch(std::span<std::byte> space) {
-    if (socket_drained_ || closed_) return 0;
+    if (unread_.empty()) read_ahead();
+    const std::size_t count = std::min(space.size(), unread_.size());
+    std::copy_n(unread_.begin(), count, space.begin());
+    unread_ = unread_.subspan(count);
+    if (unread_.empty()) fetched_ = {};
+    return count;
+  }
+
+  /// Runs inside OpenSSL, through which no LinkError may be thrown.
+  void read_ahead() {
+    if (socket_drained_ || closed_) return;
     try {
+      const std::span space(fetched_.extend(kBatchBytes), kBatchBytes);
       const Transfer transfer = socket_->read(space, {});
+      unread_ = space.first(transfer.bytes);
       socket_drained_ = transfer.blocked;
-      return transfer.bytes;
     } catch (const LinkError& error) {
       closed_ = error;
-      return 0;
     }
   }
 
@@ -113,15 +123,8 @@ class TlsChannel final : public Channel {
     ERR_clear_error();
     const int status = SSL_do_handshake(ssl_.get());
     flush();
-    if (status != 1) {
-      require_only_blocked(status);
-      return false;
-    }
-    // Only now, so that a stranger is never given a large buffer.
-    SSL_set_read_ahead(ssl_.get(), 1);
-    SSL_set_default_read_buffer_len(ssl_.get(), kBatchBytes);
-    SSL_free_buffers(ssl_.get());
-    return true;
+    if (status != 1) require_only_blocked(status);
+    return status == 1;
   }
 
   void require_only_blocked(int status) const {
@@ -157,6 +160,8 @@ class TlsChannel final : public Channel {
 
   std::unique_ptr<Channel> socket_;
   std::unique_ptr<SSL, FreeSsl> ssl_;
+  Buffer fetched_;
+  std::span<const std::byte> unread_;
   bool socket_drained_ = false;
   std::optional<LinkError> closed_;
   Buffer records_;
