@@ -123,7 +123,7 @@ struct WorkerBeat {
   std::vector<WorkerId> awaited;
   /// A violation or an error of the model, in `generation`.
   std::string alarm;
-  /// While loading: whether it still lacks its LoadOrder, and whether all stores of some chunk deny having it.
+  /// While loading: whether it needs a fresh LoadOrder, and whether all stores of some chunk deny having it.
   bool needs_load_order = false;
   bool chunk_lost = false;
   /// If not empty, it has no room to step the tick after `whole_tick`, which would create these tiles.

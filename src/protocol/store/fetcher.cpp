@@ -51,7 +51,7 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
 
   wanted.bytes.reserve(wanted.ref.size);
   wanted.bytes.append(part.bytes.span().subspan(have - part.offset));
-  wanted.lost = false;
+  wanted.stuck = wanted.lost = false;
   if (wanted.source) {
     sources_.at(*wanted.source).window.arrived(now, part.name, end);
     wanted.due = now + patience(wanted.silences);
@@ -116,6 +116,10 @@ std::vector<ChunkName> Fetcher::lost() const {
   return names;
 }
 
+bool Fetcher::stuck() const {
+  return std::ranges::any_of(wanted_, [](const auto& each) { return each.second.stuck; });
+}
+
 void Fetcher::choose_source(Instant now, Wanted& wanted) {
   if (wanted.untried.empty()) {
     wanted.denials = 0;
@@ -141,7 +145,9 @@ void Fetcher::leave_source(Instant now, Wanted& wanted) {
   wanted.source.reset();
   wanted.requested.reset();
   wanted.due = wanted.untried.empty() ? now + kBetweenRounds : now;
-  if (wanted.untried.empty()) wanted.lost = wanted.denials == wanted.ref.stores.size();
+  if (!wanted.untried.empty()) return;
+  wanted.stuck = true;
+  wanted.lost = wanted.denials == wanted.ref.stores.size();
 }
 
 void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {

@@ -37,6 +37,8 @@ class Fetcher {
   bool busy() const { return !wanted_.empty() || !fetched_.empty(); }
   /// The wanted chunks of which every one of their stores has said that it has no sound copy.
   std::vector<ChunkName> lost() const;
+  /// Whether all the stores of some chunk have been tried in vain. They may have moved.
+  bool stuck() const;
 
  private:
   struct Wanted {
@@ -44,6 +46,7 @@ class Fetcher {
     /// The stores not asked yet in this round. Denials count only if they all come in one round.
     std::set<StoreId> untried;
     std::size_t denials = 0;
+    bool stuck = false;
     bool lost = false;
     u32 silences = 0;
 

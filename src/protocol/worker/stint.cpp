@@ -69,8 +69,11 @@ void Stint::receive(Frame frame, const Address& from) {
 
 void Stint::receive(const LoadOrder& order) {
   auto* loading = std::get_if<Loading>(&phase_);
-  if (loading == nullptr || std::exchange(loading->ordered, true)) return;
-  for (const ChunkRef& chunk : order.chunks) loading->fetcher->want(chunk, order.stores);
+  if (loading == nullptr) return;
+  loading->ordered = true;
+  for (const ChunkRef& chunk : order.chunks) {
+    if (!loading->loaded.contains(chunk.name)) loading->fetcher->want(chunk, order.stores);
+  }
 }
 
 Fetcher* Stint::fetcher() const {
@@ -105,8 +108,9 @@ Instant Stint::advance(Instant now) {
 }
 
 Instant Stint::advance(Instant now, Loading& loading) {
-  for (const Fetcher::Fetched& chunk : loading.fetcher->take_fetched())
-    shard_.load(chunk.bytes, neighbours_.owned_next);
+  for (const Fetcher::Fetched& chunk : loading.fetcher->take_fetched()) {
+    if (loading.loaded.insert(chunk.name).second) shard_.load(chunk.bytes, neighbours_.owned_next);
+  }
   if (!loading.ordered || loading.fetcher->busy()) return loading.fetcher->advance(now, effects_);
   effects_.info("loaded", fmt::format("tick {}, {} cells", tick_, shard_.tiles().sum().cells));
   news_ = true;
@@ -248,7 +252,7 @@ void Stint::describe(WorkerBeat& beat) const {
   beat.whole_tick = whole_tick_;
   beat.uploading = saver_.uploading();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
-    beat.needs_load_order = !loading->ordered;
+    beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
     beat.chunk_lost = !loading->fetcher->lost().empty();
   }
   if (std::holds_alternative<Gathering>(phase_)) beat.awaited = arrivals_.missing(neighbours_);

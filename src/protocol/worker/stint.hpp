@@ -36,6 +36,7 @@ class Stint {
   struct Loading {
     std::unique_ptr<Fetcher> fetcher;
     bool ordered = false;
+    std::set<ChunkName> loaded;
   };
   struct Resting {
     bool surveyed = false;
