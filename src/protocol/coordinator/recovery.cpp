@@ -49,9 +49,14 @@ void Recovery::hear(const WorkerBeat& beat) {
   if (beat.overflow.empty()) return;
 
   const Tick tick = beat.whole_tick.value_or(kNoTick) + 1;
+  if (overflow_ && overflow_->generation != generation) {
+    const bool in_vain = overflow_->first_tick == context_.schedule().generation_first_tick();
+    attempts_ = in_vain ? attempts_ + 1 : 0;
+  }
   if (!overflow_ || tick < overflow_->tick || (tick > overflow_->tick && overflow_->cut_for))
     overflow_ = Overflow{tick};
-  if (std::exchange(overflow_->generation, generation) != generation && overflow_->cut_for) ++overflow_->attempts;
+  overflow_->generation = generation;
+  overflow_->first_tick = context_.schedule().generation_first_tick();
   if (tick != overflow_->tick) return;
   const Range news{beat.overflow.front().range.from, beat.overflow.back().range.end};
   std::erase_if(overflow_->tiles, [&](const Piece& known) {
@@ -173,8 +178,8 @@ bool Recovery::propose(Instant now, Entry& entry) {
   const std::optional<Manifest>& saved = chunk_lost_ ? context_.books().previous : context_.books().saved;
   const Tick first_tick = saved ? saved->tick + 1 : 0;
   std::vector<Seat> seats = seats_of(*roster, context_.roll);
-  // If a cut for this very tick has overflowed before, the next leaves more room, until it needs more workers.
-  const double trusted = overflow_ && overflow_->tick == first_tick ? std::pow(0.9, overflow_->attempts) : 1;
+  // If cuts from this very tick have overflowed before, the next leaves more room, until it needs more workers.
+  const double trusted = overflow_ && overflow_->first_tick == first_tick ? std::pow(0.9, attempts_) : 1;
   for (Seat& seat : seats) {
     seat.leaving = false;
     seat.capacity_bytes = u64(double(seat.capacity_bytes) * trusted);

@@ -37,9 +37,9 @@ class Recovery {
   struct Overflow {
     Tick tick = 0;
     std::vector<Piece> tiles;
-    u32 attempts = 0;
-    /// The generation in which it was last seen.
+    /// The generation in which it was last seen, and where that started.
     Generation generation{};
+    Tick first_tick = 0;
     bool cut_for = false;
   };
 
@@ -56,6 +56,8 @@ class Recovery {
   Obstacle obstacle_;
   bool chunk_lost_ = false;
   std::optional<Overflow> overflow_;
+  /// How many more generations have overflowed, in whichever tick, since one first did from the same saved tick.
+  u32 attempts_ = 0;
 };
 
 }  // namespace tickgrid
