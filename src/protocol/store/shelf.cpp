@@ -111,7 +111,8 @@ void Shelf::finish_read(Instant now, const ChunkKey& key, const DiskResult& resu
     // After a failed fsync a file can read well from the page cache and yet not be on the disk.
     if (file.condition == Condition::unchecked) file.condition = Condition::sound;
     if (!file.readers.empty()) cache(now, key, *chunk);
-  } else if (std::exchange(file.condition, Condition::unsound) > Condition::absent) {
+  } else if (file.condition != Condition::absent && file.condition != Condition::unsound) {
+    file.condition = Condition::unsound;
     effects_.warn("chunk_damaged", chunk_file_name(key) + " is damaged: " + damage);
   }
   file.checked_at = now;

@@ -8,7 +8,8 @@
 namespace tickgrid {
 namespace {
 
-constexpr Duration kWitnessEvery = 1s;
+/// If etcd loses entries that no store has witnessed yet, and every process dies, nobody can tell.
+constexpr Duration kWitnessEvery = 200ms;
 
 class Store final : public Machine {
  public:

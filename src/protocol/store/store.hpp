@@ -10,7 +10,7 @@ struct StoreOptions {
   StoreLocation self;
   Incarnation incarnation{};
   std::vector<Address> coordinators;
-  /// The files that were in its folder when it started.
+  /// The files that were in its folder when it started, which the host has synced.
   std::vector<std::string> files;
 };
 
