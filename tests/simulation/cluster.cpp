@@ -86,7 +86,7 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
       return make_coordinator(plan_.scenario, options);
     }
     case Role::store:
-      return make_store({{StoreId{post.id}, address, node}, incarnation, coordinators_, post.drive->list()});
+      return make_store({{StoreId{post.id}, address, node}, incarnation, coordinators_, post.drive->open()});
     case Role::gateway:
       break;
   }

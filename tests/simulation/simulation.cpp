@@ -53,7 +53,7 @@ std::string Simulation::outstanding() {
     return fmt::format("the run stays at tick {}, with tick {} saved", state.schedule().recorded(), state.saved_tick());
   for (const Client& client : clients_)
     if (const std::string grievance = client.grievance(); !grievance.empty()) return "a client " + grievance;
-  return referee_.copies().all_repaired() ? "" : "a chunk stays short of a copy";
+  return referee_.copies().missing_copy();
 }
 
 bool Simulation::is_halted_for_memory() {

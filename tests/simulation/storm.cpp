@@ -199,6 +199,8 @@ void Storm::stop_etcd() {
 
 void Storm::turn_etcd_back() {
   world_.timeline.after(any_length(), [this, contents = world_.etcd.contents(), log = referee_.remember()] {
+    // What is promised: the loss of an entry that a majority of the stores has witnessed is noticed.
+    if (!is_witnessed_beyond(log.state().position().index)) return;
     world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
     if (random_.one_in(2)) lose_all_power();
     world_.etcd.turn_back(contents);
@@ -206,7 +208,21 @@ void Storm::turn_etcd_back() {
   });
 }
 
+bool Storm::is_witnessed_beyond(LogIndex index) {
+  const auto witnesses = std::ranges::count_if(cluster_.posts_of(Role::store), [&](const Post* store) {
+    const auto file = store->drive->durable().find(std::string(kWitnessFile));
+    return file != store->drive->durable().end() &&
+           parse_witness_file(file->second.span()).value_or(LogPosition{}).index > index;
+  });
+  return 2 * witnesses > plan_.stores;
+}
+
 // ---- Disks ----
+
+/// Once etcd has gone back, the stores' disks are the only evidence of it.
+bool Storm::may_lose(const Post& store, const Drive::Files& remaining) const {
+  return referee_.log() != nullptr && referee_.copies().can_spare(StoreId{store.id}, remaining);
+}
 
 void Storm::fail_writes() {
   Drive& drive = *any(Role::store).drive;
@@ -233,7 +249,7 @@ void Storm::damage_file() {
   else
     text[at] = static_cast<char>(text[at] ^ 1 << random_.below(8));
   bytes = Bytes::copy_of(text);
-  if (!referee_.copies().can_spare(StoreId{store.id}, files)) return;
+  if (!may_lose(store, files)) return;
   world_.timeline.trace(store.process.name(), "has {} damaged", name);
   store.drive->overwrite(std::move(files));
 }
@@ -245,7 +261,7 @@ void Storm::swap_disk() {
                         [this, &store, older = random_.one_in(2) ? Drive::Files{} : store.drive->durable()] {
                           if (store.retired) return;
                           cut_power(store);
-                          if (!referee_.copies().can_spare(StoreId{store.id}, older)) return;
+                          if (!may_lose(store, older)) return;
                           world_.timeline.trace(store.process.name(), "gets a disk with {} files", older.size());
                           store.drive->overwrite(older);
                         });
@@ -254,7 +270,13 @@ void Storm::swap_disk() {
 void Storm::destroy_store() {
   Post& store = any(Role::store);
   cut_power(store);
-  if (cluster_.posts_of(Role::store).size() <= kQuorum || !referee_.copies().can_spare(StoreId{store.id}, {})) return;
+  if (referee_.checkpoint_destroyed) return;  // the run would rightly wait for the store that might have a copy
+  // Without a majority of the stores that the log knows, the run rightly halts.
+  const auto& known = referee_.state().books().stores;
+  const auto stays = [&](const StoreLocation& each) {
+    return raw(each.id) != store.id && !cluster_.is_retired(each.id);
+  };
+  if (2 * std::ranges::count_if(known, stays) <= plan_.stores || !may_lose(store, {})) return;
   world_.timeline.trace(store.process.name(), "is gone for good");
   store.retired = true;
   store.drive->overwrite({});
@@ -264,6 +286,7 @@ void Storm::destroy_store() {
 void Storm::destroy_checkpoint() {
   const std::optional<Manifest>& saved = referee_.state().books().saved;
   if (!saved || saved->tick == plan_.run.ticks - 1 || !random_.one_in(3)) return;
+  if (cluster_.posts_of(Role::store).size() < plan_.stores) return;
   const std::string file = chunk_file_name(key_of(random_.pick_from(saved->chunks).ref));
   world_.timeline.trace("stores", "all lose {}", file);
   referee_.checkpoint_destroyed = true;

@@ -33,6 +33,8 @@ class Storm {
   void cut(std::span<const NodeId> from, std::span<const NodeId> to, bool both_ways);
   std::vector<NodeId> nodes();
   void cut_power(Post& post);
+  bool is_witnessed_beyond(LogIndex index);
+  bool may_lose(const Post& store, const Drive::Files& remaining) const;
 
   void kill();
   void pause();

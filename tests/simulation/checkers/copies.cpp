@@ -23,6 +23,7 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
         return;
       }
       synced_[file].erase(store);
+      if (!log_is_true) return;
       const Books& books = log_.books();
       const auto is_of = [&](const auto& manifest) { return manifest && manifest->order == key->name.entry; };
       demand(key->name.kind == ChunkName::Kind::checkpoint && !is_of(books.saved) && !is_of(books.previous), "saved",
@@ -53,13 +54,16 @@ void CopiesChecker::check_counts(const ChunkRef& chunk) const {
   demand(copies >= kQuorum, "saved", "{} counts with {} durable copies", file, copies);
 }
 
-bool CopiesChecker::all_repaired() const {
-  return std::ranges::all_of(relied_on(), [this](const ChunkRef& chunk) {
+std::string CopiesChecker::missing_copy() const {
+  for (const ChunkRef& chunk : relied_on()) {
     const std::string file = chunk_file_name(key_of(chunk));
-    return written_off_.contains(file) || std::ranges::all_of(chunk.stores, [&](StoreId store) {
-             return cluster_.is_retired(store) || is_sound(cluster_.drive_of(store).durable(), file);
-           });
-  });
+    for (const StoreId store : chunk.stores) {
+      if (!written_off_.contains(file) && !cluster_.is_retired(store) &&
+          !is_sound(cluster_.drive_of(store).durable(), file))
+        return fmt::format("store {} lacks {}", raw(store), file);
+    }
+  }
+  return {};
 }
 
 bool CopiesChecker::can_spare(StoreId store, const Drive::Files& contents) const {

@@ -13,12 +13,15 @@ class CopiesChecker {
   void check_manifest(const Manifest& manifest) const;
   void check_counts(const ChunkRef& chunk) const;
 
-  /// Whether every chunk that the log relies on is sound on each of its stores that still exists.
-  bool all_repaired() const;
+  /// Empty if every chunk that the log relies on is sound on each of its stores that still exists.
+  std::string missing_copy() const;
   /// Whether the store's disk may be given these contents: a chunk that has counted must keep one sound copy.
   bool can_spare(StoreId store, const Drive::Files& contents) const;
   /// A fault has destroyed every copy, on purpose.
   void write_off(const std::string& file) { written_off_.insert(file); }
+
+  /// Once etcd has gone back, stores may have removed what it now lists.
+  bool log_is_true = true;
 
  private:
   std::vector<ChunkRef> relied_on() const;

@@ -31,6 +31,7 @@ void Referee::conclude() const { truth_.check(forgot_ && alarmed_ ? *forgot_ : s
 void Referee::turn_back(LogChecker older) {
   forgot_ = state().schedule().inputs();
   log_ = std::move(older);
+  copies_.log_is_true = false;
 }
 
 void Referee::see_send(const Send& send) {

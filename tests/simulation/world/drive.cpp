@@ -18,11 +18,13 @@ void Drive::interrupt() {
   }
 }
 
-std::vector<std::string> Drive::list() const {
+std::vector<std::string> Drive::open() {
+  for (const auto& [name, bytes] : std::exchange(cached_, {})) {
+    durable_[name] = bytes;
+    on_change(name, true);
+  }
   std::vector<std::string> names;
   for (const auto& [name, bytes] : durable_) names.push_back(name);
-  for (const auto& [name, bytes] : cached_)
-    if (!durable_.contains(name)) names.push_back(name);
   return names;
 }
 

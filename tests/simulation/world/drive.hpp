@@ -21,7 +21,8 @@ class Drive {
   void interrupt();
   void lose_power() { cached_.clear(); }
 
-  std::vector<std::string> list() const;
+  /// Syncs the folder and lists it, as the real host does for a new process.
+  std::vector<std::string> open();
   /// What would survive a power cut.
   const Files& durable() const { return durable_; }
   /// For faults that rot, wipe or turn back the disk.
