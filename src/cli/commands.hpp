@@ -15,6 +15,8 @@ struct ReferenceArguments {
   Path inputs;
 };
 
+struct CheckArguments : ReferenceArguments {};
+
 struct UpArguments {
   Path scenario;
   u32 workers = 0;
@@ -75,7 +77,16 @@ struct DrainArguments {
   std::string machine;
 };
 
+/// Either `dir`, or `cluster` with the data folders that are in reach.
+struct VerifyArguments {
+  Path dir;
+  Path cluster;
+  std::vector<Path> data;
+};
+
 int run(const ReferenceArguments& reference, Models models);
+int run(const CheckArguments& check, Models models);
+int run(const VerifyArguments& verify, Models models);
 int run(const UpArguments& up, Models models);
 int run(const ScaleArguments& scale);
 int run(const InitArguments& init, Models models);

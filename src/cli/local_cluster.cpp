@@ -12,11 +12,6 @@ namespace {
 
 constexpr u32 kCoordinators = 2;
 
-RunFolder create_run_folder(const Path& path) {
-  create_writable_folder(path);
-  return {std::filesystem::canonical(path)};
-}
-
 std::string url_of(const Address& listen) {
   HostAndPort where = parse_address(listen);
   if (where.host == "0.0.0.0" || where.host == "::") where.host = where.host == "::" ? "::1" : "127.0.0.1";
@@ -34,7 +29,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
     : up_(up),
       notify_(std::move(notify)),
       etcd_program_(find_etcd()),
-      folder_(create_run_folder(up.dir)),
+      folder_{create_writable_folder(up.dir)},
       lock_(folder_.path),
       resumes_(holds_scenario(folder_.path, scenario)),
       http_(reserve_http(up.listen)),
@@ -47,14 +42,14 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   std::filesystem::remove(folder_.scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
 
-  const std::vector<Address> etcd = start_etcd();
+  const std::vector<Address> etcd = start_local_etcd(folder_, etcd_program_, ports_, supervisor_, notify_);
   for (u32 id = 0; id < kCoordinators; ++id) {
     const CoordinatorArguments coordinator{.role = role(id), .etcd = etcd, .workers = up.workers, .run = up.run};
     coordinators_.push_back(coordinator.role.listen);
     launcher_.start(coordinator);
   }
   for (u32 id = 0; id < RunFolder::kStores; ++id) {
-    launcher_.start(StoreArguments{role(id, fmt::format("store-{}", id)), folder_.store(id)});
+    launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   launcher_.start(GatewayArguments{role(0), http_});
 }
@@ -88,29 +83,29 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 
 // A member's disk remembers its peers' addresses, and a port may be taken by the time that the run is resumed. So the
 // members reach each other by Unix sockets in the folder.
-std::vector<Address> LocalCluster::start_etcd() {
+std::vector<Address> start_local_etcd(const RunFolder& run, const Path& program, PortBook& ports,
+                                      Supervisor& supervisor, const Notify& notify) {
   std::vector<EtcdSeat> seats;
   std::vector<Path> folders;
   std::vector<Address> endpoints;
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
-    endpoints.push_back(ports_.reserve_any());
+    endpoints.push_back(ports.reserve_any());
     seats.push_back({fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back()});
-    folders.push_back(folder_.etcd(id));
+    folders.push_back(run.etcd(id));
   }
   const std::vector<EtcdStart> plan = plan_etcd_start(folders);
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
-    const Address metrics = ports_.reserve_any();
-    supervisor_.start({"etcd", id, folders[id], endpoints[id], metrics},
-                      etcd_job({.program = etcd_program_,
+    const EtcdJobOptions member{.program = program,
                                 .folder = folders[id],
                                 .seats = seats,
                                 .own_seat = id,
                                 .cluster = "local",
                                 .listen_peer_url = seats[id].peer_url,
                                 .listen_client = endpoints[id],
-                                .listen_metrics = metrics,
+                                .listen_metrics = ports.reserve_any(),
                                 .start = plan[id],
-                                .notify = notify_}));
+                                .notify = notify};
+    supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));
   }
   return endpoints;
 }

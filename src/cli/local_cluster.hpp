@@ -16,6 +16,8 @@ struct RunFolder {
 
   Path etcd(u32 id) const { return path / "etcd" / std::to_string(id); }
   Path store(u32 id) const { return path / "stores" / std::to_string(id); }
+  /// Each store counts as a machine of its own, or no chunk could have three copies.
+  static std::string machine_of_store(u32 id) { return "store-" + std::to_string(id); }
   Path gateway_url() const { return path / "gateway.url"; }
   /// `scale` writes a number of workers here, and `up` removes the file once it has acted.
   Path scale_request() const { return path / "scale-request"; }
@@ -23,6 +25,10 @@ struct RunFolder {
   /// Throws a UserError unless an `up` is running in it.
   void require_running() const;
 };
+
+/// Returns the members' client addresses.
+std::vector<Address> start_local_etcd(const RunFolder& run, const Path& program, PortBook& ports,
+                                      Supervisor& supervisor, const Notify& notify);
 
 class LocalCluster {
  public:
@@ -39,7 +45,6 @@ class LocalCluster {
  private:
   Address reserve_http(const Address& wanted);
   RoleArguments role(u32 id, std::string machine = "local");
-  std::vector<Address> start_etcd();
 
   const UpArguments& up_;
   Notify notify_;

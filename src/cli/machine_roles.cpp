@@ -31,20 +31,20 @@ u32 workers_on_a_machine(const ClusterFile& cluster) {
   return cluster.workers_per_machine.value_or(std::min(usable_cores(), kMostWorkersOnAMachine));
 }
 
-Path create_data_folder(const Path& path) {
-  create_writable_folder(path);
-  return std::filesystem::canonical(path);
-}
-
-/// A disk that served another cluster, or another machine, must not be taken for this one's.
-void claim_data_folder(const Path& data, const std::string& owner) {
-  const auto previous = read_file(data / "owner");
-  if (!previous) replace_file(data / "owner", owner, Keeping::durable);
-  if (previous.value_or(owner) == owner) return;
-  throw UserError(fmt::format("{}: belongs to {}, not {}; use another --data", data.string(), *previous, owner));
-}
-
 }  // namespace
+
+std::string DataFolder::machine() const {
+  const std::string owner = read_required_file(path / "owner");
+  return owner.substr(0, owner.find(' '));
+}
+
+void DataFolder::claim(const std::string& machine, const std::string& cluster) const {
+  const std::string owner = fmt::format("{} of {}", machine, cluster);
+  const auto previous = read_file(path / "owner");
+  if (!previous) replace_file(path / "owner", owner, Keeping::durable);
+  if (previous.value_or(owner) == owner) return;
+  throw UserError(fmt::format("{}: belongs to {}, not {}; use another --data", path.string(), *previous, owner));
+}
 
 MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster, Notify notify)
     : cluster_(cluster),
@@ -52,16 +52,16 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       name_(own_name(node, cluster)),
       workers_(node.workers.value_or(place_of(name_, cluster.no_workers) ? 0 : workers_on_a_machine(cluster))),
       etcd_program_(place_of(name_, cluster.etcd) ? find_etcd() : Path()),
-      data_(create_data_folder(node.data)),
-      lock_(data_),
-      supervisor_(data_, lock_, notify_) {
+      data_{create_writable_folder(node.data)},
+      lock_(data_.path),
+      supervisor_(data_.path, lock_, notify_) {
   for (const Path& folder : {cluster.credentials(), cluster.etcd_credentials()}) {
     if (const auto tls = tls_from(folder)) {
       for (const Path& file : {tls->authority, tls->certificate, tls->key}) read_required_file(file);
     }
   }
   reserve_ports();
-  claim_data_folder(data_, fmt::format("{} of {}", name_, cluster.name));
+  data_.claim(name_, cluster.name);
 }
 
 void MachineRoles::reserve_ports() {
@@ -91,8 +91,7 @@ bool MachineRoles::start() {
   if (const auto id = place_of(name_, cluster_.gateways)) {
     launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)});
   }
-  if (!place_of(name_, cluster_.no_store))
-    launcher_.start(StoreArguments{role(*machine, Port::store), data_ / "store"});
+  if (!place_of(name_, cluster_.no_store)) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
   const u64 memory_bytes =
       cluster_.worker_memory_bytes != 0 ? cluster_.worker_memory_bytes : default_worker_memory(workers_);
   for (u32 i = 0; i < workers_; ++i) {
@@ -100,7 +99,7 @@ bool MachineRoles::start() {
         WorkerArguments{role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i), memory_bytes, workers_});
   }
   notify_(fmt::format("{} is machine {} of {}, with {} workers; its logs are in {}", name_, *machine, cluster_.name,
-                      workers_, (data_ / "logs").string()));
+                      workers_, (data_.path / "logs").string()));
   return true;
 }
 
@@ -114,7 +113,7 @@ std::optional<u32> MachineRoles::number() try {
   EtcdOptions etcd = cluster_.etcd_options();
   for (auto candidate = u32(cluster_.machines.size());; ++candidate) {
     etcd.prefix = fmt::format("/tickgrid-machines/{}/{}/", cluster_.name, candidate);
-    if (EtcdAdmin(etcd).claim(name_) == name_) return candidate;
+    if (EtcdAdmin(etcd).transact({.puts = {{"head", name_}}}).head == name_) return candidate;
   }
 } catch (const EtcdError& error) {
   if (!std::exchange(said_it_waits_, true)) {
@@ -152,7 +151,7 @@ RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
 void MachineRoles::start_etcd(u32 seat) {
   const std::string scheme = cluster_.insecure ? "http://" : "https://";
   EtcdJobOptions options{.program = etcd_program_,
-                         .folder = data_ / "etcd",
+                         .folder = data_.etcd(),
                          .own_seat = seat,
                          .cluster = cluster_.name,
                          .listen_peer_url = scheme + listen(Port::etcd_peer),

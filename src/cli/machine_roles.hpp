@@ -7,6 +7,19 @@
 
 namespace tickgrid {
 
+/// The folder of a `node`.
+struct DataFolder {
+  Path path;
+
+  Path store() const { return path / "store"; }
+  Path etcd() const { return path / "etcd"; }
+
+  /// Throws a UserError if the folder has served another machine or another cluster.
+  void claim(const std::string& machine, const std::string& cluster) const;
+  /// That claimed it.
+  std::string machine() const;
+};
+
 class MachineRoles {
  public:
   /// Refuses whatever it can foresee. Nothing runs until start().
@@ -32,7 +45,7 @@ class MachineRoles {
   std::string name_;
   u32 workers_;
   Path etcd_program_;
-  Path data_;
+  DataFolder data_;
   FolderLock lock_;
   PortBook ports_;
   Supervisor supervisor_;

@@ -20,16 +20,12 @@ CLI::Option* add_path(CLI::App& command, const char* name, const char* kind, Pat
   return command.add_option(name, path, summary)->type_name(kind)->check(not_empty);
 }
 
-void add_inputs(CLI::App& command, Path& inputs) {
-  add_path(command, "--inputs", "FILE", inputs, "Live inputs, as GET /v1/inputs gives them");
-}
-
-void add_reference(CommandLine& line) {
-  auto [command, reference] =
-      line.add<ReferenceArguments>(kLocal, "reference", "Run in one process, and print each tick's totals and digest");
-  add_scenario(command, reference.scenario);
-  add_ticks(command, reference.ticks);
-  add_inputs(command, reference.inputs);
+template <class Arguments>
+void add_one_process(CommandLine& line, const char* name, const char* summary) {
+  auto [command, arguments] = line.add<Arguments>(kLocal, name, summary);
+  add_scenario(command, arguments.scenario);
+  add_ticks(command, arguments.ticks);
+  add_path(command, "--inputs", "FILE", arguments.inputs, "Live inputs, as GET /v1/inputs gives them");
 }
 
 void add_up(CommandLine& line) {
@@ -120,6 +116,16 @@ void add_drain(CommandLine& line) {
   command.add_option("--machine", drain.machine, "All workers of this machine");
 }
 
+void add_verify(CommandLine& line) {
+  auto [command, verify] =
+      line.add<VerifyArguments>(kOperate, "verify", "Check what is saved against the stores' files");
+  CLI::App& run = *command.add_option_group("Which run")->require_option(1);
+  add_path(run, "--dir", "DIR", verify.dir, "The folder of an `up`, running or not");
+  CLI::Option* cluster = add_path(run, "--cluster", "DIR", verify.cluster, "The folder that `init` wrote");
+  cluster->needs(command.add_option("--data", verify.data, "With --cluster: the data folder of a `node`, or several")
+                     ->type_name("DIR"));
+}
+
 void add_order(CommandLine& line, const char* name, const char* summary) {
   auto [command, order] = line.add<OrderArguments>(kOperate, name, summary);
   order.order = name;
@@ -129,7 +135,8 @@ void add_order(CommandLine& line, const char* name, const char* summary) {
 }  // namespace
 
 void add_user_commands(CommandLine& line) {
-  add_reference(line);
+  add_one_process<ReferenceArguments>(line, "reference", "Run in one process, and print each tick's totals and digest");
+  add_one_process<CheckArguments>(line, "check", "Find out whether a model is deterministic, and keeps to its reach");
   add_up(line);
   add_scale(line);
   add_init(line);
@@ -140,6 +147,7 @@ void add_user_commands(CommandLine& line) {
   add_order(line, "resume", "Go on after a pause");
   add_order(line, "save", "Take a checkpoint now, and wait until it is saved");
   add_order(line, "stop", "Save, and have every process exit");
+  add_verify(line);
 }
 
 }  // namespace tickgrid

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "io/tls.hpp"
-#include "protocol/ids.hpp"
+#include "protocol/machine.hpp"
 
 namespace tickgrid {
 
@@ -47,8 +47,7 @@ class EtcdAdmin {
   /// Fails until the learner has caught up.
   void promote(u64 member) const;
   void remove(u64 member) const;
-  /// Gives the prefix to `claimant`, unless somebody has claimed it before. Returns who has it.
-  std::string claim(const std::string& claimant) const;
+  TransactionResult transact(const Transaction& transaction) const;
 
  private:
   EtcdOptions options_;

@@ -71,12 +71,11 @@ void EtcdAdmin::promote(u64 member) const { call(options_, patience_, "/v3/clust
 
 void EtcdAdmin::remove(u64 member) const { call(options_, patience_, "/v3/cluster/member/remove", naming(member)); }
 
-std::string EtcdAdmin::claim(const std::string& claimant) const {
-  const Transaction claim{.puts = {{"head", claimant}}};
-  const json::object answer = call(options_, patience_, "/v3/kv/txn", transaction_request(claim, options_.prefix));
-  const auto result = transaction_result(claim, options_.prefix, answer);
-  if (!result || !result->head) throw EtcdError("etcd's answer is not one to a claim");
-  return *result->head;
+TransactionResult EtcdAdmin::transact(const Transaction& transaction) const {
+  const auto answer = call(options_, patience_, "/v3/kv/txn", transaction_request(transaction, options_.prefix));
+  auto result = transaction_result(transaction, options_.prefix, answer);
+  if (!result) throw EtcdError("etcd's answer is not one to a transaction");
+  return std::move(*result);
 }
 
 }  // namespace tickgrid

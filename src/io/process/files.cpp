@@ -30,8 +30,11 @@ bool write_all(const UniqueFd& file, std::string_view text) {
 
 }  // namespace
 
-std::optional<std::string> read_file(const Path& path) {
-  const UniqueFd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+UniqueFd open_to_read(const Path& path) { return UniqueFd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
+
+std::optional<std::string> read_file(const Path& path) { return read_file(open_to_read(path)); }
+
+std::optional<std::string> read_file(const UniqueFd& file) {
   if (!file) return std::nullopt;
   std::string contents;
   std::array<char, 65536> block;
@@ -61,15 +64,16 @@ void replace_file(const Path& path, std::string_view contents, Keeping keeping) 
     refuse(path, "write it", error);
   }
   if (!sync) return;
-  const UniqueFd folder(::open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  const UniqueFd folder = open_to_read(std::filesystem::absolute(path).parent_path());
   if (::fsync(folder.get()) != 0) refuse(path, "sync its folder");
 }
 
-void create_writable_folder(const Path& path) {
+Path create_writable_folder(const Path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) refuse(path, "create the folder", error.value());
   if (::access(path.c_str(), W_OK | X_OK) != 0) refuse(path, "write in the folder");
+  return std::filesystem::canonical(path);
 }
 
 FolderLock::FolderLock(const Path& folder)
@@ -86,7 +90,7 @@ FolderLock::FolderLock(const Path& folder)
 }
 
 bool FolderLock::is_held(const Path& folder) {
-  const UniqueFd file(::open((folder / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  const UniqueFd file = open_to_read(folder / "lock");
   return file && ::flock(file.get(), LOCK_SH | LOCK_NB) != 0;
 }
 

@@ -12,7 +12,10 @@ namespace tickgrid {
 
 using Path = std::filesystem::path;
 
-/// Nothing if the path is not a readable file.
+UniqueFd open_to_read(const Path& path);
+
+/// Nothing if it is not a readable file.
+std::optional<std::string> read_file(const UniqueFd& file);
 std::optional<std::string> read_file(const Path& path);
 std::string read_required_file(const Path& path);
 
@@ -25,7 +28,8 @@ enum class Keeping {
 /// A reader sees the old contents or the new, never a mixture.
 void replace_file(const Path& path, std::string_view contents, Keeping keeping);
 
-void create_writable_folder(const Path& path);
+/// Returns its canonical path.
+Path create_writable_folder(const Path& path);
 
 /// Exclusive use of a folder. It lasts until this object, and every child that inherits descriptor(), is gone.
 class FolderLock {

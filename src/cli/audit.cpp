@@ -1,0 +1,133 @@
+#include "cli/audit.hpp"
+
+#include <fmt/format.h>
+
+#include "grid/shard.hpp"
+#include "protocol/store/files.hpp"
+
+namespace tickgrid {
+namespace {
+
+bool covers_every_key_once(const Manifest& manifest) {
+  std::vector<Range> ranges;
+  for (const CheckpointChunk& chunk : manifest.chunks) ranges.push_back(chunk.range);
+  std::ranges::sort(ranges);
+  TileKey end = 0;
+  for (const Range range : ranges) {
+    if (range.from != std::exchange(end, range.end)) return false;
+  }
+  return end == kEndKey;
+}
+
+/// Loads a chunk as a worker would, and adds it up.
+Snapshot reload(Kernel& model, const Bytes& parcels, Range range) {
+  Shard shard(model, [] { return Instant{}; });
+  shard.load(parcels, {&range, 1});
+  return shard.snapshot(range, UINT64_MAX);
+}
+
+/// Nothing, and a failure in the report, unless the file holds exactly this chunk.
+std::optional<Bytes> sound_chunk(const ChunkKey& key, const Path& path, const UniqueFd& file, AuditReport& report) {
+  const auto contents = read_file(file);
+  const Bytes bytes = Bytes::copy_of(contents.value_or(""));
+  const std::string damage = contents ? chunk_file_damage(key, bytes.span()) : "it cannot be read";
+  if (damage.empty()) return chunk_in(bytes);
+  report.fail(fmt::format("damaged: {}: {}", path.string(), damage));
+  return std::nullopt;
+}
+
+}  // namespace
+
+Audit::Audit(const RunState& log, const StoreFolders& folders) : books_(log.books()) {
+  for (const auto* manifest : {&books_.saved, &books_.previous}) {
+    if (!*manifest) continue;
+    for (const CheckpointChunk& chunk : (*manifest)->chunks) open(chunk.ref, folders);
+  }
+  for (const ArchiveRef& archive : books_.archives) open(archive.chunk, folders);
+}
+
+void Audit::open(const ChunkRef& chunk, const StoreFolders& folders) {
+  std::vector<Copy>& copies = copies_[chunk.name];
+  for (const StoreLocation& store : books_.stores) {
+    if (std::ranges::count(chunk.stores, store.id) == 0 || !folders.contains(store.machine)) continue;
+    const Path path = folders.at(store.machine) / chunk_file_name(key_of(chunk));
+    copies.push_back({path, open_to_read(path)});
+  }
+}
+
+AuditReport Audit::report(const Kernel& model) const {
+  AuditReport report;
+  if (books_.saved) {
+    check_checkpoint(*books_.saved, true, model, report);
+  } else {
+    report.lines.emplace_back("no tick is saved yet");
+  }
+  if (books_.previous) check_checkpoint(*books_.previous, false, model, report);
+  for (const ArchiveRef& archive : books_.archives) check_chunk(archive.chunk, true, report);
+  if (!books_.archives.empty()) {
+    report.lines.push_back(fmt::format("{} archives of the log, through tick {}", books_.archives.size(),
+                                       books_.archives.back().last_tick));
+  }
+  return report;
+}
+
+void Audit::check_checkpoint(const Manifest& manifest, bool needed, const Kernel& model, AuditReport& report) const {
+  const std::string name = fmt::format("{} tick {}", needed ? "saved" : "previous", manifest.tick);
+  if (!covers_every_key_once(manifest)) report.fail(name + ": its chunks do not cover every key exactly once");
+  const auto kernel = model.clone();
+  Snapshot sum;
+  u64 bytes = 0;
+  std::size_t unread = 0;
+  for (const CheckpointChunk& chunk : manifest.chunks) {
+    bytes += chunk.ref.size;
+    if (chunk.ref.size == 0) continue;
+    if (const auto parcels = check_chunk(chunk.ref, needed, report)) {
+      const Snapshot part = reload(*kernel, *parcels, chunk.range);
+      sum.digest += part.digest;
+      sum.pending += part.pending;
+    } else {
+      ++unread;
+    }
+  }
+  const std::string size = fmt::format("{}: {} chunks, {:.1f} MiB", name, manifest.chunks.size(), double(bytes) / MiB);
+  if (unread > 0) {
+    report.lines.push_back(fmt::format("{}; {} have no sound copy in the folders that were checked", size, unread));
+  } else if (sum.digest == manifest.tally.digest && sum.pending == manifest.tally.sent) {
+    report.lines.push_back(fmt::format("{}; they add up to the published digest {:016x}", size, sum.digest));
+  } else {
+    report.fail(size + "; they do not add up to the tick that was published");
+  }
+}
+
+std::optional<Bytes> Audit::check_chunk(const ChunkRef& chunk, bool needed, AuditReport& report) const {
+  std::optional<Bytes> found;
+  std::size_t left = chunk.stores.size();
+  for (const Copy& copy : copies_.at(chunk.name)) {
+    if (!copy.file && needed) report.lines.push_back(fmt::format("missing: {}", copy.path.string()));
+    if (auto bytes = copy.file ? sound_chunk(key_of(chunk), copy.path, copy.file, report) : std::nullopt) {
+      found = std::move(bytes);
+    } else {
+      --left;
+    }
+  }
+  if (needed && left < kQuorum) {
+    report.fail(fmt::format("{}: {}", left == 0 ? "lost" : "only one copy left", chunk_file_name(key_of(chunk))));
+  }
+  return found;
+}
+
+AuditReport audit_files(const StoreFolders& folders) {
+  AuditReport report;
+  for (const auto& [machine, folder] : folders) {
+    std::size_t files = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      const auto key = parse_chunk_file_name(entry.path().filename().string());
+      const UniqueFd file = open_to_read(entry);
+      if (key && file && sound_chunk(*key, entry, file, report)) ++files;
+    }
+    report.lines.push_back(fmt::format("{}: {} chunks match their checksums", folder.string(), files));
+  }
+  return report;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,52 @@
+// Compares what a run's log says is saved with what lies in the stores' folders.
+#pragma once
+
+#include <map>
+
+#include "base/bytes.hpp"
+#include "grid/scenario.hpp"
+#include "io/process/files.hpp"
+#include "protocol/log.hpp"
+
+namespace tickgrid {
+
+/// Stores' folders, by the name of their machine.
+using StoreFolders = std::map<std::string, Path>;
+
+struct AuditReport {
+  std::vector<std::string> lines;
+  bool sound = true;
+
+  void fail(std::string line) {
+    lines.push_back(std::move(line));
+    sound = false;
+  }
+};
+
+class Audit {
+ public:
+  /// Opens every file at once, because a live run soon deletes a checkpoint. Stores that are not among `folders` are
+  /// out of sight, and given the benefit of the doubt.
+  Audit(const RunState& log, const StoreFolders& folders);
+
+  AuditReport report(const Kernel& model) const;
+
+ private:
+  struct Copy {
+    Path path;
+    UniqueFd file;
+  };
+
+  void open(const ChunkRef& chunk, const StoreFolders& folders);
+  void check_checkpoint(const Manifest& manifest, bool needed, const Kernel& model, AuditReport& report) const;
+  /// The chunk's bytes, if any copy in sight is sound. If it is `needed`, fewer than a quorum is a failure.
+  std::optional<Bytes> check_chunk(const ChunkRef& chunk, bool needed, AuditReport& report) const;
+
+  Books books_;
+  std::map<ChunkName, std::vector<Copy>> copies_;
+};
+
+/// Without the log: checks each file against its own checksum, which cannot show that one is missing.
+AuditReport audit_files(const StoreFolders& folders);
+
+}  // namespace tickgrid

@@ -1,0 +1,39 @@
+#include "grid/check.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/input_log.hpp"
+#include "tickgrid/simd.hpp"
+
+namespace tickgrid {
+
+int run(const CheckArguments& check, Models models) {
+  const Scenario scenario = load_scenario(check.scenario, models);
+  const Tick ticks = ticks_to_run(scenario, check.ticks);
+  const std::shared_ptr<const Kernel> model = model_with_inputs(scenario, check.inputs);
+
+  std::vector<Check::Twin> twins;
+  const simd::Level best = simd::level();
+  for (const auto& [level, name] : {std::pair(simd::Level::avx2, "avx2"), std::pair(simd::Level::sse2, "sse2")}) {
+    if (level >= best) continue;
+    ::setenv("TICKGRID_SIMD", name, 1);  // a model settles on its instructions when it is made
+    twins.push_back({fmt::format("with {} instructions", name),
+                     model_with_inputs(load_scenario(check.scenario, models), check.inputs)});
+  }
+
+  Check ways(model, twins);
+  for (Tick tick = 0; tick < ticks; ++tick) {
+    if (const auto fault = ways.step()) {
+      fmt::print("{} fails in {}\n", scenario.model, *fault);
+      return 1;
+    }
+  }
+  fmt::print(
+      "{} passes. For {} ticks it kept to its reach, left zero in inactive cells, and gave the same cells,\n"
+      "messages and totals on one worker as\n  {}\n",
+      scenario.model, ticks, fmt::join(ways.ways(), "\n  "));
+  return 0;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,263 @@
+#include "grid/check.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+#include <set>
+
+#include "grid/shard.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// What one step of a tile gave out, besides its cells.
+struct Output {
+  Totals totals = {};
+  u64 far_messages = 0;  ///< an order-free hash
+  bool sleeps = false;
+
+  friend bool operator==(const Output&, const Output&) = default;
+};
+
+using Outputs = std::map<TileKey, Output>;
+using TileIndex = std::map<TileKey, const TileRecord*>;
+
+constexpr int kTileCells = kTileSide * kTileSide;
+
+std::span<const std::byte> value_at(const std::byte* cells, const FieldLayout& field, int cell) {
+  return {cells + field.offset + cell * field.value_bytes, field.value_bytes};
+}
+
+bool is_active(const Mask& mask, int cell) { return (mask[cell / kTileSide] >> cell % kTileSide & 1) != 0; }
+
+std::string name_cell(Point origin, int cell) {
+  return fmt::format("cell ({}, {})", origin.x + cell % kTileSide, origin.y + cell / kTileSide);
+}
+
+std::string value_text(std::span<const std::byte> value, const FieldLayout& field) {
+  if (field.number == Number::floating) {
+    return value.size() == sizeof(float) ? fmt::to_string(read_value<float>(value.data()))
+                                         : fmt::to_string(read_value<double>(value.data()));
+  }
+  u64 bits = 0;
+  std::memcpy(&bits, value.data(), value.size());
+  const std::size_t spare_bits = 64 - 8 * value.size();
+  return field.number == Number::signed_integer ? fmt::to_string(i64(bits << spare_bits) >> spare_bits)
+                                                : fmt::to_string(bits);
+}
+
+/// A model that is looked at after each step.
+class Watched final : public Kernel {
+ public:
+  Watched(std::unique_ptr<Kernel> model, Outputs& outputs) : model_(std::move(model)), outputs_(outputs) {}
+
+  const Schema& schema() const override { return model_->schema(); }
+  Description describe() const override { return model_->describe(); }
+  std::unique_ptr<Kernel> clone() const override { return std::make_unique<Watched>(model_->clone(), outputs_); }
+  void add_input(const Settings& input, Tick tick) override { model_->add_input(input, tick); }
+  bool ignites(Square square, Tick tick) override { return model_->ignites(square, tick); }
+  bool habitable(Square square, Tick tick) override { return model_->habitable(square, tick); }
+
+  void step(TileStep& step) override {
+    model_->step(step);
+    refuse_leftovers(step);
+    Output& output = outputs_[key_of(step.origin)] = {.totals = step.totals, .sleeps = step.sleeps};
+    const std::size_t words = 2 + schema().far_words;
+    for (std::size_t at = 0; at < step.far_sent_words; at += words) {
+      output.far_messages += hash_bytes(std::as_bytes(std::span(step.far_sent).subspan(at, words)));
+    }
+  }
+
+ private:
+  void refuse_leftovers(const TileStep& step) const {
+    const auto inspect = [&](int cell) {
+      for (const FieldLayout& field : schema().fields) {
+        const auto value = value_at(step.cells, field, cell);
+        if (std::ranges::count(value, std::byte{0}) == std::ssize(value)) continue;
+        throw Violation(fmt::format("{} is not active, but its `{}` is {}; leave zero in every field of such a cell",
+                                    name_cell(step.origin, cell), field.name, value_text(value, field)));
+      }
+    };
+    for (int r = 0; r < kTileSide; ++r) for_each_column(~(*step.active)[r], [&](int c) { inspect(r * kTileSide + c); });
+  }
+
+  std::unique_ptr<Kernel> model_;
+  Outputs& outputs_;
+};
+
+/// Deals runs of tiles out to the shards in turn, and collects what they send each other.
+class Deal final : public Carrier {
+ public:
+  /// Each tick has runs of another length, so that every tile keeps meeting other owners and other orders.
+  Deal(const TileIndex& tiles, u32 shards, Tick tick) : shards_(shards) {
+    std::size_t seen = 0;
+    for (const TileKey key : std::views::keys(tiles)) {
+      if (shards > 1 && key > 0 && seen++ % (1 + tick % 7) == 0) ends_.push_back(key);
+    }
+    ends_.push_back(kEndKey);
+  }
+
+  Route route(TileKey key) const override {
+    const auto end = std::ranges::upper_bound(ends_, key);
+    return {u32(end - ends_.begin()) % shards_, *end};
+  }
+  void carry(Sack sack) override { sacks.push_back(std::move(sack)); }
+
+  Ranges ranges_of(u32 shard) const {
+    Ranges ranges;
+    for (std::size_t i = shard; i < ends_.size(); i += shards_) ranges.push_back({i == 0 ? 0 : ends_[i - 1], ends_[i]});
+    return ranges;
+  }
+
+  std::vector<Sack> sacks;
+
+ private:
+  u32 shards_;
+  std::vector<TileKey> ends_;
+};
+
+/// Either tile may be missing. Nothing if their cells are alike.
+std::optional<std::string> compare_cells(const Schema& schema, Point origin, const TileRecord* plain,
+                                         const TileRecord* other) {
+  for (int cell = 0; cell < kTileCells; ++cell) {
+    const bool active = plain != nullptr && is_active(plain->active, cell);
+    if (active != (other != nullptr && is_active(other->active, cell))) {
+      return fmt::format("{} is {}active, but {}active", name_cell(origin, cell), active ? "" : "in",
+                         active ? "in" : "");
+    }
+    if (!active) continue;
+    for (const FieldLayout& field : schema.fields) {
+      const auto one = value_at(plain->cells(), field, cell);
+      const auto another = value_at(other->cells(), field, cell);
+      if (std::ranges::equal(one, another)) continue;
+      return fmt::format("{} has `{}` = {}, but {}", name_cell(origin, cell), field.name, value_text(one, field),
+                         value_text(another, field));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> compare_outputs(Point origin, const Output& plain, const Output& other) {
+  if (plain == other) return std::nullopt;
+  const char* what = plain.far_messages != other.far_messages ? "sends other far messages"
+                     : plain.totals != other.totals           ? "adds other totals"
+                                                              : "decides otherwise about sleeping";
+  return fmt::format("the tile at {} {}", name_cell(origin, 0), what);
+}
+
+template <class Value>
+Value value_or_default(const std::map<TileKey, Value>& map, TileKey key) {
+  const auto found = map.find(key);
+  return found != map.end() ? found->second : Value{};
+}
+
+}  // namespace
+
+class Check::Way {
+ public:
+  enum class Memory : u8 { kept, lost };
+
+  Way(Twin twin, u32 shards, Memory memory) : twin_(std::move(twin)), memory_(memory) {
+    const Deal first({}, shards, 0);
+    for (u32 i = 0; i < shards; ++i) seats_.push_back(new_seat(first.ranges_of(i)));
+  }
+
+  const std::string& how() const { return twin_.how; }
+
+  void step(Tick tick) {
+    outputs_.clear();
+    if (memory_ == Memory::lost) std::ranges::for_each(seats_, [&](Seat& seat) { reload(seat); });
+    Deal deal(tiles_, u32(seats_.size()), tick);
+    for (auto i = u32(seats_.size()); i-- > 0;) {
+      Seat& seat = seats_[i];
+      seat.shard->begin({.tick = tick, .owned = seat.owned, .owned_next = deal.ranges_of(i)});
+      seat.shard->step_until(kNever, deal);
+      seat.owned = deal.ranges_of(i);
+    }
+    if (seats_.size() > 1 && tick % 2 == 0) std::ranges::reverse(deal.sacks);
+    for (const Carrier::Sack& sack : deal.sacks) seats_[sack.destination].shard->accept(sack.parcels);
+    tiles_.clear();
+    for (const Seat& seat : seats_) {
+      seat.shard->tiles().for_each(kAllKeys, [&](const TileRecord& tile) { tiles_[tile.key] = &tile; });
+    }
+  }
+
+  /// The first difference, in the order of keys. A tile that neither way has stepped is as it was, and so the same.
+  std::optional<std::string> compare(const Way& other) const {
+    std::set<TileKey> stepped;
+    for (const Way* way : {this, &other}) {
+      for (const TileKey key : std::views::keys(way->outputs_)) stepped.insert(key);
+    }
+    for (const TileKey key : stepped) {
+      const TileRecord* ours = value_or_default(tiles_, key);
+      const TileRecord* theirs = value_or_default(other.tiles_, key);
+      const bool alike = ours != nullptr && theirs != nullptr && ours->digest == theirs->digest;
+      auto difference = alike ? std::nullopt : compare_cells(twin_.model->schema(), origin_of(key), ours, theirs);
+      if (!difference) {
+        difference =
+            compare_outputs(origin_of(key), value_or_default(outputs_, key), value_or_default(other.outputs_, key));
+      }
+      if (difference) return fmt::format("{} {}", *difference, other.how());
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct Seat {
+    std::unique_ptr<Kernel> model;
+    std::unique_ptr<Shard> shard;
+    Ranges owned;
+  };
+
+  Seat new_seat(Ranges owned) {
+    auto model = std::make_unique<Watched>(twin_.model->clone(), outputs_);
+    auto shard = std::make_unique<Shard>(*model, [] { return Instant{}; });
+    return {std::move(model), std::move(shard), std::move(owned)};
+  }
+
+  void reload(Seat& seat) {
+    Seat fresh = new_seat(seat.owned);
+    fresh.shard->load(seat.shard->snapshot(kAllKeys, UINT64_MAX).parcels, fresh.owned);
+    std::swap(seat, fresh);
+  }
+
+  Twin twin_;
+  Memory memory_;
+  Outputs outputs_;
+  std::vector<Seat> seats_;
+  TileIndex tiles_;
+};
+
+Check::Check(const std::shared_ptr<const Kernel>& model, const std::vector<Twin>& twins) {
+  const auto add = [&](Twin twin, u32 shards, Way::Memory memory) {
+    ways_.push_back(std::make_unique<Way>(std::move(twin), shards, memory));
+  };
+  add({"on one worker", model}, 1, Way::Memory::kept);
+  add({"on 5 workers that trade tiles in every tick", model}, 5, Way::Memory::kept);
+  add({"on a new worker for every tick, as after a crash", model}, 1, Way::Memory::lost);
+  for (const Twin& twin : twins) add(twin, 1, Way::Memory::kept);
+}
+
+Check::~Check() = default;
+
+std::vector<std::string> Check::ways() const {
+  std::vector<std::string> names;
+  for (const auto& way : ways_ | std::views::drop(1)) names.push_back(way->how());
+  return names;
+}
+
+std::optional<std::string> Check::step() {
+  const Tick tick = next_tick_++;
+  for (const auto& way : ways_) {
+    try {
+      way->step(tick);
+    } catch (const std::exception& error) {
+      return fmt::format("tick {}, {}: {}", tick, way->how(), error.what());
+    }
+    if (way == ways_[0]) continue;
+    if (const auto difference = ways_[0]->compare(*way)) return fmt::format("tick {}: {}", tick, *difference);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,39 @@
+// Whether a model keeps the rules on which determinism rests. It is stepped in several ways at once, and each way must
+// agree with the plain one after every tick.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tickgrid/kernel.hpp"
+
+namespace tickgrid {
+
+class Check {
+ public:
+  /// The same model, made in another way that must not matter, such as for another instruction set.
+  struct Twin {
+    std::string how;  ///< such as "with sse2 instructions"
+    std::shared_ptr<const Kernel> model;
+  };
+
+  Check(const std::shared_ptr<const Kernel>& model, const std::vector<Twin>& twins);
+  ~Check();
+
+  /// The ways that are compared with the plain one, in words.
+  std::vector<std::string> ways() const;
+
+  /// Steps tick 0, then tick 1, and so on. Returns what is wrong, if anything, and must then not be called again.
+  std::optional<std::string> step();
+
+ private:
+  class Way;
+
+  /// The first is the plain one.
+  std::vector<std::unique_ptr<Way>> ways_;
+  Tick next_tick_ = 0;
+};
+
+}  // namespace tickgrid
