@@ -34,6 +34,8 @@ tickgrid_layer(io tickgrid_protocol)
 tickgrid_layer(cli tickgrid_io)
 target_compile_definitions(tickgrid_cli PRIVATE TICKGRID_VERSION="${PROJECT_VERSION}")
 
+include(cmake/Web.cmake)
+
 set_source_files_properties(src/base/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 set_source_files_properties(src/base/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS "-mavx512f;-Wno-uninitialized")
 

@@ -1,9 +1,12 @@
 # Each target installs the Debian 12 packages that it needs and lacks. CONTRIBUTING.md describes them all.
 
+# They bundle the map page. Debian's npm would displace a Node.js from elsewhere.
+NODE_PACKAGES := $(if $(shell command -v npm),,nodejs npm)
 BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libboost-json1.81-dev \
-  libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
+  libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
+  libstb-dev $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
-  golly spin iproute2 nftables prometheus
+  golly spin iproute2 nftables prometheus chromium python3-jsonschema python3-pil
 FORMAT_PACKAGES := git clang-format-16 black
 LINT_PACKAGES := git clang-tidy-16 python3-pyflakes
 SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16

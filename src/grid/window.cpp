@@ -1,5 +1,8 @@
 #include "grid/window.hpp"
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
+#include "grid/maxima.hpp"
 #include "grid/tiles.hpp"
 
 namespace tickgrid {
@@ -35,9 +38,18 @@ void capture_tile(const TileRecord& tile, const Schema& schema, const Window& wi
   });
 }
 
+struct PlacedRow {
+  u64 patch = 0;  ///< numbered densely, so that a radix sort needs few passes
+  const std::byte* bytes = nullptr;
+
+  u64 operator>>(unsigned shift) const { return patch >> shift; }
+  bool operator<(const PlacedRow& other) const { return patch < other.patch; }
+};
+
 }  // namespace
 
 std::optional<Bytes> capture(const Tiles& tiles, const Schema& schema, const Window& window, u64 most_cells) {
+  if (window.reduce == Reduce::max && window.step > 1) return capture_maxima(tiles, schema, window, most_cells);
   const u64 most_bytes = most_cells * row_bytes(schema);
   Buffer rows;
   for (const auto& [key, block] : tiles.blocks()) {
@@ -48,6 +60,30 @@ std::optional<Bytes> capture(const Tiles& tiles, const Schema& schema, const Win
     }
   }
   return rows.share();
+}
+
+Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window& window) {
+  const std::size_t size = row_bytes(schema);
+  const auto step = u32(window.step);
+  const u64 columns = window.columns();
+  std::vector<PlacedRow> rows;
+  for (const Bytes& part : parts) {
+    for (const std::byte* row = part.data(); row != part.data() + part.size(); row += size) {
+      const auto point = read_value<Point>(row);
+      rows.push_back({u32(point.y - window.box.y) / step * columns + u32(point.x - window.box.x) / step, row});
+    }
+  }
+  boost::sort::spreadsort::integer_sort(rows.begin(), rows.end());
+
+  Buffer joined(rows.size() * size);
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    if (i > 0 && rows[i].patch == rows[i - 1].patch) {
+      raise_row(joined.data() + joined.size() - size, rows[i].bytes, schema);
+    } else {
+      joined.append({rows[i].bytes, size});
+    }
+  }
+  return joined.share();
 }
 
 }  // namespace tickgrid

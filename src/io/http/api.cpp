@@ -19,7 +19,7 @@ struct Route {
 const std::vector<Route>& routes() {
   using enum Right;
   static const std::vector<Route> all{
-      {"GET", "/v1/cells", read, {"x", "y", "width", "height", "step", "min_tick", "format"}, get_cells},
+      {"GET", "/v1/cells", read, {"x", "y", "width", "height", "step", "reduce", "min_tick", "format"}, get_cells},
       {"GET", "/v1/ticks", read, {"from", "replays"}},
       {"GET", "/v1/table", read, {"epoch"}, get_table},
       {"GET", "/v1/status", read, {}, get_status},
@@ -36,6 +36,12 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/save", operate, {}, post_save},
       {"POST", "/v1/stop", operate, {}, post_stop},
       {"GET", "/metrics", read, {}, get_metrics},
+      {"GET", "/v1/tiles/{layer}/{z}/{x}/{y}.png", read, {"min_tick"}, get_map_tile},
+      {"GET", "/v1/backdrop.png", read, {}, get_backdrop},
+      {"GET", "/openapi.json", none, {}, get_openapi},
+      {"GET", "/", none, {}, get_page},
+      {"GET", "/map.js", none, {}, get_script},
+      {"GET", "/map.css", none, {}, get_style},
   };
   return all;
 }

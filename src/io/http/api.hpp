@@ -21,6 +21,8 @@ struct Services {
   asio::thread_pool& renderers;
   /// In large responses that are being rendered, or that clients have not read yet.
   std::atomic<u64> unsent_bytes = 0;
+  std::once_flag backdrop_rendered;
+  Response backdrop;
 };
 
 /// Answers one request, with a Problem if need be.

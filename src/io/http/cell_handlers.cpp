@@ -1,8 +1,11 @@
+#include <fmt/format.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
 #include "io/http/cells_format.hpp"
 #include "io/http/handlers.hpp"
+#include "io/http/pictures.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -47,7 +50,7 @@ Task<Response> query(Services& services, gateway::AskCells ask, std::string_view
   for (const Bytes& part : cells.parts) bytes += part.size();
 
   Response response;
-  if (bytes <= kSmallBytes) {
+  if (bytes <= kSmallBytes && (format == "json" || format == "npy")) {
     response = co_await render_shared(*reply, format, render);
   } else {
     const auto claim = std::make_shared<Claim>(services.unsent_bytes, format == "json" ? kJsonGrowth * bytes : bytes);
@@ -61,9 +64,19 @@ Task<Response> query(Services& services, gateway::AskCells ask, std::string_view
 }
 
 Window window_in(const Request& request) {
-  return {{request.integer("x", 0, kMapSide - 1), request.integer("y", 0, kMapSide - 1),
-           request.integer("width", 1, kMapSide), request.integer("height", 1, kMapSide)},
-          request.find_integer("step", 1, kMapSide).value_or(1)};
+  const Window window{{request.integer("x", 0, kMapSide - 1), request.integer("y", 0, kMapSide - 1),
+                       request.integer("width", 1, kMapSide), request.integer("height", 1, kMapSide)},
+                      request.find_integer("step", 1, kMapSide).value_or(1),
+                      request.choice("reduce", {"sample", "max"}) == "max" ? Reduce::max : Reduce::sample};
+  if (window.reduce == Reduce::max && window.columns() * window.rows() > kMaxReducedPatches) {
+    throw Problem(400, fmt::format("with `reduce=max` a window may have {} patches; raise `step`", kMaxReducedPatches));
+  }
+  return window;
+}
+
+Task<Response> render_backdrop(Services& services) {
+  std::call_once(services.backdrop_rendered, [&] { services.backdrop = backdrop_png(*services.description.backdrop); });
+  co_return services.backdrop;
 }
 
 }  // namespace
@@ -75,6 +88,26 @@ Task<Response> get_cells(Services& services, const Request& request) {
     return (format == "json" ? cells_as_json : cells_as_npy)(services.scenario.kernel->schema(), ask.window, cells);
   };
   co_return co_await query(services, ask, format, render);
+}
+
+Task<Response> get_map_tile(Services& services, const Request& request) {
+  const Description& description = services.description;
+  if (!description.place) throw Problem(404, "this model's grid has no place on the Earth, and so no map tiles");
+  const std::vector<Layer> layers = layers_named(description, request.parameters.at("layer"));
+  const i64 zoom = request.integer("z", 0, kDeepestZoom);
+  const i64 last = (i64{1} << zoom) - 1;
+  const MapTile tile(*description.place, zoom, request.integer("x", 0, last), request.integer("y", 0, last));
+  const Schema& schema = services.scenario.kernel->schema();
+  if (!tile.window()) co_return map_tile_png(tile, layers, schema, {});
+
+  const gateway::AskCells ask{*tile.window(), request.find_integer("min_tick", 0, kLastPossibleTick).value_or(0)};
+  const Render render = [&](const gateway::Cells& cells) { return map_tile_png(tile, layers, schema, cells.parts); };
+  co_return co_await query(services, ask, request.path, render);
+}
+
+Task<Response> get_backdrop(Services& services, const Request&) {
+  if (!services.description.backdrop) throw Problem(404, "this model has no backdrop");
+  return asio::co_spawn(services.renderers, render_backdrop(services), asio::use_awaitable);
 }
 
 }  // namespace tickgrid::http

@@ -2,38 +2,11 @@
 
 #include <fmt/compile.h>
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
-
 #include "grid/field_type.hpp"
 #include "io/http/json.hpp"
 
 namespace tickgrid::http {
 namespace {
-
-struct Row {
-  u64 place = 0;
-  const std::byte* bytes = nullptr;
-
-  // For spreadsort.
-  u64 operator>>(unsigned shift) const { return place >> shift; }
-  bool operator<(const Row& other) const { return place < other.place; }
-};
-
-/// Places are dense, so that a radix sort needs few passes.
-std::vector<Row> sorted_rows(const Schema& schema, const Window& window, const gateway::Cells& cells) {
-  const std::size_t size = row_bytes(schema);
-  const auto step = u32(window.step);
-  const u64 columns = (window.box.width - 1) / window.step + 1;
-  std::vector<Row> rows;
-  for (const Bytes& part : cells.parts) {
-    for (const std::byte* row = part.data(); row != part.data() + part.size(); row += size) {
-      const auto point = read_value<Point>(row);
-      rows.push_back({u32(point.y - window.box.y) / step * columns + u32(point.x - window.box.x) / step, row});
-    }
-  }
-  boost::sort::spreadsort::integer_sort(rows.begin(), rows.end());
-  return rows;
-}
 
 void append_value(fmt::memory_buffer& text, const FieldLayout& field, const std::byte* bytes) {
   visit_type(field, [&]<class T>(T) {
@@ -73,14 +46,14 @@ Response cells_as_json(const Schema& schema, const Window& window, const gateway
   const auto text = std::make_shared<fmt::memory_buffer>();
   fmt::format_to(fmt::appender(*text), R"({{"tick":{},"epoch":{},"columns":{},"rows":[)", cells.tick, raw(cells.epoch),
                  json_text(columns));
-  bool is_first = true;
-  for (const Row& row : sorted_rows(schema, window, cells)) {
-    if (!std::exchange(is_first, false)) text->push_back(',');
-    const auto point = read_value<Point>(row.bytes);
+  const Bytes rows = join_rows(cells.parts, schema, window);
+  for (const std::byte* value = rows.data(); value != rows.data() + rows.size();) {
+    if (value != rows.data()) text->push_back(',');
+    const auto point = read_value<Point>(std::exchange(value, value + sizeof(Point)));
     fmt::format_to(fmt::appender(*text), FMT_COMPILE("[{},{}"), point.x, point.y);
-    const std::byte* value = row.bytes + sizeof point;
-    for (const FieldLayout& field : schema.fields)
+    for (const FieldLayout& field : schema.fields) {
       append_value(*text, field, std::exchange(value, value + field.value_bytes));
+    }
     text->push_back(']');
   }
   text->append(std::string_view("]}"));
@@ -88,12 +61,11 @@ Response cells_as_json(const Schema& schema, const Window& window, const gateway
 }
 
 Response cells_as_npy(const Schema& schema, const Window& window, const gateway::Cells& cells) {
-  const std::size_t size = row_bytes(schema);
-  const std::vector<Row> rows = sorted_rows(schema, window, cells);
-  const std::string header = npy_header(schema, rows.size());
-  Buffer file(header.size() + rows.size() * size);
+  const Bytes rows = join_rows(cells.parts, schema, window);
+  const std::string header = npy_header(schema, rows.size() / row_bytes(schema));
+  Buffer file(header.size() + rows.size());
   file.append(std::as_bytes(std::span(header)));
-  for (const Row& row : rows) file.append({row.bytes, size});
+  file.append(rows.span());
   return {.content_type = "application/x-npy", .body = file.share()};
 }
 

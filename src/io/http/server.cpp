@@ -1,7 +1,5 @@
 #include "io/http/server.hpp"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
 #include <thread>
 
 #include "io/host.hpp"
@@ -22,7 +20,7 @@ class Server final : public gateway::Gateway {
         host_(host),
         listener_(http, threads_for_clients()),
         access_(http, listener_.on_loopback()),
-        desk_(*this, [this] { asio::post(host_.context(), [this] { serve(); }); }),
+        desk_(*this, [this] { host_.post([this] { desk_.serve(); }); }),
         streams_(scenario.kernel->schema(), desk_),
         services_{scenario, scenario.kernel->describe(), host, desk_, streams_, meters_, renderers_} {
     listener_.start([this](Connection& connection, Request request) {
@@ -46,11 +44,6 @@ class Server final : public gateway::Gateway {
   }
 
  private:
-  void serve() {
-    desk_.serve();
-    host_.wake();
-  }
-
   void publish(Instant now) {
     const auto head = stream_head();
     if (!head) return;

@@ -19,20 +19,32 @@ constexpr Duration kExpireEvery = 100ms;
 constexpr Duration kFirstResend = 400ms;
 constexpr Duration kResendAfterBreak = 20ms;
 
+constexpr double kFreeScanCells = 512 * 512;
+
 constexpr double kLongestLead = 128;
 constexpr double kLeadDecay = 0.995;
 
 /// How many cells the window would hold if all were active, up to one more than any answer may.
-u64 most_cells_in(const Window& window) {
-  const auto along = [&](i64 length) { return std::min<u64>((length - 1) / window.step + 1, kMaxWindowCells + 1); };
-  return std::min(along(window.box.width) * along(window.box.height), kMaxWindowCells + 1);
-}
+u64 most_cells_in(const Window& window) { return std::min(window.columns() * window.rows(), kMaxWindowCells + 1); }
 
 /// Were each owner allowed a whole answer's worth, one careless query could pull the whole grid to the gateway. So
 /// they start with a fair share, which is raised only while the total may still fit.
 u64 first_share(const Window& window, std::size_t owners) {
   if (most_cells_in(window) <= kMaxWindowCells) return kMaxWindowCells;
   return 2 * kMaxWindowCells / std::max<std::size_t>(owners, 2);
+}
+
+/// Maxima cost an owner a pass over every cell in the box. So that it makes about one pass in a tick, however many maps
+/// are open, large boxes that overlap take turns. Map tiles, which only touch, do not.
+bool must_take_turns(const Window& a, const Window& b) {
+  const auto scanned = [](const Window& w) {
+    return w.reduce == Reduce::max ? double(w.box.width) * double(w.box.height) : 0;
+  };
+  const double smaller = std::min(scanned(a), scanned(b));
+  if (smaller <= kFreeScanCells) return false;
+  const i64 width = std::min(a.box.x + a.box.width, b.box.x + b.box.width) - std::max(a.box.x, b.box.x);
+  const i64 height = std::min(a.box.y + a.box.height, b.box.y + b.box.height) - std::max(a.box.y, b.box.y);
+  return width > 0 && height > 0 && double(width) * double(height) > smaller / 4;
 }
 
 Epoch epoch_at(Tick tick, const RunView& run) {
@@ -69,6 +81,10 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
     shared->second.waiters.push_back(waiter);
     return true;
   }
+  const auto is_rival = [&](const auto& other) {
+    return other.first.first == *tick && must_take_turns(window, other.first.second);
+  };
+  if (window.reduce == Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
   const u64 bytes = most_cells_in(window) * row_bytes_;
   const u64 room = bytes > kLargeBytes ? kMostReservedBytes / 2 : kMostReservedBytes;
   if (reserved_bytes_ > 0 && reserved_bytes_ + bytes > room) return false;
@@ -142,7 +158,9 @@ void Queries::handle(const QueryPart& part, Tick current, Answers& answers) {
   flight.awaited.erase(part.worker);
 
   if (flight.cells > kMaxWindowCells) {
-    const auto mend = fmt::format("the window holds over {} active cells; narrow it, or raise `step`", kMaxWindowCells);
+    const auto mend =
+        fmt::format("the window holds too many active cells (an answer holds at most {}); narrow it, or raise `step`",
+                    kMaxWindowCells);
     answer(at, Refusal{Refusal::Kind::too_large, mend}, answers);
   } else if (flight.over_share && flight.awaited.empty()) {
     unbind(at, [share = 4 * flight.query.most_cells](Waiter& waiter) { waiter.share_cells = share; });

@@ -1,0 +1,28 @@
+export const byId = (id) => document.getElementById(id);
+
+/** Children are nodes or text, never markup. */
+export function element(tag, { style, ...properties } = {}, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  Object.assign(made.style, style);
+  made.append(...children);
+  return made;
+}
+
+export const isPressed = (button) => button.getAttribute("aria-pressed") === "true";
+export const press = (button, pressed) => button.setAttribute("aria-pressed", pressed);
+
+let toastTimer;
+export function toast(text) {
+  Object.assign(byId("toast"), { textContent: text, hidden: false });
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => (byId("toast").hidden = true), 5000);
+}
+
+export const whole = new Intl.NumberFormat("en").format;
+export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+export const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(1)} MiB`;
+
+export function clock(seconds) {
+  const pad = (number) => String(Math.floor(number)).padStart(2, "0");
+  return `${Math.floor(seconds / 3600)}:${pad((seconds / 60) % 60)}:${pad(seconds % 60)}`;
+}

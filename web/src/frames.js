@@ -1,0 +1,66 @@
+// A frame is all that is on the screen, from one query, and so of one tick.
+import { byId, whole } from "./dom.js";
+import { getCells, repeat, sleep } from "./gateway.js";
+import { canvasLayer, drawOnGrid, viewportOf, worldOf } from "./grid.js";
+import { paint, showLegend } from "./layers.js";
+
+const MOST_PATCHES = 400_000;
+const REST_MS = 100;
+
+/** Patches are aligned to their size, so that they do not shimmer while the map is dragged. */
+function windowFor(viewport, world) {
+  const { resolution, columns, rows } = viewport;
+  const step = Math.ceil(resolution * Math.max(1, Math.sqrt((columns * rows) / MOST_PATCHES)));
+  const span = (from, pixels, limit) => {
+    const first = Math.max(0, Math.floor(from / step) * step);
+    return [first, Math.min(limit, Math.ceil((from + pixels * resolution) / step) * step) - first];
+  };
+  const [[x, width], [y, height]] = [span(viewport.x, columns, world.width), span(viewport.y, rows, world.height)];
+  return width > 0 && height > 0 ? { x, y, width, height, step } : null;
+}
+
+/** The number of the patch that holds a cell, counted row by row; -1 outside the frame. */
+export function patchAt({ window, across }, x, y) {
+  const [east, south] = [x - window.x, y - window.y];
+  if (east < 0 || south < 0 || east >= window.width || south >= window.height) return -1;
+  return Math.floor(south / window.step) * across + Math.floor(east / window.step);
+}
+
+async function fetchFrame(window) {
+  const frame = await getCells(window);
+  [frame.across, frame.down] = [window.width, window.height].map((cells) => Math.ceil(cells / window.step));
+  const { x, y } = frame.columns;
+  frame.patches = new Int32Array(frame.rows).map((_, row) => patchAt(frame, x(row), y(row)));
+  return frame;
+}
+
+/** Keeps the map's picture current. `onFrame` may fetch more to draw with a frame, which is shown only after that. */
+export function showFrames(map, model, layers, run, onFrame) {
+  let frame, picture;
+  const layer = canvasLayer((context, viewport) => {
+    if (!picture) return;
+    context.imageSmoothingEnabled = frame.window.step > 1;
+    drawOnGrid(context, viewport, picture, frame.window);
+  });
+  map.addLayer(layer);
+  const repaint = () => {
+    picture = frame && paint(frame, layers);
+    layer.changed();
+  };
+  showLegend(layers, repaint);
+
+  repeat(REST_MS, async () => {
+    const window = windowFor(viewportOf(map.getView().getState(), map.getSize()), worldOf(model));
+    const isCurrent = frame?.tick >= run.tick && JSON.stringify(window) === JSON.stringify(frame.window);
+    if (document.hidden || !window || isCurrent) return;
+    const next = await fetchFrame(window);
+    await onFrame(next);
+    const began = performance.now();
+    frame = next;
+    repaint();
+    const scale =
+      window.step > 1 ? `greatest of each ${whole(window.step)} × ${whole(window.step)} cells` : "every cell";
+    byId("frame").textContent = `tick ${whole(frame.tick)} · ${scale}`;
+    await sleep(2 * (performance.now() - began));
+  });
+}

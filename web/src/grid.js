@@ -1,0 +1,71 @@
+// The grid as a map. A map coordinate is [x, -y], in cells.
+import { Map, View } from "ol";
+import { ScaleLine, Zoom } from "ol/control.js";
+import { Layer } from "ol/layer.js";
+import { Projection } from "ol/proj.js";
+
+export const MAP_SIDE = 2 ** 31;
+
+export const cellAt = ([x, y]) => [x, -y];
+export const coordinateOf = ([x, y]) => [x, -y];
+export const extentOf = ({ x, y, width, height }) => [x, -y - height, x + width, -y];
+
+/** Everywhere that a cell could be. */
+export const worldOf = ({ place }) => ({
+  x: 0,
+  y: 0,
+  width: place?.width ?? MAP_SIDE,
+  height: place?.height ?? MAP_SIDE,
+});
+
+export function createMap(model) {
+  const world = worldOf(model);
+  const projection = new Projection({
+    code: "cells",
+    metersPerUnit: model.place?.cell_m ?? 1,
+    getPointResolution: (resolution) => resolution * (model.place?.cell_m ?? 1),
+  });
+  const view = new View({
+    projection,
+    enableRotation: false,
+    minResolution: 1 / 48,
+    maxResolution: Math.max(world.width, world.height) / 300,
+  });
+  const map = new Map({ target: "map", view, controls: model.place ? [new Zoom(), new ScaleLine()] : [new Zoom()] });
+  view.fit(extentOf(world));
+  return map;
+}
+
+/** The part of the grid on the screen: its corner in cells, its size in pixels, and cells to a pixel. */
+export function viewportOf({ center, resolution }, [columns, rows]) {
+  const [x, y] = cellAt(center);
+  return { x: x - (columns * resolution) / 2, y: y - (rows * resolution) / 2, columns, rows, resolution };
+}
+
+/** A layer that is painted afresh by draw(context, viewport) whenever the map is. */
+export function canvasLayer(draw) {
+  const canvas = document.createElement("canvas");
+  return new Layer({
+    render({ viewState, size, pixelRatio }) {
+      [canvas.width, canvas.height] = size.map((pixels) => pixels * pixelRatio);
+      Object.assign(canvas.style, { position: "absolute", width: "100%", height: "100%" });
+      const context = canvas.getContext("2d");
+      context.scale(pixelRatio, pixelRatio);
+      draw(context, viewportOf(viewState, size));
+      return canvas;
+    },
+  });
+}
+
+/** Draws an image whose top left corner is at a cell, with `step` cells to each of its pixels. */
+export function drawOnGrid(context, viewport, image, { x, y, step }) {
+  const { resolution } = viewport;
+  const size = [image.width, image.height].map((pixels) => (pixels * step) / resolution);
+  context.drawImage(image, (x - viewport.x) / resolution, (y - viewport.y) / resolution, ...size);
+}
+
+export function canvasOf(pixels, width, height) {
+  const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  canvas.getContext("2d").putImageData(new ImageData(pixels, width, height), 0, 0);
+  return canvas;
+}

@@ -1,0 +1,45 @@
+import "ol/ol.css";
+import "uplot/dist/uPlot.min.css";
+import "./style.css";
+
+import { showCharts } from "./charts.js";
+import { byId, toast } from "./dom.js";
+import { createFinder } from "./finder.js";
+import { showFrames } from "./frames.js";
+import { getJson, insist, request, sleep } from "./gateway.js";
+import { canvasLayer, createMap, drawOnGrid } from "./grid.js";
+import { offerInputs } from "./inputs.js";
+import { layersOf } from "./layers.js";
+import { showOwners } from "./owners.js";
+import { showPanel, showUnreachable } from "./panel.js";
+import { showProbe } from "./probe.js";
+
+const SEARCH_EVERY_MS = 2000;
+
+async function showBackdrop(map, { cells_per_pixel: step }) {
+  const image = await insist(async () => createImageBitmap(await (await request("v1/backdrop.png")).blob()));
+  const layer = canvasLayer((context, viewport) => drawOnGrid(context, viewport, image, { x: 0, y: 0, step }));
+  map.getLayers().insertAt(0, layer);
+}
+
+const model = await insist(() => getJson("v1/model"), showUnreachable);
+const run = { tick: (await insist(() => getJson("v1/status"), showUnreachable)).tick ?? 0, moves: [] };
+showPanel(model, run);
+showCharts(model, run.tick);
+
+const map = createMap(model);
+if (model.backdrop) showBackdrop(map, model.backdrop);
+showFrames(map, model, layersOf(model), run, async (frame) => {
+  await updateOwners(frame);
+  updateProbe(frame);
+});
+const updateOwners = showOwners(map, model, run);
+const updateProbe = showProbe(map, model, offerInputs(map, model));
+
+const find = createFinder(map, model);
+byId("find").onclick = () =>
+  find(true).then(
+    (found) => found || toast("No cell is active"),
+    (error) => toast(error.message),
+  );
+while (!(await insist(() => find(false)))) await sleep(SEARCH_EVERY_MS);

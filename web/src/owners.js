@@ -1,0 +1,112 @@
+// Who owns what in the frame's epoch, and the ranges that are changing hands.
+import { byId, isPressed, press } from "./dom.js";
+import { getJson } from "./gateway.js";
+import { MAP_SIDE, canvasLayer, canvasOf, worldOf } from "./grid.js";
+
+const TILE_SIDE = 64;
+const MOVE_SHOWN_TICKS = 20;
+const LEAST_LABELLED_PIXELS = 28;
+const NOBODY = -1;
+const OPACITY = { land: 22, moved: 110, border: 190 };
+
+/** A tile's key, which unlike a cell's fits a Number. */
+const tileKey = (hex) => Number(BigInt(`0x${hex}`) >> 12n);
+
+/** Hues a golden angle apart, so that any few workers differ. */
+function channelsOf(worker) {
+  const hue = (200 + worker * 137.508) / 30;
+  const wave = (turn) => Math.max(-1, Math.min(turn - 3, 9 - turn, 1));
+  return [0, 8, 4].map((offset) => Math.round(170 - 70 * wave((offset + hue) % 12)));
+}
+
+export const colourOf = (worker) => `rgb(${channelsOf(worker)})`;
+
+/** Calls visit(left, top, side), in pixels, for each visible square of the quadtree within a range of keys. */
+function forEachSquare({ from, end }, viewport, visit) {
+  const descend = (key, x, y, side) => {
+    const tiles = (side / TILE_SIDE) ** 2;
+    const [left, top, pixels] = [x - viewport.x, y - viewport.y, side].map((cells) => cells / viewport.resolution);
+    if (key >= end || key + tiles <= from) return;
+    if (left >= viewport.columns || top >= viewport.rows || left + pixels <= 0 || top + pixels <= 0) return;
+    if (from <= key && (key + tiles <= end || pixels <= 1)) return visit(left, top, pixels);
+    if (pixels <= 1) return;
+    for (const n of [0, 1, 2, 3])
+      descend(key + (n * tiles) / 4, x + ((n & 1) * side) / 2, y + ((n >> 1) * side) / 2, side / 2);
+  };
+  descend(0, 0, 0, MAP_SIDE);
+}
+
+/** For each pixel its owner and whether that is new, and for each owner the roomiest place for a label. */
+function survey(ranges, moved, viewport, world) {
+  const { columns, rows, resolution } = viewport;
+  const owners = new Int32Array(columns * rows).fill(NOBODY);
+  const isMoved = new Uint8Array(columns * rows);
+  const labels = new Map();
+  const limits = [
+    Math.min(columns, (world.width - viewport.x) / resolution),
+    Math.min(rows, (world.height - viewport.y) / resolution),
+  ];
+  const fill = (raster, value, left, top, side) => {
+    const edges = [left, top, left + side, top + side];
+    const [west, north, east, south] = edges.map((edge, n) => Math.round(Math.max(0, Math.min(edge, limits[n % 2]))));
+    for (let row = north; row < south; row++) raster.fill(value, row * columns + west, row * columns + east);
+    return { at: [(west + east) / 2, (north + south) / 2], room: Math.min(east - west, south - north) };
+  };
+  for (const range of ranges) {
+    forEachSquare(range, viewport, (...square) => {
+      const label = fill(owners, range.worker, ...square);
+      if (label.room > (labels.get(range.worker)?.room ?? LEAST_LABELLED_PIXELS)) labels.set(range.worker, label);
+    });
+  }
+  for (const range of moved) forEachSquare(range, viewport, (...square) => fill(isMoved, 1, ...square));
+  return { owners, isMoved, labels };
+}
+
+function draw(context, { columns, rows }, { owners, isMoved, labels }) {
+  const pixels = new Uint32Array(owners.length);
+  let [last, colour] = [NOBODY, 0];
+  for (let at = 0; at < owners.length; at++) {
+    const owner = owners[at];
+    if (owner === NOBODY) continue;
+    if (owner !== last) [last, colour] = [owner, channelsOf(owner).reduceRight((bgr, channel) => (bgr << 8) | channel)];
+    const isBorder =
+      (at % columns > 0 && owners[at - 1] !== owner) || (at >= columns && owners[at - columns] !== owner);
+    pixels[at] = isBorder
+      ? 0xffffff | (OPACITY.border << 24)
+      : colour | ((isMoved[at] ? OPACITY.moved : OPACITY.land) << 24);
+  }
+  context.drawImage(canvasOf(new Uint8ClampedArray(pixels.buffer), columns, rows), 0, 0);
+  Object.assign(context, { font: "600 12px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
+  Object.assign(context, { strokeStyle: "#0d1117d0", lineWidth: 3.5, lineJoin: "round" });
+  for (const [worker, { at }] of labels) {
+    context.fillStyle = colourOf(worker);
+    context.strokeText(worker, ...at);
+    context.fillText(worker, ...at);
+  }
+}
+
+/** Returns the function to call with each frame. */
+export function showOwners(map, model, run) {
+  let [epoch, tick, ranges] = [0, 0, []];
+  const isShown = (move) =>
+    move.state !== "voided" && move.first_tick <= tick && tick < move.last_tick + MOVE_SHOWN_TICKS;
+  const layer = canvasLayer((context, viewport) => {
+    const moved = run.moves.filter(isShown).flatMap((move) => move.ranges);
+    const keyed = moved.map(({ from, end }) => ({ from: tileKey(from), end: tileKey(end) }));
+    draw(context, viewport, survey(ranges, keyed, viewport, worldOf(model)));
+  });
+  map.addLayer(layer);
+  const button = byId("owners");
+  button.onclick = () => {
+    press(button, !isPressed(button));
+    layer.setVisible(isPressed(button));
+  };
+  return async (frame) => {
+    if (frame.epoch !== epoch) {
+      const rows = (await getJson(`v1/table?epoch=${frame.epoch}`)).ranges;
+      const starts = [...rows.map(({ from }) => tileKey(from)), Infinity];
+      ranges = rows.map(({ worker }, index) => ({ worker, from: starts[index], end: starts[index + 1] }));
+    }
+    ({ epoch, tick } = frame);
+  };
+}

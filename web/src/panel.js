@@ -1,0 +1,91 @@
+// The run's state, its workers and moves, and the operator's buttons.
+import { brief, byId, clock, element, mebibytes, toast, whole } from "./dom.js";
+import { askForToken, getJson, post, repeat } from "./gateway.js";
+import { colourOf } from "./owners.js";
+
+const POLL_MS = 400;
+const MOVES_LISTED = 12;
+const MOST_NAMED_WORKERS = 16;
+
+export function showState(state, reason) {
+  Object.assign(byId("state"), { textContent: state, className: state });
+  Object.assign(byId("banner"), { textContent: `${state}: ${reason}`, className: state, hidden: !reason });
+}
+
+function showFigures(model, status) {
+  const tick = (number) => (number === null ? "–" : whole(number));
+  const figures = {
+    tick: `${tick(status.tick)} of ${tick(status.last_tick)}`,
+    ...(model.tick_s && { simulated: clock(((status.tick ?? -1) + 1) * model.tick_s) }),
+    cells: brief(status.cells),
+    workers: status.workers.length,
+    epoch: whole(status.epoch),
+    saved: tick(status.saved_tick),
+  };
+  const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
+  byId("figures").replaceChildren(...Object.entries(figures).map(figure));
+}
+
+function showLoad({ workers, balance, busy_ms: busiest }) {
+  const load = byId("load");
+  while (load.children.length > workers.length) load.lastChild.remove();
+  while (load.children.length < workers.length) load.append(element("div", {}, element("i"), element("span")));
+  workers.forEach(({ id, busy_ms, cells, memory_bytes, leaving, spare }, index) => {
+    const column = load.children[index];
+    column.title = `Worker ${id}: ${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}. Click to drain.`;
+    column.onclick = () =>
+      confirm(`Drain worker ${id}?`) && operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
+    column.className = leaving || spare ? "idle" : "";
+    Object.assign(column.firstChild.style, { height: `${(80 * busy_ms) / (busiest || 1)}%`, background: colourOf(id) });
+    column.lastChild.textContent = workers.length <= MOST_NAMED_WORKERS ? id : "";
+  });
+  byId("balance").textContent = `busiest ${busiest.toFixed(1)} ms, ${balance.toFixed(2)} × the mean`;
+}
+
+function showMoves(moves) {
+  const worker = (id) => element("b", { style: { color: colourOf(id) } }, id);
+  const rowOf = (move) => {
+    const cells = [
+      [whole(move.first_tick)],
+      [worker(move.source), " → ", worker(move.target)],
+      [move.reason],
+      [mebibytes(move.bytes || move.expected_bytes)],
+      [move.state === "done" ? `${move.transfer_ms.toFixed(0)} ms` : move.state],
+    ];
+    return element("tr", { className: move.state }, ...cells.map((cell) => element("td", {}, ...cell)));
+  };
+  const head = element("tr", {}, ...["tick", "workers", "why", "size", "took"].map((name) => element("th", {}, name)));
+  byId("moves").replaceChildren(head, ...moves.slice(0, MOVES_LISTED).map(rowOf));
+}
+
+function operate(command, describe) {
+  post(`v1/${command}`).then(
+    ({ tick }) => toast(describe(whole(tick))),
+    (error) => toast(error.message),
+  );
+}
+
+/** Keeps `run` current too. */
+export function showPanel(model, run) {
+  let isPaused = false;
+  byId("model").textContent = model.model;
+  byId("pause").onclick = () =>
+    isPaused ? operate("resume", () => "Resumed") : operate("pause", (tick) => `Pausing on tick ${tick}`);
+  byId("save").onclick = () => operate("save", (tick) => `Tick ${tick} is saved`);
+  byId("repartition").onclick = () => operate("repartition", () => "Repartitioning");
+  byId("sign-in").onclick = askForToken;
+  const poll = async () => {
+    const [status, { moves }] = await Promise.all([getJson("v1/status"), getJson("v1/moves")]);
+    Object.assign(run, { tick: status.tick ?? 0, moves });
+    isPaused = status.intent !== "run";
+    byId("pause").textContent = isPaused ? "Resume" : "Pause";
+    showState(status.state, status.reason);
+    showFigures(model, status);
+    showLoad(status);
+    showMoves(moves);
+  };
+  repeat(POLL_MS, poll, showUnreachable);
+}
+
+export const showUnreachable = (error) =>
+  showState("offline", error.status ? error.message : "the gateway does not answer");
