@@ -3,7 +3,7 @@ import { brief, byId, element } from "./dom.js";
 import { canvasOf } from "./grid.js";
 
 /** For a model that does not say how to draw its fields. It is stretched over the values on the screen. */
-const RAMP = [0x4a2b8cff, 0x9c2e7fff, 0xe4573dff, 0xfba40aff, 0xfcf5b0ff];
+const RAMP = [0x4338a8ff, 0x7e2f9cff, 0xb5327bff, 0xe0523fff, 0xf58a25ff];
 
 const channels = (rgba) => [24, 16, 8, 0].map((shift) => (rgba >>> shift) & 255);
 const css = (rgba) => `#${rgba.toString(16).padStart(8, "0")}`;

@@ -4,10 +4,11 @@ import { getJson } from "./gateway.js";
 import { MAP_SIDE, canvasLayer, canvasOf, worldOf } from "./grid.js";
 
 const TILE_SIDE = 64;
-const MOVE_SHOWN_TICKS = 20;
+const MOVE_SHOWN_TICKS = 10;
 const LEAST_LABELLED_PIXELS = 28;
 const NOBODY = -1;
-const OPACITY = { land: 22, moved: 110, border: 190 };
+const OPACITY = { land: 20, hatching: 170, border: 170 };
+const HATCHING = { every: 9, width: 2 };
 
 /** A tile's key, which unlike a cell's fits a Number. */
 const tileKey = (hex) => Number(BigInt(`0x${hex}`) >> 12n);
@@ -69,11 +70,12 @@ function draw(context, { columns, rows }, { owners, isMoved, labels }) {
     const owner = owners[at];
     if (owner === NOBODY) continue;
     if (owner !== last) [last, colour] = [owner, channelsOf(owner).reduceRight((bgr, channel) => (bgr << 8) | channel)];
+    const isHatched = isMoved[at] && ((at % columns) + Math.floor(at / columns)) % HATCHING.every < HATCHING.width;
     const isBorder =
       (at % columns > 0 && owners[at - 1] !== owner) || (at >= columns && owners[at - columns] !== owner);
     pixels[at] = isBorder
       ? 0xffffff | (OPACITY.border << 24)
-      : colour | ((isMoved[at] ? OPACITY.moved : OPACITY.land) << 24);
+      : colour | ((isHatched ? OPACITY.hatching : OPACITY.land) << 24);
   }
   context.drawImage(canvasOf(new Uint8ClampedArray(pixels.buffer), columns, rows), 0, 0);
   Object.assign(context, { font: "600 12px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
