@@ -22,3 +22,7 @@ if(TICKGRID_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS TICKGRID_SANITIZED)
   add_link_options(-fsanitize=${TICKGRID_SANITIZE})
 endif()
+if(TICKGRID_SANITIZE STREQUAL "thread")
+  # Asio then counts references without a fence, which ThreadSanitizer cannot see and would take for a race.
+  add_compile_definitions(BOOST_ASIO_DISABLE_STD_ATOMIC)
+endif()

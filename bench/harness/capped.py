@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 from .gateway import Gateway
-from .local import kill_with_children, listed_processes
+from .local import TIED_TO_US, kill_with_children, listed_processes
 
 SERVICE_MACHINES = 3
 
@@ -32,7 +32,7 @@ class CappedCluster:
         data = self._folder / machine.address
         command = [program, "node", self._folder / "cluster", "--name", machine.address, "--data", data, "--stay"]
         with open(f"{data}.log", "wb") as log:
-            return subprocess.Popen([*machine.prefix, *command], stdout=log, stderr=log)
+            return subprocess.Popen([*machine.prefix, *TIED_TO_US, *command], stdout=log, stderr=log)
 
     def check(self):
         for name, node in self._nodes.items():

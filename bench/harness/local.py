@@ -12,6 +12,8 @@ from .gateway import Gateway
 
 ROOT = Path(__file__).resolve().parents[2]
 TICKGRID = os.environ.get("TICKGRID", str(ROOT / "build/bin/tickgrid"))
+# Put before a command, so that no cluster outlives a benchmark or a test that was itself killed.
+TIED_TO_US = ["setpriv", "--pdeathsig", "KILL"]
 
 
 def private_address():
@@ -55,7 +57,7 @@ class LocalCluster:
         command = [program, "up", scenario, "--workers", workers, "--dir", self.run_dir, "--listen", listen, *options]
         with open(self.folder / "stdout", "wb") as stdout, open(self.folder / "stderr", "wb") as stderr:
             self.up = subprocess.Popen(
-                [str(word) for word in command],
+                [*TIED_TO_US, *map(str, command)],
                 stdin=subprocess.DEVNULL,
                 stdout=stdout,
                 stderr=stderr,
