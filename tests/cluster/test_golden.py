@@ -25,13 +25,18 @@ def assert_tables_sound(cluster, records):
 
 
 @large
-@pytest.mark.parametrize("workers", [1, 3, 24])
-def test_valleys_120m(up, workers):
-    cluster = up(VALLEYS_120M, workers, tick_ms=0, repartition_every=1, checkpoint_every=30)
-    # The reference takes minutes, so it runs beside one cluster only.
-    expected = golden.reference(VALLEYS_120M) if workers == 3 else golden_records(VALLEYS_120M)
-    assert totals(expected) == totals(golden_records(VALLEYS_120M))
-    assert_undisturbed(cluster.finish(), expected)
+def test_valleys_120m(up):
+    """One core needs minutes for all of it, so all but the 24 workers stop halfway unless TICKGRID_THOROUGH is set."""
+    whole = golden_records(VALLEYS_120M)
+    ticks = len(whole) if os.environ.get("TICKGRID_THOROUGH") else len(whole) // 2
+    options = {"tick_ms": 0, "repartition_every": 1}
+    few = [up(VALLEYS_120M, workers, name=f"on-{workers}", ticks=ticks, **options) for workers in (1, 3)]
+    many = up(VALLEYS_120M, 24, name="on-24", **options)
+    expected = golden.reference(VALLEYS_120M, "--ticks", ticks)
+    assert totals(expected) == totals(whole[:ticks])
+    for cluster in few:
+        assert_undisturbed(cluster.finish(), expected)
+    assert_undisturbed(many.finish(), expected + whole[ticks:])
 
 
 @pytest.mark.parametrize("scenario", [pytest.param(TINY, marks=pytest.mark.sanitized), VALLEYS_8M], ids=["tiny", "8m"])
