@@ -24,7 +24,7 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
-.PHONY: build demo test test-build test-unit test-spec test-cluster asan tsan format format-check lint bench-packages clean
+.PHONY: build demo test test-build test-unit test-spec test-cluster asan tsan fuzz format format-check lint bench-packages clean
 .NOTPARALLEL:
 
 build:
@@ -59,6 +59,12 @@ asan tsan:
 	ctest --preset $@ -j$(JOBS)
 	TICKGRID=$(CURDIR)/build-$@/bin/tickgrid $(PYTHON) -m pytest tests/cluster -m sanitized -n $(CLUSTERS)
 
+fuzz:
+	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)
+	@cmake --preset fuzz --log-level=WARNING >/dev/null
+	ninja -C build-fuzz -j$(JOBS) fuzzers
+	ctest --preset fuzz -j$(JOBS)
+
 format:
 	@tools/install $(FORMAT_PACKAGES)
 	@clang-format-16 -i $(CXX_SOURCES)
@@ -81,4 +87,4 @@ bench-packages:
 	@tools/install $(BENCH_PACKAGES)
 
 clean:
-	rm -rf build build-asan build-tsan build-lint
+	rm -rf build build-asan build-tsan build-fuzz build-lint

@@ -1,0 +1,55 @@
+// Requests as the gateway reads them from a connection, up to where a route's handler has its parameters.
+#include "io/http/connection.hpp"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/io_context.hpp>
+
+#include "fuzz/fuzz.hpp"
+#include "io/http/access.hpp"
+
+namespace tickgrid::fuzz {
+namespace {
+
+using namespace http;
+
+void examine(const Request& request) {
+  request.find_integer("x", 0, UINT32_MAX);
+  request.choice("format", {"json", "npy"});
+  static const Access with_tokens({.read_token = std::string(32, 'r'), .operator_token = std::string(32, 'o')}, true);
+  static const Access without_tokens({}, true);
+  (request.headers.contains("authorization") ? with_tokens : without_tokens).check(request, Right::operate);
+}
+
+Task<void> read_requests(Connection& connection) try {
+  do {
+    examine(co_await connection.read());
+  } while (connection.reusable());
+} catch (const Problem& problem) {
+  problem.response();
+} catch (const boost::system::system_error&) {
+}
+
+}  // namespace
+
+std::vector<std::string> seeds() {
+  return {"GET /v1/cells?x=1&y=%32&format=npy HTTP/1.1\r\nHost: [::1]:8700\r\nOrigin: http://[::1]:8700\r\n\r\n",
+          "POST /v1/inputs HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n{}",
+          "POST /v1/save HTTP/1.1\r\nAuthorization: Bearer x\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"};
+}
+
+void try_input(std::string_view input) {
+  std::array<int, 2> ends{};
+  ensure(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0, "cannot make a pair of sockets");
+  asio::io_context context(1);
+  asio::ip::tcp::socket client(context, asio::ip::tcp::v4(), ends[0]);
+  client.send(asio::buffer(input));
+  client.shutdown(asio::socket_base::shutdown_send);
+
+  const auto connection = Connection::over({context, asio::ip::tcp::v4(), ends[1]}, nullptr);
+  asio::co_spawn(context, read_requests(*connection), [](const std::exception_ptr& escaped) {
+    if (escaped) std::rethrow_exception(escaped);
+  });
+  context.run();
+}
+
+}  // namespace tickgrid::fuzz

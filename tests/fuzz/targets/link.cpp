@@ -1,0 +1,37 @@
+// A hello and then messages, as a link's listener reads them. The first byte says how they are cut into reads.
+#include "fuzz/fuzz.hpp"
+#include "io/links/wire.hpp"
+
+namespace tickgrid::fuzz {
+
+std::vector<std::string> seeds() {
+  SendQueue queue;
+  queue.push_hello({.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = Lane::tick, .address = "[::1]:9000"});
+  queue.push(Frame{.tick = 5, .parcels = Bytes::copy_of("some parcels")});
+  queue.push(Receipt{.tick = 4});
+  std::array<iovec, 8> pieces{};
+  std::string seed = "\7";
+  for (const iovec& piece : queue.gather(pieces, SIZE_MAX))
+    seed.append(static_cast<char*>(piece.iov_base), piece.iov_len);
+  return {seed};
+}
+
+void try_input(std::string_view input) try {
+  if (input.empty()) return;
+  const std::size_t read_size = 1 + u8(input.front());
+  std::span<const std::byte> rest = std::as_bytes(std::span(input.substr(1)));
+
+  const std::optional<Hello> hello = HelloReader().feed(rest);
+  if (!hello || hello->version != kWireVersion) return;
+  for (MessageReader reader; !rest.empty();) {
+    const std::span<std::byte> space = reader.space();
+    ensure(!space.empty(), "a reader has no space");
+    const std::size_t count = std::min({space.size(), rest.size(), read_size});
+    std::memcpy(space.data(), rest.data(), count);
+    rest = rest.subspan(count);
+    reader.filled(count);
+  }
+} catch (const Refusal&) {
+}
+
+}  // namespace tickgrid::fuzz
