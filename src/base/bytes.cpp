@@ -1,31 +1,12 @@
 #include "base/bytes.hpp"
 
-#include <sys/mman.h>
-
 #include <cstdlib>
 #include <new>
 #include <utility>
 
+#include "base/pages.hpp"
+
 namespace tickgrid {
-namespace {
-
-constexpr std::size_t kPageBytes = 4 * KiB;
-
-/// Memory that starts on a huge page and goes straight back to the system when freed. A page fault for every 4 KiB
-/// costs several times as much as filling them.
-std::byte* map_huge(std::size_t size) {
-  const std::size_t padded = size + kHugePageBytes;
-  void* mapped = mmap(nullptr, padded, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapped == MAP_FAILED) throw std::bad_alloc();
-  const std::size_t before = -reinterpret_cast<std::uintptr_t>(mapped) % kHugePageBytes;
-  std::byte* start = static_cast<std::byte*>(mapped) + before;
-  if (before > 0) munmap(mapped, before);
-  munmap(start + size, kHugePageBytes - before);
-  madvise(start, size, MADV_HUGEPAGE);
-  return start;
-}
-
-}  // namespace
 
 Bytes Bytes::copy_of(std::span<const std::byte> bytes) {
   Buffer buffer(bytes.size());
@@ -35,7 +16,7 @@ Bytes Bytes::copy_of(std::span<const std::byte> bytes) {
 
 Buffer::~Buffer() {
   if (capacity_ >= kHugePageBytes) {
-    munmap(data_, capacity_);
+    give_back_pages({data_, capacity_});
   } else {
     std::free(data_);
   }
@@ -45,8 +26,9 @@ void Buffer::reserve(std::size_t capacity) {
   if (capacity <= capacity_) return;
   Buffer grown;
   if (capacity >= kHugePageBytes) {
-    capacity = (capacity + kPageBytes - 1) / kPageBytes * kPageBytes;
-    grown.data_ = map_huge(capacity);
+    const std::span<std::byte> pages = take_pages(capacity);
+    grown.data_ = pages.data();
+    capacity = pages.size();
   } else {
     grown.data_ = static_cast<std::byte*>(std::malloc(capacity));
     if (grown.data_ == nullptr) throw std::bad_alloc();

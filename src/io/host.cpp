@@ -23,6 +23,8 @@ namespace {
 constexpr Duration kTurn = 1ms;
 /// How long a process that is about to exit or be struck goes on writing its last messages.
 constexpr Duration kLinger = 200ms;
+/// Longer than the usual time between checkpoints, so that each finds the memory of the one before.
+constexpr Duration kReleaseEvery = 12s;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ class Host::Loop {
     if (options.metrics_listen)
       metrics_server_.emplace(context_, *options.metrics_listen, [this] { return metrics(); });
     await_signal();
+    release_memory_now_and_then();
   }
 
   int run(Machine& machine) {
@@ -147,6 +150,15 @@ class Host::Loop {
     });
   }
 
+  void release_memory_now_and_then() {
+    release_timer_.expires_after(kReleaseEvery);
+    release_timer_.async_wait([this](ErrorCode cancelled) {
+      if (cancelled) return;
+      release_idle_memory();
+      release_memory_now_and_then();
+    });
+  }
+
   asio::io_context context_{1};
   std::vector<Event> events_;
   Links links_;
@@ -154,6 +166,7 @@ class Host::Loop {
   std::optional<DiskThreads> disk_;
   std::optional<MetricsServer> metrics_server_;
   asio::signal_set signals_{context_, SIGTERM, SIGINT};
+  asio::steady_timer release_timer_{context_};
 
   Machine* machine_ = nullptr;
   Instant due_ = Instant::min();

@@ -12,10 +12,13 @@
 #include <sstream>
 
 #include "base/bytes.hpp"
+#include "base/pages.hpp"
 #include "io/metrics.hpp"
 
 namespace tickgrid {
 namespace {
+
+constexpr int kMostFreeHeapBytes = 12 * MiB;
 
 const auto started = std::chrono::system_clock::now();
 
@@ -71,8 +74,14 @@ u64 resident_bytes() {
 }
 
 void tune_allocator() {
-  ::mallopt(M_MMAP_THRESHOLD, 16 * MiB);
-  ::mallopt(M_TRIM_THRESHOLD, 16 * MiB);
+  ::mallopt(M_MMAP_THRESHOLD, 2 * kHugePageBytes);
+  ::mallopt(M_TRIM_THRESHOLD, kMostFreeHeapBytes);
+}
+
+void release_idle_memory() {
+  release_idle_pages();
+  // By itself, malloc gives back only the end of its heap.
+  if (::mallinfo2().fordblks > kMostFreeHeapBytes) ::malloc_trim(kMostFreeHeapBytes);
 }
 
 void raise_descriptor_limit() {
@@ -104,6 +113,8 @@ void add_process_metrics(MetricsPage& page) {
   page.counter("process_page_faults_total", "Minor and major page faults.",
                static_cast<double>(usage.ru_minflt + usage.ru_majflt));
   page.gauge("process_resident_memory_bytes", "Resident size.", static_cast<double>(resident_bytes()));
+  page.gauge("tickgrid_spare_memory_bytes", "Memory that is kept for the next large buffer.",
+             static_cast<double>(spare_page_bytes()));
   page.gauge("process_open_fds", "Open descriptors.", open_descriptors());
   page.gauge("process_max_fds", "The limit on open descriptors.", static_cast<double>(descriptor_limit().rlim_cur));
   page.gauge("process_start_time_seconds", "When the process started, since the Unix epoch.",

@@ -18,6 +18,9 @@ u64 resident_bytes();
 /// thing in a role's process.
 void tune_allocator();
 
+/// Returns to the system the memory that has lain unused since the last call. A Host does it for itself.
+void release_idle_memory();
+
 /// Raises the limit on open files as far as is allowed. A Host does it for itself.
 void raise_descriptor_limit();
 
