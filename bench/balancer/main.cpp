@@ -21,12 +21,13 @@ std::vector<Case> cases() {
   const Fire flash = scenario("flash-100m");
   Fire brief_peak = scenario("peak-2b");
   brief_peak.ticks = 300;
-  Fire huge = wandering(2'400'000);
-  huge.ticks = 50;
+  Fire huge = steady(2'400'000);
+  huge.ticks = 60;
   return {
       {"valleys", valleys, {}},
-      {"valleys-unpaced", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 20}},
-      {"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 64}},
+      {"valleys-unpaced", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 8}},
+      {"valleys-age-20", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 20}},
+{"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 64}},
       {"valleys-thin-link", valleys, {.slice_bytes = 128 * KiB}},
       {"valleys-uneven", valleys, {.speed_spread = 2, .speed_noise = 0.08}},
       {"valleys-memory", valleys, {.capacity_bytes = 52 * MiB}},
@@ -35,9 +36,9 @@ std::vector<Case> cases() {
       {"valleys-scaled", valleys, {.workers = 12, .scaling = {{600, 24}, {800, 12}}}},
       {"valleys-8m", scenario("valleys-8m"), {.workers = 4}},
       {"flash", flash, {}},
-      {"flash-wide-link", flash, {.slice_bytes = 4 * MiB}},
+      {"flash-thin-link", flash, {.slice_bytes = 512 * KiB}},
       {"flash-forced", flash, {.repartition_every = 30}},
-      {"light", scenario("light-120m"), {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 40}},
+      {"light", scenario("light-120m"), {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_every = 4, .survey_age = 12}},
       {"steady", steady(24'000), {}},
       {"wandering", wandering(24'000), {}},
       {"gold", with_embers_of_gold(24'000), {}},
@@ -45,9 +46,10 @@ std::vector<Case> cases() {
       {"thin-front", thin_front(10'000), {}},
       {"scar", with_scar(24'000), {.capacity_bytes = 140 * MiB}},
       {"sudden", sudden(24'000), {.capacity_bytes = 52 * MiB}},
-      {"large-peak", brief_peak, {.workers = 400}},
-      {"large-2b", scenario("valleys-2b"), {.workers = 400}},
-      {"large-2000", huge, {.workers = 2000}},
+      {"large-peak", brief_peak, {.workers = 400, .survey_every = 4}},
+{"large-peak-off", brief_peak, {.workers = 400, .balance = false, .survey_every = 4}},
+      {"large-2b", scenario("valleys-2b"), {.workers = 400, .survey_every = 4}},
+      {"large-2000", huge, {.workers = 2000, .survey_every = 4}},
   };
 }
 
@@ -59,7 +61,7 @@ void apply(const std::string& setting, Conditions& conditions) {
       {"tolerance", &tuning.tolerance},           {"noise_tolerance", &tuning.noise_tolerance},
       {"range_price", &tuning.range_price},       {"distance_price", &tuning.distance_price},
       {"slowness_gain", &tuning.slowness_gain},   {"spilling_growth", &tuning.spilling_growth},
-      {"merge_overfill", &tuning.merge_overfill}, {"speed_spread", &conditions.speed_spread},
+      {"merge_overfill", &tuning.merge_overfill}, {"a", &tuning.a}, {"speed_spread", &conditions.speed_spread},
       {"speed_noise", &conditions.speed_noise}};
   const std::size_t equals = setting.find('=');
   *settings.at(setting.substr(0, equals)) = std::stod(setting.substr(equals + 1));
@@ -86,7 +88,7 @@ std::string report(const Case& trial) {
       "{:18} {:6.3f} {:6.3f} {:6.1f} {:6.2f} {:6.2f} {:6} {:6} {:6.1f} {:6.1f} {:6.2f} {:6.2f} {:6.1f} {:6.2f} "
       "{:6.2f}\n",
       trial.name, busiest_ms / mean_ms, loaded.quantile(0.95, balance_of, 0), most(&TickOutcome::busiest_ms),
-      outcome.unforced_bytes() / peak_bytes, outcome.moved_bytes(MoveReason::requested) / peak_bytes, epochs, moves,
+      outcome.unforced_bytes() / peak_bytes, outcome.moved_bytes(MoveReason::merge) / peak_bytes, epochs, moves,
       outcome.quantile(0.9, ranges_each), outcome.neighbours, outcome.cross_worker_share, most(&TickOutcome::fullest),
       most(&TickOutcome::busiest_link_bytes) / trial.conditions.slice_bytes,
       outcome.quantile(0.85, &TickOutcome::planning_ms), most(&TickOutcome::planning_ms));

@@ -159,7 +159,7 @@ class Trial {
 
   Survey survey(Tick tick) {
     const std::vector<Ranges> ranges = ranges_by_worker();
-    Survey survey{tick};
+    Survey survey{tick + 1};
     for (const Seat& seat : seats_) {
       const Worker& worker = workers_[raw(seat.worker)];
       const double speed = worker.tiles.empty() ? 0 : worker.hash_bias * (1 + 0.05 * wobble()) / worker.slowness;

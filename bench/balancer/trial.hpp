@@ -12,13 +12,13 @@ namespace tickgrid::balancing {
 struct Conditions {
   u32 workers = 24;
   u64 capacity_bytes = 1024 * MiB;
-  u64 slice_bytes = 1 * MiB;
+  u64 slice_bytes = 2 * MiB;
   u64 budget_ns = 100'000'000;
   bool sliced = true;
   bool balance = true;
-  Tick survey_every = 3;
+  Tick survey_every = 2;
   /// From a survey's tick to the first tick that is planned with it.
-  Tick survey_age = 7;
+  Tick survey_age = 6;
   Tick repartition_every = 0;
   /// The slowest worker takes this many times as long as the fastest.
   double speed_spread = 1.3;

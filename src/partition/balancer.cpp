@@ -116,9 +116,13 @@ u32 Balancer::workers_needed(const Situation& situation) const {
   double bytes = state_->forecast.expected_bytes(situation.tick);
   for (const Piece& piece : situation.ignitions) bytes += static_cast<double>(piece.bytes);
   double room_bytes = 0;
-  for (const Seat& seat : situation.seats) room_bytes += kMostFill * static_cast<double>(seat.capacity_bytes);
+  double seats = 0;
+  for (const Seat& seat : situation.seats) {
+    if (seat.leaving) continue;
+    room_bytes += kMostFill * static_cast<double>(seat.capacity_bytes);
+    seats += 1;
+  }
   if (bytes <= room_bytes) return 0;
-  const auto seats = static_cast<double>(situation.seats.size());
   // A tenth to spare, so that the run does not halt again at once.
   return static_cast<u32>(std::clamp(std::ceil(1.1 * seats * bytes / (room_bytes + 1)), seats + 1, 1e9));
 }

@@ -51,6 +51,7 @@ class Draft {
   const std::vector<Lot>& lots() const { return lots_; }
   const std::vector<Transfer>& transfers() const { return transfers_; }
   SeatIndex seat_of(WorkerId worker) const;
+  LotIndex lot_at(TileKey key) const;
 
   /// Who holds the keys next to a lot, or kNone at an end of the curve.
   SeatIndex holder_beside(LotIndex lot, Side side) const;
@@ -61,7 +62,6 @@ class Draft {
   void hand_over(LotIndex lot, Range part, Side side, SeatIndex target, MoveReason reason);
 
  private:
-  LotIndex lot_at(TileKey key) const;
   /// Returns the new lot, which starts at `key`.
   LotIndex divide(LotIndex lot, TileKey key);
   void appraise(Lot& lot, const Estimate& estimate);

@@ -75,7 +75,7 @@ void Forecast::line_up(const Survey& survey) {
 /// errors from cutting through old pieces cancel within a range.
 void Forecast::recall(Tick tick) {
   LoadMap ignited;
-  for (; !ignitions_.empty() && ignitions_.front().tick <= tick; ignitions_.pop_front()) {
+  for (; !ignitions_.empty() && ignitions_.front().tick < tick; ignitions_.pop_front()) {
     ignited = ignited + ignitions_.front().map;
   }
   const bool has_past = tick_ && *tick_ < tick;

@@ -5,6 +5,9 @@
 namespace tickgrid {
 namespace {
 
+/// Bounds the time taken. Growth in the lesser patches stays where it was measured.
+constexpr std::size_t kMostFronts = 256;
+
 struct Spill {
   Range range;
   Load trend;
@@ -42,6 +45,13 @@ void spill(const LoadMap& map, Range patch, const Estimate& estimate, double tic
   spills.push_back({patch, growth * -1});
 }
 
+LoadMap sum_of(std::span<const Spill> spills) {
+  LoadMap map;
+  if (spills.size() > 1) return sum_of(spills.first(spills.size() / 2)) + sum_of(spills.subspan(spills.size() / 2));
+  for (const Spill& only : spills) map.append(only.range, {{}, only.trend});
+  return map;
+}
+
 }  // namespace
 
 LoadMap spill_of(const LoadMap& map, double ticks, double least_growth) {
@@ -53,15 +63,14 @@ LoadMap spill_of(const LoadMap& map, double ticks, double least_growth) {
       tile_bytes = bytes / static_cast<double>(range.width());
     if (bytes > 0 && estimate.trend.bytes * ticks > least_growth * bytes) growing.emplace_back(range, estimate);
   });
+  if (growing.size() > kMostFronts) {
+    const auto growth = [](const auto& patch) { return patch.second.trend.bytes; };
+    std::ranges::nth_element(growing, growing.begin() + kMostFronts, std::greater{}, growth);
+    growing.resize(kMostFronts);
+  }
   std::vector<Spill> spills;
   for (const auto& [range, estimate] : growing) spill(map, range, estimate, ticks, tile_bytes, spills);
-
-  std::vector<LoadMap> maps(spills.size());
-  for (std::size_t i = 0; i < spills.size(); ++i) maps[i].append(spills[i].range, {{}, spills[i].trend});
-  for (std::size_t gap = 1; gap < maps.size(); gap *= 2) {
-    for (std::size_t i = 0; i + gap < maps.size(); i += 2 * gap) maps[i] = maps[i] + maps[i + gap];
-  }
-  return maps.empty() ? LoadMap{} : std::move(maps.front());
+  return sum_of(spills);
 }
 
 }  // namespace tickgrid

@@ -31,7 +31,7 @@ struct Profile {
   std::vector<Piece> pieces;
 };
 
-/// The profiles of all the workers that stepped one tick.
+/// The profiles of all the workers, each of the tiles that it held when it was about to step `tick`.
 struct Survey {
   Tick tick = 0;
   std::vector<Profile> profiles;

@@ -3,8 +3,8 @@
 namespace tickgrid {
 namespace {
 
-/// How far along the curve, each way, to look for a target that is near.
-constexpr int kNearbyLots = 12;
+/// Where to look for a target that is near, in halves of the probing distance.
+constexpr std::array<std::pair<int, int>, 8> kProbes{{{1, 1}, {1, -1}, {-1, 1}, {-1, -1}, {2, 0}, {0, 2}, {-2, 0}, {0, -2}}};
 /// A part may be this much smaller than was wanted, to end on a coarser seam.
 constexpr double kSeamSlack = 0.15;
 /// Any move costs an epoch and a line in the operator's log.
@@ -17,7 +17,7 @@ Load lesser(Load a, Load b) { return {std::min(a.work_ns, b.work_ns), std::min(a
 }  // namespace
 
 Market::Market(Draft& draft, const Terms& terms, Load mean, u32 reach, const Tuning& tuning)
-    : draft_(draft), terms_(terms), mean_(mean), reach_(reach), tuning_(tuning) {}
+    : draft_(draft), terms_(terms), mean_(mean), probe_cells_(i64{reach} * 3 / 4 + 2 * kBlockSide), tuning_(tuning) {}
 
 Load Market::room_of(SeatIndex seat) const {
   const Account& account = draft_.accounts()[seat];
@@ -45,32 +45,44 @@ double Market::remoteness(Point point, SeatIndex seat, LotIndex without) const {
     }
   }
   const auto cells = static_cast<double>(std::max<i64>(nearest, 0));
-  return cells / (cells + 2.0 * reach_ + 2 * kBlockSide);
+  return cells / (cells + 2.0 * static_cast<double>(probe_cells_));
 }
 
-/// The holder beside the lot, the best of those nearby, and the one with most room. Any may be kNone.
-std::array<SeatIndex, 3> Market::targets_for(LotIndex lot, Side side, Load most) {
-  const std::vector<Lot>& lots = draft_.lots();
-  const SeatIndex source = lots[lot].holder;
-  const Load wanted = lesser(most, lots[lot].load);
-  const double enough = std::max(wanted.work_ns / mean_.work_ns, wanted.bytes / mean_.bytes);
+/// Of the holders of the land around an end of a lot, the one that is best for `enough` mean shares.
+SeatIndex Market::best_nearby(const Lot& lot, Side side, double enough) const {
+  const Point end = lot.ends[raw(side)];
+  const u32 machine = draft_.accounts()[lot.holder].seat.machine;
   SeatIndex nearby = kNone;
   double best = 0;
-  LotIndex other = lots[lot].beside[raw(side)];
-  for (int step = 0; step < kNearbyLots && other != kNone; ++step, other = lots[other].beside[raw(side)]) {
-    const SeatIndex holder = lots[other].holder;
-    const bool same_machine = draft_.accounts()[holder].seat.machine == draft_.accounts()[source].seat.machine;
-    const double appeal = std::min(vacancy_of(holder), enough) / (step + (same_machine ? 6 : 8));
-    if (holder != source && appeal > best) std::tie(nearby, best) = std::pair(holder, appeal);
+  for (const auto& [dx, dy] : kProbes) {
+    const i64 x = std::clamp<i64>(end.x + dx * probe_cells_ / 2, 0, kMapSide - 1);
+    const i64 y = std::clamp<i64>(end.y + dy * probe_cells_ / 2, 0, kMapSide - 1);
+    const SeatIndex holder = draft_.lots()[draft_.lot_at(key_of({static_cast<u32>(x), static_cast<u32>(y)}))].holder;
+    const int distance = std::max(std::abs(dx), std::abs(dy)) + (draft_.accounts()[holder].seat.machine != machine);
+    const double appeal = std::min(vacancy_of(holder), enough) / (4 + distance);
+    if (holder != lot.holder && appeal > best) std::tie(nearby, best) = std::pair(holder, appeal);
   }
+  return nearby;
+}
+
+SeatIndex Market::roomiest_but(SeatIndex source) {
   if (by_vacancy_.empty()) {
     for (SeatIndex seat = 0; seat < draft_.accounts().size(); ++seat) by_vacancy_.emplace(vacancy_of(seat), seat);
   }
-  const auto roomiest = std::ranges::find_if(by_vacancy_, [&](const auto& entry) { return entry.second != source; });
-  const SeatIndex adjacent = draft_.holder_beside(lot, side);
-  if (nearby == adjacent) nearby = kNone;
-  const bool another = roomiest != by_vacancy_.end() && roomiest->second != adjacent && roomiest->second != nearby;
-  return {adjacent, nearby, another ? roomiest->second : kNone};
+  const auto found = std::ranges::find_if(by_vacancy_, [&](const auto& entry) { return entry.second != source; });
+  return found == by_vacancy_.end() ? kNone : found->second;
+}
+
+/// The holder beside the lot, the best of those nearby, and the one with most room. Any may be kNone.
+std::array<SeatIndex, 3> Market::targets_for(LotIndex index, Side side, Load most) {
+  const Lot& lot = draft_.lots()[index];
+  const Load wanted = lesser(most, lot.load);
+  const SeatIndex adjacent = draft_.holder_beside(index, side);
+  const SeatIndex nearby = best_nearby(lot, side, std::max(wanted.work_ns / mean_.work_ns, wanted.bytes / mean_.bytes));
+  const SeatIndex roomiest = roomiest_but(lot.holder);
+  const bool another = roomiest != kNone && roomiest != adjacent && roomiest != nearby &&
+                       (!terms_.near_only || remoteness(lot.ends[raw(side)], roomiest) < 0.4);
+  return {adjacent, nearby == adjacent ? kNone : nearby, another ? roomiest : kNone};
 }
 
 Offer Market::priced(Offer offer) const {

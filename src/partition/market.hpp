@@ -18,6 +18,8 @@ struct Terms {
   double ceiling_ns = kUnlimited;
   /// Of a target's capacity.
   double most_fill = 1;
+  /// Whether a target must already hold something close to what it is given.
+  bool near_only = false;
 };
 
 /// A part of a lot, and somebody who has room for it.
@@ -46,14 +48,16 @@ class Market {
   Load room_of(SeatIndex seat) const;
   double vacancy_of(SeatIndex seat) const;
   double remoteness(Point point, SeatIndex seat, LotIndex without = kNone) const;
-  std::array<SeatIndex, 3> targets_for(LotIndex lot, Side side, Load most);
+  SeatIndex best_nearby(const Lot& lot, Side side, double enough) const;
+  SeatIndex roomiest_but(SeatIndex source);
+  std::array<SeatIndex, 3> targets_for(LotIndex index, Side side, Load most);
   std::optional<Offer> carve(LotIndex lot, Side side, SeatIndex target, Load most) const;
   Offer priced(Offer offer) const;
 
   Draft& draft_;
   Terms terms_;
   Load mean_;
-  u32 reach_;
+  i64 probe_cells_;  ///< about as far as neighbours are
   const Tuning& tuning_;
   std::set<std::pair<double, SeatIndex>, std::greater<>> by_vacancy_;  ///< made when first needed
 };

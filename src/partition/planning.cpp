@@ -132,7 +132,8 @@ double Planner::pass_round(double share, bool at_least_a_tile) {
   Market market = this->market({MoveReason::requested, by_work() + by_bytes() * 0.1, kUnlimited, kMostFill});
   double passed_bytes = 0;
   for (std::size_t place = 0; place < ring.size(); ++place) {
-    const Load quota{quotas[place].work_ns + 1, 3 * quotas[place].bytes};
+    const double left_bytes = 1.2 * kShuffledShare * level_.mean.bytes * ring.size() - passed_bytes;
+    const Load quota{quotas[place].work_ns + 1, std::min(3 * quotas[place].bytes, left_bytes)};
     for (Load owed = quota; owed.work_ns > quota.work_ns / 5 && owed.bytes > quota.bytes / 5;) {
       const auto offer = market.best_offer(ring[place], owed, ring[(place + 1) % ring.size()]);
       const bool short_of_total = at_least_a_tile && passed_bytes < kShuffledShare * level_.mean.bytes * ring.size();
@@ -189,9 +190,10 @@ void Planner::relieve_memory() {
   });
   if (sources.empty()) return;
   for (const Terms& terms : {Terms{MoveReason::memory, by_bytes(), ceiling_ns_ + slack_ns_, resting_fill},
+                             Terms{MoveReason::memory, by_bytes(), kUnlimited, resting_fill},
                              Terms{MoveReason::memory, by_bytes(), kUnlimited, most_fill_}}) {
     Market market = this->market(terms);
-    const double goal_fill = terms.most_fill == resting_fill ? resting_fill : most_fill_;
+    const double goal_fill = terms.most_fill;
     for (const SeatIndex source : sources) {
       while (bytes_above(source, goal_fill + 0.005) > 0) {
         const auto offer = market.best_offer(source, {kUnlimited, bytes_above(source, goal_fill)});
@@ -234,12 +236,15 @@ void Planner::shed_time(MoveReason reason) {
     if (account(seat).seat.leaving) return 0.0;
     return account(seat).time_ns() - (shedding_[seat] ? ceiling_ns_ : level_.time_ns + slack_ns_);
   });
-  Market market = this->market({reason, by_work(), ceiling_ns_, most_fill_});
-  for (const SeatIndex source : sources) {
-    while (account(source).time_ns() > ceiling_ns_) {
-      const auto offer = market.best_offer(source, {work_above(source, level_.time_ns), kUnlimited});
-      if (!offer) break;
-      market.accept(*offer, joining_[offer->target] ? std::optional(MoveReason::join) : std::nullopt);
+  for (const bool near_only : {true, false}) {
+if (near_only && tuning_.a==0) continue;
+    Market market = this->market({reason, by_work(), ceiling_ns_, most_fill_, near_only});
+    for (const SeatIndex source : sources) {
+      while (account(source).time_ns() > ceiling_ns_) {
+        const auto offer = market.best_offer(source, {work_above(source, level_.time_ns), kUnlimited});
+        if (!offer) break;
+        market.accept(*offer, joining_[offer->target] ? std::optional(MoveReason::join) : std::nullopt);
+      }
     }
   }
 }

@@ -19,6 +19,7 @@ struct Tuning {
   /// A worker sheds load once it is this far above an even share, plus so many times the noise in the surveys.
   double tolerance = 0.025;
   double noise_tolerance = 1;
+ double a=0.5;
 
   /// Prices, as shares of a mean worker's bytes: of one more range, and of a range far from its owner's others.
   double range_price = 0.01;

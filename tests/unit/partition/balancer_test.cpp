@@ -28,7 +28,7 @@ class Cluster {
   }
 
   std::vector<Move> advance(std::span<const Piece> ignitions = {}) {
-    Survey survey{tick_};
+    Survey survey{tick_ + 1};
     for (const Seat& seat : seats) {
       const auto summary = summarise(tiles_of(raw(seat.worker)), table.ranges_of(seat.worker), kProfilePieces);
       survey.profiles.push_back({.worker = seat.worker, .pieces = summary});
@@ -83,7 +83,7 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
     const std::vector<Piece> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
     const Situation situation{tick, table, seats, ignitions, any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0};
     const u32 needed = balancer.workers_needed(situation);
-    RC_ASSERT(needed == 0 || needed > workers);
+    RC_ASSERT(needed == 0 || needed > std::ranges::count(seats, false, &Seat::leaving));
     const std::vector<Move> moves = balancer.plan(situation);
     for (const Move& move : moves) RC_ASSERT(move.source != move.target && !seats.at(raw(move.target)).leaving);
     table = table.after(moves);
