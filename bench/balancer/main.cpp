@@ -27,9 +27,10 @@ std::vector<Case> cases() {
       {"valleys", valleys, {}},
       {"valleys-unpaced", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 8}},
       {"valleys-age-20", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 20}},
-{"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 64}},
+      {"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 64}},
       {"valleys-thin-link", valleys, {.slice_bytes = 128 * KiB}},
       {"valleys-uneven", valleys, {.speed_spread = 2, .speed_noise = 0.08}},
+      {"valleys-crowded", valleys, {.speed_noise = 0.2}},
       {"valleys-memory", valleys, {.capacity_bytes = 52 * MiB}},
       {"valleys-forced", valleys, {.repartition_every = 10}},
       {"valleys-pause", valleys, {.sliced = false}},
@@ -47,7 +48,7 @@ std::vector<Case> cases() {
       {"scar", with_scar(24'000), {.capacity_bytes = 140 * MiB}},
       {"sudden", sudden(24'000), {.capacity_bytes = 52 * MiB}},
       {"large-peak", brief_peak, {.workers = 400, .survey_every = 4}},
-{"large-peak-off", brief_peak, {.workers = 400, .balance = false, .survey_every = 4}},
+      {"large-peak-off", brief_peak, {.workers = 400, .balance = false, .survey_every = 4}},
       {"large-2b", scenario("valleys-2b"), {.workers = 400, .survey_every = 4}},
       {"large-2000", huge, {.workers = 2000, .survey_every = 4}},
   };
@@ -55,14 +56,18 @@ std::vector<Case> cases() {
 
 void apply(const std::string& setting, Conditions& conditions) {
   Tuning& tuning = conditions.tuning;
-  const std::map<std::string, double*> settings{
-      {"level_gain", &tuning.level_gain},         {"trend_gain", &tuning.trend_gain},
-      {"lead_ticks", &tuning.lead_ticks},         {"most_trend_ticks", &tuning.most_trend_ticks},
-      {"tolerance", &tuning.tolerance},           {"noise_tolerance", &tuning.noise_tolerance},
-      {"range_price", &tuning.range_price},       {"distance_price", &tuning.distance_price},
-      {"slowness_gain", &tuning.slowness_gain},   {"spilling_growth", &tuning.spilling_growth},
-      {"merge_overfill", &tuning.merge_overfill}, {"a", &tuning.a}, {"speed_spread", &conditions.speed_spread},
-      {"speed_noise", &conditions.speed_noise}};
+  const std::map<std::string, double*> settings{{"trend_memory", &tuning.trend_memory},
+                                                {"slowness_gain", &tuning.slowness_gain},
+                                                {"anchor_gain", &tuning.anchor_gain},
+                                                {"lead_ticks", &tuning.lead_ticks},
+                                                {"most_trend_ticks", &tuning.most_trend_ticks},
+                                                {"spilling_growth", &tuning.spilling_growth},
+                                                {"tolerance", &tuning.tolerance},
+                                                {"noise_tolerance", &tuning.noise_tolerance},
+                                                {"range_price", &tuning.range_price},
+                                                {"distance_price", &tuning.distance_price},
+                                                {"speed_spread", &conditions.speed_spread},
+                                                {"speed_noise", &conditions.speed_noise}};
   const std::size_t equals = setting.find('=');
   *settings.at(setting.substr(0, equals)) = std::stod(setting.substr(equals + 1));
 }
@@ -88,7 +93,7 @@ std::string report(const Case& trial) {
       "{:18} {:6.3f} {:6.3f} {:6.1f} {:6.2f} {:6.2f} {:6} {:6} {:6.1f} {:6.1f} {:6.2f} {:6.2f} {:6.1f} {:6.2f} "
       "{:6.2f}\n",
       trial.name, busiest_ms / mean_ms, loaded.quantile(0.95, balance_of, 0), most(&TickOutcome::busiest_ms),
-      outcome.unforced_bytes() / peak_bytes, outcome.moved_bytes(MoveReason::merge) / peak_bytes, epochs, moves,
+      outcome.unforced_bytes() / peak_bytes, outcome.moved_bytes(MoveReason::requested) / peak_bytes, epochs, moves,
       outcome.quantile(0.9, ranges_each), outcome.neighbours, outcome.cross_worker_share, most(&TickOutcome::fullest),
       most(&TickOutcome::busiest_link_bytes) / trial.conditions.slice_bytes,
       outcome.quantile(0.85, &TickOutcome::planning_ms), most(&TickOutcome::planning_ms));

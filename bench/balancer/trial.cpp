@@ -24,9 +24,9 @@ struct Worker {
   double slowness = 1;
   double hash_bias = 1;  ///< hashing tells only roughly how fast it steps
   double drift = 0;
-  double smoothed_busy_ns = 0;
-  double busy_ns = 0;
-  double bytes = 0;
+  double overhead_ns = 0;  ///< smoothed and clipped, as a real worker does
+  double cost_ns = 0;
+  double mail_ns = 0;
   std::vector<Piece> tiles;
 };
 
@@ -99,14 +99,14 @@ class Trial {
   }
 
   void throw_embers(TileKey key, Worker& sender) {
-    sender.busy_ns += kMessageNs * fire_.embers_per_tile;
+    sender.mail_ns += kMessageNs * fire_.embers_per_tile;
     if (random_() % kEmberSampling != 0) return;
     const auto fly = [&](u32 from) {
       return static_cast<u32>(from + kTileSide * uniform() + fire_.reach * (2 * uniform() - 1));
     };
     const Point origin = origin_of(key);
     Worker& receiver = workers_[raw(table_.owner_of(key_of({fly(origin.x), fly(origin.y)})))];
-    receiver.busy_ns += kMessageNs * fire_.embers_per_tile * kEmberSampling;
+    receiver.mail_ns += kMessageNs * fire_.embers_per_tile * kEmberSampling;
     outcome_.cross_worker_share += &receiver != &sender;
     embers_ += 1;
   }
@@ -118,7 +118,8 @@ class Trial {
       worker.drift = 0.98 * worker.drift + 0.2 * conditions_.speed_noise * wobble();
       slowness.push_back(worker.slowness * std::exp(worker.drift + conditions_.speed_noise * wobble()));
       worker.tiles.clear();
-      worker.busy_ns = kIdleNs;
+      worker.mail_ns = kIdleNs;
+      worker.cost_ns = 0;
     }
     std::size_t row = 0;
     for (Piece tile : tiles_) {
@@ -126,16 +127,16 @@ class Trial {
       const u32 id = raw(table_.rows[row].worker);
       if (tile.cost_ns > 0) throw_embers(tile.range.from, workers_[id]);
       tile.cost_ns = static_cast<u64>(static_cast<double>(tile.cost_ns) * slowness[id] * (0.83 + 0.34 * uniform()));
-      workers_[id].busy_ns += static_cast<double>(tile.cost_ns);
+      workers_[id].cost_ns += static_cast<double>(tile.cost_ns);
       workers_[id].tiles.push_back(tile);
     }
     std::vector<double> times_ms;
     for (const Seat& seat : seats_) {
       Worker& worker = workers_[raw(seat.worker)];
-      times_ms.push_back(worker.busy_ns / 1e6);
+      times_ms.push_back((worker.cost_ns + worker.mail_ns) / 1e6);
       // No balancer can help a preemption, so it is reported to it but not held against it.
-      const double stolen_ns = uniform() < kPreemptionsPerNs * worker.busy_ns ? kPreemptionNs : 0;
-      worker.smoothed_busy_ns = worker.busy_ns + stolen_ns;
+      const double stolen_ns = uniform() < kPreemptionsPerNs * worker.cost_ns ? kPreemptionNs : 0;
+      worker.overhead_ns += std::min(worker.mail_ns + stolen_ns - worker.overhead_ns, worker.cost_ns / 4 + 1e6) / 4;
       const auto bytes = static_cast<double>(worker.tiles.size() * fire_.tile_bytes);
       outcome.fullest = std::max(outcome.fullest, bytes / static_cast<double>(seat.capacity_bytes));
       outcome.state_bytes += bytes;
@@ -162,8 +163,10 @@ class Trial {
     Survey survey{tick + 1};
     for (const Seat& seat : seats_) {
       const Worker& worker = workers_[raw(seat.worker)];
-      const double speed = worker.tiles.empty() ? 0 : worker.hash_bias * (1 + 0.05 * wobble()) / worker.slowness;
-      survey.profiles.push_back({seat.worker, speed, static_cast<u64>(worker.smoothed_busy_ns),
+      const double speed = worker.tiles.empty()
+                               ? 0
+                               : worker.hash_bias * (1 + 0.05 * wobble()) / worker.slowness / std::exp(worker.drift);
+      survey.profiles.push_back({seat.worker, speed, static_cast<u64>(worker.cost_ns + worker.overhead_ns),
                                  summarise(worker.tiles, ranges[raw(seat.worker)], kProfilePieces)});
     }
     return survey;

@@ -1,5 +1,6 @@
 #include "partition/balancer.hpp"
 
+#include <functional>
 #include <utility>
 
 #include "partition/planning.hpp"
@@ -10,9 +11,10 @@ namespace {
 
 /// Differences in time that no move is worth: at any pace, and as a share of a paced tick.
 constexpr double kNegligibleNs = 250'000;
-constexpr double kNegligibleShare = 0.008;
+constexpr double kNegligibleShare = 0.005;
 constexpr Tick kTicksBetweenMerges = 8;
 constexpr Tick kTicksBetweenPauses = 10;
+constexpr double kCautionWithPauses = 2;
 
 std::vector<Seat> by_worker(std::span<const Seat> seats) {
   std::vector<Seat> sorted(seats.begin(), seats.end());
@@ -21,9 +23,8 @@ std::vector<Seat> by_worker(std::span<const Seat> seats) {
 }
 
 bool same_members(std::span<const Seat> a, std::span<const Seat> b) {
-  return std::ranges::equal(
-      a, b, {}, [](const Seat& seat) { return std::pair(seat.worker, seat.leaving); },
-      [](const Seat& seat) { return std::pair(seat.worker, seat.leaving); });
+  const auto member = [](const Seat& seat) { return std::pair(seat.worker, seat.leaving); };
+  return std::ranges::equal(a, b, {}, member, member);
 }
 
 bool possible(const Move& move, const Table& table) {
@@ -31,12 +32,14 @@ bool possible(const Move& move, const Table& table) {
   return table.rows[row].worker == move.source && move.range.end <= table.range_of(row).end;
 }
 
+bool is_requested(const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; }
+
 /// Lifts the budgets of those who would otherwise run out of memory: a late tick costs less than a rollback.
-void hurry(std::vector<Seat>& seats, const Draft& before, std::span<const Transfer> transfers) {
-  for (const auto& [move, side] : transfers) {
-    const Account& source = before.accounts()[before.seat_of(move.source)];
-    if (source.peak_bytes <= static_cast<double>(source.seat.capacity_bytes)) continue;
-    for (const WorkerId worker : {move.source, move.target}) seats[before.seat_of(worker)].slice_bytes = UINT64_MAX;
+void hurry(const Draft& draft, std::vector<Seat>& seats) {
+  for (const auto& [move, side] : draft.transfers()) {
+    const Account& source = draft.accounts()[draft.seat_of(move.source)];
+    if (source.peak_bytes <= source.capacity_bytes()) continue;
+    for (const WorkerId worker : {move.source, move.target}) seats[draft.seat_of(worker)].slice_bytes = UINT64_MAX;
   }
 }
 
@@ -46,11 +49,11 @@ struct Balancer::State {
   u32 reach = 0;
   Tuning tuning;
   Forecast forecast{tuning};
-  std::vector<Transfer> transfers;  ///< planned, and not yet returned as moves
+  std::vector<Transfer> transfers;  ///< planned, and not yet returned as moves; the most pressing first
   std::vector<Seat> seats;          ///< as of the last plan
-  bool news = false;                ///< whether a survey has come since
+  bool news = false;                ///< whether a survey or a request has come since
   bool requested = false;
-  int next_shuffle = 1;
+  bool shuffled_forwards = false;
   Tick next_merge = 0;
   Tick next_pause = 0;
 
@@ -58,17 +61,18 @@ struct Balancer::State {
 };
 
 Aims Balancer::State::take_aims(const Situation& situation) {
-  const double caution = situation.sliced ? 1 : 2;
-  Aims aims{.reach = reach,
-            .balance =
-                situation.balance && (situation.sliced || situation.tick >= next_pause || !situation.ignitions.empty()),
-            .tolerance = caution * tuning.tolerance + tuning.noise_tolerance * forecast.noise(),
-            .negligible_ns = caution * std::max(kNegligibleNs, kNegligibleShare * situation.budget_ns),
-            .tidy = situation.tick >= next_merge};
-  if (aims.tidy) next_merge = situation.tick + kTicksBetweenMerges * (situation.sliced ? 1 : 8);
-  const auto is_requested = [](const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; };
+  const double caution = situation.sliced ? 1 : kCautionWithPauses;
+  const bool may_move = situation.sliced || situation.tick >= next_pause || !situation.ignitions.empty();
+  Aims aims{
+      .reach = reach,
+      .balance = situation.balance && may_move,
+      .tolerance = caution * tuning.tolerance + tuning.noise_tolerance * forecast.noise(),
+      .negligible_ns = caution * std::max(kNegligibleNs, kNegligibleShare * static_cast<double>(situation.budget_ns)),
+      .merge = may_move && situation.tick >= next_merge};
+  if (aims.merge) next_merge = situation.tick + kTicksBetweenMerges * (situation.sliced ? 1 : 8);
   if (requested && forecast.surveyed() && std::ranges::none_of(transfers, is_requested)) {
-    aims.shuffle = std::exchange(next_shuffle, -next_shuffle);
+    aims.shuffle = shuffled_forwards ? Shuffle::backwards : Shuffle::forwards;
+    shuffled_forwards = !shuffled_forwards;
     requested = false;
   }
   return aims;
@@ -97,12 +101,11 @@ std::vector<Move> Balancer::plan(const Situation& situation) {
 
   if (std::exchange(state.news, false) || ignites || !same_members(seats, state.seats)) {
     Draft draft(situation.table, seats, state.forecast, outlook);
-    state.seats = seats;
     revise(draft, state.take_aims(situation), state.transfers, state.tuning);
+    state.seats = seats;
     state.transfers = draft.transfers();
-    std::ranges::stable_partition(state.transfers,
-                                  [](const Transfer& t) { return t.move.reason != MoveReason::requested; });
-    hurry(seats, draft, state.transfers);
+    std::ranges::stable_partition(state.transfers, std::not_fn(is_requested));
+    hurry(draft, seats);
   }
   if (state.transfers.empty()) return {};
   if (!situation.sliced) {

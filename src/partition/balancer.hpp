@@ -54,8 +54,8 @@ class Balancer {
   /// move returned is carried out. A leaving worker ends up with no range at all.
   std::vector<Move> plan(const Situation& situation);
 
-  /// 0 if the seats that stay can hold the grid as it is expected to be in `situation.tick` and a little after. Otherwise, how
-  /// many workers like them it takes in all. Nothing is sealed or planned until it is 0 again.
+  /// 0 if the seats that stay can hold the grid as it is expected to be in `situation.tick` and a little after.
+  /// Otherwise, how many workers like them it takes in all. Nothing is sealed or planned until it is 0 again.
   u32 workers_needed(const Situation& situation) const;
 
  private:

@@ -56,7 +56,7 @@ Table revised(Table table, std::span<const Seat> seats, Forecast& forecast) {
   const Tuning tuning;
   for (int revision = 0; revision < kRevisions; ++revision) {
     Draft draft(table, seats, forecast, forecast.outlook(0));
-    revise(draft, {.tolerance = 2 * tuning.tolerance, .tidy = true}, {}, tuning);
+    revise(draft, {.tolerance = 2 * tuning.tolerance, .merge = true}, {}, tuning);
     if (draft.transfers().empty()) break;
     std::vector<Move> moves;
     for (const Transfer& transfer : draft.transfers()) moves.push_back(transfer.move);

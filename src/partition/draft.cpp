@@ -22,6 +22,7 @@ Draft::Draft(const Table& table, std::span<const Seat> seats, const Forecast& fo
     accounts_[lot.holder].lots.push_back(row);
     appraise(lot, reader.up_to(lot.range.end));
   }
+  for (Account& account : accounts_) account.joining = account.lots.empty();
 }
 
 SeatIndex Draft::seat_of(WorkerId worker) const {
@@ -70,6 +71,21 @@ LotIndex Draft::isolate(Range range) {
   return lot_at(range.from);
 }
 
+void Draft::resume(const Transfer& transfer) {
+  const Move& move = transfer.move;
+  const SeatIndex source = seat_of(move.source);
+  const SeatIndex target = seat_of(move.target);
+  if (source == kNone || target == kNone || accounts_[target].seat.leaving) return;
+  accounts_[target].joining |= move.reason == MoveReason::join;
+  accounts_[source].shedding |= move.reason == MoveReason::join || move.reason == MoveReason::time;
+  if (move.reason != MoveReason::requested) return;
+  const LotIndex lot = isolate(move.range);
+  const bool fits = accounts_[target].peak_bytes + lots_[lot].load.bytes <= accounts_[target].capacity_bytes();
+  if (fits && lots_[lot].range == move.range && lots_[lot].holder == source) {
+    hand_over(lot, move.range, transfer.side, target, move.reason);
+  }
+}
+
 void Draft::hand_over(LotIndex lot, Range part, Side side, SeatIndex target, MoveReason reason) {
   if (part.from > lots_[lot].range.from) lot = divide(lot, part.from);
   if (part.end < lots_[lot].range.end) divide(lot, part.end);
@@ -83,6 +99,7 @@ void Draft::hand_over(LotIndex lot, Range part, Side side, SeatIndex target, Mov
   taker.peak_bytes += parcel.load.bytes;
   parcel.holder = target;
   parcel.moved = true;
+  if (reason == MoveReason::time && taker.joining) reason = MoveReason::join;
   transfers_.push_back({{part, giver.seat.worker, taker.seat.worker, reason}, side});
 }
 

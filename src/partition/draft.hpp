@@ -5,6 +5,9 @@
 
 namespace tickgrid {
 
+/// The share of their capacity that the workers may fill, all together, before the run halts.
+inline constexpr double kMostFill = 0.95;
+
 /// A move as it is planned: whole, however many ticks it will take.
 struct Transfer {
   Move move;
@@ -37,8 +40,12 @@ struct Account {
   /// With all that it is to receive, and before it has sent anything: transfers may finish in any order.
   double peak_bytes = 0;
   std::vector<LotIndex> lots;
+  bool shedding = false;  ///< it had not finished shedding time, and goes on until it is even
+  bool joining = false;   ///< it came with nothing, and has not had its share yet
 
   double time_ns() const { return pace.time_ns(load.work_ns); }
+  double capacity_bytes() const { return static_cast<double>(seat.capacity_bytes); }
+  double bytes_above(double fill) const { return load.bytes - fill * capacity_bytes(); }
 };
 
 class Draft {
@@ -53,9 +60,23 @@ class Draft {
   SeatIndex seat_of(WorkerId worker) const;
   LotIndex lot_at(TileKey key) const;
 
+  /// The seats for which score(account) is positive, the highest first.
+  std::vector<SeatIndex> ranked(auto&& score) const {
+    std::vector<std::pair<double, SeatIndex>> scored;
+    for (SeatIndex seat = 0; seat < accounts_.size(); ++seat) {
+      if (const double value = score(accounts_[seat]); value > 0) scored.emplace_back(-value, seat);
+    }
+    std::ranges::sort(scored);
+    std::vector<SeatIndex> seats;
+    for (const auto& [value, seat] : scored) seats.push_back(seat);
+    return seats;
+  }
+
   /// Who holds the keys next to a lot, or kNone at an end of the curve.
   SeatIndex holder_beside(LotIndex lot, Side side) const;
 
+  /// Takes note of a transfer that an earlier plan left unfinished, and keeps it if it was requested and still fits.
+  void resume(const Transfer& transfer);
   /// Makes `range` a whole number of lots, and returns the first.
   LotIndex isolate(Range range);
   /// Gives `target` a part of a lot that has not moved. The part reaches the lot's `side`.

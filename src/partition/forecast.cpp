@@ -18,17 +18,13 @@ constexpr std::size_t kMostIgnitions = 256;
 
 bool follows(Range range, TileKey done) { return range.from >= done && !range.empty() && range.end <= kEndKey; }
 
-/// One step of an alpha-beta filter. Bytes are measured exactly, so only their trend is smoothed.
-Estimate filter(Estimate before, Load measured, double ticks, const Tuning& tuning) {
+/// The level is taken as measured, since a worker's own noise has been divided out of it. Only the trend is smoothed.
+Estimate updated(Estimate before, Load measured, double ticks, double trend_gain) {
   // Load that has vanished from the land around a piece may not haunt it.
   if (before.level.work_ns > 3 * measured.work_ns && before.level.bytes > 3 * measured.bytes) {
     before = before * (3 * measured.bytes / before.level.bytes);
   }
-  const Load expected = before.level + before.trend * ticks;
-  const Load surprise = measured - expected;
-  const double work_ns = expected.work_ns + tuning.level_gain * surprise.work_ns;
-  return {{std::clamp(work_ns, measured.work_ns / 2, 2 * measured.work_ns), measured.bytes},
-          before.trend + surprise * (tuning.trend_gain / ticks)};
+  return {measured, before.trend * (1 - trend_gain) + (measured - before.level) * (trend_gain / ticks)};
 }
 
 }  // namespace
@@ -37,11 +33,16 @@ void Forecast::observe(const Survey& survey) {
   const auto ticks = static_cast<double>(survey.tick - tick_.value_or(survey.tick));
   line_up(survey);
   recall(survey.tick);
-  const std::vector<double> slowness = gauges_.observe(survey, slowness_seen(survey), tuning_.slowness_gain);
+  const std::vector<Gauges::Scale> scales = gauges_.observe(survey, slowness_seen(survey), tuning_);
+  const double trend_gain = 1 - std::exp(-ticks / (tuning_.trend_memory * std::max(work_ticks_, 1.0)));
   measured_.clear();
   for (const auto& [piece, profile, afresh, before] : measurements_) {
-    const Load load{static_cast<double>(piece->cost_ns) / slowness[profile], static_cast<double>(piece->bytes)};
-    measured_.append(piece->range, afresh ? Estimate{load, {}} : filter(before, load, ticks, tuning_));
+    const auto [slowness, correction] = scales[profile];
+    const Load load{static_cast<double>(piece->cost_ns) / slowness, static_cast<double>(piece->bytes)};
+    Estimate estimate = afresh ? Estimate{load, {}} : updated(before, load, ticks, trend_gain);
+    estimate.level.work_ns *= correction;
+    estimate.trend.work_ns *= correction;
+    measured_.append(piece->range, estimate);
   }
   tick_ = survey.tick;
   expected_is_current_ = false;
@@ -90,7 +91,8 @@ void Forecast::recall(Tick tick) {
   }
 }
 
-/// For each profile, the median ratio of cost to known work, over the pieces that have kept their size.
+/// For each profile, the median ratio of cost to known work, over the pieces that have kept their size. Trends are
+/// left out on purpose: a rising slowness and a falling trend would explain each other for ever.
 std::vector<double> Forecast::slowness_seen(const Survey& survey) const {
   constexpr std::size_t kMost = 32;
   std::vector<double> ratios(survey.profiles.size() * kMost);
@@ -137,7 +139,8 @@ Outlook Forecast::outlook_on(const LoadMap& map, Tick tick) const {
 
 Outlook Forecast::outlook(Tick tick) {
   if (!std::exchange(expected_is_current_, true)) {
-    LoadMap additions = spill_of(measured_, outlook_on(measured_, tick).work_ticks, tuning_.spilling_growth);
+    work_ticks_ = outlook_on(measured_, tick).work_ticks;
+    LoadMap additions = spill_of(measured_, work_ticks_, tuning_.spilling_growth);
     for (const Ignition& ignition : ignitions_) additions = additions + ignition.map;
     expected_ = measured_ + additions;
   }

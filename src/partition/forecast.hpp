@@ -48,6 +48,7 @@ class Forecast {
 
   Tuning tuning_;
   std::optional<Tick> tick_;  ///< of the last survey
+  double work_ticks_ = 8;     ///< how far trends were last followed
   LoadMap measured_;
   std::deque<Ignition> ignitions_;
   LoadMap expected_;  ///< with ignitions, and with growth where it will happen

@@ -1,17 +1,15 @@
 #include "partition/gauges.hpp"
 
+#include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace tickgrid {
 namespace {
 
-constexpr double kSpeedGain = 0.1;
+constexpr double kUsualSpeedGain = 0.02;
 constexpr double kNoiseGain = 0.1;
 constexpr double kOverheadGain = 0.5;
-/// How strongly a worker's slowness is drawn to its own account. Without this it could wander off, since only the
-/// product of slowness and work is ever measured.
-constexpr double kAnchorGain = 0.02;
+constexpr double kMostBusyPerCost = 4;
 
 bool known(double speed) { return std::isnormal(speed) && speed > 0; }
 
@@ -24,33 +22,33 @@ double median_of(std::span<double> values) {
   return *middle;
 }
 
-std::vector<double> Gauges::observe(const Survey& survey, std::span<const double> seen, double slowness_gain) {
-  if (usual_speed_ == 0) {
-    std::vector<double> speeds;
-    for (const Profile& profile : survey.profiles) {
-      if (known(profile.speed)) speeds.push_back(profile.speed);
-    }
-    usual_speed_ = median_of(speeds);
+// Only the product of slowness and work is ever measured, so slowness would wander off if it were not anchored to
+// Profile::speed, rough as that is.
+std::vector<Gauges::Scale> Gauges::observe(const Survey& survey, std::span<const double> seen, const Tuning& tuning) {
+  std::vector<double> speeds;
+  for (const Profile& profile : survey.profiles) {
+    if (known(profile.speed)) speeds.push_back(profile.speed);
   }
-  std::vector<double> divisors;
+  if (!speeds.empty()) usual_speed_.add(median_of(speeds), kUsualSpeedGain);
+
+  std::vector<Scale> scales;
   std::vector<double> surprises;
   for (const Profile& profile : survey.profiles) {
     Gauge& gauge = gauges_[profile.worker];
     gauge.surveyed = survey.tick;
-    if (known(profile.speed)) gauge.by_own_account.add(std::clamp(usual_speed_ / profile.speed, 0.25, 4.0), kSpeedGain);
-    const double anchor = gauge.by_own_account.value();
-    const double sample = seen[divisors.size()];
-    const double slowness = sample > 0
-                                ? std::lerp(std::clamp(sample, anchor / 3, anchor * 3), anchor, kAnchorGain)
-                                : std::lerp(gauge.slowness.value(), anchor, gauge.slowness.empty() ? 1 : kSpeedGain);
+    const double anchor = known(profile.speed) ? std::clamp(usual_speed_.value() / profile.speed, 0.25, 4.0) : 1;
+    if (gauge.slowness.empty()) gauge.slowness = Smoothed(anchor);
+    const double sample = seen[scales.size()];
+    const double slowness = sample > 0 ? std::clamp(sample, anchor / 4, anchor * 4) : gauge.slowness.value();
     surprises.push_back(std::abs(slowness / gauge.slowness.value() - 1));
-    gauge.slowness.add(slowness, slowness_gain);
-    divisors.push_back(slowness);
+    gauge.slowness.add(slowness, tuning.slowness_gain);
+    scales.push_back({slowness, std::pow(slowness / anchor, tuning.anchor_gain)});
+    gauge.slowness.divide(scales.back().correction);
   }
   noise_.add(std::min(median_of(surprises), 0.2), kNoiseGain);
   std::erase_if(gauges_, [&](const auto& entry) { return entry.second.surveyed != survey.tick; });
   observe_overheads(survey);
-  return divisors;
+  return scales;
 }
 
 void Gauges::observe_overheads(const Survey& survey) {
@@ -63,15 +61,13 @@ void Gauges::observe_overheads(const Survey& survey) {
     all_cost_ns += costs_ns.emplace_back(cost_ns);
     all_busy_ns += static_cast<double>(profile.busy_ns);
   }
-  if (all_cost_ns > 0) busy_per_cost_.add(std::clamp(all_busy_ns / all_cost_ns, 1.0, 2.0), kOverheadGain);
+  if (all_cost_ns > 0) busy_per_cost_.add(std::clamp(all_busy_ns / all_cost_ns, 1.0, kMostBusyPerCost), kOverheadGain);
   for (std::size_t i = 0; i < costs_ns.size(); ++i) {
     const Profile& profile = survey.profiles[i];
     if (profile.busy_ns == 0) continue;
     Gauge& gauge = gauges_[profile.worker];
     const double unexplained_ns = static_cast<double>(profile.busy_ns) - costs_ns[i] * busy_per_cost_.value();
-    // The lesser of two, so that one preemption moves nothing.
-    const double steady_ns = std::min(unexplained_ns, std::exchange(gauge.last_unexplained_ns, unexplained_ns));
-    gauge.overhead_ns = std::lerp(gauge.overhead_ns, steady_ns, kOverheadGain);
+    gauge.overhead_ns = std::lerp(gauge.overhead_ns, unexplained_ns, kOverheadGain);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "partition/load.hpp"
+#include "partition/tuning.hpp"
 
 namespace tickgrid {
 
@@ -21,6 +22,7 @@ class Smoothed {
  public:
   explicit Smoothed(double guess = 0) : mean_(guess) {}
   void add(double sample, double gain) { mean_ += (sample - mean_) * std::max(gain, 1 / ++samples_); }
+  void divide(double divisor) { mean_ /= divisor; }
   double value() const { return mean_; }
   bool empty() const { return samples_ == 0; }
 
@@ -34,28 +36,31 @@ double median_of(std::span<double> values);
 
 class Gauges {
  public:
+  /// How to turn one profile's costs into work.
+  struct Scale {
+    double slowness = 1;    ///< divides the costs, to give work that compares with what was known before
+    double correction = 1;  ///< then multiplies that work and what was known alike, so that it looks like no trend
+  };
+
   /// `seen` has, for each profile, how slow the worker was on tiles whose work was known, or 0 if it had too few.
-  /// Returns, for each profile, the slowness by which to divide its costs.
-  std::vector<double> observe(const Survey& survey, std::span<const double> seen, double slowness_gain);
+  std::vector<Scale> observe(const Survey& survey, std::span<const double> seen, const Tuning& tuning);
 
   Pace pace_of(WorkerId worker) const;
   double noise() const { return noise_.value(); }
 
  private:
   struct Gauge {
-    Smoothed by_own_account{1};  ///< slowness by Profile::speed, which compares workers but only roughly
     Smoothed slowness{1};
     double overhead_ns = 0;
-    double last_unexplained_ns = 0;
     Tick surveyed = 0;
   };
 
   void observe_overheads(const Survey& survey);
 
   std::unordered_map<WorkerId, Gauge> gauges_;
-  double usual_speed_ = 0;
+  Smoothed usual_speed_;  ///< the Profile::speed that goes with slowness 1
   Smoothed noise_;
-  /// Mail takes time roughly in proportion to stepping, and moves with the tiles.
+  /// Mail, and time lost to other processes, grow roughly in proportion to stepping.
   Smoothed busy_per_cost_{1};
 };
 

@@ -4,9 +4,12 @@ namespace tickgrid {
 namespace {
 
 /// Where to look for a target that is near, in halves of the probing distance.
-constexpr std::array<std::pair<int, int>, 8> kProbes{{{1, 1}, {1, -1}, {-1, 1}, {-1, -1}, {2, 0}, {0, 2}, {-2, 0}, {0, -2}}};
+constexpr std::array<std::pair<int, int>, 8> kProbes{
+    {{1, 1}, {1, -1}, {-1, 1}, {-1, -1}, {2, 0}, {0, 2}, {-2, 0}, {0, -2}}};
 /// A part may be this much smaller than was wanted, to end on a coarser seam.
 constexpr double kSeamSlack = 0.15;
+/// A remoteness below this is near.
+constexpr double kNear = 0.4;
 /// Any move costs an epoch and a line in the operator's log.
 constexpr double kLeastPrice = 0.002;
 
@@ -16,14 +19,18 @@ Load lesser(Load a, Load b) { return {std::min(a.work_ns, b.work_ns), std::min(a
 
 }  // namespace
 
-Market::Market(Draft& draft, const Terms& terms, Load mean, u32 reach, const Tuning& tuning)
-    : draft_(draft), terms_(terms), mean_(mean), probe_cells_(i64{reach} * 3 / 4 + 2 * kBlockSide), tuning_(tuning) {}
+Market::Market(Draft& draft, const Pricing& pricing, const Terms& terms)
+    : draft_(draft),
+      terms_(terms),
+      mean_(pricing.mean),
+      probe_cells_(i64{pricing.reach} * 3 / 4 + 2 * kBlockSide),
+      tuning_(pricing.tuning) {}
 
 Load Market::room_of(SeatIndex seat) const {
   const Account& account = draft_.accounts()[seat];
   if (account.seat.leaving) return {-1, -1};
   return {std::max(account.pace.work_ns(terms_.ceiling_ns) - account.load.work_ns, 0.0),
-          std::max(static_cast<double>(account.seat.capacity_bytes) * terms_.most_fill - account.peak_bytes, 0.0)};
+          std::max(account.capacity_bytes() * terms_.most_fill - account.peak_bytes, 0.0)};
 }
 
 /// A seat's room as one number, in mean shares. The side of it that is not being shed counts for less.
@@ -81,7 +88,7 @@ std::array<SeatIndex, 3> Market::targets_for(LotIndex index, Side side, Load mos
   const SeatIndex nearby = best_nearby(lot, side, std::max(wanted.work_ns / mean_.work_ns, wanted.bytes / mean_.bytes));
   const SeatIndex roomiest = roomiest_but(lot.holder);
   const bool another = roomiest != kNone && roomiest != adjacent && roomiest != nearby &&
-                       (!terms_.near_only || remoteness(lot.ends[raw(side)], roomiest) < 0.4);
+                       (!terms_.near_only || remoteness(lot.ends[raw(side)], roomiest) < kNear);
   return {adjacent, nearby == adjacent ? kNone : nearby, another ? roomiest : kNone};
 }
 
@@ -159,11 +166,11 @@ std::optional<Offer> Market::best_offer(SeatIndex source, Load most, SeatIndex t
   return best;
 }
 
-void Market::accept(const Offer& offer, std::optional<MoveReason> reason) {
+void Market::accept(const Offer& offer) {
   const std::array parties{draft_.lots()[offer.lot].holder, offer.target};
   const bool ranked = !by_vacancy_.empty();
   for (const SeatIndex seat : parties) by_vacancy_.erase({vacancy_of(seat), seat});
-  draft_.hand_over(offer.lot, offer.part, offer.side, offer.target, reason.value_or(terms_.reason));
+  draft_.hand_over(offer.lot, offer.part, offer.side, offer.target, terms_.reason);
   if (!ranked) return;
   for (const SeatIndex seat : parties) by_vacancy_.emplace(vacancy_of(seat), seat);
 }

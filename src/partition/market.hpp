@@ -10,6 +10,16 @@ namespace tickgrid {
 
 inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
+/// What stays the same through a whole plan.
+struct Pricing {
+  Load mean;  ///< a worker's even share, which is the unit of worth and of price
+  u32 reach = 0;
+  const Tuning& tuning;
+
+  Load by_work() const { return {1 / mean.work_ns, 0}; }
+  Load by_bytes() const { return {0, 1 / mean.bytes}; }
+};
+
 /// What one pass over the workers is after, and how far it may fill a target.
 struct Terms {
   MoveReason reason = MoveReason::time;
@@ -35,14 +45,13 @@ struct Offer {
 
 class Market {
  public:
-  /// `mean` is a worker's even share.
-  Market(Draft& draft, const Terms& terms, Load mean, u32 reach, const Tuning& tuning);
+  Market(Draft& draft, const Pricing& pricing, const Terms& terms);
 
   /// The offer that sheds most for its price, and not much more than `most`. To `target` alone, if one is named.
   std::optional<Offer> best_offer(SeatIndex source, Load most, SeatIndex target = kNone);
   /// All of a lot, if the target has room.
   std::optional<Offer> whole(LotIndex lot, SeatIndex target) const;
-  void accept(const Offer& offer, std::optional<MoveReason> reason = std::nullopt);
+  void accept(const Offer& offer);
 
  private:
   Load room_of(SeatIndex seat) const;
