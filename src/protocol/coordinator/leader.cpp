@@ -68,6 +68,11 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   cross_check(beat.position);
   if (doubt_) return;
   if (beat.pace) publisher_.adopt(now, *beat.pace);
+  // The leader that published the generation's first tick may have died before it told anybody the pace.
+  const bool awaits_pace = beat.generation == context_.schedule().generation() && !publisher_.metronome().running() &&
+                           beat.whole_tick >= context_.schedule().generation_first_tick() &&
+                           publisher_.tick() >= context_.schedule().generation_first_tick();
+  if (awaits_pace && context_.options.period > Duration{}) publisher_.set_pace(now);
   if (!beat.alarm.empty() && beat.generation == context_.schedule().generation()) {
     raise(fmt::format("worker {}: {}", raw(beat.member.id), beat.alarm));
   }
