@@ -43,6 +43,8 @@ void Intake::note_logged(const Input& input, LogIndex entry) {
 std::optional<CommandReply> Intake::submit(const Command::AddInput& input) {
   const auto logged = logged_.find(input.key);
   if (logged == logged_.end()) {
+    // A finished run may never draft another entry, and so never get to refusing it.
+    if (context_.state().saved_tick() >= context_.last_tick()) return refusal(input, next_tick());
     if (auto refused = refused_.extract(input.key + '\n' + input.json)) return refused.mapped();
     if (waiting_.size() >= kMostWaiting)
       return CommandReply{.outcome = Outcome::unavailable, .detail = "too many inputs are waiting"};
