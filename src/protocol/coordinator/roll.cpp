@@ -15,6 +15,8 @@ void Roll::pass_time(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepEvery;
   strike_off_the_dead();
+  const auto lately = [&](const auto& store) { return now_ - store.second.at < kLately; };
+  if (std::cmp_less(std::ranges::count_if(stores_, lately), kQuorum)) began_ = now;
 }
 
 void Roll::forgive(Duration frozen) {

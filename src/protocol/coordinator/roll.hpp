@@ -53,6 +53,8 @@ class Roll {
   void forgive(Duration frozen);
   void strike_off_the_dead();
 
+  /// Nobody's silence counts from before this. It moves on while no quorum of stores is heard, for then it may be this
+  /// process that is cut off, and no generation could run anyway.
   std::optional<Instant> began_;
   Instant now_;
   Instant next_sweep_;
