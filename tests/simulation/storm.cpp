@@ -168,8 +168,6 @@ void Storm::terminate_worker() {
   const std::vector<Post*> workers = cluster_.staying_workers();
   Post& worker = *random_.pick_from(workers);
   if (workers.size() < 2) return cluster_.add_worker(false);
-  // One that has not heard of a leader yet exits at once, though a leader may just have counted on it.
-  if (plan_.weather == Weather::gentle && referee_.highest_published() < 0) return;
   worker.leaving = true;
   worker.process.deliver(Terminate{});
 }
