@@ -1,0 +1,62 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "io/http/access.hpp"
+#include "io/http/json.hpp"
+#include "io/http/map_tile.hpp"
+
+namespace tickgrid::http {
+namespace {
+
+TEST(Minify, KeepsStringsAndNumbersAsTheyWereSpelt) {
+  EXPECT_EQ(minify("{ \"a \\\" b\\\\\" :\n[0.10, 1e2 ] }"), R"({"a \" b\\":[0.10,1e2]})");
+  EXPECT_THROW(minify("{} {}"), Problem);
+}
+
+TEST(Access, AGatewayBeyondLoopbackMustBeGuardedOrDeclaredInsecure) {
+  EXPECT_THROW(Access({}, false), UserError);
+  EXPECT_THROW(Access({.operator_token = "secret"}, false), UserError);
+  EXPECT_NO_THROW(Access({.insecure = true}, false));
+}
+
+TEST(Access, AnAbsentTokenIsNotMatchedByAnEmptyOne) {
+  const Access access({.operator_token = "secret"}, true);
+  EXPECT_THROW(access.check({.headers = {{"authorization", "Bearer "}}}, Right::read), Problem);
+  EXPECT_NO_THROW(access.check({.headers = {{"authorization", "bearer secret"}}}, Right::operate));
+}
+
+/// A grid of 4000 x 3000 cells that is turned and bent against the meridians, as a conic projection's is.
+std::array<double, 2> lon_lat_of(double x, double y) {
+  return {-117.5 + 1e-4 * x + 2e-5 * y + 1e-10 * x * y, 34 + 2e-5 * x - 1e-4 * y};
+}
+
+Georeference turned_grid() {
+  Georeference place{.width = 4000, .height = 3000};
+  for (int row = 0; row <= 8; ++row) {
+    for (int column = 0; column <= 8; ++column) place.lon_lat.push_back(lon_lat_of(column * 500, row * 375));
+  }
+  return place;
+}
+
+TEST(MapTile, ShowsACellWhereItIsOnTheEarthAtEveryZoom) {
+  using std::numbers::pi;
+  const auto [lon, lat] = lon_lat_of(2345.5, 678.5);
+  for (int zoom = 5; zoom <= 20; ++zoom) {
+    const double side = std::ldexp(kMapTilePixels, zoom);
+    const auto east = i64((lon + 180) / 360 * side);
+    const auto south = i64((1 - std::log(std::tan(pi / 4 + lat * pi / 360)) / pi) / 2 * side);
+    const MapTile tile(turned_grid(), zoom, east / kMapTilePixels, south / kMapTilePixels);
+    const Window window = tile.window().value();
+    const u64 patch = tile.patch_at(int(east % kMapTilePixels), int(south % kMapTilePixels)).value();
+    EXPECT_NEAR(window.box.x + (patch % window.columns() + 0.5) * window.step, 2345.5, window.step) << zoom;
+    EXPECT_NEAR(window.box.y + (patch / window.columns() + 0.5) * window.step, 678.5, window.step) << zoom;
+    EXPECT_LE(window.columns() * window.rows(), kMaxReducedPatches);
+  }
+}
+
+TEST(MapTile, ElsewhereAsksForNothing) { EXPECT_FALSE(MapTile(turned_grid(), 8, 200, 100).window()); }
+
+}  // namespace
+}  // namespace tickgrid::http

@@ -1,0 +1,125 @@
+#include "stage.hpp"
+
+namespace tickgrid::gateway {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class GatewayFollows : public Stage {
+ protected:
+  /// Such as "0 1 (1)", with repeats in brackets.
+  std::string take_stream() {
+    std::string text;
+    for (const auto& [record, repeat, effort] : gateway.take_published()) {
+      text +=
+          (text.empty() ? "" : " ") + (repeat ? "(" + std::to_string(record.tick) + ")" : std::to_string(record.tick));
+    }
+    return text;
+  }
+};
+
+TEST_F(GatewayFollows, TheLogFillsAGapInWhatWasPublished) {
+  publish({0, 0, 2});
+  EXPECT_EQ(take_stream(), "0");
+  commit({Records{{record(0), record(1)}}}, {});
+  EXPECT_EQ(take_stream(), "1 2");
+}
+
+TEST_F(GatewayFollows, ATickIsARepeatOnlyIfItWasSeenBefore) {
+  publish({0, 1});
+  commit({}, {restart(2, 2, 0), Seal{5, kNoTick}});
+  publish({0, 1, 2});
+  EXPECT_EQ(take_stream(), "0 1 (0) (1) 2");
+}
+
+TEST_F(GatewayFollows, AReplayThatDiffersIsNeverPublishedAndRaisesTheAlarm) {
+  publish({0, 1});
+  commit({}, {restart(2, 2, 0), Seal{5, kNoTick}});
+  TickRecord changed = record(0);
+  ++changed.tally.sent.hash;
+  hear(Published{term, changed});
+  publish({1, 2});
+  EXPECT_EQ(take_stream(), "0 1");
+  EXPECT_TRUE(std::holds_alternative<Alarm>(take_sent<Command>().at(0).action));
+  EXPECT_EQ(gateway.overview().status.phase, RunPhase::halted);
+}
+
+TEST_F(GatewayFollows, ADeposedLeaderIsIgnored) {
+  term = Term{2};
+  feed();
+  hear(Published{Term{1}, record(0)});
+  EXPECT_EQ(take_stream(), "");
+}
+
+TEST_F(GatewayFollows, AMissedFeedPromptsABeat) {
+  const LogPosition held = log.position();
+  take_sent<GatewayBeat>();
+  append({}, {Seal{6, kNoTick}});
+  commit({}, {Seal{7, kNoTick}});
+  wait(20ms);
+  EXPECT_EQ(take_sent<GatewayBeat>().at(0).position, held);
+}
+
+TEST_F(GatewayFollows, SilenceHaltsAllButThePast) {
+  wait(3s);
+  EXPECT_EQ(gateway.overview().status.phase, RunPhase::halted);
+  EXPECT_TRUE(std::holds_alternative<Refusal>(gateway.inputs()));
+  ask(AskCells{kBothOwners});
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
+  ask(AskTable{Epoch{1}});
+  EXPECT_EQ(take_answer<EpochTable>().table, restart(1, 1, 0).table);
+  feed();
+  EXPECT_EQ(gateway.overview().status.phase, RunPhase::running);
+}
+
+TEST_F(GatewayFollows, EveryEpochKeepsItsTableThoughARollbackVoidsIt) {
+  std::vector<Table> tables;
+  for (u64 n = 1; n <= 100; ++n) {
+    commit({}, {Cutover{Epoch{n + 1}, Tick(n + 5), {{{2 * n, 2 * n + 1}, kEast, kWest}}}});
+    tables.push_back(log.schedule().newest().table);
+  }
+  commit({}, {restart(2, 102, 0)});
+  for (u64 n = 1; n <= 100; ++n) {
+    ask(AskTable{Epoch{n + 1}});
+    EXPECT_EQ(take_answer<EpochTable>().table, tables[n - 1]);
+  }
+  ask(AskTable{Epoch{103}});
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::not_found);
+}
+
+TEST_F(GatewayFollows, ConsecutiveSlicesAreOneMove) {
+  commit({}, {Cutover{Epoch{2}, 6, {{{1, 3}, kEast, kWest}}}, Cutover{Epoch{3}, 7, {{{3, 4}, kEast, kWest}}},
+              Cutover{Epoch{4}, 50, {{{4, 5}, kEast, kWest}}}, Seal{9, kNoTick}});
+  publish({0, 1, 2, 3, 4, 5, 6});
+  hear(Published{term, record(7), {}, {{.worker = kEast, .deliveries = {{5, kWest, 100, 2ms}, {6, kWest, 50, 1ms}}}}});
+  const std::vector<MoveStory> moves = gateway.moves(10);
+  ASSERT_EQ(moves.size(), 2U);
+  EXPECT_EQ(moves[0].state, MoveStory::State::sealed);
+  EXPECT_EQ(moves[1].state, MoveStory::State::done);
+  EXPECT_THAT(moves[1].ranges, ElementsAre(Range{1, 4}));
+  EXPECT_EQ(std::pair(moves[1].bytes, moves[1].took), std::pair(u64{150}, Duration(3ms)));
+}
+
+TEST_F(GatewayFollows, AnInputIsRepeatedUnderOneKeyAndAcknowledgedOnceItIsInTheLog) {
+  ask(Command::AddInput{"", "{}"});
+  wait(1s);
+  const std::vector<Command> commands = take_sent<Command>();
+  ASSERT_EQ(commands.size(), 2U);
+  const std::string key = std::get<Command::AddInput>(commands[0].action).key;
+  EXPECT_NE(key, "");
+  EXPECT_EQ(std::get<Command::AddInput>(commands[1].action).key, key);
+  hear(CommandReply{.request = commands[0].request, .tick = 6});
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  commit({}, {Input{6, key, "{}"}});
+  EXPECT_EQ(take_answer<Done>().tick, 6);
+}
+
+TEST_F(GatewayFollows, AnUnansweredCommandHasAnUnknownOutcome) {
+  ask(Command::AddInput{"key", "{}"});
+  wait(10s);
+  EXPECT_THAT(take_answer<Refusal>().detail, testing::HasSubstr("unknown"));
+}
+
+}  // namespace
+}  // namespace tickgrid::gateway

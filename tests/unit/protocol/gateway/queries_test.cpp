@@ -1,0 +1,128 @@
+#include "stage.hpp"
+
+namespace tickgrid::gateway {
+namespace {
+
+using testing::IsEmpty;
+
+class GatewayQueries : public Stage {
+ protected:
+  /// The same query goes to both owners.
+  Query take_query() {
+    const std::vector<Query> queries = take_sent<Query>();
+    ensure(queries.size() == 2, "a query was not sent once to each owner");
+    return queries.front();
+  }
+
+  void answer(const Query& query, std::initializer_list<WorkerId> owners) {
+    for (const WorkerId owner : owners) {
+      hear(QueryPart{.request = query.request,
+                     .worker = owner,
+                     .epoch = log.schedule().layout_at(query.tick + 1).epoch,
+                     .rows = Bytes::copy_of("xxxxyyyy")});
+    }
+  }
+};
+
+TEST_F(GatewayQueries, AnAnswerWaitsForAllPartsAndForItsTick) {
+  publish({0});
+  ask(AskCells{kBothOwners});
+  const Query query = take_query();
+  EXPECT_EQ(query.tick, 1);
+  answer(query, {kWest, kWest, kEast});
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  publish({1});
+  EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
+}
+
+TEST_F(GatewayQueries, EqualWindowsShareOneQuery) {
+  ask(AskCells{kBothOwners});
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kWest, kEast});
+  publish({0});
+  EXPECT_EQ(gateway.take_answers().at(0).requests.size(), 2U);
+}
+
+TEST_F(GatewayQueries, TheOwnersAreThoseOfTheNextTickButTheEpochIsTheTicksOwn) {
+  commit({}, {Cutover{Epoch{2}, 6, {{{0, 1}, kWest, kEast}}}});
+  ask(AskCells{kBothOwners, 5});
+  EXPECT_THAT(take_sent<Query>(), IsEmpty());
+  commit({}, {Seal{6, kNoTick}});
+  answer(take_sent<Query>().at(0), {kEast});
+  publish({0, 1, 2, 3, 4, 5});
+  EXPECT_EQ(take_answer<Cells>().epoch, Epoch{1});
+}
+
+TEST_F(GatewayQueries, ALateOwnerMovesTheWholeQueryToALaterTick) {
+  ask(AskCells{kBothOwners});
+  const Query first = take_query();
+  answer(first, {kWest});
+  hear(QueryPart{.request = first.request, .worker = kEast, .outcome = QueryPart::Outcome::late, .earliest = 3});
+  const Query second = take_query();
+  EXPECT_GE(second.tick, 3);
+  answer(second, {kEast});
+  publish({0, 1, 2, 3, 4});
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  answer(second, {kWest});
+  EXPECT_EQ(take_answer<Cells>().tick, second.tick);
+}
+
+TEST_F(GatewayQueries, AfterARollbackNothingIsAnsweredBelowTheOldHorizon) {
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kWest, kEast});
+  commit({}, {restart(2, 2, 0), Seal{3, kNoTick}});
+  publish({0, 1, 2});
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  commit({}, {Seal{8, kNoTick}});
+  const Query again = take_query();
+  EXPECT_EQ(std::pair(again.generation, again.tick), std::pair(Generation{2}, Tick{4}));
+}
+
+TEST_F(GatewayQueries, ARunAtRestAnswersFromItsLastTick) {
+  publish({0, 1, 2, 3, 4});
+  status = {.phase = RunPhase::halted, .tick = 4, .at_rest = true, .last_tick = 99};
+  feed();
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kWest, kEast});
+  EXPECT_EQ(take_answer<Cells>().tick, 4);
+}
+
+TEST_F(GatewayQueries, OnlyTheSilentOwnerIsAskedAgain) {
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kWest});
+  gateway.handle(now, LinkBroken{"east"});
+  wait(50ms);
+  ASSERT_EQ(take_sent<Query>().size(), 1U);
+}
+
+TEST_F(GatewayQueries, AFutureTickIsAwaitedOnlyWhileTheRunMakesProgress) {
+  ask(AskCells{kBothOwners, 50});
+  for (Tick tick = 0; tick < 4; ++tick) {
+    wait(2s);
+    publish({tick});
+    feed();
+  }
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  for (int stalled = 0; stalled < 3; ++stalled) {
+    wait(2s);
+    feed();
+  }
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
+}
+
+TEST_F(GatewayQueries, AHugeWindowIsRefusedOnlyForItsCells) {
+  ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
+  hear(QueryPart{.request = take_query().request, .worker = kEast, .outcome = QueryPart::Outcome::too_large});
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::too_large);
+}
+
+TEST_F(GatewayQueries, MapsOfTheSameLandTakeTurns) {
+  ask(AskCells{{{0, 0, 4000, 4000}, 8, Reduce::max}});
+  ask(AskCells{{{0, 0, 3000, 3000}, 8, Reduce::max}});
+  answer(take_query(), {kWest, kEast});
+  publish({0});
+  EXPECT_EQ(take_query().tick, 1);
+}
+
+}  // namespace
+}  // namespace tickgrid::gateway
