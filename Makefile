@@ -52,6 +52,7 @@ test-spec:
 test-cluster: test-build
 	$(PYTHON) -m pytest tests --ignore tests/spec -n $(CLUSTERS)
 
+tsan: export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
 asan tsan:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)
 	@cmake --preset $@ --log-level=WARNING >/dev/null

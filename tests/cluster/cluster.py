@@ -57,7 +57,8 @@ def processes_in(folder):
 
 class Cluster(LocalCluster):
     def __init__(self, scenario, workers, folder, environment=None, **options):
-        marks = {f"{name}_OPTIONS": f"log_path={folder}/sanitizer" for name in ("ASAN", "UBSAN", "TSAN")}
+        sanitizers = ["ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"]
+        marks = {name: f"{os.environ.get(name, '')} log_path={folder}/sanitizer" for name in sanitizers}
         marks["TICKGRID_TEST"] = str(folder)
         super().__init__(
             scenario, workers, folder, flags(json=True, **options), environment=marks | (environment or {})
