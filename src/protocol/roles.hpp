@@ -38,7 +38,7 @@ struct CoordinatorOptions {
   u32 expected_workers = 1;
   Tick ticks = 0;
   Duration period = 100ms;  ///< 0: as fast as possible
-  CutoverMode cutover = CutoverMode::pause;
+  CutoverMode cutover = CutoverMode::slices;
   bool balance = true;
   Duration repartition_every{};    ///< 0: never
   Duration checkpoint_every = 5s;  ///< 0: only the last tick
