@@ -138,6 +138,8 @@ std::optional<Roster> Recovery::muster(Instant now) {
   bool settled = now - roll.last_arrival() >= kSettle;
   for (const auto& [id, heard] : roll.workers()) {
     settled &= heard.at >= cause_since_ || !context_.begun();
+    // One that has never heard a leader may not be able to, and exits at once if it is told to stop.
+    if (heard.beat.term == Term{}) continue;
     all.push_back(heard.beat.member);
     if (!heard.beat.leaving) staying.push_back(heard.beat.member);
   }

@@ -31,7 +31,7 @@ class Worker final : public Machine {
                      [&](LinkBroken& broken) {
                        if (stint_) stint_->handle(now, broken);
                      },
-                     [&](Terminate&) { terminate(now); },
+                     [&](Terminate&) { terminate(); },
                      [](auto&) {},
                  },
                  event);
@@ -53,7 +53,6 @@ class Worker final : public Machine {
       effects_.send(context_.leader, Lane::control, describe(now));
     }
     news_ = missed_bulletin_ = false;
-    effects_.exit |= context_.leader.empty() && now >= exit_unless_led_at_;
     return std::min(next, next_beat_);
   }
 
@@ -86,10 +85,9 @@ class Worker final : public Machine {
     }
   }
 
-  void terminate(Instant now) {
+  void terminate() {
     effects_.info("leaving", "asked to stop; handing over first");
-    exit_unless_led_at_ = std::min(exit_unless_led_at_, now + 2 * kBeatEvery);
-    next_beat_ = now;
+    effects_.exit = context_.leader.empty();
     leaving_ = news_ = true;
   }
 
@@ -193,8 +191,6 @@ class Worker final : public Machine {
   std::size_t inputs_added_ = 0;
   std::string alarm_;
   bool leaving_ = false;
-  /// A leader that it has not heard from yet may have heard it, and be about to give it tiles.
-  Instant exit_unless_led_at_ = kNever;
   bool news_ = false;
   bool missed_bulletin_ = false;
   Instant next_beat_ = Instant::min();
