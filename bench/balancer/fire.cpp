@@ -105,7 +105,7 @@ Fire wandering(double tiles) {
                     {40, {{0, 2 * kHome, kHome, r, 0}, {200, 2 * kHome, kHome, r, 0}, {205, 2 * kHome, kHome, 0, 0}}}}};
 }
 
-Fire with_embers_of_gold(double tiles) {
+Fire with_costly_specks(double tiles) {
   const double r = radius_for(tiles);
   return {.ticks = 400,
           .spots = {{16, {{0, kHome, kHome, r, 0}}},

@@ -41,7 +41,7 @@ Fire read_fire(const std::filesystem::path& scenario);
 
 /// Made-up fires, each awkward in its own way, with about `tiles` tiles at their largest.
 Fire wandering(double tiles);
-Fire with_embers_of_gold(double tiles);
+Fire with_costly_specks(double tiles);
 Fire scattered(double tiles);
 Fire thin_front(double tiles);
 Fire with_scar(double tiles);

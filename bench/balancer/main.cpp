@@ -1,13 +1,16 @@
-// Prints how the balancer does in each of a set of trials. Usage: balancer_bench [NAME...] [SETTING=VALUE...]
-// A name picks the trials whose own names contain it. The large ones run only when picked.
+// Prints how the balancer does in a set of trials: balancer_bench [TRIAL...] [SETTING=VALUE...]
+// The large trials run only when named. journal/balancer.md explains the columns.
 #include <fmt/format.h>
 
-#include <future>
+#include <ranges>
+#include <set>
 
 #include "trial.hpp"
 
 namespace tickgrid::balancing {
 namespace {
+
+constexpr u32 kSeeds = 3;
 
 struct Case {
   std::string name;
@@ -31,6 +34,10 @@ std::vector<Case> cases() {
       {"valleys-thin-link", valleys, {.slice_bytes = 128 * KiB}},
       {"valleys-uneven", valleys, {.speed_spread = 2, .speed_noise = 0.08}},
       {"valleys-crowded", valleys, {.speed_noise = 0.2}},
+      {"valleys-quiet", valleys, {.speed_noise = 0.01}},
+      {"valleys-off", valleys, {.balance = false}},
+      {"valleys-recut", valleys, {.budget_ns = 0, .recut_every = 10}},
+      {"valleys-tight", valleys, {.capacity_bytes = 45 * MiB}},
       {"valleys-memory", valleys, {.capacity_bytes = 52 * MiB}},
       {"valleys-forced", valleys, {.repartition_every = 10}},
       {"valleys-pause", valleys, {.sliced = false}},
@@ -38,17 +45,20 @@ std::vector<Case> cases() {
       {"valleys-8m", scenario("valleys-8m"), {.workers = 4}},
       {"flash", flash, {}},
       {"flash-thin-link", flash, {.slice_bytes = 512 * KiB}},
+      {"flash-recut", flash, {.budget_ns = 0, .recut_every = 10}},
+      {"flash-memory", flash, {.capacity_bytes = 52 * MiB}},
       {"flash-forced", flash, {.repartition_every = 30}},
       {"light", scenario("light-120m"), {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_every = 4, .survey_age = 12}},
       {"steady", steady(24'000), {}},
       {"wandering", wandering(24'000), {}},
-      {"gold", with_embers_of_gold(24'000), {}},
+      {"specks", with_costly_specks(24'000), {}},
       {"scattered", scattered(24'000), {}},
       {"thin-front", thin_front(10'000), {}},
       {"scar", with_scar(24'000), {.capacity_bytes = 140 * MiB}},
       {"sudden", sudden(24'000), {.capacity_bytes = 52 * MiB}},
       {"large-peak", brief_peak, {.workers = 400, .survey_every = 4}},
       {"large-peak-off", brief_peak, {.workers = 400, .balance = false, .survey_every = 4}},
+      {"large-peak-recut", brief_peak, {.workers = 400, .recut_every = 10}},
       {"large-2b", scenario("valleys-2b"), {.workers = 400, .survey_every = 4}},
       {"large-2000", huge, {.workers = 2000, .survey_every = 4}},
   };
@@ -72,50 +82,74 @@ void apply(const std::string& setting, Conditions& conditions) {
   *settings.at(setting.substr(0, equals)) = std::stod(setting.substr(equals + 1));
 }
 
-std::string report(const Case& trial) {
-  const Outcome outcome = run_trial(trial.fire, trial.conditions);
+struct Figure {
+  std::string_view name;
+  double value = 0;
+};
+
+std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditions) {
   double busiest_ms = 0;
   double mean_ms = 0;
   double epochs = 0;
-  double moves = 0;
   Outcome loaded;
-  for (const TickOutcome& tick : std::span(outcome.ticks).subspan(std::min<std::size_t>(30, outcome.ticks.size()))) {
+  for (const TickOutcome& tick : outcome.ticks | std::views::drop(kStartUpTicks)) {
     busiest_ms += tick.busiest_ms;
     mean_ms += tick.mean_ms;
     epochs += tick.moves > 0;
-    moves += static_cast<double>(tick.moves);
     if (tick.median_ms >= 20) loaded.ticks.push_back(tick);
   }
   const auto most = [&](auto member) { return outcome.quantile(1, member); };
   const double peak_bytes = most(&TickOutcome::state_bytes);
   const auto ranges_each = [](const TickOutcome& tick) { return static_cast<double>(tick.ranges) / tick.seats; };
-  return fmt::format(
-      "{:18} {:6.3f} {:6.3f} {:6.1f} {:6.2f} {:6.2f} {:6} {:6} {:6.1f} {:6.1f} {:6.2f} {:6.2f} {:6.1f} {:6.2f} "
-      "{:6.2f}\n",
-      trial.name, busiest_ms / mean_ms, loaded.quantile(0.95, balance_of, 0), most(&TickOutcome::busiest_ms),
-      outcome.unforced_bytes() / peak_bytes, outcome.moved_bytes(MoveReason::requested) / peak_bytes, epochs, moves,
-      outcome.quantile(0.9, ranges_each), outcome.neighbours, outcome.cross_worker_share, most(&TickOutcome::fullest),
-      most(&TickOutcome::busiest_link_bytes) / trial.conditions.slice_bytes,
-      outcome.quantile(0.85, &TickOutcome::planning_ms), most(&TickOutcome::planning_ms));
+  return {{"finish", busiest_ms / mean_ms},
+          {"p95", loaded.quantile(0.95, balance_of, 0)},
+          {"max_ms", most(&TickOutcome::busiest_ms)},
+          {"moved", outcome.unforced_bytes() / peak_bytes},
+          {"forced", outcome.moved_bytes(MoveReason::requested) / peak_bytes},
+          {"ticks", static_cast<double>(outcome.ticks.size())},
+          {"epochs", epochs},
+          {"ranges", outcome.quantile(0.9, ranges_each)},
+          {"neighb", outcome.neighbours},
+          {"find_us", outcome.neighbour_search_us},
+          {"cross", outcome.cross_worker_share},
+          {"fill", most(&TickOutcome::fullest)},
+          {"link", most(&TickOutcome::busiest_link_bytes) / static_cast<double>(conditions.slice_bytes)},
+          {"plan_ms", outcome.quantile(0.9, &TickOutcome::planning_ms)},
+          {"idle_ms", outcome.quantile(0.25, &TickOutcome::planning_ms)}};
+}
+
+void report(Case& trial, u32 seeds) {
+  std::vector<double> means;
+  for (u32& seed = trial.conditions.seed; seed <= seeds; ++seed) {
+    const std::vector<Figure> figures = figures_of(run_trial(trial.fire, trial.conditions), trial.conditions);
+    means.resize(figures.size());
+    for (std::size_t i = 0; i < figures.size(); ++i) means[i] += figures[i].value / seeds;
+  }
+  fmt::print("{:18}{:8.4g}\n", trial.name, fmt::join(means, " "));
+}
+
+void run(std::span<char*> arguments) {
+  std::set<std::string> names;
+  std::vector<std::string> settings;
+  for (const std::string word : arguments) {
+    if (word.find('=') == std::string::npos) {
+      names.insert(word);
+    } else {
+      settings.push_back(word);
+    }
+  }
+  fmt::print("{:17}", "");
+  for (const Figure& figure : figures_of({}, {})) fmt::print("{:>9}", figure.name);
+  fmt::print("\n");
+  for (Case& trial : cases()) {
+    const bool large = trial.name.starts_with("large");
+    if (names.empty() ? large : !names.contains(trial.name)) continue;
+    for (const std::string& setting : settings) apply(setting, trial.conditions);
+    report(trial, large ? 1 : kSeeds);
+  }
 }
 
 }  // namespace
 }  // namespace tickgrid::balancing
 
-int main(int argc, char** argv) {
-  using namespace tickgrid::balancing;
-  std::vector<std::string> names(argv + 1, argv + argc);
-  std::vector<std::string> settings;
-  std::erase_if(
-      names, [&](const std::string& word) { return word.find('=') != word.npos && (settings.push_back(word), true); });
-  fmt::print(
-      "{:18} finish    p95 max_ms  moved forced epochs  moves ranges neighb  cross   fill   link plan_ms  worst\n", "");
-  for (Case& trial : cases()) {
-    const auto picks = [&](const std::string& name) {
-      return trial.name == name || trial.name.starts_with(name + "-*");
-    };
-    if (names.empty() ? trial.name.starts_with("large") : std::ranges::none_of(names, picks)) continue;
-    for (const std::string& setting : settings) apply(setting, trial.conditions);
-    fmt::print("{}", report(trial));
-  }
-}
+int main(int argc, char** argv) { tickgrid::balancing::run({argv + 1, argv + argc}); }

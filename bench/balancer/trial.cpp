@@ -5,6 +5,7 @@
 #include <deque>
 #include <numeric>
 #include <random>
+#include <utility>
 
 #include "partition/neighbours.hpp"
 
@@ -44,13 +45,16 @@ class Trial {
     for (Tick tick = 0; tick < fire_.ticks; ++tick) {
       TickOutcome& outcome = outcome_.ticks.emplace_back();
       if (conditions_.scaling.contains(tick)) scale(conditions_.scaling.at(tick));
-      if (tick > 0) seal(tick, outcome);
+      if (tick > 0 && conditions_.recut_every == 0) seal(tick, outcome);
+      if (tick > 0 && conditions_.recut_every > 0 && tick % conditions_.recut_every == 0) recut(outcome);
       if (outcome.workers_needed > 0) break;
-      step(tick, outcome);
-      if (tick % conditions_.survey_every == 0) surveys_.push_back(survey(tick));
+      step(tick);
+      measure(outcome);
+      if (conditions_.recut_every == 0 && tick % conditions_.survey_every == 0) surveys_.push_back(survey(tick));
       if (tick % 50 == 49) count_neighbours();
     }
     outcome_.neighbours /= std::max(neighbour_counts_, 1.0);
+    outcome_.neighbour_search_us /= std::max(neighbour_counts_, 1.0);
     outcome_.cross_worker_share /= std::max(embers_, 1.0);
     return std::move(outcome_);
   }
@@ -98,6 +102,20 @@ class Trial {
     std::erase_if(seats_, [&](const Seat& seat) { return seat.leaving && table_.ranges_of(seat.worker).empty(); });
   }
 
+  void recut(TickOutcome& outcome) {
+    std::vector<OwnedPiece> tiles;
+    for (const Worker& worker : workers_) {
+      for (const Piece& tile : worker.tiles) tiles.push_back({tile});
+    }
+    std::ranges::sort(tiles, {}, [](const OwnedPiece& tile) { return tile.piece.range; });
+    const Table before = std::exchange(table_, cut(tiles, seats_));
+    for (const Piece& tile : tiles_) {
+      if (before.owner_of(tile.range.from) == table_.owner_of(tile.range.from)) continue;
+      outcome.moved_bytes[MoveReason::time] += static_cast<double>(tile.bytes);
+    }
+    outcome.moves = table_.rows.size();
+  }
+
   void throw_embers(TileKey key, Worker& sender) {
     sender.mail_ns += kMessageNs * fire_.embers_per_tile;
     if (random_() % kEmberSampling != 0) return;
@@ -111,7 +129,7 @@ class Trial {
     embers_ += 1;
   }
 
-  void step(Tick tick, TickOutcome& outcome) {
+  void step(Tick tick) {
     tiles_ = fire_.tiles_at(tick);
     std::vector<double> slowness;
     for (Worker& worker : workers_) {
@@ -130,6 +148,9 @@ class Trial {
       workers_[id].cost_ns += static_cast<double>(tile.cost_ns);
       workers_[id].tiles.push_back(tile);
     }
+  }
+
+  void measure(TickOutcome& outcome) {
     std::vector<double> times_ms;
     for (const Seat& seat : seats_) {
       Worker& worker = workers_[raw(seat.worker)];
@@ -173,11 +194,14 @@ class Trial {
   }
 
   void count_neighbours() {
-    for (const Ranges& ranges : ranges_by_worker()) {
+    const std::vector<Ranges> all_ranges = ranges_by_worker();
+    const double start_ms = processor_ms();
+    for (const Ranges& ranges : all_ranges) {
       if (ranges.empty()) continue;
       outcome_.neighbours += static_cast<double>(owners_within_reach(table_, ranges, fire_.reach).size() - 1);
       neighbour_counts_ += 1;
     }
+    outcome_.neighbour_search_us += 1000 * (processor_ms() - start_ms);
   }
 
   enum class Side : u8 { in, out };

@@ -20,6 +20,8 @@ struct Conditions {
   /// From a survey's tick to the first tick that is planned with it.
   Tick survey_age = 6;
   Tick repartition_every = 0;
+  /// If not 0, the balancer is replaced by its rival: stop this often, and cut one range each from the latest costs.
+  Tick recut_every = 0;
   /// The slowest worker takes this many times as long as the fastest.
   double speed_spread = 1.3;
   /// How much a worker's speed wanders, and jumps from tick to tick. Its tiles' times vary by a tenth besides.
@@ -46,14 +48,18 @@ struct TickOutcome {
   std::map<MoveReason, double> moved_bytes;
 };
 
+inline constexpr std::size_t kStartUpTicks = 30;
+
 struct Outcome {
   std::vector<TickOutcome> ticks;
   /// Means over some of the ticks.
   double neighbours = 0;
+  double neighbour_search_us = 0;
   double cross_worker_share = 0;
 
   /// Of value(tick), over the ticks from `first` on.
-  double quantile(double share, const std::function<double(const TickOutcome&)>& value, std::size_t first = 30) const;
+  double quantile(double share, const std::function<double(const TickOutcome&)>& value,
+                  std::size_t first = kStartUpTicks) const;
   double moved_bytes(MoveReason reason) const;
   double unforced_bytes() const;
 };

@@ -14,10 +14,12 @@ struct Outlook {
   double work_ticks = 0;
   double bytes_ticks = 0;
 
-  /// Growth in bytes is counted, but shrinkage is not relied on.
+  /// A worker that turns out busier than expected holds everybody up, and one that turns out idler does not. So
+  /// growth in work is overrated and decline underrated, and shrinkage in bytes is not relied on at all.
   Load expect(const Estimate& estimate) const {
     const auto& [level, trend] = estimate;
-    return {std::max(level.work_ns + trend.work_ns * work_ticks, level.work_ns / 4),
+    const double change_ns = trend.work_ns * work_ticks * (trend.work_ns > 0 ? 1.25 : 0.4);
+    return {std::max(level.work_ns + change_ns, level.work_ns / 4),
             level.bytes + std::max(trend.bytes, 0.0) * bytes_ticks};
   }
   Load in(Range range) const { return expect(map.in(range)); }

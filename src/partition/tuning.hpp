@@ -15,10 +15,10 @@ struct Tuning {
   /// However old the last survey is, its trends are followed for no longer than this.
   double most_trend_ticks = 24;
   /// A patch's growth is expected beside it, rather than in it, once it comes to this share of the patch.
-  double spilling_growth = 0.3;
+  double spilling_growth = 0.2;
 
   /// A worker sheds load once it is this far above an even share, plus so many times the noise in the surveys.
-  double tolerance = 0.03;
+  double tolerance = 0.02;
   double noise_tolerance = 1;
 
   /// Prices, as shares of a mean worker's bytes: of one more range, for each that its holder has already, and of a

@@ -1,0 +1,111 @@
+// The balancer's decisions over whole runs, against the small fires of bench/balancer. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "balancer/trial.hpp"
+
+namespace tickgrid::balancing {
+namespace {
+
+constexpr u32 kWorkers = 6;
+constexpr double kTiles = 3000;
+
+Conditions small() { return {.workers = kWorkers, .budget_ns = 0, .speed_noise = 0.01}; }
+
+double peak_bytes(const Outcome& outcome) { return outcome.quantile(1, &TickOutcome::state_bytes); }
+
+struct Family {
+  const char* name;
+  Fire (*make)(double tiles);
+
+  friend void PrintTo(const Family& family, std::ostream* out) { *out << family.name; }
+};
+
+class EveryFire : public testing::TestWithParam<Family> {};
+
+TEST_P(EveryFire, IsKeptEvenWithFewRanges) {
+  const Outcome outcome = run_trial(GetParam().make(kTiles), small());
+  EXPECT_LT(outcome.quantile(0.8, balance_of), 1.15);
+  EXPECT_LE(outcome.quantile(0.9, &TickOutcome::ranges), 6 * kWorkers);
+}
+
+INSTANTIATE_TEST_SUITE_P(Trials, EveryFire,
+                         testing::Values(Family{"wandering", wandering}, Family{"costly_specks", with_costly_specks},
+                                         Family{"scattered", scattered}, Family{"thin_front", thin_front},
+                                         Family{"scar", with_scar}, Family{"sudden", sudden}));
+
+TEST(Trials, NoiseAloneMovesLittleEvenBetweenUnequalWorkers) {
+  Conditions conditions = small();
+  conditions.speed_spread = 2;
+  Outcome outcome = run_trial(steady(kTiles), conditions);
+  EXPECT_LT(outcome.quantile(0.95, balance_of), 1.1);
+  outcome.ticks.erase(outcome.ticks.begin(), outcome.ticks.begin() + 100);
+  EXPECT_LT(outcome.unforced_bytes(), 0.2 * peak_bytes(outcome));
+}
+
+TEST(Trials, MemoryIsNeverExceededInANearlyFullCluster) {
+  for (const Fire& fire : {with_scar(kTiles), sudden(kTiles)}) {
+    for (const bool balance : {true, false}) {
+      Conditions conditions = small();
+      conditions.capacity_bytes = static_cast<u64>(kTiles / kWorkers * 1.3) * fire.tile_bytes;
+      conditions.balance = balance;
+      const Outcome outcome = run_trial(fire, conditions);
+      EXPECT_EQ(std::ssize(outcome.ticks), fire.ticks);
+      EXPECT_LE(outcome.quantile(1, &TickOutcome::fullest, 0), 1);
+    }
+  }
+}
+
+TEST(Trials, AClusterThatIsTooSmallHaltsBeforeItOverflows) {
+  const Fire fire = with_scar(kTiles);
+  Conditions conditions = small();
+  conditions.capacity_bytes = static_cast<u64>(kTiles / kWorkers * 0.7) * fire.tile_bytes;
+  const Outcome outcome = run_trial(fire, conditions);
+  EXPECT_GT(outcome.ticks.back().workers_needed, kWorkers);
+  EXPECT_LE(outcome.quantile(1, &TickOutcome::fullest, 0), 1);
+}
+
+TEST(Trials, WorkersJoinAndLeaveInMidRun) {
+  Conditions conditions = small();
+  conditions.scaling = {{100, 2 * kWorkers}, {200, kWorkers}, {300, 1}};
+  const Outcome outcome = run_trial(steady(kTiles), conditions);
+  EXPECT_EQ(outcome.ticks[150].holders, 2 * kWorkers);
+  EXPECT_LT(balance_of(outcome.ticks[150]), 1.15);
+  EXPECT_EQ(outcome.ticks[250].seats, kWorkers);
+  EXPECT_LT(balance_of(outcome.ticks[250]), 1.15);
+  EXPECT_EQ(outcome.ticks.back().seats, 1u);
+}
+
+TEST(Trials, RequestsMoveATenthEachAndLeaveTheTableSmall) {
+  Conditions conditions = small();
+  conditions.repartition_every = 10;
+  const Outcome outcome = run_trial(steady(kTiles), conditions);
+  EXPECT_NEAR(outcome.moved_bytes(MoveReason::requested) / peak_bytes(outcome) / 39, 0.1, 0.02);
+  EXPECT_LT(outcome.quantile(0.95, balance_of), 1.2);
+  EXPECT_LE(outcome.quantile(1, &TickOutcome::ranges), 6 * kWorkers);
+}
+
+TEST(Trials, PausesAreFew) {
+  Conditions conditions = small();
+  conditions.sliced = false;
+  const Outcome outcome = run_trial(wandering(kTiles), conditions);
+  EXPECT_LE(std::ranges::count_if(outcome.ticks, [](const TickOutcome& tick) { return tick.moves > 0; }), 40);
+  EXPECT_LT(outcome.quantile(0.8, balance_of), 1.25);
+}
+
+TEST(Trials, NothingMovesWithBalanceOff) {
+  Conditions conditions = small();
+  conditions.balance = false;
+  EXPECT_EQ(run_trial(wandering(kTiles), conditions).quantile(1, &TickOutcome::moves, 0), 0);
+}
+
+TEST(Trials, WorkersMayOutnumberTilesOrHaveNoneAtAll) {
+  for (const double tiles : {0, 1}) {
+    Conditions conditions = small();
+    conditions.repartition_every = 50;
+    conditions.scaling = {{100, 2 * kWorkers}, {200, 2}};
+    EXPECT_EQ(run_trial(steady(tiles), conditions).ticks.back().seats, 2u);
+  }
+}
+
+}  // namespace
+}  // namespace tickgrid::balancing
