@@ -18,7 +18,7 @@ struct Tuning {
   double spilling_growth = 0.2;
 
   /// A worker sheds load once it is this far above an even share, plus so many times the noise in the surveys.
-  double tolerance = 0.02;
+  double tolerance = 0.03;
   double noise_tolerance = 1;
 
   /// Prices, as shares of a mean worker's bytes: of one more range, for each that its holder has already, and of a
