@@ -12,4 +12,7 @@ if(TICKGRID_SANITIZE)
 else()
   add_test(NAME simulation COMMAND simulate --seeds 2000)
 endif()
+add_test(NAME simulation_replays_alike COMMAND bash -c
+  "for seed in $(seq 12); do cmp <($0 --replay $seed --messages) <($0 --replay $seed --messages) || exit; done"
+  $<TARGET_FILE:simulate>)
 set_tests_properties(simulation PROPERTIES TIMEOUT 3000 RUN_SERIAL ON)

@@ -61,7 +61,8 @@ std::string draw_soup(Random& random, i64 side) {
 void draw_scenario(Random& random, Plan& plan) {
   const Tick ticks = plan.run.ticks;
   const u64 seed = random.below(1000);
-  const i64 side = random.between(i64{60}, i64{400});
+  // The largest give a worker more than one chunk, and a tick more than one frame for each neighbour.
+  const i64 side = plan.weather == Weather::rough && random.one_in(40) ? 1600 : random.between(i64{60}, i64{400});
   plan.land = {kSeam - side / 2, kSeam - side / 3, side, side};
   if (random.one_in(6)) {
     plan.land = {kLifeCorner, kLifeCorner, side / 3, side / 3};
@@ -100,7 +101,7 @@ Plan draw_plan(Random& random) {
   plan.stores = random.pick({3u, 3u, 4u, 6u});
   plan.coordinators = random.pick({1u, 2u, 2u, 3u});
   plan.gateways = random.between(1u, 2u);
-  if (plan.weather >= rough && random.one_in(5)) plan.scarce_memory_bytes = random.between(400 * KiB, 4 * MiB);
+  if (plan.weather >= rough && random.one_in(5)) plan.scarce_memory_bytes = random.between(300 * KiB, 1500 * KiB);
   plan.network.latency = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
   plan.network.jitter = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
   plan.network.node_bytes_per_s = plan.weather == calm ? 220e6 : random.pick({12.5e6, 220e6, 1e9});

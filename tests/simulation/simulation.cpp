@@ -38,12 +38,20 @@ void Simulation::run() {
   Duration progressed_at = timeline.now() + Storm::kLongestFault;
   for (std::string owed = outstanding(); !owed.empty() && !referee_.alarmed(); owed = outstanding()) {
     demand(timeline.now() < std::min(progressed_at + kPatience, plan_.storm + kLongestCalm), "progress", "{}", owed);
-    if (is_halted_for_memory()) cluster_.add_worker(true);
+    if (is_halted_for_memory()) {
+      ++events_["halted_for_memory"];
+      cluster_.add_worker(true);
+    }
     const Tick before = referee_.state().schedule().recorded();
     pass(kLookEvery);
     if (referee_.state().schedule().recorded() > before) progressed_at = std::max(progressed_at, timeline.now());
   }
-  if (referee_.alarmed()) pass(Storm::kLongestFault);
+  if (referee_.alarmed()) {
+    ++events_["halted_for_amnesia"];
+    pass(Storm::kLongestFault);
+  }
+  // Nothing lets the run go on from a log that a majority of the stores knows to be short.
+  demand(referee_.log() != nullptr || referee_.alarmed(), "amnesia", "etcd went back, and the run never said so");
   referee_.conclude();
 }
 

@@ -72,6 +72,12 @@ void Referee::see_entry(const Entry& entry) {
 void Referee::see_published(const Published& published) {
   see_record(published.record);
   const Tick tick = published.record.tick;
+  Tick& highest = highest_by_generation_.try_emplace(published.record.generation, kNoTick).first->second;
+  highest = std::max(highest, tick);
+  for (const auto& [generation, earlier] : highest_by_generation_) {
+    const bool repeats = generation < published.record.generation && tick <= earlier;
+    demand(!repeats || published.record.replay || forgot_, "replay", "tick {} is published again, unmarked", tick);
+  }
   if (tick <= highest_published_) return;
   const Duration gap = world_.timeline.now() - std::exchange(published_at_, world_.timeline.now());
   const bool is_timed =

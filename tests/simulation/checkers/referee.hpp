@@ -51,6 +51,7 @@ class Referee {
   bool alarmed_ = false;
   Tick horizon_ = kNoTick;
   Tick highest_published_ = kNoTick;
+  std::map<Generation, Tick> highest_by_generation_;
   Duration published_at_{};
 };
 

@@ -18,7 +18,12 @@ void Process::kill(bool reset) {
   if (alive()) end(reset, false);
 }
 
-void Process::pause(Duration length) { busy_until_ = std::max(busy_until_, world_.timeline.now() + length); }
+void Process::pause(Duration length) {
+  const Duration from = std::max(busy_until_, world_.timeline.now());
+  busy_until_ = std::max(from, world_.timeline.now() + length);
+  // The monotonic clock runs through a SIGSTOP, but not through the suspension of a virtual machine.
+  if (world_.random.one_in(3)) origin_ -= clock_at(busy_until_) - clock_at(from);
+}
 
 void Process::deliver(Event event) {
   if (!alive()) return;
