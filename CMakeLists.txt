@@ -40,6 +40,7 @@ set_source_files_properties(src/base/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -m
 set_source_files_properties(src/base/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS "-mavx512f;-Wno-uninitialized")
 
 add_subdirectory(models)
+include(cmake/Install.cmake)
 
 option(TICKGRID_TESTS "Build the tests" ON)
 if(TICKGRID_TESTS)

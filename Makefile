@@ -24,13 +24,16 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
-.PHONY: build demo test test-build test-unit test-spec test-cluster asan tsan fuzz format format-check lint bench-packages clean
+.PHONY: build package demo test test-build test-unit test-spec test-cluster asan tsan fuzz format format-check lint bench-packages clean
 .NOTPARALLEL:
 
 build:
 	@tools/install $(BUILD_PACKAGES)
 	@cmake --preset release -DTICKGRID_TESTS=OFF --log-level=WARNING >/dev/null
 	ninja -C build -j$(JOBS) tickgrid
+
+package: build
+	cpack --config build/CPackConfig.cmake
 
 demo: build
 	@tools/demo

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <boost/json.hpp>
+
 #include "cli/commands.hpp"
 #include "io/process/resources.hpp"
 
@@ -23,10 +25,28 @@ ClusterFile complete(ClusterFile cluster) {
   return cluster;
 }
 
-/// For Prometheus's discovery by file. The gateways report on every worker.
-std::string prometheus_targets(const ClusterFile& cluster) {
-  return fmt::format("[{{\"targets\": [\"{}\"]}}]\n",
-                     fmt::join(cluster.addresses(cluster.gateways, Port::http), "\", \""));
+/// For Prometheus's discovery by file. Workers are listed only if the cluster file says how many there are.
+void write_prometheus_targets(const ClusterFile& cluster) {
+  boost::json::array roles;
+  const auto add = [&](const char* role, const Names& machines, const Names& but, Port port, u32 count) {
+    boost::json::array targets;
+    for (const std::string& machine : machines) {
+      if (place_of(machine, but)) continue;
+      for (u32 i = 0; i < count; ++i) targets.emplace_back(cluster.address(machine, port, kMetricsOffset + i));
+    }
+    roles.push_back({{"labels", {{"role", role}}}, {"targets", std::move(targets)}});
+  };
+  if (cluster.open_metrics) {
+    add("etcd", cluster.etcd, {}, Port::etcd_client, 1);
+    add("coordinator", cluster.coordinators, {}, Port::coordinator, 1);
+    add("store", cluster.machines, cluster.no_store, Port::store, 1);
+    add("worker", cluster.machines, cluster.no_workers, Port::first_worker, cluster.workers_per_machine.value_or(0));
+  }
+  boost::json::array gateways;
+  gateways.push_back(boost::json::object{{"targets", boost::json::value_from(cluster.addresses(cluster.gateways, Port::http))}});
+  const Path folder = create_writable_folder(cluster.folder / "prometheus");
+  replace_file(folder / "roles.json", boost::json::serialize(roles), Keeping::durable);
+  replace_file(folder / "gateways.json", boost::json::serialize(gateways), Keeping::durable);
 }
 
 }  // namespace
@@ -48,7 +68,7 @@ int run(const InitArguments& init, Models models) {
     servers.insert(servers.end(), cluster.gateways.begin(), cluster.gateways.end());
     CredentialsFolder{cluster.credentials()}.create(cluster.name, servers);
   }
-  replace_file(init.dir / "prometheus-targets.json", prometheus_targets(cluster), Keeping::durable);
+  write_prometheus_targets(cluster);
   replace_file(file, text, Keeping::durable);
 
   fmt::print(

@@ -72,7 +72,8 @@ Path find_etcd() {
     throw UserError(fmt::format("TICKGRID_ETCD: {} is not a program; name etcd's executable, or unset it", chosen));
   }
   const char* path = std::getenv("PATH");
-  std::istringstream folders(fmt::format("{}:{}", own_executable().parent_path().string(), path ? path : ""));
+  std::istringstream folders(fmt::format("{0}:{0}/../libexec/tickgrid:{1}:/usr/libexec/tickgrid",
+                                         own_executable().parent_path().string(), path != nullptr ? path : ""));
   for (std::string folder; std::getline(folders, folder, ':');) {
     if (is_program(Path(folder) / "etcd")) return std::filesystem::absolute(Path(folder) / "etcd");
   }

@@ -16,7 +16,8 @@ std::string host_name();
 
 Path own_executable();
 
-/// $TICKGRID_ETCD, or else an `etcd` beside our executable or on the PATH. Throws a UserError if there is none.
+/// $TICKGRID_ETCD, or else an `etcd` that is beside our executable, came in its package, or is on the PATH. Throws a
+/// UserError if there is none.
 Path find_etcd();
 
 u64 random_word();

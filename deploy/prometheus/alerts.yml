@@ -1,0 +1,68 @@
+# docs/operating.md says what to do about each of these.
+groups:
+  - name: tickgrid-run
+    rules:
+      - alert: TickgridUnreachable
+        expr: max(up{job="tickgrid"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No gateway answers.
+
+      - alert: TickgridHalted
+        expr: min(tickgrid_run_state{state="halted"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The run is halted. `tickgrid status` says why.
+
+      - alert: TickgridNotStarting
+        expr: min(sum by (instance) (tickgrid_run_state{state=~"starting|recovering"})) == 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The run has been starting or recovering for minutes. `tickgrid status` says what it waits for.
+
+      - alert: TickgridFallingBehind
+        expr: max(tickgrid_run_lateness_seconds) > 5 and max(tickgrid_run_state{state="running"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Ticks are {{ $value | humanizeDuration }} behind their schedule. Add machines.
+
+      - alert: TickgridNotSaving
+        expr: max(changes(tickgrid_run_saved_tick[2m])) == 0 and max(changes(tickgrid_run_tick[2m])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Ticks go on but none is saved, so a crash would cost minutes.
+
+      - alert: TickgridRollingBack
+        expr: max(delta(tickgrid_run_generation[10m])) > 2.5
+        labels: {severity: warning}
+        annotations:
+          summary: The run keeps going back to its saved tick. Some machine's workers keep dying.
+
+      - alert: TickgridUnbalanced
+        expr: >
+          max(tickgrid_run_max_busy_seconds / tickgrid_run_mean_busy_seconds) > 1.5
+          and max(tickgrid_run_max_busy_seconds) > 0.5 * max(tickgrid_run_period_seconds > 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The busiest worker works {{ $value | humanize }} times as long as the mean.
+
+  - name: tickgrid-roles
+    rules:
+      - alert: TickgridDiskErrors
+        expr: increase(tickgrid_disk_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The store at {{ $labels.instance }} cannot read or write its disk.
+
+      - alert: TickgridEtcdSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tickgrid_etcd_transaction_seconds_bucket[2m]))) > 0.2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: etcd takes {{ $value | humanizeDuration }} to seal ticks. Give it a quieter disk.

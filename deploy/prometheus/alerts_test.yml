@@ -1,0 +1,30 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: one gateway that is cut off is no halt, but two that agree are
+    interval: 10s
+    input_series:
+      - {series: 'tickgrid_run_state{state="halted",instance="a"}', values: 1x20}
+      - {series: 'tickgrid_run_state{state="halted",instance="b"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {eval_time: 90s, alertname: TickgridHalted}
+      - eval_time: 140s
+        alertname: TickgridHalted
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: The run is halted. `tickgrid status` says why.}
+
+  - name: a saved tick that stands still while ticks go on
+    interval: 10s
+    input_series:
+      - {series: tickgrid_run_tick, values: 0+100x60}
+      - {series: tickgrid_run_saved_tick, values: 0+100x20 2000x40}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TickgridNotSaving}
+      - eval_time: 7m
+        alertname: TickgridNotSaving
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Ticks go on but none is saved, so a crash would cost minutes."}

@@ -1,0 +1,57 @@
+#!/bin/bash
+# A whole tickgrid cluster as one Slurm job, which saves before its time runs out, and resumes when it is requeued.
+#
+#     sbatch --nodes=100 --time=4:00:00 tickgrid.sbatch SCENARIO DIR [options of `tickgrid init`]
+#
+# DIR is on a file system that all nodes share; `tickgrid status --cluster DIR` shows the run. Checkpoints are on each
+# node's own disk, below TICKGRID_DISK, which must outlast the job. TICKGRID names a program with your own model.
+#
+#SBATCH --job-name=tickgrid
+#SBATCH --nodes=3
+#SBATCH --ntasks-per-node=1
+#SBATCH --exclusive
+#SBATCH --mem=0
+#SBATCH --requeue
+#SBATCH --open-mode=append
+#SBATCH --signal=B:USR1@120
+set -euo pipefail
+
+scenario=${1:?name a scenario} dir=${2:?name a folder that all nodes share}
+shift 2
+export TICKGRID=${TICKGRID:-tickgrid} TICKGRID_DISK=${TICKGRID_DISK:-/var/tmp/tickgrid-$UID}
+
+addresses_of() { sinfo --noheader --Node --nodes="$1" --format=%o | sort --unique --version-sort | paste -sd,; }
+
+if [ ! -e "$dir/cluster.toml" ]; then
+  "$TICKGRID" init "$scenario" --dir "$dir" --machines "$(addresses_of "$SLURM_JOB_NODELIST")" "$@"
+  echo "$SLURM_JOB_NODELIST" >"$dir/slurm-nodes"
+fi
+
+# The saved tick is on the nodes that the run began on, so a job that was given others goes back to wait for those.
+home=$(cat "$dir/slurm-nodes")
+if [ -n "$(comm -23 <(scontrol show hostnames "$home" | sort) <(scontrol show hostnames | sort))" ]; then
+  echo "The run's disks are on $home; waiting for those nodes."
+  trap '' TERM
+  scontrol requeuehold "$SLURM_JOB_ID"
+  scontrol update JobId="$SLURM_JOB_ID" ReqNodeList="$home"
+  scontrol release "$SLURM_JOB_ID"
+  exit
+fi
+
+out_of_time=false
+trap 'out_of_time=true; "$TICKGRID" stop --cluster "$dir" || true' USR1
+# On preemption Slurm sends every node SIGTERM, and they save. This shell only has to wait for them.
+trap : TERM
+
+export -f addresses_of
+cluster=$(sed -n 's/^name = "\(.*\)"/\1/p' "$dir/cluster.toml")
+srun --label --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
+  name=$(addresses_of "$SLURMD_NODENAME")
+  exec "$TICKGRID" node "$1" --name "$name" --data "$TICKGRID_DISK/$2/$name"' node "$dir" "$cluster" &
+nodes=$!
+
+# A signal interrupts `wait`.
+status=0
+while kill -0 $nodes 2>/dev/null; do wait $nodes && status=0 || status=$?; done
+if $out_of_time; then scontrol requeue "$SLURM_JOB_ID"; fi
+exit $status
