@@ -6,10 +6,11 @@ BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libb
   libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   libstb-dev $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
-  golly spin iproute2 nftables prometheus chromium python3-jsonschema python3-pil
+  golly spin iproute2 nftables prometheus systemd chromium python3-jsonschema python3-pil
 FORMAT_PACKAGES := git clang-format-16 black
 LINT_PACKAGES := git clang-tidy-16 python3-pyflakes
 SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16
+SLURM_PACKAGES := slurm-wlm
 BENCH_PACKAGES := python3 python3-matplotlib iproute2
 
 # Debian's own, which sees Debian's packages whatever is first on the PATH.
@@ -24,7 +25,7 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
-.PHONY: build package demo test test-build test-unit test-spec test-cluster asan tsan fuzz format format-check lint bench-packages clean
+.PHONY: build package demo test test-build test-unit test-spec test-cluster test-slurm asan tsan fuzz format format-check lint bench-packages clean
 .NOTPARALLEL:
 
 build:
@@ -51,6 +52,10 @@ test-unit: test-build
 test-spec:
 	@tools/install gcc $(TEST_PACKAGES)
 	$(PYTHON) -m pytest tests/spec -n $(CLUSTERS)
+
+test-slurm: test-build
+	@tools/install $(SLURM_PACKAGES)
+	$(PYTHON) -m pytest tests/cluster/test_slurm.py
 
 test-cluster: test-build
 	$(PYTHON) -m pytest tests --ignore tests/spec -n $(CLUSTERS)

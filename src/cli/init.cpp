@@ -43,7 +43,8 @@ void write_prometheus_targets(const ClusterFile& cluster) {
     add("worker", cluster.machines, cluster.no_workers, Port::first_worker, cluster.workers_per_machine.value_or(0));
   }
   boost::json::array gateways;
-  gateways.push_back(boost::json::object{{"targets", boost::json::value_from(cluster.addresses(cluster.gateways, Port::http))}});
+  gateways.push_back(
+      boost::json::object{{"targets", boost::json::value_from(cluster.addresses(cluster.gateways, Port::http))}});
   const Path folder = create_writable_folder(cluster.folder / "prometheus");
   replace_file(folder / "roles.json", boost::json::serialize(roles), Keeping::durable);
   replace_file(folder / "gateways.json", boost::json::serialize(gateways), Keeping::durable);

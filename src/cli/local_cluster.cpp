@@ -86,26 +86,22 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 std::vector<Address> start_local_etcd(const RunFolder& run, const Path& program, PortBook& ports,
                                       Supervisor& supervisor, const Notify& notify) {
   std::vector<EtcdSeat> seats;
-  std::vector<Path> folders;
   std::vector<Address> endpoints;
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     endpoints.push_back(ports.reserve_any());
-    seats.push_back({fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back()});
-    folders.push_back(run.etcd(id));
+    seats.push_back({fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back(), run.etcd(id)});
   }
-  const std::vector<EtcdStart> plan = plan_etcd_start(folders);
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     const EtcdJobOptions member{.program = program,
-                                .folder = folders[id],
                                 .seats = seats,
                                 .own_seat = id,
                                 .cluster = "local",
                                 .listen_peer_url = seats[id].peer_url,
                                 .listen_client = endpoints[id],
                                 .listen_metrics = ports.reserve_any(),
-                                .start = plan[id],
+                                .all_start_together = true,
                                 .notify = notify};
-    supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));
+    supervisor.start({"etcd", id, seats[id].folder, member.listen_client, member.listen_metrics}, etcd_job(member));
   }
   return endpoints;
 }

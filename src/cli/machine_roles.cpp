@@ -151,7 +151,6 @@ RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
 void MachineRoles::start_etcd(u32 seat) {
   const std::string scheme = cluster_.insecure ? "http://" : "https://";
   EtcdJobOptions options{.program = etcd_program_,
-                         .folder = data_.etcd(),
                          .own_seat = seat,
                          .cluster = cluster_.name,
                          .listen_peer_url = scheme + listen(Port::etcd_peer),
@@ -162,9 +161,10 @@ void MachineRoles::start_etcd(u32 seat) {
                          .notify = notify_};
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
-                             cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});
+                             cluster_.address(host, Port::etcd_client), host == name_ ? data_.etcd() : Path(),
+                             cluster_.address(host, Port::etcd_beacon)});
   }
-  supervisor_.start({"etcd", seat, options.folder, options.seats[seat].client, options.listen_metrics},
+  supervisor_.start({"etcd", seat, data_.etcd(), options.seats[seat].client, options.listen_metrics},
                     etcd_job(options));
 }
 

@@ -10,8 +10,9 @@ import pytest
 
 pytest.register_assert_rewrite("cluster")
 
-from cluster import Cluster, processes_in  # noqa: E402
+from cluster import Cluster, eventually, processes_in  # noqa: E402
 from harness import golden  # noqa: E402
+from machines import Machines  # noqa: E402
 
 LOG_LINES_SHOWN = 25
 
@@ -49,6 +50,24 @@ def up(tmp_path):
             return cluster
 
         yield start
+
+
+@pytest.fixture
+def machines(tmp_path):
+    """machines(scenario, count, tick_ms=20, ...) runs `init`, and gives Machines of which none is started yet."""
+    folder = tmp_path / "machines"
+    folder.mkdir()
+    (folder / "stderr").touch()
+    with ExitStack() as stack:
+
+        def init(scenario, count, **options):
+            made = Machines(scenario, count, folder, **options)
+            stack.callback(clear_away, folder)
+            stack.callback(eventually, "the roles to go with their nodes", lambda: not processes_in(folder))
+            stack.callback(made.kill)
+            return made
+
+        yield init
 
 
 @pytest.fixture(scope="session")

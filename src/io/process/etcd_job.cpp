@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 
 /// Long enough for two elections, since the member that has just died may have been the leader.
 constexpr Duration kQuorumPatience = 2s;
+constexpr i64 kSameMomentMs = 1000;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
@@ -65,20 +66,19 @@ class MemberDisk {
 class EtcdJob final : public Job {
  public:
   explicit EtcdJob(EtcdJobOptions options)
-      : options_(std::move(options)), seat_(options_.seats[options_.own_seat]), disk_(options_.folder) {}
+      : options_(std::move(options)), seat_(options_.seats[options_.own_seat]), disk_(seat_.folder) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override {
-    const EtcdStart start = std::exchange(options_.start, EtcdStart::ask);
-    create_writable_folder(options_.folder);
-    fs::permissions(options_.folder, fs::perms::owner_all);
+    const bool at_once = std::exchange(options_.all_start_together, false) && is_as_fresh_as_any();
+    create_writable_folder(seat_.folder);
+    fs::permissions(seat_.folder, fs::perms::owner_all);
     votes_ = false;
     if (disk_was_swapped()) {
       disk_.set_data_aside();
       stamp_ms_ = disk_.stamp(Keeping::durable);
     }
     light_beacon_if_blank();
-    if (start == EtcdStart::found) return found(stop);
-    if (start == EtcdStart::ask && others_have_quorum(stop)) return rejoin();
+    if (!at_once && others_have_quorum(stop)) return rejoin();
     if (disk_.has_data()) return as_seated("existing");
     if (all_are_blank()) return found(stop);
     if (!std::exchange(said_it_waits_, true)) {
@@ -107,8 +107,16 @@ class EtcdJob final : public Job {
   }
 
   bool all_are_blank() const {
-    return beacon_ && std::ranges::all_of(options_.seats, [&](const EtcdSeat& seat) {
-             return &seat == &seat_ || Beacon::is_lit(seat.beacon, kCallPatience);
+    return !disk_.stamp_ms() && std::ranges::all_of(options_.seats, [](const EtcdSeat& seat) {
+      return seat.folder.empty() ? Beacon::is_lit(seat.beacon, kCallPatience) : !MemberDisk(seat.folder).stamp_ms();
+    });
+  }
+
+  /// A member whose disk is older than another's asks first, which lets the others elect a leader without it.
+  bool is_as_fresh_as_any() const {
+    const i64 own_ms = disk_.stamp_ms().value_or(0);
+    return disk_.has_data() && std::ranges::none_of(options_.seats, [&](const EtcdSeat& seat) {
+             return MemberDisk(seat.folder).stamp_ms() > own_ms + kSameMomentMs;
            });
   }
 
@@ -186,10 +194,9 @@ class EtcdJob final : public Job {
   Invocation invocation(const std::vector<std::string>& peers, const std::string& state) const {
     const std::string scheme = options_.credentials ? "https://" : "http://";
     std::vector<std::string> arguments{
-        "--name=" + seat_.name, "--data-dir=" + options_.folder.string(),
-        "--listen-peer-urls=" + options_.listen_peer_url, "--initial-advertise-peer-urls=" + seat_.peer_url,
-        "--listen-client-urls=" + scheme + options_.listen_client, "--advertise-client-urls=" + scheme + seat_.client,
-        "--listen-metrics-urls=http://" + options_.listen_metrics,
+        "--name=" + seat_.name, "--data-dir=" + seat_.folder.string(), "--listen-peer-urls=" + options_.listen_peer_url,
+        "--initial-advertise-peer-urls=" + seat_.peer_url, "--listen-client-urls=" + scheme + options_.listen_client,
+        "--advertise-client-urls=" + scheme + seat_.client, "--listen-metrics-urls=http://" + options_.listen_metrics,
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-state=" + state,
         "--initial-cluster-token=" + options_.cluster, "--heartbeat-interval=50", "--election-timeout=300",
         "--pre-vote", "--logger=zap", "--log-level=warn",
@@ -202,7 +209,7 @@ class EtcdJob final : public Job {
     return {.program = options_.program,
             .arguments = std::move(arguments),
             .environment = environment_for_etcd(),
-            .working_folder = options_.folder.parent_path()};
+            .working_folder = seat_.folder.parent_path()};
   }
 
   static void add_tls(std::vector<std::string>& arguments, const Credentials& credentials) {
@@ -231,21 +238,5 @@ class EtcdJob final : public Job {
 }  // namespace
 
 std::unique_ptr<Job> etcd_job(EtcdJobOptions options) { return std::make_unique<EtcdJob>(std::move(options)); }
-
-std::vector<EtcdStart> plan_etcd_start(const std::vector<Path>& folders) {
-  constexpr i64 kSameMomentMs = 1000;
-  std::vector<std::optional<i64>> stamps_ms;
-  stamps_ms.reserve(folders.size());
-  for (const Path& folder : folders) stamps_ms.push_back(MemberDisk(folder).stamp_ms());
-  const auto newest_ms = std::ranges::max(stamps_ms);
-  if (!newest_ms) return std::vector(folders.size(), EtcdStart::found);
-  std::vector<EtcdStart> plan;
-  plan.reserve(folders.size());
-  for (std::size_t i = 0; i < folders.size(); ++i) {
-    const bool fresh = MemberDisk(folders[i]).has_data() && stamps_ms[i] >= *newest_ms - kSameMomentMs;
-    plan.push_back(fresh ? EtcdStart::restart : EtcdStart::ask);
-  }
-  return plan;
-}
 
 }  // namespace tickgrid

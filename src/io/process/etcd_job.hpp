@@ -9,23 +9,16 @@ namespace tickgrid {
 
 struct EtcdSeat {
   std::string name;
+  /// "unix://NAME:0" names a socket beside the folder.
   std::string peer_url;
   Address client;
-  /// Lit while the member knows of no cluster, for members that are on different machines.
+  /// How to tell that it has never been in a cluster: by its folder, if that is on this machine, or else by its beacon.
+  Path folder;
   Address beacon;
-};
-
-/// What a member does if it is the first time that its launcher starts it.
-enum class EtcdStart {
-  ask,      ///< finds out from the other members
-  found,    ///< no member has a disk, and all start together
-  restart,  ///< no member is running, and all start together
 };
 
 struct EtcdJobOptions {
   Path program;
-  /// Its folder. A peer URL of the form "unix://NAME:0" names a socket beside it.
-  Path folder;
   std::vector<EtcdSeat> seats;
   std::size_t own_seat = 0;
   std::string cluster;
@@ -34,14 +27,11 @@ struct EtcdJobOptions {
   Address listen_beacon;
   Address listen_metrics;
   std::optional<Credentials> credentials;
-  EtcdStart start = EtcdStart::ask;
+  /// No member is running yet, so that its first start need not ask the others.
+  bool all_start_together = false;
   Notify notify;
 };
 
 std::unique_ptr<Job> etcd_job(EtcdJobOptions options);
-
-/// How to start members that are all on this machine and all at rest. One whose disk is older than the others' is told
-/// to ask, which gives them the time to elect a leader without it.
-std::vector<EtcdStart> plan_etcd_start(const std::vector<Path>& folders);
 
 }  // namespace tickgrid

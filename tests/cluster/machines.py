@@ -1,0 +1,74 @@
+"""Several machines on this one: a `tickgrid node` for each, on loopback addresses of their own."""
+
+import os
+import subprocess
+
+from cluster import PATIENCE_S, Cluster, flags, tickgrid
+from harness.gateway import Gateway
+from harness.local import TICKGRID
+
+BASE_PORT = 11700
+
+
+def machine_name(number):
+    pid = os.getpid()
+    return f"127.{128 + (pid >> 8) % 127}.{pid & 255}.{number + 1}"
+
+
+class Machines:
+    stream = Cluster.stream
+    await_status = Cluster.await_status
+    await_tick = Cluster.await_tick
+    await_workers = Cluster.await_workers
+
+    def __init__(self, scenario, count, folder, **options):
+        self.folder, self.cluster, self.nodes = folder, folder / "cluster", {}
+        names = ",".join(map(machine_name, range(count)))
+        options = {"machines": names, "base_port": BASE_PORT, "workers_per_machine": 1} | options
+        result = tickgrid("init", scenario, "--dir", self.cluster, *flags(**options))
+        assert result.returncode == 0, result.stderr
+        self.address = f"{machine_name(0)}:{BASE_PORT}"
+        self.credentials = self.cluster / "credentials"
+        if options.get("insecure"):
+            self.gateway = Gateway(f"http://{self.address}", patience_s=PATIENCE_S)
+        else:
+            authority = str(self.credentials / "authority.pem")
+            self.gateway = Gateway(f"https://{self.address}", authority, self.token("operator"), PATIENCE_S)
+
+    def token(self, kind):
+        return (self.credentials / f"{kind}.token").read_text().strip()
+
+    def data(self, number):
+        return self.folder / f"data-{number}"
+
+    def start(self, *numbers, **options):
+        for number in numbers:
+            words = ["node", self.cluster, *flags(name=machine_name(number), data=self.data(number), **options)]
+            with open(self.folder / f"node-{number}.log", "ab") as log:
+                self.nodes[number] = subprocess.Popen(
+                    [TICKGRID, *map(str, words)],
+                    stdout=log,
+                    stderr=log,
+                    env=os.environ | {"TICKGRID_TEST": str(self.folder)},
+                )
+
+    def said(self, number):
+        return (self.folder / f"node-{number}.log").read_text()
+
+    def order(self, command, *words):
+        result = tickgrid(command, "--cluster", self.cluster, *words)
+        assert result.returncode == 0, result.stderr + result.stdout
+        return result.stdout
+
+    def check(self):
+        for number, node in self.nodes.items():
+            assert node.poll() in (None, 0), self.said(number)
+
+    def await_exit(self, *numbers):
+        for number in numbers or list(self.nodes):
+            assert self.nodes.pop(number).wait(PATIENCE_S) == 0, self.said(number)
+
+    def kill(self, *numbers):
+        for number in numbers or list(self.nodes):
+            self.nodes[number].kill()
+            self.nodes.pop(number).wait()

@@ -1,0 +1,165 @@
+"""An etcd member that comes back must never cost a write that etcd has acknowledged."""
+
+import base64
+import json
+import os
+import random
+import shutil
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from cluster import TINY, eventually
+from harness.gateway import UNREACHABLE, Gateway
+
+
+def call(member, path, **request):
+    """etcd's answer, or None."""
+    with suppress(*UNREACHABLE):
+        reply = Gateway(f"http://{member['address']}", patience_s=1).request("POST", f"/v3/{path}", json.dumps(request))
+        return reply.json() if reply.status == 200 else None
+
+
+def encode(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+class Etcd:
+    """The etcd of a local cluster, and the writes that it has acknowledged to us."""
+
+    def __init__(self, cluster):
+        self.cluster, self.acknowledged = cluster, set()
+
+    def members(self):
+        return self.cluster.processes("etcd")
+
+    def write(self, members=None):
+        key = encode(f"test/{time.monotonic_ns()}")
+        done = any(call(member, "kv/put", key=key) for member in members or self.members())
+        self.acknowledged |= {key} if done else set()
+        return done
+
+    def await_whole(self):
+        """Waits for three voters that all take writes, and returns their ids by name."""
+
+        def voters():
+            members = self.members()
+            if len(members) == 3 and all(self.write([member]) for member in members):
+                seats = (call(members[0], "cluster/member/list") or {}).get("members", [])
+                ids = {seat.get("name"): seat["ID"] for seat in seats if not seat.get("isLearner")}
+                return len(seats) == len(ids) == 3 and ids
+
+        return eventually("three voters", voters)
+
+    def leader_last(self):
+        def leads(member):
+            status = eventually("its status", lambda: call(member, "maintenance/status"))
+            return status.get("leader") == status["header"]["member_id"]
+
+        return sorted(self.members(), key=leads)
+
+    def assert_nothing_lost(self):
+        self.await_whole()
+        for member in self.members():
+            read = eventually(
+                "a read", lambda: call(member, "kv/range", key=encode("test/"), range_end=encode("test0"))
+            )
+            assert self.acknowledged <= {pair["key"] for pair in read["kvs"]}
+
+
+def signal_and_wait(pid, number, states):
+    os.kill(pid, number)
+    threads = Path(f"/proc/{pid}/task")
+    eventually("the signal", lambda: all(stat.read_text().split()[2] in states for stat in threads.glob("*/stat")))
+
+
+def freeze(pid):
+    signal_and_wait(pid, signal.SIGSTOP, "T")
+
+
+def kill_unnoticed(pid):
+    """While `up` is frozen, so that the process stays a zombie."""
+    os.kill(pid, signal.SIGKILL)
+    eventually("its end", lambda: len(os.listdir(f"/proc/{pid}/task")) == 1)
+
+
+@pytest.fixture
+def etcd(up):
+    etcd = Etcd(up(TINY, 1, tick_ms=0, ticks=5, stay=True))
+    etcd.cluster.await_state("finished")
+    etcd.await_whole()
+    return etcd
+
+
+@pytest.mark.parametrize("place", [0, -1], ids=["follower", "leader"])
+def test_a_member_that_dies_comes_back_as_somebody_new(etcd, place):
+    before, victim = etcd.await_whole(), etcd.leader_last()[place]
+    os.kill(victim["pid"], signal.SIGKILL)
+    eventually("it to be started again", lambda: len(etcd.members()) == 3 and victim not in etcd.members())
+    after = etcd.await_whole()
+    # Only if the others were too slow to elect a leader may it have started from its disk.
+    rejoined = "rejoins as a learner" in etcd.cluster.complaints()
+    assert {name for name in before if before[name] != after[name]} == ({f"etcd-{victim['id']}"} if rejoined else set())
+    etcd.assert_nothing_lost()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_forgetful_member_and_a_lagging_one_elect_nobody(etcd, tmp_path, disk):
+    forgetful, lagging, leader = etcd.leader_last()
+    eventually("its stamp", (Path(forgetful["data_dir"]) / "stamp").exists)
+    backup = tmp_path / "backup"
+    freeze(forgetful["pid"])
+    shutil.copytree(forgetful["data_dir"], backup, ignore=shutil.ignore_patterns("*.new", "*.tmp"))
+    os.kill(forgetful["pid"], signal.SIGCONT)
+    stamp = Path(forgetful["data_dir"]) / "stamp"
+    eventually("the backup to be old", lambda: stamp.read_text() != (backup / "stamp").read_text())
+
+    freeze(etcd.cluster.up.pid)
+    kill_unnoticed(lagging["pid"])
+    for _ in range(10):
+        eventually("a write", lambda: etcd.write([leader]))
+    freeze(leader["pid"])
+    kill_unnoticed(forgetful["pid"])
+    shutil.rmtree(forgetful["data_dir"])
+    if disk == "old":
+        backup.rename(forgetful["data_dir"])
+    etcd.cluster.up.send_signal(signal.SIGCONT)
+
+    deadline = time.monotonic() + 6
+    while time.monotonic() < deadline:
+        assert not etcd.write([forgetful, lagging])
+    os.kill(leader["pid"], signal.SIGCONT)
+    etcd.assert_nothing_lost()
+
+
+def test_an_old_disk_is_left_out_when_all_start_again(etcd, up, tmp_path):
+    before, member = etcd.await_whole(), etcd.members()[0]
+    etcd.cluster.stop()
+    shutil.copytree(member["data_dir"], tmp_path / "backup")
+    time.sleep(1.5)
+    etcd.cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
+    assert etcd.await_whole() == before
+    stamps = [Path(each["data_dir"]) / "stamp" for each in etcd.members()]
+    eventually("new stamps", lambda: all(int(stamp.read_text()) > 1000 * (time.time() - 1) for stamp in stamps))
+    etcd.cluster.stop()
+    shutil.rmtree(member["data_dir"])
+    (tmp_path / "backup").rename(member["data_dir"])
+    etcd.cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
+    etcd.assert_nothing_lost()
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TICKGRID_ETCD_SEEDS", 2))))
+def test_rejoining_survives_interruptions_and_second_failures(etcd, up, seed):
+    dice = random.Random(seed)
+    for _ in range(6):
+        for _ in range(dice.randint(1, 3)):
+            with suppress(ProcessLookupError, IndexError):
+                os.kill(dice.choice(etcd.members())["pid"], signal.SIGKILL)
+            time.sleep(dice.choice([0, 0.01, 0.03, 0.1, 0.4]) * dice.random())
+        if dice.random() < 0.5:
+            etcd.cluster.crash()
+            etcd.cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
+        eventually("a write", etcd.write)
+    etcd.assert_nothing_lost()

@@ -1,0 +1,165 @@
+"""`init`, `node` and the operator's commands, with TLS on unless a test says otherwise."""
+
+import json
+import shutil
+import socket
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import TINY, assert_published, assert_undisturbed, eventually, processes_in, tickgrid
+from harness import golden
+from hotspot import steady_fire
+from machines import BASE_PORT, machine_name
+
+
+@pytest.fixture
+def endless(tmp_path):
+    return steady_fire(ticks=1_000_000).write(tmp_path)
+
+
+def assert_right_so_far(cluster, scenario, check=assert_published):
+    last = cluster.gateway.status()["tick"] + 10
+    check(cluster.stream(last), golden.reference(scenario, "--ticks", last + 1))
+
+
+def test_machines_come_up_in_any_order_and_exit_at_the_end(machines, reference):
+    cluster = machines(TINY, 4, tick_ms=5, no_workers=machine_name(0))
+    cluster.start(3, 2)
+    eventually("etcd to wait for its peers", lambda: "waits until" in cluster.said(2))
+    cluster.start(1, 0)
+    assert_undisturbed(cluster.stream(199), reference(TINY))
+    cluster.await_exit()
+    assert not processes_in(cluster.folder)
+
+
+def test_one_machine_joins_and_another_leaves_with_no_rollback(machines, endless):
+    cluster = machines(endless, 4, tick_ms=20)
+    cluster.start(0, 1, 2, 3)
+    cluster.await_workers(4)
+    cluster.start(8, 9)
+    ids = {worker["id"] for worker in cluster.await_workers(6)["workers"]}
+    assert ids == {0, 1000, 2000, 3000, 4000, 5000}
+    cluster.nodes[3].terminate()
+    cluster.await_exit(3)
+    cluster.order("drain", "--machine", machine_name(9))
+    cluster.await_workers(4)
+    assert_right_so_far(cluster, endless, assert_undisturbed)
+
+
+@pytest.mark.parametrize("how", ["stop", "SIGTERM"])
+def test_a_cluster_that_is_stopped_saves_and_resumes(machines, endless, how):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0, no_workers=machine_name(0))
+    cluster.start(0, 1, 2)
+    reached = cluster.await_tick(20)["tick"]
+    if how == "stop":
+        cluster.order("stop")
+    else:
+        for node in cluster.nodes.values():
+            node.terminate()
+    cluster.await_exit()
+    cluster.start(2, 1, 0)
+    assert cluster.await_tick(reached + 50)["saved_tick"] >= reached
+    cluster.await_status("it to run", lambda status: status["state"] == "running")
+    assert_right_so_far(cluster, endless)
+
+
+def test_pause_save_status_and_verify(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(5)
+    tick = int(cluster.order("pause").split()[-1])
+    cluster.await_tick(tick)
+    assert cluster.order("save") == f"saved tick {tick}\n"
+    status = json.loads(cluster.order("status", "--json"))
+    assert (status["tick"], status["saved_tick"]) == (tick, tick)
+    assert f"saved tick  {tick}\n" in cluster.order("status")
+    assert "add up to the published digest" in cluster.order("verify", "--data", *map(cluster.data, range(3)))
+
+    by_url = ["--url", cluster.gateway.url, "--authority", cluster.gateway.ca_file, "--token-file"]
+    assert machine_name(2) in tickgrid("status", *by_url, cluster.credentials / "read.token").stdout
+    assert "403" in tickgrid("resume", *by_url, cluster.credentials / "read.token").stderr
+    assert "certificate" in tickgrid("status", "--url", cluster.gateway.url).stderr
+    assert tickgrid("resume", *by_url, cluster.credentials / "operator.token").returncode == 0
+    cluster.await_tick(tick + 5)
+
+
+def test_secrets_stay_in_their_files_and_strangers_get_nothing(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(5)
+    for offset in (0, 1, 3, 4, 5, 10):
+        with socket.create_connection((machine_name(0), BASE_PORT + offset)) as stranger:
+            stranger.sendall(b"POST /v3/kv/range HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}")
+            try:
+                assert b" 200 " not in stranger.recv(100)
+            except ConnectionResetError:
+                pass
+    assert_right_so_far(cluster, endless, assert_undisturbed)
+
+    secrets = [cluster.credentials / name for name in ("member.key", "read.token", "operator.token")]
+    assert {stat.S_IMODE(secret.stat().st_mode) for secret in secrets} == {0o600}
+    public = [Path(f"/proc/{pid}/{what}") for pid in processes_in(cluster.folder) for what in ("cmdline", "environ")]
+    public += [*cluster.folder.rglob("*.log"), *cluster.folder.rglob("*.json"), cluster.cluster / "cluster.toml"]
+    for secret in secrets:
+        line = max(secret.read_bytes().splitlines(), key=len)
+        assert not [path for path in public if line in path.read_bytes()]
+
+
+def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    cluster.start(0, 1, 2)
+    saved = cluster.await_tick(10, "saved_tick")["saved_tick"]
+    cluster.kill()
+    eventually("all to be gone", lambda: not processes_in(cluster.folder))
+    shutil.rmtree(cluster.data(0))
+    (cluster.folder / "node-0.log").unlink()
+    cluster.start(0, 1)
+    eventually("it to wait", lambda: "waits until" in cluster.said(0))
+    assert not (cluster.data(0) / "etcd" / "member").exists()
+    cluster.start(2)
+    eventually("it to rejoin", lambda: "votes again" in cluster.said(0))
+    assert cluster.await_tick(saved + 20, "saved_tick")["generation"] > 1
+    assert_right_so_far(cluster, endless)
+
+
+def test_an_etcd_that_is_already_there(machines, reference, tmp_path):
+    client, peer = (f"{machine_name(20)}:{BASE_PORT + offset}" for offset in (0, 1))
+    words = [f"--{kind}-client-urls=http://{client}" for kind in ("listen", "advertise")]
+    words += [f"--listen-peer-urls=http://{peer}", f"--data-dir={tmp_path}/etcd"]
+    with subprocess.Popen(["etcd", *words], stderr=subprocess.DEVNULL) as etcd:
+        try:
+            cluster = machines(TINY, 3, tick_ms=0, external_etcd=client, insecure=True)
+            cluster.start(0, 1, 2, stay=True)
+            assert_undisturbed(cluster.stream(199), reference(TINY))
+            assert not list(cluster.folder.glob("data-*/etcd"))
+        finally:
+            etcd.kill()
+
+
+def test_refusals(machines, tmp_path):
+    def assert_refused(word, *command):
+        result = tickgrid(*command)
+        assert result.returncode == 2 and word in result.stderr, result.stderr
+
+    init = ["init", TINY, "--dir", tmp_path / "refused", "--machines"]
+    assert_refused("at least 3", *init, "a,b")
+    assert_refused("twice", *init, "a,b,a")
+    assert_refused("3 or 5", *init, "n[1-4]", "--etcd", "n[1-2]")
+    assert_refused("not on loopback", *init, "a,b,c", "--external-etcd", "etcd.example:2379")
+    assert not (tmp_path / "refused").exists()
+    assert_refused("--insecure", "worker", TINY, "--id=0", "--coordinators=127.0.0.1:1", "--listen=0.0.0.0:0")
+    assert_refused("--insecure", "up", TINY, "--workers=1", "--dir", tmp_path / "open", "--listen=0.0.0.0:0")
+
+    cluster = machines(TINY, 3)
+    assert_refused("already there", "init", TINY, "--dir", cluster.cluster, "--machines", "a,b,c")
+    node = ["node", cluster.cluster, "--data", cluster.data(0), "--name"]
+    with socket.create_server((machine_name(0), BASE_PORT + 3)):
+        assert_refused(f"{BASE_PORT + 3}", *node, machine_name(0))
+    cluster.start(0)
+    eventually("it to start", lambda: "is machine 0" in cluster.said(0))
+    cluster.kill()
+    assert_refused("belongs to", *node, machine_name(1))
+    (cluster.credentials / "member.key").unlink()
+    assert_refused("member.key", *node, machine_name(0))

@@ -1,0 +1,66 @@
+#include "cli/cluster_file.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tickgrid {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+ClusterFile example() {
+  return {.name = "example",
+          .base_port = 9000,
+          .machines = {"a", "b", "fd00::1", "10.0.0.4"},
+          .coordinators = {"b", "fd00::1"},
+          .gateways = {"a"},
+          .no_workers = {"a"},
+          .external_etcd = {"etcd.example:2379"},
+          .external_etcd_credentials = "odd \"folder\"",
+          .workers_per_machine = 7,
+          .worker_memory_bytes = 300 * MiB,
+          .run = {.ticks = 12, .tick_ms = 2.5, .cutover = CutoverMode::pause, .balance = false}};
+}
+
+TEST(ClusterFile, ReadsWhatItWrites) {
+  const ClusterFile read = ClusterFile::parse("/etc/tickgrid/cluster.toml", example().text());
+  EXPECT_EQ(read.text(), example().text());
+  EXPECT_EQ(read.run.arguments(), example().run.arguments());
+  EXPECT_THAT(read.addresses(read.coordinators, Port::coordinator), ElementsAre("b:9002", "[fd00::1]:9002"));
+  EXPECT_EQ(read.etcd_credentials(), "/etc/tickgrid/odd \"folder\"");
+}
+
+TEST(ClusterFile, NamesTheKeyOfAMistake) {
+  const auto expect_refused = [](const std::string& good, const std::string& bad, const char* key) {
+    std::string text = example().text();
+    text.replace(text.find(good), good.size(), bad);
+    EXPECT_THAT([&] { ClusterFile::parse("cluster.toml", text); },
+                ThrowsMessage<UserError>(AllOf(HasSubstr("cluster.toml"), HasSubstr(key))));
+  };
+  expect_refused("gateways = [\"a\"]", "gateways = [\"z\"]", "machines.gateways[0]");
+  expect_refused("no_store = []", "no_store = [\"a\", \"b\"]", "machines.all");
+  expect_refused("etcd = []", "etcd = [\"a\"]", "machines.etcd");
+  expect_refused("300MiB", "3MiB", "run.worker_memory");
+  expect_refused("ticks = 12", "tics = 12", "run.tics");
+  expect_refused("etcd.example:2379", "http://etcd.example:2379", "external_etcd.endpoints[0]");
+}
+
+TEST(Names, ExpandAsSlurmWritesThem) {
+  EXPECT_THAT(expand_names({"head,n[08-10,3].fire", "10.0.0.[9-10]"}),
+              ElementsAre("head", "n08.fire", "n09.fire", "n10.fire", "n3.fire", "10.0.0.9", "10.0.0.10"));
+  EXPECT_THROW(expand_names({"n[0-999999999]"}), UserError);
+}
+
+TEST(WorkerMemory, HasUnitsAndALeast) {
+  EXPECT_EQ(parse_worker_memory("256MiB"), 256 * MiB);
+  EXPECT_EQ(parse_worker_memory("1.5 GiB"), 1536 * MiB);
+  EXPECT_EQ(parse_worker_memory("100MB"), 100'000'000);
+  for (const char* bad : {"", "MiB", "-1GiB", "nan", "inf", "1e30GiB", "256", "256 furlongs"}) {
+    EXPECT_THROW(parse_worker_memory(bad), UserError) << bad;
+  }
+}
+
+}  // namespace
+}  // namespace tickgrid
