@@ -1,12 +1,13 @@
 #include "base/document.hpp"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <boost/json.hpp>
 #include <map>
 #include <set>
 #include <sstream>
+
+#include "base/toml.hpp"
 
 namespace tickgrid {
 

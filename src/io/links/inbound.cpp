@@ -2,32 +2,34 @@
 
 #include <boost/asio/post.hpp>
 
+#include "base/hash.hpp"
+
 namespace tickgrid {
 namespace {
 
 constexpr std::size_t kMostStrangers = 4096;
-/// Strangers get one part in this many of the thread, after a first burst. Those who prove to be members go free.
-constexpr int kStrangersShare = 10;
-constexpr Duration kStrangersBurst = 1s;
 
-std::string remote_address(const Tcp::socket& socket) {
+/// No step of a greeting takes long. If one seems to, the process was not running meanwhile.
+Duration time_spent_since(Instant began) { return std::min<Duration>(clock_now() - began, 2ms); }
+
+HostAndPort remote_end(const Tcp::socket& socket) {
   ErrorCode gone;
   const Tcp::endpoint endpoint = socket.remote_endpoint(gone);
-  return join_address({endpoint.address().to_string(), endpoint.port()});
+  return {endpoint.address().to_string(), endpoint.port()};
 }
 
 }  // namespace
 
 /// Handlers hold it weakly, so that erasing it from its list closes it.
 struct Inbound::Connection {
-  explicit Connection(Tcp::socket accepted)
-      : socket(std::move(accepted)), delay(socket.get_executor()), peer(remote_address(socket)) {}
+  explicit Connection(Tcp::socket accepted) : socket(std::move(accepted)), delay(socket.get_executor()) {}
 
   Tcp::socket socket;
   asio::steady_timer delay;
   std::unique_ptr<Channel> channel;
   Connections::iterator place;
   Instant accepted_at = clock_now();
+  std::size_t host = 0;
   Duration charged{};
   HelloReader hello;
 
@@ -40,7 +42,7 @@ struct Inbound::Connection {
 Inbound::Inbound(LinkCommon& common, Listener& listener) : common_(common) {
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
-    return strangers_paid_until_ - clock_now();
+    return all_strangers_.ready_at() - clock_now();
   });
 }
 
@@ -49,11 +51,21 @@ void Inbound::turn_away_late_strangers(Instant now) {
 }
 
 void Inbound::accept(Tcp::socket socket) {
+  const Instant began = clock_now();
+  const HostAndPort remote = remote_end(socket);
+  const std::size_t host = hash_text(remote.host) % strangers_by_host_.size();
+  if (began < strangers_by_host_[host].ready_at()) {
+    socket = Tcp::socket(common_.context);
+    return all_strangers_.spend(began, time_spent_since(began));
+  }
   if (strangers_.size() == kMostStrangers) strangers_.pop_front();
   tune_accepted(socket);
   Connection& stranger = *strangers_.emplace_back(std::make_shared<Connection>(std::move(socket)));
   stranger.place = std::prev(strangers_.end());
+  stranger.peer = join_address(remote);
+  stranger.host = host;
   stranger.channel = common_.make_channel(stranger.socket, Channel::End::listener);
+  charge(stranger, began);
   serve(stranger);
 }
 
@@ -62,8 +74,10 @@ void Inbound::serve(Connection& connection) {
     if (const auto alive = weak.lock()) serve(*alive);
   };
   const Instant began = clock_now();
-  if (!connection.member && began < strangers_paid_until_) {
-    connection.delay.expires_at(strangers_paid_until_ + (began - connection.accepted_at));
+  const Instant ready_at = all_strangers_.ready_at();
+  if (!connection.member && began < ready_at) {
+    // The longer it has waited the longer it waits, so that a crowd does not wake together again and again.
+    connection.delay.expires_at(ready_at + (began - connection.accepted_at));
     return connection.delay.async_wait(again);
   }
   try {
@@ -80,10 +94,10 @@ void Inbound::serve(Connection& connection) {
 }
 
 void Inbound::charge(Connection& stranger, Instant since) {
-  const Instant now = clock_now();
-  const Duration price = (now - since) * kStrangersShare;
-  strangers_paid_until_ = std::max(strangers_paid_until_, now - kStrangersBurst * kStrangersShare) + price;
-  stranger.charged += price;
+  const Duration spent = time_spent_since(since);
+  all_strangers_.spend(since, spent);
+  strangers_by_host_[stranger.host].spend(since, spent);
+  stranger.charged += spent;
 }
 
 /// Whether there may be more to read.
@@ -110,7 +124,8 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
   stranger.member = true;
   stranger.lane = theirs.lane;
   members_.splice(members_.end(), strangers_, stranger.place);
-  strangers_paid_until_ -= stranger.charged;
+  all_strangers_.refund(stranger.charged);
+  strangers_by_host_[stranger.host].refund(stranger.charged);
 }
 
 /// Whether there may be more to read.

@@ -3,6 +3,7 @@
 #include <list>
 #include <memory>
 
+#include "io/links/allowance.hpp"
 #include "io/links/common.hpp"
 
 namespace tickgrid {
@@ -34,8 +35,10 @@ class Inbound {
   LinkCommon& common_;
   Connections strangers_;  ///< oldest first
   Connections members_;
-  /// Time spent on strangers pushes this ahead, and they are not served until the clock has caught up with it.
-  Instant strangers_paid_until_;
+  /// Those who prove to be members go free. Beyond the first allowance strangers wait, and beyond their host's they are
+  /// hung up on. Hosts are hashed, which bounds the table.
+  Allowance<5, 2000> all_strangers_;
+  std::array<Allowance<20, 1000>, 256> strangers_by_host_;
   /// For what follows the message being read. Short, because the start of the next body is copied out of it.
   std::array<std::byte, 16 * KiB> overflow_;
 };
