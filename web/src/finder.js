@@ -1,4 +1,5 @@
 // Finds the active cells on a map two billion cells wide, by asking for ever finer maxima.
+import { byId } from "./dom.js";
 import { getCells } from "./gateway.js";
 import { extentOf, worldOf } from "./grid.js";
 
@@ -56,7 +57,7 @@ export function createFinder(map, model) {
     const least = model.place ? Math.min(model.place.width, model.place.height) / 2 : SMALLEST_VIEW_CELLS;
     const margin = Math.max(side / 5, (least - side) / 2);
     const extent = extentOf(sight).map((edge, index) => edge + (index < 2 ? -margin : margin));
-    map.getView().fit(extent, { duration: animated ? 400 : 0 });
+    map.getView().fit(extent, { duration: animated ? 400 : 0, padding: [0, 0, 0, byId("layers").offsetWidth / 2] });
     return true;
   };
 }

@@ -23,7 +23,7 @@ export function createMap(model) {
   const projection = new Projection({
     code: "cells",
     metersPerUnit: model.place?.cell_m ?? 1,
-    getPointResolution: (resolution) => resolution * (model.place?.cell_m ?? 1),
+    getPointResolution: (cells) => cells,
   });
   const view = new View({
     projection,

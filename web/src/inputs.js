@@ -78,5 +78,5 @@ export function offerInputs(map, model) {
   turnVane();
   document.addEventListener("keydown", ({ key }) => key === "Escape" && choose(null));
   choose(null);
-  return () => kinds.some((kind) => pens[kind]?.getActive());
+  return () => kinds.some((kind) => isPressed(byId(kind)));
 }

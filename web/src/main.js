@@ -14,10 +14,14 @@ import { showOwners } from "./owners.js";
 import { showPanel, showUnreachable } from "./panel.js";
 import { showProbe } from "./probe.js";
 
+/** Dusk, so that what is drawn on top stands out. */
+const BACKDROP_FILTER = "saturate(0.7) contrast(1.25) brightness(0.56)";
 const SEARCH_EVERY_MS = 2000;
 
 async function showBackdrop(map, { cells_per_pixel: step }) {
-  const image = await insist(async () => createImageBitmap(await (await request("v1/backdrop.png")).blob()));
+  const bright = await insist(async () => createImageBitmap(await (await request("v1/backdrop.png")).blob()));
+  const image = new OffscreenCanvas(bright.width, bright.height);
+  Object.assign(image.getContext("2d"), { filter: BACKDROP_FILTER }).drawImage(bright, 0, 0);
   const layer = canvasLayer((context, viewport) => drawOnGrid(context, viewport, image, { x: 0, y: 0, step }));
   map.getLayers().insertAt(0, layer);
 }

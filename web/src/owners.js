@@ -1,5 +1,6 @@
 // Who owns what in the frame's epoch, and the ranges that are changing hands.
 import { byId, isPressed, press } from "./dom.js";
+import { patchAt } from "./frames.js";
 import { getJson } from "./gateway.js";
 import { MAP_SIDE, canvasLayer, canvasOf, worldOf } from "./grid.js";
 
@@ -7,7 +8,7 @@ const TILE_SIDE = 64;
 const MOVE_SHOWN_TICKS = 10;
 const LEAST_LABELLED_PIXELS = 28;
 const NOBODY = -1;
-const OPACITY = { land: 20, hatching: 170, border: 170 };
+const OPACITY = { land: 14, hatching: 170, border: 130 };
 const HATCHING = { every: 9, width: 2 };
 
 /** A tile's key, which unlike a cell's fits a Number. */
@@ -63,19 +64,24 @@ function survey(ranges, moved, viewport, world) {
   return { owners, isMoved, labels };
 }
 
-function draw(context, { columns, rows }, { owners, isMoved, labels }) {
+/** Empty land changes hands for nothing, so only the frame's active patches are hatched. */
+function draw(context, viewport, frame, { owners, isMoved, labels }) {
+  const { columns, rows, resolution } = viewport;
+  const isActive = new Uint8Array(frame.across * frame.down);
+  for (const patch of frame.patches) isActive[patch] = 1;
+  const isHatched = (column, row) =>
+    (column + row) % HATCHING.every < HATCHING.width &&
+    isActive[patchAt(frame, viewport.x + column * resolution, viewport.y + row * resolution)];
   const pixels = new Uint32Array(owners.length);
   let [last, colour] = [NOBODY, 0];
   for (let at = 0; at < owners.length; at++) {
     const owner = owners[at];
     if (owner === NOBODY) continue;
     if (owner !== last) [last, colour] = [owner, channelsOf(owner).reduceRight((bgr, channel) => (bgr << 8) | channel)];
-    const isHatched = isMoved[at] && ((at % columns) + Math.floor(at / columns)) % HATCHING.every < HATCHING.width;
+    const opacity = isMoved[at] && isHatched(at % columns, Math.floor(at / columns)) ? OPACITY.hatching : OPACITY.land;
     const isBorder =
       (at % columns > 0 && owners[at - 1] !== owner) || (at >= columns && owners[at - columns] !== owner);
-    pixels[at] = isBorder
-      ? 0xffffff | (OPACITY.border << 24)
-      : colour | ((isHatched ? OPACITY.hatching : OPACITY.land) << 24);
+    pixels[at] = isBorder ? 0xffffff | (OPACITY.border << 24) : colour | (opacity << 24);
   }
   context.drawImage(canvasOf(new Uint8ClampedArray(pixels.buffer), columns, rows), 0, 0);
   Object.assign(context, { font: "600 12px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
@@ -89,13 +95,14 @@ function draw(context, { columns, rows }, { owners, isMoved, labels }) {
 
 /** Returns the function to call with each frame. */
 export function showOwners(map, model, run) {
-  let [epoch, tick, ranges] = [0, 0, []];
+  let frame, ranges;
   const isShown = (move) =>
-    move.state !== "voided" && move.first_tick <= tick && tick < move.last_tick + MOVE_SHOWN_TICKS;
+    move.state !== "voided" && move.first_tick <= frame.tick && frame.tick < move.last_tick + MOVE_SHOWN_TICKS;
   const layer = canvasLayer((context, viewport) => {
+    if (!frame) return;
     const moved = run.moves.filter(isShown).flatMap((move) => move.ranges);
     const keyed = moved.map(({ from, end }) => ({ from: tileKey(from), end: tileKey(end) }));
-    draw(context, viewport, survey(ranges, keyed, viewport, worldOf(model)));
+    draw(context, viewport, frame, survey(ranges, keyed, viewport, worldOf(model)));
   });
   map.addLayer(layer);
   const button = byId("owners");
@@ -103,12 +110,12 @@ export function showOwners(map, model, run) {
     press(button, !isPressed(button));
     layer.setVisible(isPressed(button));
   };
-  return async (frame) => {
-    if (frame.epoch !== epoch) {
-      const rows = (await getJson(`v1/table?epoch=${frame.epoch}`)).ranges;
+  return async (next) => {
+    if (next.epoch !== frame?.epoch) {
+      const rows = (await getJson(`v1/table?epoch=${next.epoch}`)).ranges;
       const starts = [...rows.map(({ from }) => tileKey(from)), Infinity];
       ranges = rows.map(({ worker }, index) => ({ worker, from: starts[index], end: starts[index + 1] }));
     }
-    ({ epoch, tick } = frame);
+    frame = next;
   };
 }

@@ -55,7 +55,13 @@ function showMoves(moves) {
     return element("tr", { className: move.state }, ...cells.map((cell) => element("td", {}, ...cell)));
   };
   const head = element("tr", {}, ...["tick", "workers", "why", "size", "took"].map((name) => element("th", {}, name)));
-  byId("moves").replaceChildren(head, ...moves.slice(0, MOVES_LISTED).map(rowOf));
+  byId("moves").replaceChildren(
+    head,
+    ...moves
+      .filter(({ state }) => state !== "sealed")
+      .slice(0, MOVES_LISTED)
+      .map(rowOf),
+  );
 }
 
 function operate(command, describe) {

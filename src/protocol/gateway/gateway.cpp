@@ -66,6 +66,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
     status_ = std::move(feed.status);
+    if (status_.at_rest) timings_.note_rest();
     last_fed_ = now;
     out_of_touch_ = false;
   } else if (feed.position.index > state_.position().index) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace tickgrid::gateway {
 namespace {
 
@@ -75,7 +77,7 @@ std::optional<std::string> Timings::add(Instant now, Published published, Durati
   const TickRecord& record = published.record;
   const auto before = latest();
   if (before && std::pair(record.generation, record.tick) <= std::pair(before->generation, before->tick)) return {};
-  if (before && before->generation != record.generation) recent_.clear();
+  if (std::exchange(rested_, false) || (before && before->generation != record.generation)) recent_.clear();
   const Duration gap = recent_.empty() ? 0ms : now - before->arrived;
   recent_.push_back(std::make_shared<const TickTiming>(
       TickTiming{record.generation, record.tick, now, gap, published.lateness, std::move(published.workers)}));

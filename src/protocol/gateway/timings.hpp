@@ -33,6 +33,9 @@ class Timings {
   /// Returns the explanation, if the tick was slow.
   std::optional<std::string> add(Instant now, Published published, Duration period);
 
+  /// The run is at rest, so the next tick is not slow however long it takes to come.
+  void note_rest() { rested_ = true; }
+
   /// Nothing before the first tick.
   std::shared_ptr<const TickTiming> latest() const { return recent_.empty() ? nullptr : recent_.back(); }
   /// Some ticks on either side of `tick`, or none if it is forgotten.
@@ -45,6 +48,7 @@ class Timings {
   std::deque<SlowTick> slow_;
   u64 slow_count_ = 0;
   Duration usual_gap_{};
+  bool rested_ = false;
 };
 
 }  // namespace tickgrid::gateway

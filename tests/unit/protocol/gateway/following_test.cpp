@@ -101,6 +101,26 @@ TEST_F(GatewayFollows, ConsecutiveSlicesAreOneMove) {
   EXPECT_EQ(std::pair(moves[1].bytes, moves[1].took), std::pair(u64{150}, Duration(3ms)));
 }
 
+TEST_F(GatewayFollows, ASlowTickIsBlamedOnWhoeverWasAwaitedButAPauseOnNobody) {
+  const auto publish_after = [&](Duration gap, Tick tick, WorkerTick last) {
+    wait(gap);
+    hear(Published{term, record(tick), last.finished, {{.worker = kWest, .busy = 450ms, .finished = 10ms}, last}});
+  };
+  publish_after(100ms, 0, {.worker = kEast});
+  publish_after(500ms, 1,
+                {.worker = kEast,
+                 .began = 390ms,
+                 .finished = 400ms,
+                 .waited_for = WorkerTick::Wait::neighbour,
+                 .neighbour = kWest});
+  EXPECT_THAT(gateway.timings().slow_ticks().at(0).why,
+              testing::HasSubstr("waiting for worker 1's messages of tick 0"));
+  status.at_rest = true;
+  feed();
+  publish_after(2s, 2, {.worker = kEast});
+  EXPECT_EQ(gateway.timings().slow_count(), 1U);
+}
+
 TEST_F(GatewayFollows, AnInputIsRepeatedUnderOneKeyAndAcknowledgedOnceItIsInTheLog) {
   ask(Command::AddInput{"", "{}"});
   wait(1s);
