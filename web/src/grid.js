@@ -28,6 +28,7 @@ export function createMap(model) {
   const view = new View({
     projection,
     enableRotation: false,
+    ...(model.place && { extent: extentOf(world), showFullExtent: true }),
     minResolution: 1 / 48,
     maxResolution: Math.max(world.width, world.height) / 300,
   });
