@@ -72,6 +72,8 @@ struct Report {
   WorkerId sender{};
   Tally tally;
   Coverage coverage;
+  /// Of the tiles that the tick began with. It does for shipped and loaded tiles what the ledger does for messages.
+  u64 inherited_digest = 0;
   u64 cross_worker = 0;
   u64 moved_bytes = 0;
   std::vector<WorkerTick> workers;

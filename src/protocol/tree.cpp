@@ -48,6 +48,7 @@ void ReportSum::add(Report report) {
   sum_.tally += report.tally;
   sum_.coverage.keys += report.coverage.keys;
   sum_.coverage.hash += report.coverage.hash;
+  sum_.inherited_digest += report.inherited_digest;
   sum_.cross_worker += report.cross_worker;
   sum_.moved_bytes += report.moved_bytes;
   std::ranges::move(report.workers, std::back_inserter(sum_.workers));

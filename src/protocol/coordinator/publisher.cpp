@@ -51,6 +51,7 @@ void Publisher::check(const Report& sum) const {
     refuse(fmt::format("the {} messages applied are not the {} that were sent", sum.tally.applied.count,
                        tally_.sent.count));
   }
+  if (sum.inherited_digest != tally_.digest) refuse("it did not begin with the tiles that the tick before ended with");
   const std::optional<u64> original = context_.state().original(sum.tick);
   if (original && *original != fingerprint(sum.tally))
     refuse("its replay differs from the original; is the model deterministic?");

@@ -178,6 +178,7 @@ void Stint::begin_tick(Instant now, Instant due) {
   timing_origin_ = due;
   timing_.began = now - due;
   departures_.begin(tick_);
+  inherited_digest_ = shard_.tiles().sum().digest;
   shard_.begin({tick_, neighbours_.owned, neighbours_.owned_next, room_.most_tile_bytes()});
   phase_ = Stepping{};
 }
@@ -216,6 +217,7 @@ void Stint::finish_tick(const TickOutcome& outcome) {
                  .sender = context_.id(),
                  .tally = outcome.tally,
                  .coverage = coverage_of(neighbours_.owned),
+                 .inherited_digest = inherited_digest_,
                  .cross_worker = counts.cross_worker,
                  .moved_bytes = counts.moved_bytes,
                  .workers = {std::exchange(timing_, {})}});

@@ -76,6 +76,7 @@ class Stint {
   Tick tick_;
   std::variant<Loading, Resting, Stepping, Gathering, Overflowed, Retired> phase_ = Gathering{};
   std::optional<Tick> whole_tick_;
+  u64 inherited_digest_ = 0;
   bool news_ = false;
 
   Shard shard_;
