@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
-ROUTER_ADDRESS = "10.77.0.1"
+ROUTER_ADDRESS = "10.213.0.1"
 # A link passes two of the kernel's largest packets at once, and queues about as much as a switch would.
 BUCKET = "burst 128kb latency 20ms"
 
@@ -23,7 +23,7 @@ def shell(script, prefix=()):
 
 class Machine:
     def __init__(self, number, link_mbit):
-        self.address = f"10.77.{1 + number // 250}.{1 + number % 250}"
+        self.address = f"10.213.{1 + number // 250}.{1 + number % 250}"
         # The namespace lasts as long as this process, which ends when its input is closed.
         self._holder = subprocess.Popen(
             ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
