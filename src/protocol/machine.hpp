@@ -16,9 +16,6 @@ using namespace std::chrono_literals;
 
 inline constexpr Duration kBeatEvery = 250ms;
 
-/// Each lane to a peer is a link of its own, so that small urgent messages never queue behind large ones.
-enum class Lane : u8 { control, tick, bulk };
-
 // ---- Effects ----
 
 struct Send {

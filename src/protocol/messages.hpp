@@ -12,6 +12,9 @@
 
 namespace tickgrid {
 
+/// Each lane to a peer is a link of its own, so that small urgent messages never queue behind large ones.
+enum class Lane : u8 { control, tick, bulk };
+
 // ---- Worker to worker ----
 
 /// Part of what one worker sends another in one tick: messages, and tiles that change owner.
@@ -77,6 +80,22 @@ struct Report {
   u64 cross_worker = 0;
   u64 moved_bytes = 0;
   std::vector<WorkerTick> workers;
+};
+
+/// A tick's frames are overdue, so the sender is asked for those from `sequence` on, by way of a third machine.
+struct Plea {
+  Generation generation{};
+  Tick tick = 0;
+  WorkerId receiver{};
+  u32 sequence = 0;
+  Address relay;
+};
+
+/// For any worker to pass on. A link between two machines can stall for a second while their other links are well.
+struct Detour {
+  Address to;
+  Lane lane = Lane::tick;
+  std::variant<Frame, Plea, Report> message;
 };
 
 // ---- Worker and coordinator ----
@@ -327,6 +346,6 @@ struct QueryPart {
 
 using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,
                              StoreBeat, Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat,
-                             Feed, Published, Command, CommandReply, Query, QueryPart>;
+                             Feed, Published, Command, CommandReply, Query, QueryPart, Plea, Detour>;
 
 }  // namespace tickgrid

@@ -14,6 +14,7 @@ class Metronome {
 
   bool running() const { return period_ > Duration{}; }
   LogIndex id() const { return id_; }
+  Duration period() const { return period_; }
   Instant due(Tick tick) const { return origin_ + tick * period_; }
   std::optional<Pace> pace(Instant now) const;
 

@@ -19,13 +19,16 @@ std::vector<const Member*> heads_of(std::span<const Member> below) {
 std::vector<const Member*> top_of_tree(const Roster& roster) { return heads_of(roster); }
 
 TreePlace place_in_tree(const Roster& roster, const Member& member) {
+  const std::vector<const Member*> heads = heads_of(roster);
+  const std::size_t branch = (&member - roster.data()) / branch_size(roster);
+  const Member* opposite = heads.size() > 1 ? heads[(branch + heads.size() / 2) % heads.size()] : nullptr;
   const Member* parent = nullptr;
   for (std::span<const Member> below = roster;;) {
     const std::size_t size = branch_size(below);
     const std::size_t start = (&member - below.data()) / size * size;
     const Member* head = &below[start];
     below = below.subspan(start + 1, std::min(size, below.size() - start) - 1);
-    if (head == &member) return {parent, heads_of(below)};
+    if (head == &member) return {parent, heads_of(below), opposite};
     parent = head;
   }
 }

@@ -11,6 +11,8 @@ inline constexpr std::size_t kTreeFanOut = 48;
 struct TreePlace {
   const Member* parent = nullptr;  ///< null: the leader
   std::vector<const Member*> children;
+  /// The head of a top branch far from its own, and so on another machine: a second way up, and for a head, down.
+  const Member* opposite = nullptr;
 };
 
 /// The leader's children.

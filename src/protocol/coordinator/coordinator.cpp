@@ -41,6 +41,7 @@ class Coordinator final : public Machine {
   /// Returns false for a message that should be ignored.
   bool call_roll(const Received& received) {
     if (const auto* worker = std::get_if<WorkerBeat>(&received.message)) return roll_.hear(*worker);
+    if (const auto* report = std::get_if<Report>(&received.message)) roll_.hear(*report);
     if (const auto* store = std::get_if<StoreBeat>(&received.message)) roll_.hear(*store);
     if (const auto* gateway = std::get_if<GatewayBeat>(&received.message)) roll_.hear(received.from, *gateway);
     return true;

@@ -34,7 +34,7 @@ Leader::Leader(LeaderContext context, Instant now)
   for (const auto& [address, heard] : roll.gateways()) herald_.hear(address, heard.beat);
   for (const auto& [id, heard] : roll.workers()) {
     cross_check(heard.beat.position);
-    if (heard.beat.pace) publisher_.adopt(heard.at, *heard.beat.pace);
+    if (heard.beat.pace) publisher_.adopt(heard.beat_at, *heard.beat.pace);
   }
   if (!doubt_) herald_.introduce(now);
 }

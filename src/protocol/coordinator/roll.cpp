@@ -51,6 +51,13 @@ bool Roll::hear(const WorkerBeat& beat) {
   return true;
 }
 
+void Roll::hear(const Report& report) {
+  for (const WorkerTick& timing : report.workers) {
+    const auto known = workers_.find(timing.worker);
+    if (known != workers_.end() && known->second.beat.generation == report.generation) known->second.at = now_;
+  }
+}
+
 const WorkerBeat* Roll::beat_of(const Member& member) const {
   const auto known = workers_.find(member.id);
   return known != workers_.end() && known->second.beat.member.incarnation == member.incarnation ? &known->second.beat

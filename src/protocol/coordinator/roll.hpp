@@ -16,7 +16,9 @@ class Roll {
   template <class Beat>
   struct Heard {
     Beat beat;
-    Instant at;
+    Instant beat_at;
+    /// Its last sign of life, of any kind.
+    Instant at = beat_at;
   };
 
   /// Call before anything else at each event. Time in which this process was itself frozen is nobody's silence.
@@ -24,6 +26,8 @@ class Roll {
 
   /// Returns false for a beat from a process that another with its id has replaced.
   bool hear(const WorkerBeat& beat);
+  /// A worker whose report arrives is alive, even if its own link is stalled.
+  void hear(const Report& report);
   void hear(const StoreBeat& beat) { stores_[beat.location.id] = {beat, now_}; }
   void hear(const Address& from, const GatewayBeat& beat) { gateways_[from] = {beat, now_}; }
 

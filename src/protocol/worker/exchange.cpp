@@ -3,6 +3,14 @@
 #include "partition/neighbours.hpp"
 
 namespace tickgrid {
+namespace {
+
+/// Frames that left more recently than this are probably just on their way.
+constexpr Duration kOverdueAfter = 20ms;
+constexpr u64 kDetourShare = 8;
+constexpr u64 kMostDetourBytes = 16 * MiB;
+
+}  // namespace
 
 void Neighbours::find(const WorkerContext& context, Tick tick) {
   const Layout& now = context.schedule.layout_at(tick);
@@ -38,6 +46,14 @@ std::vector<WorkerId> Arrivals::missing(const Neighbours& neighbours) const {
     });
   }
   return senders;
+}
+
+u32 Arrivals::first_missing_from(WorkerId sender) const {
+  const auto tick = ticks_.find(awaited_tick_);
+  if (tick == ticks_.end() || !tick->second.contains(sender)) return 0;
+  u32 sequence = 0;
+  while (tick->second.at(sender).frames.contains(sequence)) ++sequence;
+  return sequence;
 }
 
 std::vector<Bytes> Arrivals::take(const Neighbours& neighbours) {
@@ -84,6 +100,7 @@ void Departures::carry(Sack sack) {
 Departures::Counts Departures::finish() {
   for (const WorkerId receiver : neighbours_.receivers) send(receiver, {.last = true});
   finished_tick_ = tick_;
+  finished_at_ = context_.options.stopwatch();
   note_deliveries();
   return counts_;
 }
@@ -99,6 +116,7 @@ void Departures::send(WorkerId to, Frame frame) {
   Sent& sent = kept_[{to, tick_}];
   sent.to = member->address;
   sent.frames.push_back(frame);
+  detour_bytes_ = std::min(detour_bytes_ + frame.parcels.size() / kDetourShare, kMostDetourBytes);
   effects_.send(sent.to, Lane::tick, std::move(frame));
 }
 
@@ -108,6 +126,20 @@ void Departures::resend_to(const Address& peer) {
     effects_.debug("frames_resent", peer);
     for (const Frame& frame : sent.frames) effects_.send(peer, Lane::tick, frame);
   }
+}
+
+void Departures::handle(const Plea& plea) {
+  const auto sent = kept_.find({plea.receiver, plea.tick});
+  if (sent == kept_.end() || plea.tick > finished_tick_) return;
+  if (plea.tick == finished_tick_ && context_.options.stopwatch() - finished_at_ < kOverdueAfter) return;
+  for (Frame frame : sent->second.frames) {
+    if (frame.sequence < plea.sequence) continue;
+    if (frame.parcels.size() > detour_bytes_) return;
+    detour_bytes_ -= frame.parcels.size();
+    frame.ships_tiles = false;  // its receipt would time the wrong link
+    effects_.send(plea.relay, Lane::tick, Detour{sent->second.to, Lane::tick, std::move(frame)});
+  }
+  effects_.debug("frames_detoured", sent->second.to);
 }
 
 void Departures::heard_from(WorkerId worker, Tick tick) {

@@ -34,6 +34,8 @@ class Arrivals {
   std::vector<WorkerId> missing(const Neighbours& neighbours) const;
   /// The parcels of the awaited tick, once none is missing. Throws a Violation for a frame that was wrongly addressed.
   std::vector<Bytes> take(const Neighbours& neighbours);
+  /// The first of the sender's frames for the awaited tick that is not here.
+  u32 first_missing_from(WorkerId sender) const;
   WorkerId last_sender() const { return last_sender_; }
 
  private:
@@ -68,6 +70,7 @@ class Departures final : public Carrier {
   Counts finish();
 
   void resend_to(const Address& peer);
+  void handle(const Plea& plea);
   /// A frame of `tick` from a worker proves that it has all those of the ticks before.
   void heard_from(WorkerId worker, Tick tick);
   void forget_through(Tick tick);
@@ -97,6 +100,9 @@ class Departures final : public Carrier {
 
   Tick tick_ = kNoTick;
   Tick finished_tick_ = kNoTick;
+  Instant finished_at_;
+  /// Detours may add only a share to what is sent anyway, or a link that is merely slow would get slower.
+  u64 detour_bytes_ = 0;
   Counts counts_;
   std::map<WorkerId, u32> sequences_;
   std::map<std::pair<WorkerId, Tick>, Sent> kept_;

@@ -12,12 +12,18 @@ void Reporter::add(Report report) {
   const TreePlace place = place_at(tick);
   if (!node.reports.has_all(place.children)) return;
   node.sent = true;
-  send(node, address_of(place.parent));
+  const Address& parent = address_of(place.parent);
+  effects_.send(parent, Lane::control, sum_of(node));
+  // A report is small, so it goes both ways at once rather than waiting to see whether the first has stalled.
+  const bool next_door = place.parent != nullptr && place.parent->machine == context_.options.self.machine;
+  if (context_.paced && place.opposite != nullptr && !next_door) {
+    effects_.send(place.opposite->address, Lane::control, Detour{parent, Lane::control, sum_of(node)});
+  }
 }
 
 void Reporter::resend_to(const Address& peer) {
   for (const auto& [tick, node] : ticks_) {
-    if (node.sent && address_of(place_at(tick).parent) == peer) send(node, peer);
+    if (node.sent && address_of(place_at(tick).parent) == peer) effects_.send(peer, Lane::control, sum_of(node));
   }
 }
 
@@ -28,10 +34,10 @@ TreePlace Reporter::place_at(Tick tick) const {
   return place_in_tree(*layout.roster, *context_.member_in(layout));
 }
 
-void Reporter::send(const Node& node, const Address& to) {
+Report Reporter::sum_of(const Node& node) const {
   Report sum = node.reports.sum();
   sum.sender = context_.id();
-  effects_.send(to, Lane::control, std::move(sum));
+  return sum;
 }
 
 }  // namespace tickgrid

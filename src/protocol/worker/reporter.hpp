@@ -25,8 +25,10 @@ class Reporter {
   };
 
   TreePlace place_at(Tick tick) const;
-  const Address& address_of(const Member* parent) const { return parent != nullptr ? parent->address : context_.leader; }
-  void send(const Node& node, const Address& to);
+  const Address& address_of(const Member* parent) const {
+    return parent != nullptr ? parent->address : context_.leader;
+  }
+  Report sum_of(const Node& node) const;
 
   const WorkerContext& context_;
   Effects& effects_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace tickgrid {
 namespace {
 
@@ -12,6 +14,13 @@ constexpr Duration kMostQueryOvertime = 15ms;
 
 /// Bulk bytes wait while a tick's frames are under way, but no longer than this after the worker has sent its own.
 constexpr Duration kYieldToFrames = 20ms;
+
+/// Bulk bytes stop this long before a tick is due, so that those in flight have landed.
+constexpr Duration kClearTheLink = 5ms;
+constexpr Duration kPleadEvery = 40ms;
+constexpr u32 kMostPleaSpacing = 8;
+/// With no more than this many ticks sealed ahead, a paced worker suspects that a bulletin is stuck on its way.
+constexpr Tick kShortRunway = 2;
 
 using Wait = WorkerTick::Wait;
 
@@ -50,6 +59,7 @@ void Stint::handle(Instant now, const Address& from, Message message) {
   std::visit(Overloaded{
                  [&](Frame& frame) { receive(std::move(frame), from); },
                  [&](Receipt& receipt) { departures_.handle(receipt); },
+                 [&](Plea& plea) { departures_.handle(plea); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
                  [&](Query& query) { desk_.add(from, query); },
                  [&](ChunkAck& ack) { saver_.handle(now, ack); },
@@ -102,9 +112,21 @@ Instant Stint::advance(Instant now) {
   const Instant next = std::visit(Overloaded{[&](auto& phase) { return advance(now, phase); },
                                              [](Overflowed&) { return kNever; }, [](Retired&) { return kNever; }},
                                   phase_);
-  const Instant yield_until = finished_at_ + kYieldToFrames;
-  const bool yield = context_.paced && std::holds_alternative<Gathering>(phase_) && now < yield_until;
-  return std::min({next, saver_.advance(now, yield), yield ? yield_until : kNever});
+  const Instant curfew_end = bulk_curfew_end(now);
+  const bool yield = now < curfew_end && saver_.uploading();
+  return std::min({next, saver_.advance(now, yield), yield ? curfew_end : kNever});
+}
+
+/// All workers step at the same time and then send their frames, and bulk bytes would take processors and links from
+/// both. They get the rest of each period, and never less than a third of it.
+Instant Stint::bulk_curfew_end(Instant now) const {
+  const Metronome& metronome = context_.metronome;
+  if (!context_.paced || !metronome.running()) return now;
+  const auto latest_end = [&](Tick tick) { return metronome.due(tick) + metronome.period() * 2 / 3 - kClearTheLink; };
+  if (std::holds_alternative<Stepping>(phase_)) return latest_end(tick_);
+  if (std::holds_alternative<Gathering>(phase_)) return std::min(latest_end(tick_), finished_at_ + kYieldToFrames);
+  const Instant due = next_tick_due();
+  return due != kNever && due - now < std::min(kClearTheLink, metronome.period() / 8) ? due : now;
 }
 
 Instant Stint::advance(Instant now, Loading& loading) {
@@ -162,6 +184,8 @@ Instant Stint::next_tick_due() const {
   return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
 }
 
+bool Stint::short_of_runway() const { return context_.paced && context_.schedule.horizon() - tick_ <= kShortRunway; }
+
 void Stint::survey() {
   Profile profile{.worker = context_.id(),
                   .speed = shard_.speed(),
@@ -174,6 +198,7 @@ void Stint::survey() {
 
 void Stint::begin_tick(Instant now, Instant due) {
   desk_.leave(tick_++);
+  news_ |= short_of_runway();
   neighbours_.find(context_, tick_);
   timing_origin_ = due;
   timing_.began = now - due;
@@ -222,7 +247,12 @@ void Stint::finish_tick(const TickOutcome& outcome) {
                  .moved_bytes = counts.moved_bytes,
                  .workers = {std::exchange(timing_, {})}});
   if (context_.member_in(context_.schedule.layout_at(tick_ + 1)) != nullptr) {
-    phase_ = Gathering{};
+    // In good time for a detour to arrive before the next tick is due, if there is such time.
+    const bool on_schedule =
+        context_.paced && context_.metronome.running() && context_.metronome.due(tick_ + 1) > finished_at_;
+    phase_ = Gathering{on_schedule
+                           ? std::max(finished_at_ + kPleadEvery, context_.metronome.due(tick_ + 1) - kPleadEvery / 2)
+                           : finished_at_ + 2 * kPleadEvery};
   } else {
     phase_ = Retired{};
   }
@@ -236,10 +266,14 @@ void Stint::overflow(std::span<const TileKey> keys) {
   news_ = true;
 }
 
-Instant Stint::advance(Instant now, Gathering& /*gathering*/) {
-  if (!arrivals_.missing(neighbours_).empty()) {
+Instant Stint::advance(Instant now, Gathering& gathering) {
+  if (const std::vector<WorkerId> missing = arrivals_.missing(neighbours_); !missing.empty()) {
     timing_.waited_for = Wait::neighbour;
-    return kNever;
+    if (now >= gathering.plead_at) {
+      plead(missing, gathering.pleas++);
+      gathering.plead_at = now + kPleadEvery * std::min(gathering.pleas, kMostPleaSpacing);
+    }
+    return gathering.plead_at;
   }
   timing_.neighbour = arrivals_.last_sender();
   const Instant began = context_.options.stopwatch();
@@ -249,9 +283,30 @@ Instant Stint::advance(Instant now, Gathering& /*gathering*/) {
   return now;
 }
 
+/// The relay is a neighbour on a third machine whose own frames have arrived, and another at each attempt.
+void Stint::plead(std::span<const WorkerId> missing, u32 attempt) {
+  const Roster& roster = *context_.schedule.layout_at(tick_).roster;
+  const std::string& here = context_.options.self.machine;
+  std::set<std::string_view> doubtful{here};
+  for (const WorkerId id : missing) doubtful.insert(find_member(roster, id)->machine);
+  std::vector<const Member*> relays;
+  for (const WorkerId id : neighbours_.senders) {
+    if (const Member* member = find_member(roster, id); !doubtful.contains(member->machine)) relays.push_back(member);
+  }
+  if (relays.empty()) return;
+  for (const WorkerId id : missing) {
+    const Member& sender = *find_member(roster, id);
+    if (sender.machine == here) continue;
+    const Address& relay = relays[hash_pair(raw(id) + raw(context_.id()), tick_ + attempt) % relays.size()]->address;
+    const Plea plea{context_.schedule.generation(), tick_, context_.id(), arrivals_.first_missing_from(id), relay};
+    effects_.send(relay, Lane::tick, Detour{sender.address, Lane::tick, plea});
+  }
+}
+
 void Stint::describe(WorkerBeat& beat) const {
   beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
   beat.whole_tick = whole_tick_;
+  beat.missed_bulletin |= short_of_runway();
   beat.uploading = saver_.uploading();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();

@@ -44,7 +44,10 @@ class Stint {
     Duration overtime{};
   };
   struct Stepping {};
-  struct Gathering {};
+  struct Gathering {
+    Instant plead_at = kNever;
+    u32 pleas = 0;
+  };
   struct Overflowed {
     std::vector<Piece> tiles;
   };
@@ -62,6 +65,9 @@ class Stint {
   Fetcher* fetcher() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
+  Instant bulk_curfew_end(Instant now) const;
+  void plead(std::span<const WorkerId> missing, u32 attempt);
+  bool short_of_runway() const;
   void rest();
   void survey();
   void begin_tick(Instant now, Instant due);

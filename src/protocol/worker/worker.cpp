@@ -74,6 +74,10 @@ class Worker final : public Machine {
   void receive(Instant now, Received received) {
     if (const auto* bulletin = std::get_if<Bulletin>(&received.message)) return follow(now, *bulletin);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
+    if (auto* detour = std::get_if<Detour>(&received.message)) {
+      return std::visit([&](auto& message) { effects_.send(detour->to, detour->lane, std::move(message)); },
+                        detour->message);
+    }
 
     const Generation current = context_.schedule.generation();
     const std::optional<Generation> generation = generation_of(received.message);
@@ -145,8 +149,10 @@ class Worker final : public Machine {
     const Member* self = context_.member_in(layout);
     if (self == nullptr) return;
     bulletin.pace = context_.metronome.pace(now);
-    for (const Member* child : place_in_tree(*layout.roster, *self).children) {
-      effects_.send(child->address, Lane::control, bulletin);
+    const TreePlace place = place_in_tree(*layout.roster, *self);
+    for (const Member* child : place.children) effects_.send(child->address, Lane::control, bulletin);
+    if (context_.paced && place.parent == nullptr && place.opposite != nullptr && !bulletin.image) {
+      effects_.send(place.opposite->address, Lane::control, bulletin);
     }
   }
 
