@@ -72,9 +72,20 @@ bool CopiesChecker::can_spare(StoreId store, const Drive::Files& contents) const
     const auto synced = synced_.find(file);
     if (synced == synced_.end() || synced->second.size() < kQuorum || is_sound(contents, file)) return true;
     return std::ranges::any_of(synced->second, [&](StoreId other) {
-      return other != store && is_sound(cluster_.drive_of(other).durable(), file);
+      return other != store && would_be_asked(other, file) && is_sound(cluster_.drive_of(other).durable(), file);
     });
   });
+}
+
+/// Two leaders may upload one archive to different stores, and only the log tells whose are asked for it.
+bool CopiesChecker::would_be_asked(StoreId store, const std::string& file) const {
+  const ChunkKey key = *parse_chunk_file_name(file);
+  const std::vector<ArchiveRef>& archives = log_.books().archives;
+  if (key.name.kind != ChunkName::Kind::archive) return true;
+  const auto listed = std::ranges::find(archives, key, [](const ArchiveRef& archive) { return key_of(archive.chunk); });
+  if (listed != archives.end()) return std::ranges::count(listed->chunk.stores, store) > 0;
+  const bool is_superseded = !archives.empty() && archives.back().chunk.name.entry >= key.name.entry;
+  return is_superseded;
 }
 
 std::vector<ChunkRef> CopiesChecker::relied_on() const {

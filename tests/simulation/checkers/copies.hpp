@@ -25,6 +25,7 @@ class CopiesChecker {
 
  private:
   std::vector<ChunkRef> relied_on() const;
+  bool would_be_asked(StoreId store, const std::string& file) const;
 
   Cluster& cluster_;
   const RunState& log_;
