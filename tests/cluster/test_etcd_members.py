@@ -163,3 +163,22 @@ def test_rejoining_survives_interruptions_and_second_failures(etcd, up, seed):
             etcd.cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
         eventually("a write", etcd.write)
     etcd.assert_nothing_lost()
+
+
+def test_two_lost_disks_halt_etcd_until_one_is_found(etcd, up, tmp_path):
+    *lost, _ = etcd.members()
+    eventually("stamps", lambda: all((Path(member["data_dir"]) / "stamp").exists() for member in etcd.members()))
+    etcd.cluster.stop()
+    for member in lost:
+        shutil.move(member["data_dir"], tmp_path / f"lost-{member['id']}")
+    etcd.cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
+    eventually("both to wait", lambda: etcd.cluster.complaints().count("waits until") == 2)
+    assert not etcd.write()
+    etcd.cluster.stop()
+
+    shutil.rmtree(lost[0]["data_dir"])
+    shutil.move(tmp_path / f"lost-{lost[0]['id']}", lost[0]["data_dir"])
+    shutil.rmtree(tmp_path / f"lost-{lost[1]['id']}")
+    etcd.cluster = up(TINY, 1, tick_ms=0, ticks=10, stay=True)
+    etcd.assert_nothing_lost()
+    etcd.cluster.await_tick(9, "saved_tick")

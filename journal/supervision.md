@@ -1,0 +1,39 @@
+# One supervisor, a thread for each process, and no gentle way out
+
+## The problem
+
+`up` and `node` must start again whatever dies, leave nothing behind even when they are themselves killed, and not collide
+when dozens start at once in tests. Bringing back an etcd member takes a conversation of up to seconds, during which a dead
+worker must not wait.
+
+## Choices
+
+None of the alternatives was built, so there are no numbers to compare.
+
+- **A thread for each process**, not an event loop. The etcd conversation is then ten lines of straight code instead of a
+  state machine. `up` with 11 processes was resident in 11 MiB.
+- **The kernel kills the children** (`PR_SET_PDEATHSIG` with SIGKILL). A pipe that they watch would not end a stopped
+  process, nor etcd; a control group needs rights. The children inherit the folder's lock, so a second `up` cannot begin while
+  one of them still writes.
+- **Shutdown is SIGKILL**, after a save if one was asked for. Every role must survive that anyway, so every test's
+  teardown exercises it.
+- **A port is reserved by an abstract Unix socket named after it.** Binding port 0 and passing the number on leaves a gap in
+  which an outgoing connection can take it, again at every restart. Lock files go stale.
+- **Children write their own log files**, which the supervisor copies and cuts. Through a pipe, a stopped supervisor would stall
+  etcd. A line can be lost at each cut.
+- **`up` learns how the run is doing from the gateway's HTTP**, like any client, so there is no second account to keep true.
+- **A machine that is not in the cluster file gets its number from etcd.** Hashing its name into the two million numbers that
+  fit would collide in about one cluster of 1,000 machines in five.
+- **One certificate for all machines**, so that one folder serves them all and a newcomer needs no signing. The price: one
+  machine cannot be revoked alone.
+
+## What Slurm taught
+
+Tried against Slurm 22.05 with four nodes on one machine's loopback (`tests/cluster/test_slurm.py`).
+
+- On requeue Slurm sends SIGTERM to every process of the step, not only to the one it started. So stores, coordinators and
+  etcd all exit at the moment that they are needed for the last save. It works only because the supervisor starts them
+  again as it would after any death; the requeue took 10 s from signal to exit, against Slurm's default `KillWait` of 30. Under
+  systemd, `KillMode=mixed` avoids this.
+- A requeued job may get other nodes, and the checkpoints are on the old ones. The script then asks for those and
+  requeues again. Putting the stores on the shared file system would free it to move, but three copies on one file system are one.
