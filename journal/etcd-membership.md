@@ -53,14 +53,16 @@ On a machine that was busy with other work (load over 60 on 32 cores), so only t
 | the same with it | no write until the leader woke, and nothing lost |
 | 30 seeds of six rounds: up to three members killed within a second, and in half the rounds everything else too | no acknowledged write lost, three voters again each time |
 
-SOAK
+With compaction every 30 s and a snapshot every 2,000 entries, at 100 ticks a second, a member's database stopped growing at
+2.8 MiB after 150 s. From then until 330 s it was resident in 67 to 71 MiB, and its folder stayed at 125 MiB, nearly all of it
+preallocated log.
 
 ## What failed
 
 - A founder that died before it had written anything was never started again: it had no data, and `up` only founded on
   its first try. A test of the back-off found it. Now the same evidence decides on every try.
 - We meant to document `etcd --force-new-cluster` for when two disks are lost, and tested the advice first. In one run of four it
-  lost an acknowledged write, though the survivor had just served that write to a reader. In two others it logged that it was
+  lost an acknowledged write that had reached the survivor. In two others it logged that it was
   discarding an "uncommitted" entry, so we take it that a killed member's disk can lag in what it knows to be committed. The advice
   is withdrawn.
 

@@ -18,9 +18,9 @@ DEPLOY = ROOT / "deploy"
 BUILD = Path(TICKGRID).parents[1]
 
 
-def run(*words, **how):
+def run(*words, exit_status=0, **how):
     result = subprocess.run(list(map(str, words)), capture_output=True, text=True, timeout=3 * PATIENCE_S, **how)
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == exit_status, result.stdout + result.stderr
     return result
 
 
@@ -57,6 +57,16 @@ def test_the_tarball_needs_nothing_installed_and_builds_an_outside_model(scratch
     expected = golden.parse_lines(run(blight, "reference", scenario, "--ticks=60").stdout)
     assert expected[-1]["totals"]["spores"] > 0
     assert_undisturbed(run_a_cluster(blight, scenario, scratch / "outside"), expected)
+
+    source = example / "blight.cpp"
+    source.write_text(source.read_text().replace("return std::max(wind_.x, wind_.y);", "return 1;"))
+    run("cmake", "--build", build)
+    for command in (
+        ["check"],
+        ["up", "--workers=2", "--dir", scratch / "alarm", "--listen=127.0.0.1:0", "--tick-ms=0"],
+    ):
+        result = run(blight, *command, scenario, exit_status=1)
+        assert "beyond the model's reach of 1" in result.stdout + result.stderr
 
 
 def test_the_debian_package_and_its_units(scratch):
