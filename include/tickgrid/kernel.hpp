@@ -13,6 +13,7 @@
 
 #include "tickgrid/description.hpp"
 #include "tickgrid/geometry.hpp"
+#include "tickgrid/pages.hpp"
 #include "tickgrid/schema.hpp"
 #include "tickgrid/settings.hpp"
 
@@ -65,7 +66,10 @@ struct TileStep {
   bool sleeps = false;
   /// The cells of the tile that will be stepped next, or of this one.
   const std::byte* next_cells = nullptr;
+  const Pages* pages = nullptr;
 };
+
+class PagedFile;
 
 class Kernel {
  public:
@@ -77,7 +81,11 @@ class Kernel {
   virtual void add_input(const Settings& input, Tick tick) = 0;
   virtual bool ignites(Square square, Tick tick) = 0;
   virtual bool habitable(Square square, Tick tick) = 0;
+  virtual std::vector<PageNumber> pages(Square square) const = 0;
   virtual void step(TileStep& step) = 0;
+
+  /// What the model imported, if anything. Clones share it.
+  std::shared_ptr<const PagedFile> imported;
 };
 
 /// A model that a program offers, under the name that scenarios use.

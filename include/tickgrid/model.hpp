@@ -17,11 +17,13 @@
 //   bool habitable(Square, Tick);   might a cell in the square be active in that tick? If not, messages to empty
 //                                   land there are applied with no effect, and without making a tile
 //   void add_input(const Settings&, Tick);   a live input. It may affect that tick and later ones, never earlier ones
+//   std::vector<PageNumber> pages(Square) const;   the imported pages that step() may read for tiles in the square
 //   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
 // Each worker has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
-// Keep libm's exp, pow and the like out of anything that cells depend on, as their results vary with the processor.
+// Keep libm's exp, pow and the like out of anything that cells depend on, as their results vary with the processor:
+// maths.hpp and random.hpp have what to use instead.
 #pragma once
 
 #include <concepts>
@@ -106,6 +108,14 @@ class KernelOf final : public Kernel {
       return model_.habitable(square, tick);
     } else {
       return true;
+    }
+  }
+
+  std::vector<PageNumber> pages(Square square) const override {
+    if constexpr (requires { model_.pages(square); }) {
+      return model_.pages(square);
+    } else {
+      return {};
     }
   }
 

@@ -50,6 +50,9 @@ class Settings {
   std::shared_ptr<const Node> node_;
 };
 
+struct Import;
+struct Imported;
+
 /// What a model is constructed from.
 struct Setup {
   std::uint32_t seed = 0;
@@ -59,6 +62,8 @@ struct Setup {
   /// The contents of the file that a setting names, relative to the scenario. The file becomes part of the run's
   /// identity and is copied with the scenario. Callable only during construction.
   std::function<std::string(const Settings& path)> read_file;
+  /// For files that are too large for that, or need other software: see pages.hpp. Callable once, during construction.
+  std::function<Imported(const Import&)> import;
 };
 
 }  // namespace tickgrid

@@ -73,6 +73,7 @@ class Tile {
 
   Cells& cells() { return *reinterpret_cast<Cells*>(step_.cells); }
   Mask& active() { return *step_.active; }
+  const Pages& pages() const { return *step_.pages; }
   const Mask& active() const { return *step_.active; }
 
   /// Makes active exactly the cells in which `plane` is not zero.

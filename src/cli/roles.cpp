@@ -59,6 +59,9 @@ int run(const WorkerArguments& worker, Models models) {
 int run(const CoordinatorArguments& coordinator, Models models) {
   const RoleArguments& role = coordinator.role;
   const Scenario scenario = become("coordinator", role, models);
+  if (const auto& imported = scenario.kernel->imported; imported && imported->lacks_pages()) {
+    throw UserError(fmt::format("{}.pages is missing; a coordinator's machine needs it", imported->files().name));
+  }
   for (const Address& endpoint : coordinator.etcd) {
     refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
   }

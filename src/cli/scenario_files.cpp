@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "io/process/import.hpp"
 
 namespace tickgrid {
 namespace {
 
 constexpr std::string_view kText = "scenario.toml";
+constexpr std::string_view kImported = "imported";
 /// Written last, so a copy without it is unfinished.
 constexpr std::string_view kFingerprint = "fingerprint";
 
@@ -23,11 +25,18 @@ std::string fingerprint_line(const Scenario& scenario) { return fmt::format("{:0
 Scenario load_scenario(const Path& path, Models models) {
   const auto fingerprint = read_file(path / kFingerprint);
   if (!fingerprint) {
-    return read_scenario(path, read_required_file(path), models,
-                         [&](const std::string& named) { return read_file(path.parent_path() / named); });
+    return read_scenario(
+        path, read_required_file(path), models,
+        [&](const std::string& named) { return read_file(path.parent_path() / named); },
+        [&](const Import& import, const std::string& table) { return run_import(import, path.parent_path(), table); });
   }
-  Scenario scenario = read_scenario(path / kText, read_required_file(path / kText), models,
-                                    [&](const std::string& named) { return read_file(path / name_in_copy(named)); });
+  const auto copied_import = [&](const Import& /*import*/, const std::string& /*table*/) {
+    if (auto files = find_import(path / kImported)) return std::move(*files);
+    throw UserError(fmt::format("{}: {}.index is missing; put it back", path.string(), kImported));
+  };
+  Scenario scenario = read_scenario(
+      path / kText, read_required_file(path / kText), models,
+      [&](const std::string& named) { return read_file(path / name_in_copy(named)); }, copied_import);
   if (fingerprint_line(scenario) != fingerprint) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
@@ -53,6 +62,9 @@ void copy_scenario(const Scenario& scenario, const Path& folder) {
   create_writable_folder(copy);
   keep(kText, scenario.text);
   for (const auto& [named, contents] : scenario.files) keep(name_in_copy(named), contents);
+  if (const auto& imported = scenario.kernel->imported; imported && !imported->lacks_pages()) {
+    keep_import(imported->files(), copy / kImported);
+  }
   keep(kFingerprint, fingerprint_line(scenario));
 }
 

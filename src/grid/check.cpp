@@ -49,7 +49,9 @@ std::string value_text(std::span<const std::byte> value, const FieldLayout& fiel
 /// A model that is looked at after each step.
 class Watched final : public Kernel {
  public:
-  Watched(std::unique_ptr<Kernel> model, Outputs& outputs) : model_(std::move(model)), outputs_(outputs) {}
+  Watched(std::unique_ptr<Kernel> model, Outputs& outputs) : model_(std::move(model)), outputs_(outputs) {
+    imported = model_->imported;
+  }
 
   const Schema& schema() const override { return model_->schema(); }
   Description describe() const override { return model_->describe(); }
@@ -57,6 +59,7 @@ class Watched final : public Kernel {
   void add_input(const Settings& input, Tick tick) override { model_->add_input(input, tick); }
   bool ignites(Square square, Tick tick) override { return model_->ignites(square, tick); }
   bool habitable(Square square, Tick tick) override { return model_->habitable(square, tick); }
+  std::vector<PageNumber> pages(Square square) const override { return model_->pages(square); }
 
   void step(TileStep& step) override {
     model_->step(step);

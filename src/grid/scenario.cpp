@@ -22,13 +22,14 @@ const ModelEntry& find_model(const Settings& name, std::span<const ModelEntry> m
 u64 fingerprint_of(const Scenario& scenario) {
   u64 fingerprint = hash_text(scenario.text);
   for (const auto& [path, contents] : scenario.files) fingerprint = hash_pair(fingerprint, hash_text(contents));
-  return fingerprint;
+  const auto& imported = scenario.kernel->imported;
+  return imported ? hash_pair(fingerprint, hash_text(imported->files().index)) : fingerprint;
 }
 
 }  // namespace
 
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file) {
+                       const FileReader& read_file, const Importer& importer) {
   const Document document = Document::from_toml(source, text);
   const Settings root = document.root();
   const ModelEntry& model = find_model(root["model"], models);
@@ -40,10 +41,19 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
     if (!contents) path.refuse(fmt::format("cannot read \"{}\"; paths are relative to the scenario", path.text()));
     return scenario.files[path.text()] = *contents;
   };
-  scenario.kernel = model.create({.seed = u32(root["seed"].integer(0, std::numeric_limits<u32>::max())),
-                                  .ticks = scenario.ticks,
-                                  .settings = root[model.name],
-                                  .read_file = read_and_keep});
+  std::shared_ptr<const PagedFile> imported;
+  const auto import_and_keep = [&](const Import& import) {
+    ensure(importer && !imported, "a model imports twice, or where that is not offered");
+    imported = std::make_shared<PagedFile>(importer(import, fmt::format("{}: {}", source, model.name)));
+    return Imported{Document::from_json(source, imported->facts()).root(), std::string(imported->attachment())};
+  };
+  std::unique_ptr<Kernel> kernel = model.create({.seed = u32(root["seed"].integer(0, std::numeric_limits<u32>::max())),
+                                                 .ticks = scenario.ticks,
+                                                 .settings = root[model.name],
+                                                 .read_file = read_and_keep,
+                                                 .import = import_and_keep});
+  kernel->imported = imported;
+  scenario.kernel = std::move(kernel);
   document.refuse_unread_keys();
   scenario.fingerprint = fingerprint_of(scenario);
   return scenario;

@@ -7,7 +7,7 @@
 #include <span>
 #include <string>
 
-#include "base/basics.hpp"
+#include "grid/paged_file.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid {
@@ -19,7 +19,7 @@ struct Scenario {
   /// The scenario's own text, and the files that it names, by the paths that it uses for them.
   std::string text;
   std::map<std::string, std::string> files;
-  /// The same for two scenarios exactly if their text and files are.
+  /// The same for two scenarios exactly if their text, files and imported data are.
   u64 fingerprint = 0;
   /// The model with no live input yet. Each user steps a clone.
   std::shared_ptr<const Kernel> kernel;
@@ -28,9 +28,12 @@ struct Scenario {
 /// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.
 using FileReader = std::function<std::optional<std::string>(const std::string& path)>;
 
+/// The output of an import, however it comes by it. `table` names the model's settings in a UserError.
+using Importer = std::function<ImportFiles(const Import&, const std::string& table)>;
+
 /// Throws a UserError that names `source`, the key and the mend.
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file);
+                       const FileReader& read_file, const Importer& importer = {});
 
 /// Gives a model a live input. After a UserError the model may hold part of it, so try a doubtful input on a clone.
 void add_input(Kernel& kernel, std::string_view json, Tick tick);

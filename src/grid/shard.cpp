@@ -1,6 +1,7 @@
 #include "grid/shard.hpp"
 
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "grid/ignition.hpp"
@@ -17,13 +18,16 @@ Range whole_block(TileKey block) { return {block, block + kBlockTiles}; }
 
 }  // namespace
 
-Shard::Shard(Kernel& kernel, Stopwatch stopwatch)
+Shard::Shard(Kernel& kernel, Stopwatch stopwatch, std::optional<u64> page_bytes)
     : kernel_(kernel),
       stopwatch_(std::move(stopwatch)),
       format_(kernel.schema()),
       tiles_(kernel.schema()),
       outbox_(format_),
-      mail_(format_) {}
+      pages_(kernel.imported, page_bytes),
+      mail_(format_) {
+  step_.pages = &pages_;
+}
 
 void Shard::accept(const Bytes& parcels) {
   const std::vector<Parcel> parsed = format_.parse(parcels.span());
@@ -77,6 +81,28 @@ void Shard::begin(TickPlan plan) {
   outcome_ = {};
   made_.clear();
   list_jobs();
+  if (pages_.fetches()) expect_pages();
+}
+
+/// Those of this tick's blocks, in the order of stepping, then those of the blocks around them.
+void Shard::expect_pages() {
+  std::vector<PageNumber> numbers;
+  std::set<TileKey> seen;
+  const auto add = [&](i64 x, i64 y) {
+    if (std::min(x, y) < 0 || std::max(x, y) >= kMapSide) return;
+    const TileKey block = block_of(key_of({u32(x), u32(y)}));
+    if (seen.insert(block).second)
+      std::ranges::copy(kernel_.pages(square_of(whole_block(block))), back_inserter(numbers));
+  };
+  for (const i64 distance : {i64{0}, i64{kBlockSide}}) {
+    for (auto job = jobs_.rbegin(); job != jobs_.rend(); ++job) {
+      const Point origin = origin_of(job->block);
+      for (const i64 dy : {-distance, i64{0}, distance}) {
+        for (const i64 dx : {-distance, i64{0}, distance}) add(origin.x + dx, origin.y + dy);
+      }
+    }
+  }
+  pages_.expect(numbers);
 }
 
 void Shard::list_jobs() {
@@ -106,6 +132,8 @@ std::optional<TickOutcome> Shard::step_until(Instant deadline, Carrier& carrier)
   do {
     if (!progress_) {
       if (jobs_.empty()) return finish(carrier);
+      starved_ = !pages_.hold(kernel_.pages(square_of(whole_block(jobs_.back().block))));
+      if (starved_) break;
       progress_ = open(jobs_.back());
       jobs_.pop_back();
       lap_ = stopwatch_();

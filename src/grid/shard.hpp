@@ -9,6 +9,7 @@
 
 #include "grid/inbox.hpp"
 #include "grid/outbox.hpp"
+#include "grid/page_cache.hpp"
 
 namespace tickgrid {
 
@@ -41,7 +42,8 @@ struct Snapshot {
 
 class Shard {
  public:
-  Shard(Kernel& kernel, Stopwatch stopwatch);
+  /// With `page_bytes`, imported pages must be supplied to pages(), and about that many bytes of them are kept.
+  Shard(Kernel& kernel, Stopwatch stopwatch, std::optional<u64> page_bytes = std::nullopt);
   Shard(const Shard&) = delete;
 
   // ---- Between ticks ----
@@ -54,6 +56,7 @@ class Shard {
   Snapshot snapshot(Range range, u64 bytes);
 
   const Tiles& tiles() const { return tiles_; }
+  PageCache& pages() { return pages_; }
   u64 mail_bytes() const { return inbox_.bytes(); }
   /// Bytes digested in a nanosecond, lately: the same work on every worker, whatever its tiles cost. 0 if unknown.
   double speed() const { return digest_ns_ > 0 ? double(tiles_.bytes_each()) / digest_ns_ : 0; }
@@ -63,6 +66,8 @@ class Shard {
   void begin(TickPlan plan);
   /// Steps at least one tile, and more until the deadline. Returns the outcome once all is handed to the carrier.
   std::optional<TickOutcome> step_until(Instant deadline, Carrier& carrier);
+  /// Whether step_until() stopped for want of a page.
+  bool starved() const { return starved_; }
 
  private:
   /// A block in which something happens in this tick.
@@ -80,6 +85,7 @@ class Shard {
   };
 
   void list_jobs();
+  void expect_pages();
   Progress open(const Job& job);
   void step_next_tile(Progress& progress);
   bool find_room(TileKey key);
@@ -93,6 +99,7 @@ class Shard {
   Tiles tiles_;
   Inbox inbox_;
   Outbox outbox_;
+  PageCache pages_;
   double digest_ns_ = 0;
 
   TickPlan plan_;
@@ -100,10 +107,11 @@ class Shard {
   std::optional<Progress> progress_;
   BlockMail mail_;
   TileStep step_;
-  Instant lap_;  ///< when the last tile was done
-  TickOutcome outcome_; ///< so far, and without the tiles that are still here
+  Instant lap_;          ///< when the last tile was done
+  TickOutcome outcome_;  ///< so far, and without the tiles that are still here
   std::vector<TileKey> made_;
   bool overflowed_ = false;
+  bool starved_ = false;
 };
 
 }  // namespace tickgrid

@@ -179,6 +179,16 @@ struct Leave {
   bool now = false;
 };
 
+/// To any coordinator, for pages of the model's imported data. Each gets a reply of its own.
+struct PageRequest {
+  std::vector<PageNumber> numbers;
+};
+
+struct PageReply {
+  PageNumber number = 0;
+  Bytes packed;  ///< empty if that machine lacks the pages
+};
+
 // ---- Stores ----
 
 /// To every coordinator, four times a second, and to the leader at once when `witnessed` advances on request.
@@ -344,8 +354,9 @@ struct QueryPart {
   Bytes rows;
 };
 
-using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,
-                             StoreBeat, Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat,
-                             Feed, Published, Command, CommandReply, Query, QueryPart, Plea, Detour>;
+using Message =
+    std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave, StoreBeat,
+                 Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat, Feed, Published, Command,
+                 CommandReply, Query, QueryPart, Plea, Detour, PageRequest, PageReply>;
 
 }  // namespace tickgrid

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <system_error>
@@ -49,6 +50,14 @@ std::string read_required_file(const Path& path) {
   auto contents = read_file(path);
   if (!contents) refuse(path, "read it");
   return std::move(*contents);
+}
+
+Bytes map_file(const UniqueFd& file) {
+  const off_t size = ::lseek(file.get(), 0, SEEK_END);
+  void* start = size > 0 ? ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0) : MAP_FAILED;
+  if (start == MAP_FAILED) return {};
+  return {std::shared_ptr<void>(start, [size](void* mapped) { ::munmap(mapped, size); }),
+          {static_cast<const std::byte*>(start), std::size_t(size)}};
 }
 
 void replace_file(const Path& path, std::string_view contents, Keeping keeping) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.hpp"
 #include "io/process/descriptor.hpp"
 
 namespace tickgrid {
@@ -18,6 +19,8 @@ UniqueFd open_to_read(const Path& path);
 std::optional<std::string> read_file(const UniqueFd& file);
 std::optional<std::string> read_file(const Path& path);
 std::string read_required_file(const Path& path);
+/// The whole of an open file, which takes memory only as it is read. Empty if that cannot be done.
+Bytes map_file(const UniqueFd& file);
 
 enum class Keeping {
   transient,  ///< may be lost with the power

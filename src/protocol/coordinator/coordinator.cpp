@@ -19,6 +19,8 @@ class Coordinator final : public Machine {
     auto* leader = std::get_if<Leader>(&role_);
     std::visit(Overloaded{
                    [&](Received& received) {
+                     if (const auto* request = std::get_if<PageRequest>(&received.message))
+                       return serve(received.from, *request);
                      if (call_roll(received) && leader != nullptr) leader->handle(now, std::move(received));
                    },
                    [&](LinkBroken& broken) {
@@ -38,6 +40,14 @@ class Coordinator final : public Machine {
   }
 
  private:
+  /// Pages never change, so a standby serves them too.
+  void serve(const Address& worker, const PageRequest& request) {
+    if (!scenario_.kernel->imported) return;
+    for (const PageNumber number : request.numbers) {
+      effects_.send(worker, Lane::tick, PageReply{number, scenario_.kernel->imported->packed(number)});
+    }
+  }
+
   /// Returns false for a message that should be ignored.
   bool call_roll(const Received& received) {
     if (const auto* worker = std::get_if<WorkerBeat>(&received.message)) return roll_.hear(*worker);

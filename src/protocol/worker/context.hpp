@@ -20,6 +20,8 @@ struct WorkerContext {
   Tick survey_every = 1;
 
   WorkerId id() const { return options.self.id; }
+  /// The part of its memory that is for imported pages.
+  u64 page_bytes() const { return kernel->imported ? options.memory_bytes / 16 : 0; }
 
   /// This very process in the layout's roster, or null.
   const Member* member_in(const Layout& layout) const {

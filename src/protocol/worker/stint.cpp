@@ -31,7 +31,8 @@ Stint::Stint(const WorkerContext& context, Room& room, Effects& effects, const L
       room_(room),
       effects_(effects),
       tick_(first.first_tick - 1),
-      shard_(*context.kernel, context.options.stopwatch),
+      shard_(*context.kernel, context.options.stopwatch, context.page_bytes()),
+      page_fetcher_(shard_.pages(), context.options.coordinators, raw(context.id()), effects),
       arrivals_(first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       departures_(context, neighbours_, arrivals_, effects),
       reporter_(context, effects),
@@ -66,6 +67,7 @@ void Stint::handle(Instant now, const Address& from, Message message) {
                  [&](LoadOrder& order) { receive(order); },
                  [&](ChunkPart& part) { to_fetcher(part); },
                  [&](ChunkMissing& missing) { to_fetcher(missing); },
+                 [&](PageReply& reply) { page_fetcher_.handle(reply); },
                  [](auto&) {},
              },
              message);
@@ -114,7 +116,7 @@ Instant Stint::advance(Instant now) {
                                   phase_);
   const Instant curfew_end = bulk_curfew_end(now);
   const bool yield = now < curfew_end && saver_.uploading();
-  return std::min({next, saver_.advance(now, yield), yield ? curfew_end : kNever});
+  return std::min({next, page_fetcher_.advance(now), saver_.advance(now, yield), yield ? curfew_end : kNever});
 }
 
 /// All workers step at the same time and then send their frames, and bulk bytes would take processors and links from
@@ -213,7 +215,7 @@ Instant Stint::advance(Instant now, Stepping& /*stepping*/) {
   const std::optional<TickOutcome> outcome = shard_.step_until(began + kSlice, departures_);
   const Duration spent = context_.options.stopwatch() - began;
   timing_.busy += spent;
-  if (!outcome) return now;
+  if (!outcome) return shard_.starved() ? kNever : now;
   finished_at_ = now;
   timing_.finished = now + spent - timing_origin_;
   if (outcome->overflow.empty()) {

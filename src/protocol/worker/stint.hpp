@@ -8,6 +8,7 @@
 #include "protocol/store/fetcher.hpp"
 #include "protocol/worker/desk.hpp"
 #include "protocol/worker/exchange.hpp"
+#include "protocol/worker/page_fetcher.hpp"
 #include "protocol/worker/reporter.hpp"
 #include "protocol/worker/room.hpp"
 #include "protocol/worker/saver.hpp"
@@ -86,6 +87,7 @@ class Stint {
   bool news_ = false;
 
   Shard shard_;
+  PageFetcher page_fetcher_;
   Neighbours neighbours_;
   Arrivals arrivals_;
   Departures departures_;

@@ -22,7 +22,7 @@ class Worker final : public Machine {
  public:
   Worker(const Scenario& scenario, WorkerOptions options)
       : context_{.options = std::move(options), .kernel = scenario.kernel->clone()},
-        room_(context_.options.memory_bytes) {}
+        room_(context_.options.memory_bytes - context_.page_bytes()) {}
 
   void handle(Instant now, Event event) override {
     guarded([&] {

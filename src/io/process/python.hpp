@@ -1,0 +1,22 @@
+// Programs that need libraries which the executable does not carry, such as GDAL.
+#pragma once
+
+#include "io/process/child.hpp"
+
+namespace tickgrid {
+
+/// A program that this executable holds as text, run by the system's Python or the one that TICKGRID_PYTHON names.
+/// `channel` becomes its descriptor 3, and what it prints is shown as ours.
+class Python {
+ public:
+  Python(std::string_view program, std::vector<std::string> arguments, const Path& folder, int channel);
+
+  /// Waits for it. If it fails, throws a UserError with its last line, after `prefix` if it exited with 2.
+  void finish(const std::string& prefix);
+
+ private:
+  UniqueFd printed_;
+  Child child_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,40 @@
+#include "protocol/worker/page_fetcher.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+constexpr std::size_t kPagesAtOnce = 16;
+constexpr Duration kLeastPatience = 100ms;
+constexpr Duration kMostPatience = 1s;
+
+}  // namespace
+
+PageFetcher::PageFetcher(PageCache& cache, std::vector<Address> holders, std::size_t first, Effects& effects)
+    : cache_(cache), holders_(std::move(holders)), holder_(first), effects_(effects), patience_(kLeastPatience) {}
+
+void PageFetcher::handle(const PageReply& reply) {
+  if (cache_.supply(reply.number, reply.packed)) {
+    std::erase(asked_, reply.number);
+  } else if (!asked_.empty() && reply.number == asked_.front()) {
+    effects_.warn("page_unavailable",
+                  fmt::format("a coordinator lacks imported page {}, or has it damaged", reply.number));
+  }
+  if (asked_.empty()) patience_ = kLeastPatience;
+}
+
+Instant PageFetcher::advance(Instant now) {
+  if (!asked_.empty()) {
+    if (now < give_up_at_) return give_up_at_;
+    ++holder_;
+    patience_ = std::min(2 * patience_, kMostPatience);
+  }
+  const std::span wanted = cache_.wanted();
+  asked_.assign(wanted.begin(), wanted.begin() + std::ptrdiff_t(std::min(wanted.size(), kPagesAtOnce)));
+  if (asked_.empty()) return kNever;
+  effects_.send(holders_.at(holder_ % holders_.size()), Lane::control, PageRequest{asked_});
+  return give_up_at_ = now + patience_;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,107 @@
+// Imported pages, from an import's records to a worker's cache.
+#include <gmock/gmock.h>
+
+#include "protocol/worker/page_fetcher.hpp"
+#include "tickgrid/random.hpp"
+
+namespace tickgrid {
+namespace {
+
+using testing::ElementsAre;
+using Numbers = std::vector<PageNumber>;
+
+constexpr PageNumber kPages = 40;
+constexpr u32 kPageBytes = 800;
+
+/// Each page starts with its number, and does not compress.
+ImportFiles sample_files() {
+  Buffer records;
+  records.append_value(u64{0});
+  for (PageNumber number = 0; number < kPages; ++number) {
+    records.append_value(kPageBytes);
+    records.append_value(u64{number});
+    Random random(number, {}, 0);
+    for (u32 bytes = sizeof(u64); bytes < kPageBytes; bytes += sizeof(u64)) records.append_value(random.bits());
+  }
+  return pack_import("sample", records.span());
+}
+
+struct FetchingPages : testing::Test {
+  FetchingPages() : cache(index_only(), 5 * kPageBytes + 200), fetcher(cache, {"a", "b"}, 0, effects) {}
+
+  static std::shared_ptr<PagedFile> index_only() {
+    return std::make_shared<PagedFile>(ImportFiles{"", sample_files().index});
+  }
+
+  /// Lets the fetcher send its next request, and returns to whom.
+  Address ask() {
+    effects = {};
+    wake = fetcher.advance(now);
+    if (effects.sends.empty()) return "";
+    asked = std::get<PageRequest>(effects.sends.at(0).message).numbers;
+    return effects.sends[0].to;
+  }
+  void answer() {
+    for (const PageNumber number : asked) fetcher.handle({number, holder.packed(number)});
+  }
+
+  PagedFile holder{sample_files()};
+  Effects effects;
+  PageCache cache;
+  PageFetcher fetcher;
+  Instant now;
+  Instant wake;
+  Numbers asked;
+};
+
+TEST_F(FetchingPages, AsksForWhatIsNeededFirstAndNoMoreThanFits) {
+  cache.expect(Numbers{1, 2, 2, 3, 4, 5, 6, 7});
+  EXPECT_FALSE(cache.hold(Numbers{3}));
+  EXPECT_EQ(ask(), "a");
+  EXPECT_THAT(asked, ElementsAre(3, 1, 2, 4, 5));
+  answer();
+  EXPECT_TRUE(cache.hold(Numbers{3, 5}));
+  EXPECT_EQ(read_value<u64>(cache.page(5).data()), 5);
+  EXPECT_THROW(cache.page(6), Violation);
+  EXPECT_EQ(ask(), "");
+  EXPECT_EQ(wake, kNever);
+}
+
+TEST_F(FetchingPages, StaysWithinItsBudgetAsTheFireMoves) {
+  for (PageNumber first = 0; first + 2 < kPages; ++first) {
+    const Numbers needed{first, first + 1, first + 2};
+    ASSERT_FALSE(cache.hold(needed));
+    ask();
+    answer();
+    ASSERT_TRUE(cache.hold(needed));
+    ASSERT_LE(cache.bytes(), 5 * kPageBytes + 200);
+  }
+}
+
+TEST_F(FetchingPages, TurnsToAnotherHolderAfterSilenceOrDamage) {
+  cache.hold(Numbers{7});
+  EXPECT_EQ(ask(), "a");
+  EXPECT_EQ(ask(), "");
+  now = wake;
+  EXPECT_EQ(ask(), "b");
+  fetcher.handle({7, holder.packed(8)});
+  fetcher.handle({7, {}});
+  EXPECT_FALSE(cache.hold(Numbers{7}));
+  now = wake;
+  EXPECT_EQ(ask(), "a");
+  answer();
+  EXPECT_TRUE(cache.hold(Numbers{7}));
+}
+
+TEST(PagedFile, RefusesDamage) {
+  ImportFiles flipped = sample_files();
+  flipped.index.back() ^= 1;
+  EXPECT_THROW(PagedFile{flipped}, UserError);
+  ImportFiles cut = sample_files();
+  cut.pages = cut.pages.slice(0, 100);
+  EXPECT_THROW(PagedFile{cut}, UserError);
+  EXPECT_THROW(pack_import("", Bytes::copy_of("\x09\x01\x01\x01").span()), UserError);
+}
+
+}  // namespace
+}  // namespace tickgrid
