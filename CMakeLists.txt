@@ -3,6 +3,7 @@ project(tickgrid VERSION 0.1.0 LANGUAGES CXX)
 
 include(cmake/Toolchain.cmake)
 include(cmake/Dependencies.cmake)
+include(cmake/Embed.cmake)
 
 # All that a model's author sees.
 add_library(tickgrid_api INTERFACE)
@@ -32,6 +33,7 @@ tickgrid_layer(partition tickgrid_grid)
 tickgrid_layer(protocol tickgrid_partition)
 tickgrid_layer(io tickgrid_protocol)
 tickgrid_layer(cli tickgrid_io)
+tickgrid_embed_text(tickgrid_cli ${PROJECT_SOURCE_DIR}/src cli/write_rasters.py)
 target_compile_definitions(tickgrid_cli PRIVATE TICKGRID_VERSION="${PROJECT_VERSION}")
 
 include(cmake/Web.cmake)

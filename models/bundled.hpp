@@ -9,7 +9,8 @@ namespace tickgrid::models {
 
 ModelEntry hotspot();
 ModelEntry life();
+ModelEntry wildfire();
 
-inline std::vector<ModelEntry> bundled() { return {hotspot(), life()}; }
+inline std::vector<ModelEntry> bundled() { return {hotspot(), life(), wildfire()}; }
 
 }  // namespace tickgrid::models

@@ -71,6 +71,13 @@ AuditReport Audit::report(const Kernel& model) const {
   return report;
 }
 
+Bytes Audit::read(const ChunkRef& chunk) const {
+  AuditReport report;
+  if (auto bytes = check_chunk(chunk, false, report)) return std::move(*bytes);
+  throw std::runtime_error(
+      fmt::format("{} has no sound copy; `tickgrid verify` says more", chunk_file_name(key_of(chunk))));
+}
+
 void Audit::check_checkpoint(const Manifest& manifest, bool needed, const Kernel& model, AuditReport& report) const {
   const std::string name = fmt::format("{} tick {}", needed ? "saved" : "previous", manifest.tick);
   if (!covers_every_key_once(manifest)) report.fail(name + ": its chunks do not cover every key exactly once");

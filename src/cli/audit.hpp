@@ -30,6 +30,8 @@ class Audit {
   Audit(const RunState& log, const StoreFolders& folders);
 
   AuditReport report(const Kernel& model) const;
+  /// One of the log's chunks. Throws if no copy in sight is sound.
+  Bytes read(const ChunkRef& chunk) const;
 
  private:
   struct Copy {

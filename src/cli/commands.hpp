@@ -84,6 +84,17 @@ struct VerifyArguments {
   std::vector<Path> data;
 };
 
+struct ExportArguments {
+  /// Either this or `scenario` is given.
+  RunLocation where;
+  bool saved = false;
+  Path scenario;
+  std::optional<Tick> ticks;
+  Path inputs;
+  Path out;
+  i64 step = 1;
+};
+
 int run(const ReferenceArguments& reference, Models models);
 int run(const CheckArguments& check, Models models);
 int run(const VerifyArguments& verify, Models models);
@@ -94,5 +105,6 @@ int run(const NodeArguments& node, Models models);
 int run(const StatusArguments& status);
 int run(const OrderArguments& order);
 int run(const DrainArguments& drain);
+int run(const ExportArguments& arguments, Models models);
 
 }  // namespace tickgrid

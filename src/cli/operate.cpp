@@ -1,4 +1,6 @@
 // The commands that drive a run from anywhere, through one of its gateways.
+#include "cli/operate.hpp"
+
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
@@ -15,6 +17,34 @@ namespace json = boost::json;
 constexpr Duration kStatusPatience = 5s;
 /// An order may have to wait for a checkpoint.
 constexpr Duration kOrderPatience = 120s;
+
+std::string complaint(const GatewayClient& gateway, const HttpAnswer& answer) {
+  if (answer.status == 0) return fmt::format("no answer from {}: {}", gateway.url(), answer.body);
+  json::error_code error;
+  const json::value problem = json::parse(answer.body, error);
+  const json::value* detail = problem.find_pointer("/detail", error);
+  return fmt::format("{} answers {}: {:.300}", gateway.url(), answer.status,
+                     detail != nullptr && detail->is_string() ? detail->get_string().c_str() : answer.body);
+}
+
+std::string body_of(const GatewayClient& gateway, HttpAnswer answer) {
+  require_success(gateway, answer);
+  answer.body.erase(answer.body.find_last_not_of('\n') + 1);
+  return std::move(answer.body);
+}
+
+RunStatus status_from(const std::string& body) {
+  auto status = RunStatus::parse(body);
+  if (!status) throw std::runtime_error("the answer is not a run's status; is that a tickgrid gateway?");
+  return std::move(*status);
+}
+
+std::string status_page(GatewayClient& gateway, bool as_json) {
+  const std::string body = body_of(gateway, gateway.get("/v1/status", kStatusPatience));
+  return as_json ? body + "\n" : status_table(status_from(body));
+}
+
+}  // namespace
 
 std::vector<HttpServer> gateways_of(const RunLocation& where) {
   if (!where.dir.empty()) {
@@ -33,45 +63,24 @@ std::vector<HttpServer> gateways_of(const RunLocation& where) {
   return {{where.url, where.token_file.empty() ? "" : read_token(where.token_file), where.authority}};
 }
 
-std::string complaint(const GatewayClient& gateway, const HttpAnswer& answer) {
-  if (answer.status == 0) return fmt::format("no answer from {}: {}", gateway.url(), answer.body);
-  json::error_code error;
-  const json::value problem = json::parse(answer.body, error);
-  const json::value* detail = problem.find_pointer("/detail", error);
-  return fmt::format("{} answers {}: {:.300}", gateway.url(), answer.status,
-                     detail != nullptr && detail->is_string() ? detail->get_string().c_str() : answer.body);
-}
-
-std::string body_of(const GatewayClient& gateway, HttpAnswer answer) {
-  if (answer.status / 100 != 2) throw std::runtime_error(complaint(gateway, answer));
-  answer.body.erase(answer.body.find_last_not_of('\n') + 1);
-  return std::move(answer.body);
-}
-
-RunStatus status_from(const std::string& body) {
-  auto status = RunStatus::parse(body);
-  if (!status) throw std::runtime_error("the answer is not a run's status; is that a tickgrid gateway?");
-  return std::move(*status);
-}
-
-std::string status_page(GatewayClient& gateway, bool as_json) {
-  const std::string body = body_of(gateway, gateway.get("/v1/status", kStatusPatience));
-  return as_json ? body + "\n" : status_table(status_from(body));
-}
-
-/// Every order may be repeated, so it is, for as long as the gateway says that the run cannot take it just now.
-std::string send_order(GatewayClient& gateway, const std::string& target) {
+HttpAnswer insist(const GatewayClient& gateway, const std::function<HttpAnswer()>& request) {
   const Instant deadline = std::chrono::steady_clock::now() + kOrderPatience;
-  HttpAnswer answer = gateway.post(target, kOrderPatience);
+  HttpAnswer answer = request();
   if (answer.status == 503) fmt::print(stderr, "tickgrid: {}; trying again\n", complaint(gateway, answer));
   while (answer.status == 503 && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(500ms);
-    answer = gateway.post(target, kOrderPatience);
+    answer = request();
   }
-  return body_of(gateway, std::move(answer));
+  return answer;
 }
 
-}  // namespace
+void require_success(const GatewayClient& gateway, const HttpAnswer& answer) {
+  if (answer.status / 100 != 2) throw std::runtime_error(complaint(gateway, answer));
+}
+
+std::string send_order(GatewayClient& gateway, const std::string& target) {
+  return body_of(gateway, insist(gateway, [&] { return gateway.post(target, kOrderPatience); }));
+}
 
 int run(const StatusArguments& status) {
   GatewayClient gateway(gateways_of(status.where));

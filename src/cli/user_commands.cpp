@@ -93,13 +93,15 @@ void add_node(CommandLine& line) {
   command.add_flag("--stay", node.stay, "Keep running after the last tick");
 }
 
-void add_location(CLI::App& command, RunLocation& where) {
+/// Returns the group of options of which exactly one must be given.
+CLI::App& add_location(CLI::App& command, RunLocation& where) {
   CLI::App& run = *command.add_option_group("Which run")->require_option(1);
   add_path(run, "--dir", "DIR", where.dir, "The folder of an `up`");
   add_path(run, "--cluster", "DIR", where.cluster, "The folder that `init` wrote");
   run.add_option("--url", where.url, "A gateway, such as https://head:8700")->type_name("URL");
   add_path(command, "--token-file", "FILE", where.token_file, "Holds the token to show");
   add_path(command, "--authority", "FILE", where.authority, "With --url: the cluster's authority.pem");
+  return run;
 }
 
 void add_status(CommandLine& line) {
@@ -114,6 +116,23 @@ void add_drain(CommandLine& line) {
   add_location(command, drain.where);
   command.add_option("WORKERS", drain.workers, "Their ids")->type_name("");
   command.add_option("--machine", drain.machine, "All workers of this machine");
+}
+
+void add_export(CommandLine& line) {
+  auto [command, arguments] =
+      line.add<ExportArguments>(kOperate, "export", "Write one tick as GeoTIFFs and a GeoJSON perimeter");
+  add_path(command, "--out", "DIR", arguments.out, "The folder to write to")->required();
+  CLI::App& source = add_location(command, arguments.where);
+  CLI::Option* scenario = add_path(source, "--scenario", "FILE", arguments.scenario, "Run this in one process instead");
+  command.add_flag("--saved", arguments.saved, "The saved tick, even if the run is live")
+      ->needs(source.get_option("--dir"));
+  add_ticks(command, arguments.ticks);
+  add_path(command, "--inputs", "FILE", arguments.inputs,
+           "The inputs of the run to repeat, as GET /v1/inputs gives them");
+  for (const char* name : {"--ticks", "--inputs"}) command.get_option(name)->needs(scenario);
+  command.add_option("--step", arguments.step, "Take every Nth row and column")
+      ->type_name("N")
+      ->transform(whole_number(1, 65536));
 }
 
 void add_verify(CommandLine& line) {
@@ -147,6 +166,7 @@ void add_user_commands(CommandLine& line) {
   add_order(line, "resume", "Go on after a pause");
   add_order(line, "save", "Take a checkpoint now, and wait until it is saved");
   add_order(line, "stop", "Save, and have every process exit");
+  add_export(line);
   add_verify(line);
 }
 

@@ -20,7 +20,7 @@ namespace http = boost::beast::http;
 using boost::system::error_code;
 using boost::system::system_error;
 
-constexpr u64 kMaxAnswerBytes = 64 * MiB;
+constexpr u64 kMaxAnswerBytes = 512 * MiB;
 
 /// Hands over the data of the whole lines at the start of `text`, and removes those lines.
 void take_events(std::string& text, const std::function<void(std::string_view)>& on_event) {
@@ -99,7 +99,9 @@ class HttpClient::Connection {
       parser.body_limit(kMaxAnswerBytes);
       await([&](auto& stream, auto done) { http::async_read(stream, buffer_, parser, done); });
       if (!parser.keep_alive()) stream_.reset();
-      return {parser.get().result_int(), std::move(parser.get().body())};
+      HttpAnswer answer{parser.get().result_int(), std::move(parser.get().body())};
+      for (const auto& header : parser.get()) answer.headers[header.name_string()] = header.value();
+      return answer;
     } catch (const system_error& error) {
       stream_.reset();
       return {0, error.code().message()};

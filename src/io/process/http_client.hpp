@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -24,6 +25,7 @@ struct HttpAnswer {
   /// 0 if there was no answer, and then `body` says why.
   unsigned status = 0;
   std::string body;
+  std::map<std::string, std::string> headers = {};
 };
 
 /// Keeps its connection from one request to the next. For one thread at a time.

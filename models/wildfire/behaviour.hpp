@@ -1,0 +1,72 @@
+// How fire behaves at each place and time: Rothermel's equations laid on the map, and worked out once for each kind of
+// ground in each period of weather.
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+
+#include "wildfire/landscape.hpp"
+#include "wildfire/rothermel.hpp"
+#include "wildfire/shape.hpp"
+#include "wildfire/weather.hpp"
+
+namespace tickgrid::models::fire {
+
+/// The shape of a fire on one kind of ground, seen from above.
+struct Ellipse {
+  Vector gradient;  ///< of the ground's height
+  Vector lead;      ///< its dot product with a run is the eccentricity times the run's length towards the head
+  double pace = 0;  ///< ms to cross a cell at right angles to the head; infinite if the fuel is too wet
+  double head_m_s = 0;
+  double heat_kj_m2 = 0;
+
+  double length_on_slope(Vector run) const {
+    return std::sqrt(dot(run, run) + dot(gradient, run) * dot(gradient, run));
+  }
+  double crossing_ms(Vector run) const { return pace * (length_on_slope(run) - dot(lead, run)); }
+};
+
+class Behaviour {
+ public:
+  Behaviour(Landscape landscape, const Options& options);
+
+  const Landscape& landscape() const { return landscape_; }
+  /// The imported pages under a square and `margin` cells around it.
+  std::vector<PageNumber> pages(Square square, int margin) const;
+
+  /// Must be called in each step before what follows.
+  void begin_step(const Pages& pages, std::span<const Period> periods);
+  /// Must be called when a period is added or changed.
+  void forget();
+
+  Ground ground(Vector at) { return landscape_.at(plot_of(at.x), plot_of(at.y)); }
+
+  /// When fire that sets out along a line reaches its end, if the present weather holds. That is infinite while some
+  /// fuel on the way is too wet, and nothing if some can never burn.
+  std::optional<double> arrival_ms(const Segment& line, double left_ms);
+
+  /// Byram's intensity where a fire runs in this direction, or at its head if that is zero. Zero if it cannot burn.
+  double intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms);
+
+ private:
+  struct Known {
+    Ground ground;
+    Milliseconds period_ms = kNeverMs;
+    Ellipse ellipse;
+  };
+
+  std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(cells * plots_per_cell_)); }
+  std::size_t period_at(double time_ms) const;
+  double cross_ms(Ground ground, Vector run, double left_ms);
+  const Ellipse& ellipse(Ground ground, const Period& period);
+  Ellipse work_out(Ground ground, const Period& period);
+
+  Landscape landscape_;
+  Options options_;
+  double plots_per_cell_;
+  std::span<const Period> periods_;
+  std::vector<Known> ellipses_;  ///< each in the one place that its hash picks
+  std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
+};
+
+}  // namespace tickgrid::models::fire

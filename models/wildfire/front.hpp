@@ -1,0 +1,73 @@
+// How the fire advances through one tile in one tick.
+//
+// A cell catches when the first path reaches it, and then offers more: to each neighbour, from itself and from its
+// trail, a point some way back along its own path; and from the trail to a cell a short leap straight ahead. Steps from
+// cell to cell let the fire turn. Trails and leaps keep it straight in any direction, without which a long ellipse
+// would lose most of its area (journal/fire-spread.md).
+//
+// Paths are taken in order of time, so the fire may cross many cells in a tick. One that enters another tile may be a
+// tick late, but keeps its time, and the fire catches up.
+#pragma once
+
+#include <queue>
+
+#include "wildfire/behaviour.hpp"
+#include "wildfire/events.hpp"
+#include "wildfire/state.hpp"
+
+namespace tickgrid::models::fire {
+
+class Front {
+ public:
+  /// In cells: how far behind a burning cell its paths may start, and how far ahead of it they may end.
+  static constexpr int kTrail = 32;
+  static constexpr int kLongestLeap = 12;
+  /// It reads the ground no further than this from its tile.
+  static constexpr int kMargin = kTrail + kLongestLeap + 2;
+
+  Front(const Options& options, Behaviour& behaviour, const Events& events, const Period& weather, Tick tick,
+        Point origin, Cells& cells);
+
+  void receive(Point cell, Path path);
+  void light(const Ignition& ignition);
+  /// Follows every path that is due in this tick.
+  void advance();
+
+  /// After advance(): the paths to send, how many of them are new embers, and the cells that have caught.
+  const std::vector<Letter>& letters() const { return letters_; }
+  std::uint64_t embers() const { return embers_; }
+  const Mask& caught() const { return caught_; }
+
+ private:
+  struct Later {
+    bool operator()(const Letter& a, const Letter& b) const;
+  };
+
+  bool is_mine(Point cell) const { return cell.x - origin_.x < kTileSide && cell.y - origin_.y < kTileSide; }
+  bool has_burnt(Point cell) const {
+    return is_mine(cell) && cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
+  }
+  bool is_blocked(const Segment& line) const;
+  void offer(Point cell, Vector from, Milliseconds left_ms);
+  void route(const Letter& letter);
+  void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
+  void catch_fire(const Letter& letter);
+  void spread_from(const Letter& letter);
+  void throw_embers(Point cell, Milliseconds at_ms);
+
+  const Options& options_;
+  Behaviour& behaviour_;
+  const Period& weather_;
+  Tick tick_;
+  Point origin_;
+  Cells& cells_;
+
+  std::vector<Firebreak> firebreaks_;  ///< those nearby
+  bool conditions_changed_;
+  std::priority_queue<Letter, std::vector<Letter>, Later> due_;
+  std::vector<Letter> letters_;
+  std::uint64_t embers_ = 0;
+  Mask caught_ = {};
+};
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,161 @@
+#include "wildfire/landscape.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "wildfire/fuel_models.hpp"
+#include "wildfire/options.hpp"
+#include "wildfire/vector.hpp"
+
+namespace tickgrid::models::fire {
+namespace {
+
+constexpr std::string_view kImporter =
+#include "wildfire/import_landscape.py.inc"
+    ;
+
+constexpr std::size_t kMostGeneratedPages = 128;
+constexpr std::int64_t kMostOverviewPixels = 1024;
+
+Import plan_import(const Settings& wildfire) {
+  const Settings landscape = wildfire["landscape"];
+  Import import{.program = kImporter};
+  const auto add_file = [&](const std::string& key, const Settings& path) {
+    import.arguments.push_back(key + "=" + path.text());
+    import.sources.push_back(path.text());
+  };
+  if (const auto ignitions = wildfire.find("ignitions"); ignitions && ignitions->is_text()) {
+    add_file("ignitions", *ignitions);
+  }
+  if (landscape.is_text()) add_file("file", landscape);
+  if (landscape.is_text() || landscape.find("generate")) return import;
+
+  if (const auto file = landscape.find("file")) add_file("file", *file);
+  for (const std::string key : {"fuel", "elevation", "slope", "aspect", "canopy_cover", "canopy_height"}) {
+    const auto layer = landscape.find(key);
+    if (layer && layer->is_text()) add_file(key, *layer);
+    if (layer && !layer->is_text()) import.arguments.push_back(key + "_band=" + std::to_string(layer->integer(1, 999)));
+  }
+  for (const std::string key : {"crs", "slope_unit", "elevation_unit", "canopy_height_unit", "unknown_fuel"}) {
+    if (const auto value = landscape.find(key)) import.arguments.push_back(key + "=" + value->text());
+  }
+  return import;
+}
+
+Ground read_uniform_ground(const Settings& table) {
+  const auto fuel = std::uint8_t(table["fuel"].integer(1, 255));
+  if (find_fuel_model(fuel) == nullptr) table["fuel"].refuse("must be an Anderson or a Scott and Burgan fuel model");
+  const auto whole = [&](std::string_view key, int most) { return table.find(key) ? table[key].integer(0, most) : 0; };
+  return {fuel, std::uint8_t(whole("slope_deg", 80)), std::uint16_t(whole("aspect_deg", 360)),
+          std::uint8_t(whole("canopy_cover_pct", 100)), std::uint8_t(whole("canopy_height_m", 150))};
+}
+
+/// A made-up place is put in the sea south-east of 0 N 0 E, where web Mercator's metres are true ones.
+Georeference made_up_place(std::int64_t plots) {
+  constexpr double kEarthRadius_m = 6378137;
+  const double radians = double(plots) * Valleys::kPlot_m / kEarthRadius_m;
+  const double east = radians * 180 / std::numbers::pi;
+  const double south = 90 - 2 * maths::atan2_degrees(maths::exp(radians), 1);
+  return {"EPSG:3857", 0, 0, Valleys::kPlot_m, plots, plots, {{0, 0}, {east, 0}, {0, south}, {east, south}}};
+}
+
+}  // namespace
+
+Site read_site(const Setup& setup) {
+  const Settings table = setup.settings["landscape"];
+  Import import = plan_import(setup.settings);
+  if (table.is_text() || !table.find("generate")) {
+    const Imported imported = setup.import(import);
+    return {Landscape(imported), imported.facts["ignitions"]};
+  }
+  const Landscape made_up(table, setup.seed);
+  if (import.sources.empty()) return {made_up};
+  import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
+  return {made_up, setup.import(import).facts["ignitions"]};
+}
+
+Landscape::Landscape(const Settings& table, std::uint32_t seed) {
+  const Settings kind = table["generate"];
+  if (kind.text() == "valleys") {
+    source_ = Valleys(seed);
+  } else if (kind.text() == "uniform") {
+    source_ = read_uniform_ground(table);
+  } else {
+    kind.refuse(R"(must be "valleys" or "uniform")");
+  }
+  place_ = made_up_place(std::int64_t(std::ceil(number_or(table, "side_m", 30'000, 30, 500'000) / Valleys::kPlot_m)));
+}
+
+Landscape::Landscape(const Imported& imported) {
+  const Settings& facts = imported.facts;
+  const auto any = [](const Settings& value) { return value.number(-HUGE_VAL, HUGE_VAL); };
+  const auto count = [&](std::string_view key) { return int(facts[key].integer(1, INT32_MAX)); };
+  place_ = {facts["crs"].text(),  any(facts["west_m"]), any(facts["north_m"]),
+            any(facts["plot_m"]), count("columns"),     count("rows")};
+  for (const Settings& point : facts["lon_lat"].list()) {
+    place_.lon_lat.push_back({any(point.list().at(0)), any(point.list().at(1))});
+  }
+  true_north_deg_ = any(facts["true_north_deg"]);
+
+  Overview overview{count("plots_per_pixel"), count("overview_width"), count("overview_height")};
+  const std::size_t pixels = std::size_t(overview.width) * overview.height;
+  if (imported.attachment.size() != 3 * pixels) facts.refuse("the overview has the wrong size");
+  overview.elevation_m.resize(pixels);
+  std::memcpy(overview.elevation_m.data(), imported.attachment.data(), 2 * pixels);
+  overview.fuel.assign(imported.attachment.end() - std::ptrdiff_t(pixels), imported.attachment.end());
+  source_ = std::make_shared<const Overview>(std::move(overview));
+}
+
+Ground Landscape::generated(std::int64_t column, std::int64_t row) const {
+  const auto* valleys = std::get_if<Valleys>(&source_);
+  return valleys != nullptr ? valleys->ground(column, row) : std::get<Uniform>(source_);
+}
+
+Overview Landscape::overview() const {
+  if (const auto* rasters = std::get_if<Rasters>(&source_)) return **rasters;
+  const auto* valleys = std::get_if<Valleys>(&source_);
+  const int step = int((place_.width + kMostOverviewPixels - 1) / kMostOverviewPixels);
+  Overview overview{step, int(place_.width / step), int(place_.height / step)};
+  for (int row = step / 2; row < overview.height * step; row += step) {
+    for (int column = step / 2; column < overview.width * step; column += step) {
+      overview.elevation_m.push_back(std::int16_t(valleys != nullptr ? valleys->elevation_m(column, row) + 0.5 : 0));
+      overview.fuel.push_back(generated(column, row).fuel);
+    }
+  }
+  return overview;
+}
+
+std::vector<PageNumber> Landscape::pages(std::int64_t west, std::int64_t north, std::int64_t east,
+                                         std::int64_t south) const {
+  std::vector<PageNumber> numbers;
+  if (!std::holds_alternative<Rasters>(source_)) return numbers;
+  const auto first = [](std::int64_t plot) { return std::max<std::int64_t>(plot, 0) / kPageSide; };
+  for (std::int64_t y = first(north); y * kPageSide <= std::min(south, place_.height - 1); ++y) {
+    for (std::int64_t x = first(west); x * kPageSide <= std::min(east, place_.width - 1); ++x) {
+      numbers.push_back(page_number(x, y));
+    }
+  }
+  return numbers;
+}
+
+void Landscape::open(PageNumber number) {
+  open_number_ = number;
+  if (std::holds_alternative<Rasters>(source_)) {
+    const auto bytes = pages_->page(number);
+    if (bytes.size() != sizeof(GroundPage)) throw std::logic_error("a page of the landscape has the wrong size");
+    open_page_ = reinterpret_cast<const Ground*>(bytes.data());
+    return;
+  }
+  if (!generated_pages_.contains(number)) {
+    if (generated_pages_.size() == kMostGeneratedPages) generated_pages_.clear();
+    GroundPage& page = generated_pages_[number];
+    const std::int64_t west = number % pages_across() * kPageSide;
+    const std::int64_t north = number / pages_across() * kPageSide;
+    for (int plot = 0; plot < kPageSide * kPageSide; ++plot) {
+      page[plot] = generated(west + plot % kPageSide, north + plot / kPageSide);
+    }
+  }
+  open_page_ = generated_pages_[number].data();
+}
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,71 @@
+// The ground that a fire burns on: imported from rasters, generated, or the same everywhere.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <variant>
+
+#include "tickgrid/description.hpp"
+#include "tickgrid/pages.hpp"
+#include "wildfire/ground.hpp"
+#include "wildfire/valleys.hpp"
+
+namespace tickgrid::models::fire {
+
+class Landscape {
+ public:
+  /// A generated one.
+  Landscape(const Settings& table, std::uint32_t seed);
+  explicit Landscape(const Imported& imported);
+
+  /// Its cells are the plots.
+  const Georeference& place() const { return place_; }
+  /// Where north lies, clockwise from the top of the map.
+  double true_north_deg() const { return true_north_deg_; }
+  Overview overview() const;
+
+  /// The imported pages that hold these plots. The bounds are inclusive, and may lie outside the landscape.
+  std::vector<PageNumber> pages(std::int64_t west, std::int64_t north, std::int64_t east, std::int64_t south) const;
+
+  /// Must be called in each step before at().
+  void begin_step(const Pages& pages) {
+    pages_ = &pages;
+    open_page_ = nullptr;
+  }
+
+  /// Unmapped outside the landscape.
+  Ground at(std::int64_t column, std::int64_t row) {
+    if (column < 0 || row < 0 || column >= place_.width || row >= place_.height) return {};
+    const PageNumber number = page_number(column / kPageSide, row / kPageSide);
+    if (open_page_ == nullptr || number != open_number_) open(number);
+    return open_page_[row % kPageSide * kPageSide + column % kPageSide];
+  }
+
+ private:
+  using Rasters = std::shared_ptr<const Overview>;
+  using Uniform = Ground;
+
+  Ground generated(std::int64_t column, std::int64_t row) const;
+  std::int64_t pages_across() const { return (place_.width + kPageSide - 1) / kPageSide; }
+  PageNumber page_number(std::int64_t x, std::int64_t y) const { return PageNumber(y * pages_across() + x); }
+  void open(PageNumber number);
+
+  std::variant<Rasters, Valleys, Uniform> source_;
+  Georeference place_;
+  double true_north_deg_ = 0;
+
+  const Pages* pages_ = nullptr;
+  std::map<PageNumber, GroundPage> generated_pages_;
+  PageNumber open_number_ = 0;
+  const Ground* open_page_ = nullptr;
+};
+
+struct Site {
+  Landscape landscape;
+  std::optional<Settings> ignitions;  ///< those of the scenario's GeoJSON file, with positions in plots
+};
+
+/// Runs the import only if the scenario names rasters or GeoJSON.
+Site read_site(const Setup& setup);
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,49 @@
+// The plain settings of a scenario. docs/wildfire.md explains each.
+#pragma once
+
+#include <cstdint>
+
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid::models::fire {
+
+/// Simulated time since the start of the run.
+using Milliseconds = std::uint32_t;
+inline constexpr Milliseconds kNeverMs = UINT32_MAX;
+
+inline double number_or(const Settings& table, std::string_view key, double otherwise, double least, double most) {
+  const auto value = table.find(key);
+  return value ? value->number(least, most) : otherwise;
+}
+
+struct Options {
+  /// `ground_m` is the side of the landscape's own cells.
+  Options(const Setup& setup, double ground_m);
+
+  /// Tick t takes the fire from start_of(t) to start_of(t + 1).
+  Milliseconds start_of(Tick tick) const { return Milliseconds(tick) * tick_ms; }
+  double tick_s() const { return tick_ms / 1000.0; }
+
+  std::uint32_t seed = 0;
+  double cell_m = 0;
+  Milliseconds tick_ms = 0;
+  bool wind_is_midflame = false;
+  double wind_to_20ft = 1;
+  bool wind_limit = false;
+
+  struct Embers {
+    double per_hectare = 0.5;
+    double least_flame_m = 2;
+    double farthest_m = 500;
+  } embers;
+
+  struct Smoke {
+    double g_per_kg = 13;
+    double mixing_height_m = 1000;
+    double diffusivity_m2_s = 50;
+    double half_life_s = 3600;
+    double threshold_ug_m3 = 5;
+  } smoke;
+};
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cmath>
+
+#include "tickgrid/geometry.hpp"
+#include "tickgrid/maths.hpp"
+
+namespace tickgrid::models::fire {
+
+/// On the map, x is east and y is south. A position is in cells, and cell (0, 0) spans from 0 to 1.
+struct Vector {
+  double x = 0;
+  double y = 0;
+
+  friend Vector operator+(Vector a, Vector b) { return {a.x + b.x, a.y + b.y}; }
+  friend Vector operator-(Vector a, Vector b) { return {a.x - b.x, a.y - b.y}; }
+  friend Vector operator*(Vector a, double scale) { return {a.x * scale, a.y * scale}; }
+  friend bool operator==(Vector, Vector) = default;
+};
+
+inline double dot(Vector a, Vector b) { return a.x * b.x + a.y * b.y; }
+inline double cross(Vector a, Vector b) { return a.x * b.y - a.y * b.x; }
+inline double length(Vector a) { return std::sqrt(dot(a, a)); }
+
+/// The unit vector at an angle clockwise from the top of the map.
+inline Vector heading(double degrees) { return {maths::sin_degrees(degrees), -maths::cos_degrees(degrees)}; }
+
+inline Vector centre_of(Point cell) { return {cell.x + 0.5, cell.y + 0.5}; }
+
+}  // namespace tickgrid::models::fire

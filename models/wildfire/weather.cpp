@@ -1,0 +1,115 @@
+#include "wildfire/weather.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <regex>
+#include <set>
+
+#include "wildfire/csv.hpp"
+
+namespace tickgrid::models::fire {
+namespace {
+
+constexpr double kHurricane_m_s = 70;
+constexpr double kUsualStrongestWind_m_s = 30;
+constexpr const char* kTimeMend = "must be a date and time such as 2024-08-01T14:00";
+
+struct SpeedUnit {
+  std::string_view key;
+  double m_s;
+};
+constexpr std::array<SpeedUnit, 3> kSpeedUnits{{{"wind_m_s", 1}, {"wind_km_h", 1 / 3.6}, {"wind_mph", 0.44704}}};
+constexpr std::array kMoistureKeys{"m1_pct", "m10_pct", "m100_pct", "mherb_pct", "mwoody_pct"};
+
+/// A row of the CSV and the scenario's own table have the same keys.
+std::pair<Wind, ByClass> read_weather(auto&& has, auto&& number) {
+  const auto found = std::ranges::find_if(kSpeedUnits, has, &SpeedUnit::key);
+  const SpeedUnit unit = found == kSpeedUnits.end() ? kSpeedUnits[0] : *found;
+  const Wind wind{unit.m_s * number(unit.key, 0, kHurricane_m_s / unit.m_s), number("wind_from_deg", 0, 360)};
+  ByClass moisture_pct;
+  std::ranges::transform(kMoistureKeys, moisture_pct.begin(), [&](const char* key) { return number(key, 1, 400); });
+  return {wind, moisture_pct};
+}
+
+}  // namespace
+
+std::optional<std::int64_t> parse_time(const std::string& text) {
+  using namespace std::chrono;
+  static const std::regex kIso(
+      R"((\d{4})-(\d\d)-(\d\d)[T ](\d\d):(\d\d)(?::(\d\d)(?:\.\d{1,9})?)?(?:Z|([+-])(\d\d):?(\d\d)?)?)");
+  std::smatch parts;
+  if (!std::regex_match(text, parts, kIso)) return std::nullopt;
+  const auto part = [&](int n) { return parts[n].matched ? std::stoi(parts[n]) : 0; };
+  const year_month_day date = year(part(1)) / part(2) / part(3);
+  if (!date.ok() || part(4) > 24 || part(5) > 59 || part(6) > 60) return std::nullopt;
+  const minutes zone = (parts[7] == "-" ? -1 : 1) * (hours(part(8)) + minutes(part(9)));
+  return (sys_days(date) + hours(part(4)) + minutes(part(5)) + seconds(part(6)) - zone).time_since_epoch().count();
+}
+
+Weather::Weather(const Setup& setup, const Options& options, double true_north_deg) : true_north_deg_(true_north_deg) {
+  if (const auto start = setup.settings.find("start")) {
+    start_time_ = parse_time(start->text());
+    if (!start_time_) start->refuse(kTimeMend);
+  }
+  const Settings source = setup.settings["weather"];
+  if (source.is_text()) {
+    read_csv(source, setup.read_file(source), options.tick_ms);
+  } else {
+    const auto [wind, moisture_pct] =
+        read_weather([&](std::string_view key) { return source.find(key).has_value(); },
+                     [&](std::string_view key, double least, double most) { return source[key].number(least, most); });
+    forecast_[0] = {wind, moisture_pct};
+  }
+  strongest_wind_m_s_ = number_or(setup.settings, "strongest_wind_m_s", kUsualStrongestWind_m_s, 0, kHurricane_m_s);
+  for (const auto& [start_ms, row] : forecast_) strongest_wind_m_s_ = std::max(strongest_wind_m_s_, row.wind.speed_m_s);
+  list_periods();
+}
+
+void Weather::read_csv(const Settings& path, const std::string& text, Milliseconds tick_ms) try {
+  const Csv csv(text);
+  if (csv.rows() == 0) throw UserError("there must be a line of headings and at least one of weather");
+  const std::string_view clock = csv.has("time") ? "time" : "hour";
+  const auto seconds_at = [&](std::size_t row) {
+    if (clock == "hour") return 3600 * csv.number(row, clock, -1e5, 1e5);
+    const auto time = parse_time(csv.text(row, clock));
+    if (!time) csv.refuse(row, clock, kTimeMend);
+    start_time_ = start_time_.value_or(*time);
+    return double(*time - *start_time_);
+  };
+  if (seconds_at(0) > 0) csv.refuse(0, clock, "is after the start of the run; add the weather at the start");
+  for (std::size_t row = 0; row < csv.rows(); ++row) {
+    if (row > 0 && seconds_at(row) <= seconds_at(row - 1)) csv.refuse(row, clock, "must be later than the line before");
+    const auto [wind, moisture_pct] = read_weather(
+        [&](std::string_view key) { return csv.has(key); },
+        [&](std::string_view key, double least, double most) { return csv.number(row, key, least, most); });
+    const double start_ms = std::max(0.0, std::floor(seconds_at(row) * 1000 / tick_ms + 0.5) * tick_ms);
+    if (start_ms < kNeverMs) forecast_[Milliseconds(start_ms)] = {wind, moisture_pct};
+  }
+} catch (const UserError& error) {
+  path.refuse(path.text() + ", " + error.what());
+}
+
+void Weather::turn_wind(const Settings& input, Milliseconds from_ms) {
+  live_winds_[from_ms] = {input["speed_m_s"].number(0, strongest_wind_m_s_), input["from_deg"].number(0, 360)};
+  list_periods();
+}
+
+void Weather::list_periods() {
+  std::set<Milliseconds> starts;
+  for (const auto& [start_ms, row] : forecast_) starts.insert(start_ms);
+  for (const auto& [start_ms, wind] : live_winds_) starts.insert(start_ms);
+  periods_.clear();
+  for (const Milliseconds start_ms : starts) {
+    const Forecast& forecast = std::prev(forecast_.upper_bound(start_ms))->second;
+    const auto live = live_winds_.upper_bound(start_ms);
+    const Wind wind = live == live_winds_.begin() ? forecast.wind : std::prev(live)->second;
+    periods_.push_back(
+        {start_ms, heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s, forecast.moisture_pct});
+  }
+}
+
+std::span<const Period> Weather::until(Milliseconds now_ms) const {
+  return {periods_.begin(), std::ranges::upper_bound(periods_, now_ms, {}, &Period::start_ms)};
+}
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,208 @@
+// A surface fire and its smoke on a real landscape. docs/wildfire.md says what is modelled and what is not.
+#include "bundled.hpp"
+#include "tickgrid/model.hpp"
+#include "wildfire/appearance.hpp"
+#include "wildfire/burning.hpp"
+#include "wildfire/front.hpp"
+#include "wildfire/smoke.hpp"
+
+namespace tickgrid::models::fire {
+namespace {
+
+Georeference divided_into_cells(Georeference place, double cell_m) {
+  const auto cells = [&](std::int64_t plots) {
+    return std::int64_t(std::ceil(double(plots) * place.cell_m / cell_m - 1e-6));
+  };
+  place.width = cells(place.width);
+  place.height = cells(place.height);
+  place.cell_m = cell_m;
+  return place;
+}
+
+/// The cells of a row whose value is at least `least`.
+template <class T>
+std::uint64_t at_least(const std::array<T, kTileSide>& row, T least) {
+  std::array<char, kTileSide> flags;
+  for (int c = 0; c < kTileSide; ++c) flags[c] = char(row[c] >= least ? -1 : 0);
+  std::uint64_t cells = 0;
+  for (int c = 0; c < kTileSide; c += sizeof(__m128i)) {
+    __m128i some;
+    simd::load(&flags[c], some);
+    cells |= std::uint64_t(_mm_movemask_epi8(some)) << c;
+  }
+  return cells;
+}
+
+class Wildfire {
+ public:
+  static constexpr std::string_view name = "wildfire";
+
+  using Cells = fire::Cells;
+  using Far = Message;
+  static constexpr std::tuple fields{
+      Field{"fire", &Cells::phase},
+      Field{"arrival_s", &Cells::arrival_s, Visibility::own, "s"},
+      Field{"flame_m", &Cells::flame_m, Visibility::own, "m"},
+      Field{"intensity_kw_m", &Cells::intensity_kw_m, Visibility::own, "kW/m"},
+      Field{"pm25", &Cells::pm25_ug_m3, Visibility::own, "µg/m³"},
+  };
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
+
+  enum { kCells, kBurntCells, kBurningCells, kEmbers, kEmitted, kAirborne, kSettled, kDropped };
+  static constexpr std::array totals{
+      Total{"cells"},
+      Total{"burnt_cells"},
+      Total{"burning_cells"},
+      Total{"embers"},
+      Total{"smoke_emitted_ug"},
+      Total{"smoke_airborne_ug"},
+      Total{"smoke_settled_ug"},
+      Total{"smoke_dropped_ug"},
+  };
+
+  explicit Wildfire(const Setup& setup) : Wildfire(setup, read_site(setup)) {}
+
+  std::uint32_t reach() const {
+    const double embers = options_.embers.per_hectare > 0 ? options_.embers.farthest_m / options_.cell_m : 0;
+    return std::uint32_t(std::max(embers, smoke_.reach(weather_.strongest_wind_m_s()))) + Front::kLongestLeap;
+  }
+
+  bool ignites(Square square, Tick tick) const {
+    const auto touches = [&](const Ignition& ignition) { return ignition.shape.may_touch(square); };
+    return habitable(square, tick) && std::ranges::any_of(events_.ignitions(tick), touches);
+  }
+
+  bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
+
+  std::vector<PageNumber> pages(Square square) const { return behaviour_.pages(square, Front::kMargin); }
+
+  void add_input(const Settings& input, Tick tick) {
+    const std::string kind = input["kind"].text();
+    if (kind == "ignite") {
+      events_.ignite(input, tick);
+    } else if (kind == "firebreak") {
+      events_.cut_firebreak(input, tick);
+    } else if (kind == "wind") {
+      weather_.turn_wind(input, options_.start_of(tick));
+      behaviour_.forget();
+    } else {
+      input["kind"].refuse(R"(must be "ignite", "firebreak" or "wind")");
+    }
+  }
+
+  Description describe() const {
+    const Landscape& landscape = behaviour_.landscape();
+    return {.place = grid_,
+            .tick_s = options_.tick_s(),
+            .layers = layers(double(ticks_) * options_.tick_s()),
+            .backdrop = shaded_relief(landscape.overview(), landscape.place().cell_m, options_.cell_m),
+            .inputs = {"ignite", "firebreak", "wind"}};
+  }
+
+  void step(Tile<Wildfire>& tile) {
+    const std::span<const Period> periods = weather_.until(options_.start_of(tile.tick()));
+    behaviour_.begin_step(tile.pages(), periods);
+    smoke_.begin(tile.origin());
+    Front front(options_, behaviour_, events_, periods.back(), tile.tick(), tile.origin(), tile.cells());
+
+    take_in(tile, front);
+    front.advance();
+    const int burning = burn(tile, front.caught());
+    smoke_.blow(periods.back().wind_m_s);
+
+    for (const auto& [to, path] : front.letters()) tile.send(to, std::bit_cast<Message>(path));
+    for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
+    const bool only_scar = show(tile);
+    const SmokeAccount& smoke = smoke_.account();
+    tile.add(kBurningCells, burning);
+    tile.add(kEmbers, front.embers());
+    tile.add(kEmitted, smoke.emitted_ug);
+    tile.add(kAirborne, smoke.airborne_ug);
+    tile.add(kSettled, smoke.settled_ug);
+    tile.add(kDropped, smoke.dropped_ug);
+    if (only_scar && burning == 0 && front.embers() == 0 && smoke == SmokeAccount{}) tile.sleep();
+  }
+
+ private:
+  Wildfire(const Setup& setup, const Site& site)
+      : ticks_(setup.ticks),
+        options_(setup, site.landscape.place().cell_m),
+        grid_(divided_into_cells(site.landscape.place(), options_.cell_m)),
+        weather_(setup, options_, site.landscape.true_north_deg()),
+        events_(grid_, options_.tick_ms, weather_.start_time()),
+        behaviour_(site.landscape, options_),
+        smoke_(options_, grid_, setup.settings["tick_s"]) {
+    const auto ignitions = setup.settings.find("ignitions");
+    if (!ignitions) return;
+    const double cells_per_unit = ignitions->is_text() ? site.landscape.place().cell_m / options_.cell_m : 1;
+    for (const Settings& ignition : (ignitions->is_text() ? site.ignitions.value() : *ignitions).list()) {
+      events_.schedule_ignition(ignition, cells_per_unit);
+    }
+  }
+
+  void take_in(Tile<Wildfire>& tile, Front& front) {
+    for (const auto& arrival : tile.arrivals()) {
+      if (arrival.message().kind == Kind::puff) {
+        smoke_.receive(std::bit_cast<Puff>(arrival.message()));
+      } else {
+        const Point cell{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
+        front.receive(cell, std::bit_cast<Path>(arrival.message()));
+      }
+    }
+    for (const Ignition& ignition : events_.ignitions(tile.tick())) {
+      if (ignition.shape.may_touch(tile.square())) front.light(ignition);
+    }
+  }
+
+  /// Ages the cells that are alight, and returns how many still are. One that has just caught shows as flaming.
+  int burn(Tile<Wildfire>& tile, const Mask& caught) {
+    Cells& cells = tile.cells();
+    const double before_s = options_.start_of(tile.tick()) / 1000.0;
+    const double now_s = options_.start_of(tile.tick() + 1) / 1000.0;
+    int burning = 0;
+    for (int r = 0; r < kTileSide; ++r) {
+      for_each_column(at_least<std::uint8_t>(cells.phase[r], kSmouldering), [&](int c) {
+        const Ground ground = behaviour_.ground(centre_of({tile.origin().x + c, tile.origin().y + r}));
+        const Burning cell(*find_fuel_model(ground.fuel), cells.intensity_kw_m[r][c], options_);
+        const bool is_new = (caught[r] >> c & 1) != 0;
+        const double age_s = now_s - cells.arrival_s[r][c];
+        smoke_.emit(r, c, cell.emitted_ug(age_s) - (is_new ? 0 : cell.emitted_ug(before_s - cells.arrival_s[r][c])));
+        if (!is_new) cells.phase[r][c] = cell.phase(age_s);
+        burning += cells.phase[r][c] != kBurnt ? 1 : 0;
+      });
+    }
+    return burning;
+  }
+
+  /// Paints the smoke and counts the cells. Returns whether there is no smoke.
+  bool show(Tile<Wildfire>& tile) const {
+    Cells& cells = tile.cells();
+    std::uint64_t any_smoke = 0;
+    int burnt = 0;
+    for (int r = 0; r < kTileSide; ++r) {
+      tile.look_ahead(r);
+      smoke_.paint(r, cells.pm25_ug_m3[r]);
+      const std::uint64_t smoke = at_least<std::uint16_t>(cells.pm25_ug_m3[r], 1);
+      const std::uint64_t fire = at_least<std::uint8_t>(cells.phase[r], kBurnt);
+      tile.active()[r] = smoke | fire;
+      any_smoke |= smoke;
+      burnt += std::popcount(fire);
+    }
+    tile.add(kCells, count(tile.active()));
+    tile.add(kBurntCells, burnt);
+    return any_smoke == 0;
+  }
+
+  Tick ticks_;
+  Options options_;
+  Georeference grid_;
+  Weather weather_;
+  Events events_;
+  Behaviour behaviour_;
+  Smoke smoke_;
+};
+
+}  // namespace
+}  // namespace tickgrid::models::fire
+
+tickgrid::ModelEntry tickgrid::models::wildfire() { return model<fire::Wildfire>(); }

@@ -1,0 +1,185 @@
+// tickgrid export: one tick as GeoTIFFs and a perimeter, from a live run, a saved one, or by running a scenario here.
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "cli/input_log.hpp"
+#include "cli/operate.hpp"
+#include "cli/raster_writer.hpp"
+#include "cli/run_storage.hpp"
+#include "grid/reference.hpp"
+#include "grid/shard.hpp"
+#include "io/http/views.hpp"
+#include "io/process.hpp"
+#include "io/process/resources.hpp"
+#include "io/process/signals.hpp"
+
+namespace tickgrid {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kPatience = 120s;
+/// In samples. A window of this side is never too large for one answer.
+constexpr i64 kPieceSide = 2048;
+
+/// All of a model's grid, sampled.
+Window whole_grid(std::string_view model, i64 step) {
+  const json::value place = json::parse(model).at("place");
+  if (place.is_null()) throw UserError("this model does not say where its grid lies, so it cannot be exported");
+  return {{0, 0, place.at("width").as_int64(), place.at("height").as_int64()}, step};
+}
+
+std::vector<Window> pieces_of(const Window& window, i64 samples) {
+  const auto& [x, y, width, height] = window.box;
+  const i64 side = samples * window.step;
+  std::vector<Window> pieces;
+  for (i64 down = 0; down < height; down += side) {
+    for (i64 across = 0; across < width; across += side) {
+      pieces.push_back(
+          {{x + across, y + down, std::min(side, width - across), std::min(side, height - down)}, window.step});
+    }
+  }
+  return pieces;
+}
+
+std::string model_of(const Scenario& scenario) {
+  return http::model_json(scenario, scenario.kernel->describe(), {.last_tick = scenario.ticks - 1});
+}
+
+Tick export_scenario(const ExportArguments& arguments, Models models) {
+  const Scenario scenario = load_scenario(arguments.scenario, models);
+  const std::string model = model_of(scenario);
+  const Window whole = whole_grid(model, arguments.step);
+  const Tick last = ticks_to_run(scenario, arguments.ticks) - 1;
+  RasterWriter writer(model, last, arguments.step, arguments.out);
+  Reference grid(*model_with_inputs(scenario, arguments.inputs));
+  for (Tick tick = 0; tick <= last; ++tick) grid.step();
+  for (const Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
+  writer.finish();
+  return last;
+}
+
+Tick export_saved(const ExportArguments& arguments, Models models) {
+  const RunStorage storage(arguments.where.dir, models);
+  const std::string model = model_of(storage.scenario());
+  const Window whole = whole_grid(model, arguments.step);
+  const RunState log = read_log(storage.etcd());
+  if (!log.books().saved) throw UserError(fmt::format("{}: no tick is saved yet", arguments.where.dir.string()));
+
+  const Audit files(log, storage.folders());
+  const auto kernel = storage.scenario().kernel->clone();
+  RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
+  for (const CheckpointChunk& chunk : log.books().saved->chunks) {
+    if (chunk.ref.size == 0) continue;
+    Shard shard(*kernel, [] { return Instant{}; });
+    shard.load(files.read(chunk.ref), {&chunk.range, 1});
+    writer.add(capture(shard.tiles(), kernel->schema(), whole, UINT32_MAX).value().text());
+  }
+  writer.finish();
+  return log.saved_tick();
+}
+
+/// Holds a live run on one tick, and lets it go on afterwards unless somebody else had stopped it.
+class Hold {
+ public:
+  explicit Hold(GatewayClient& gateway) : gateway_(gateway) {
+    const std::optional<RunStatus> status = gateway.status(kPatience);
+    if (!status) throw std::runtime_error(fmt::format("no answer from {}", gateway.url()));
+    tick_ = status->tick;
+    if (status->at_rest) return;
+    resume_ = status->intent == "run";
+    if (resume_)
+      fmt::print(stderr, "tickgrid: pausing the run, as one query cannot hold the grid; --step N avoids that\n");
+    tick_ = json::parse(send_order(gateway, status->intent == "stop" ? "/v1/stop" : "/v1/pause")).at("tick").as_int64();
+  }
+  Hold(const Hold&) = delete;
+  ~Hold() {
+    try {
+      if (resume_) send_order(gateway_, "/v1/resume");
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "tickgrid: {}; the run is still paused, until `tickgrid resume`\n", error.what());
+    }
+  }
+
+  Tick tick() const { return tick_; }
+
+ private:
+  GatewayClient& gateway_;
+  bool resume_ = false;
+  Tick tick_ = 0;
+};
+
+struct Cells {
+  Tick tick = 0;
+  std::string rows;
+};
+
+/// Nothing if the window holds too many.
+std::optional<Cells> ask_cells(GatewayClient& gateway, const Window& window, Tick min_tick) {
+  const auto& [x, y, width, height] = window.box;
+  const std::string target = fmt::format("/v1/cells?format=npy&x={}&y={}&width={}&height={}&step={}&min_tick={}", x, y,
+                                         width, height, window.step, min_tick);
+  HttpAnswer answer = insist(gateway, [&] { return gateway.get(target, kPatience); });
+  if (answer.status == 400) return std::nullopt;
+  require_success(gateway, answer);
+  // An npy file's header is its first line, but for two bytes of length that might look like the line's end.
+  constexpr std::size_t kHeaderText = 10;
+  answer.body.erase(0, answer.body.find('\n', kHeaderText) + 1);
+  return Cells{std::stoll(answer.headers["Tickgrid-Tick"]), std::move(answer.body)};
+}
+
+void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, Tick tick, RasterWriter& writer,
+                    const StopSignals& signals) {
+  for (const Window& piece : pieces_of(window, samples)) {
+    if (signals.wait(0s)) throw std::runtime_error("interrupted");
+    const std::optional<Cells> cells = ask_cells(gateway, piece, tick);
+    if (cells && cells->tick != tick) throw std::runtime_error("somebody resumed the run during the export");
+    if (cells) {
+      writer.add(cells->rows);
+    } else {
+      // A worker that is short of memory gives less than a whole answer.
+      ensure(samples > kTileSide, "the gateway refuses even a small window");
+      copy_in_pieces(gateway, piece, samples / 2, tick, writer, signals);
+    }
+  }
+}
+
+Tick export_live(const ExportArguments& arguments) {
+  GatewayClient gateway(gateways_of(arguments.where));
+  const HttpAnswer model = insist(gateway, [&] { return gateway.get("/v1/model", kPatience); });
+  require_success(gateway, model);
+  const Window whole = whole_grid(model.body, arguments.step);
+  if (const std::optional<Cells> cells = ask_cells(gateway, whole, 0)) {
+    RasterWriter writer(model.body, cells->tick, arguments.step, arguments.out);
+    writer.add(cells->rows);
+    writer.finish();
+    return cells->tick;
+  }
+  const StopSignals signals;
+  std::optional<Hold> hold(std::in_place, gateway);
+  const Tick tick = hold->tick();
+  RasterWriter writer(model.body, tick, arguments.step, arguments.out);
+  copy_in_pieces(gateway, whole, kPieceSide, tick, writer, signals);
+  hold.reset();
+  writer.finish();
+  return tick;
+}
+
+Tick export_from_source(const ExportArguments& arguments, Models models) {
+  if (!arguments.scenario.empty()) return export_scenario(arguments, models);
+  const Path& dir = arguments.where.dir;
+  if (!dir.empty() && (arguments.saved || !FolderLock::is_held(dir))) return export_saved(arguments, models);
+  return export_live(arguments);
+}
+
+}  // namespace
+
+int run(const ExportArguments& arguments, Models models) {
+  raise_descriptor_limit();
+  const Tick tick = export_from_source(arguments, models);
+  fmt::print("wrote tick {} to {}\n", tick, arguments.out.string());
+  return 0;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,49 @@
+#include "cli/raster_writer.hpp"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <system_error>
+
+namespace tickgrid {
+namespace {
+
+constexpr std::string_view kProgram =
+#include "cli/write_rasters.py.inc"
+    ;
+
+}  // namespace
+
+RasterWriter::RasterWriter(std::string_view model, Tick tick, i64 step, const Path& folder) {
+  create_writable_folder(folder);
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    throw std::system_error(errno, std::system_category(), "socketpair");
+  }
+  channel_ = UniqueFd(ends[0]);
+  python_.emplace(kProgram, std::vector{std::to_string(tick), std::to_string(step)}, folder, UniqueFd(ends[1]).get());
+  send(model);
+}
+
+void RasterWriter::add(std::string_view rows) {
+  if (!rows.empty()) send(rows);
+}
+
+void RasterWriter::finish() {
+  send("");
+  python_->finish("");
+}
+
+void RasterWriter::send(std::string_view record) {
+  const auto length = std::bit_cast<std::array<char, sizeof(u32)>>(u32(record.size()));
+  for (std::string_view rest : {std::string_view(length.data(), length.size()), record}) {
+    while (!rest.empty()) {
+      const ssize_t sent = ::send(channel_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+      // It has exited, and will say why.
+      if (sent < 0) return python_->finish("");
+      rest.remove_prefix(sent);
+    }
+  }
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,144 @@
+"""Writes one tick's cells as a GeoTIFF for each layer and a GeoJSON perimeter. See raster_writer.hpp."""
+
+import json
+import os
+import struct
+import sys
+import tempfile
+
+
+def refuse(mend):
+    print(mend, file=sys.stderr)
+    sys.exit(2)
+
+
+try:
+    import numpy as np
+    from osgeo import gdal, gdal_array, ogr, osr
+except ImportError:
+    refuse("writing GeoTIFFs needs GDAL; install it with: apt install python3-gdal")
+
+BLOCK = 256
+OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER"]
+
+
+def read_record(channel):
+    length = channel.read(4)
+    if len(length) < 4:
+        sys.exit(1)
+    return channel.read(struct.unpack("<I", length)[0])
+
+
+class Export:
+    def __init__(self, model, tick, step, folder):
+        self.step, self.folder, place = step, folder, model["place"]
+        self.fields = {field["name"]: field for field in model["fields"]}
+        self.row_type = np.dtype([("x", "<u4"), ("y", "<u4")] + [(n, f["type"]) for n, f in self.fields.items()])
+        self.width, self.height = -(-place["width"] // step), -(-place["height"] // step)
+        self.crs = osr.SpatialReference()
+        self.crs.SetFromUserInput(place["crs"])
+        self.crs.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
+        # A pixel is centred on the cell that it samples.
+        side, back = place["cell_m"] * step, place["cell_m"] * (step - 1) / 2
+        self.geotransform = (place["west_m"] - back, side, 0, place["north_m"] + back, 0, -side)
+        self.moment = {"tick": tick} | ({"time_s": (tick + 1) * model["tick_s"]} if model["tick_s"] else {})
+        self.rasters = {layer["field"]: self.create_raster(layer) for layer in model["layers"]}
+        self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
+        self.outlined_blocks = set()
+
+    def create_raster(self, layer):
+        field = self.fields[layer["field"]]
+        number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
+        path = os.path.join(self.folder, field["name"] + ".tif")
+        raster = gdal.GetDriverByName("GTiff").Create(path, self.width, self.height, 1, number, OPTIONS)
+        raster.SetSpatialRef(self.crs)
+        raster.SetGeoTransform(self.geotransform)
+        raster.SetMetadata({key: str(value) for key, value in self.moment.items()})
+        band = raster.GetRasterBand(1)
+        band.SetNoDataValue(0)
+        band.SetDescription(layer["title"])
+        band.SetUnitType(field["unit"])
+        return raster
+
+    def add(self, record):
+        rows = np.frombuffer(record, self.row_type)
+        rows = rows[(rows["x"] // self.step < self.width) & (rows["y"] // self.step < self.height)]
+        blocks = (rows["y"] // self.step // BLOCK).astype("u8") << 32 | rows["x"] // self.step // BLOCK
+        order = np.argsort(blocks, kind="stable")
+        for members in np.split(order, np.flatnonzero(np.diff(blocks[order])) + 1):
+            if len(members):
+                self.add_block(rows.take(members))
+
+    def add_block(self, rows):
+        x, y = rows["x"] // self.step, rows["y"] // self.step
+        west, north = int(x[0]) // BLOCK * BLOCK, int(y[0]) // BLOCK * BLOCK
+        for name, raster in self.rasters.items():
+            if rows[name].any():
+                block = raster.ReadAsArray(west, north, min(BLOCK, self.width - west), min(BLOCK, self.height - north))
+                block[y - north, x - west] = rows[name]
+                raster.GetRasterBand(1).WriteArray(block, west, north)
+        if self.outlined and self.drawn(rows[self.outlined["field"]]).any():
+            self.outlined_blocks.add((west, north))
+
+    def drawn(self, values):
+        return values >= self.outlined["stops"][0]["value"]
+
+    def outlines(self):
+        """A layer with a polygon around each patch."""
+        source = ogr.GetDriverByName("Memory").CreateDataSource("")
+        layer = source.CreateLayer("patches", self.crs, ogr.wkbPolygon)
+        if self.outlined_blocks:
+            xs, ys = zip(*self.outlined_blocks)
+            box = [
+                min(xs),
+                min(ys),
+                min(max(xs) + BLOCK, self.width) - min(xs),
+                min(max(ys) + BLOCK, self.height) - min(ys),
+            ]
+            values = gdal.Translate("", self.rasters[self.outlined["field"]], format="VRT", srcWin=box)
+            mask = gdal.GetDriverByName("MEM").Create("", box[2], box[3], 1, gdal.GDT_Byte)
+            mask.SetGeoTransform(values.GetGeoTransform())
+            for north in range(0, box[3], BLOCK):
+                strip = values.ReadAsArray(0, north, box[2], min(BLOCK, box[3] - north))
+                mask.GetRasterBand(1).WriteArray(self.drawn(strip).astype("u1"), 0, north)
+            gdal.Polygonize(mask.GetRasterBand(1), mask.GetRasterBand(1), layer, -1)
+        return source, layer
+
+    def write_perimeter(self):
+        _source, patches = self.outlines()
+        target = ogr.GetDriverByName("GeoJSON").CreateDataSource(os.path.join(self.folder, "perimeter.geojson"))
+        layer = target.CreateLayer("perimeter", self.crs, ogr.wkbPolygon, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
+        for name in [*self.moment, "area_ha"]:
+            layer.CreateField(ogr.FieldDefn(name, ogr.OFTInteger64 if name == "tick" else ogr.OFTReal))
+        for patch in patches:
+            feature = ogr.Feature(layer.GetLayerDefn())
+            feature.SetGeometry(patch.geometry())
+            for name, value in (self.moment | {"area_ha": patch.geometry().Area() / 1e4}).items():
+                feature.SetField(name, value)
+            layer.CreateFeature(feature)
+
+    def finish(self):
+        for raster in self.rasters.values():
+            raster.FlushCache()
+        if self.outlined:
+            self.write_perimeter()
+        self.rasters.clear()
+
+
+def main(tick, step):
+    with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as drafts:
+        export = Export(json.loads(read_record(channel)), int(tick), int(step), drafts)
+        while record := read_record(channel):
+            export.add(record)
+        export.finish()
+        for name in os.listdir(drafts):
+            os.replace(os.path.join(drafts, name), name)
+
+
+if __name__ == "__main__":
+    gdal.UseExceptions()
+    ogr.UseExceptions()
+    try:
+        main(*sys.argv[1:])
+    except (OSError, RuntimeError) as error:
+        refuse(f"cannot write the files: {error}")

@@ -1,0 +1,252 @@
+// Whole fires on uniform ground, where the right answer is known.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "bundled.hpp"
+#include "grid/reference.hpp"
+#include "grid/scenario.hpp"
+#include "wildfire/rothermel.hpp"
+
+namespace tickgrid::models::fire {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr ByClass kMoisture{4, 5, 6, 30, 60};
+constexpr const char* kMoistureKeys = "m1_pct = 4, m10_pct = 5, m100_pct = 6, mherb_pct = 30, mwoody_pct = 60";
+constexpr const char* kCsvHeadings = "hour,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n";
+constexpr int kMiddle = 1000;
+constexpr Vector kOrigin{kMiddle, kMiddle};
+constexpr std::uint8_t kChaparral = 4;
+
+/// Cells of 10 m, lit in the middle.
+struct Plan {
+  double wind_m_s = 0;
+  double from_deg = 270;
+  double tick_s = 10;
+  int slope_deg = 0;
+  int aspect_deg = 0;
+  std::string more = "embers.per_hectare = 0\nsmoke.g_per_kg = 0";
+  std::string weather_csv = {};
+  std::string ignition = "x = 1000, y = 1000";
+
+  Scenario scenario() const {
+    const std::string weather = weather_csv.empty() ? fmt::format("{{ wind_m_s = {}, wind_from_deg = {}, {} }}",
+                                                                  wind_m_s, from_deg, kMoistureKeys)
+                                                    : "'weather.csv'";
+    const std::string text = fmt::format(
+        "model = 'wildfire'\nseed = 1\nticks = 5000\n[wildfire]\ncell_m = 10\ntick_s = {}\nwind_height = 'midflame'\n"
+        "landscape = {{ generate = 'uniform', side_m = 20000, fuel = {}, slope_deg = {}, aspect_deg = {} }}\n"
+        "weather = {}\nignitions = [{{ {} }}]\n{}",
+        tick_s, kChaparral, slope_deg, aspect_deg, weather, ignition, more);
+    return read_scenario("fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; });
+  }
+
+  Spread spread() const {
+    const double turn = from_deg - aspect_deg;
+    const Vector wind = Vector{maths::cos_degrees(turn), maths::sin_degrees(turn)} * (wind_m_s * 60 / kFoot_m);
+    return FuelBed(*find_fuel_model(kChaparral), kMoisture)
+        .spread({wind, std::tan(slope_deg * std::numbers::pi / 180)});
+  }
+  double head_cells_s() const { return spread().head_ft_min * kFoot_m / 60 / 10; }
+};
+
+struct Cell {
+  Vector at;  ///< from the middle
+  u8 fire;
+  float arrival_s;
+  float flame_m;
+  std::uint16_t pm25;
+};
+
+class Fire {
+ public:
+  explicit Fire(const Plan& plan) : scenario_(plan.scenario()), grid_(*scenario_.kernel) {}
+
+  Fire& run(Tick ticks) {
+    for (; ticks > 0; --ticks, ++next_) tally_ = grid_.step();
+    return *this;
+  }
+  void input(const std::string& json, Tick delay = 0) { grid_.add_input(json, next_ + delay); }
+
+  const Tally& tally() const { return tally_; }
+  u64 total(std::string_view name) const {
+    const auto& totals = scenario_.kernel->schema().totals;
+    return tally_.totals.at(std::ranges::find(totals, name, &Total::name) - totals.begin());
+  }
+
+  std::vector<Cell> cells() const {
+    const Bytes rows = grid_.capture({{0, 0, kMapSide, kMapSide}});
+    std::vector<Cell> all;
+    for (const std::byte* row = rows.data(); row != rows.data() + rows.size();
+         row += row_bytes(scenario_.kernel->schema())) {
+      const auto point = read_value<Point>(row);
+      all.push_back({Vector{double(point.x), double(point.y)} - kOrigin, read_value<u8>(row + 8),
+                     read_value<float>(row + 9), read_value<float>(row + 13), read_value<std::uint16_t>(row + 19)});
+    }
+    return all;
+  }
+  /// How far the fire has gone in a direction, in cells.
+  double extent(Vector direction) const {
+    double farthest = 0;
+    for (const Cell& cell : cells()) farthest = std::max(farthest, cell.fire != 0 ? dot(cell.at, direction) : 0);
+    return farthest;
+  }
+
+ private:
+  Scenario scenario_;
+  Reference grid_;
+  Tick next_ = 0;
+  Tally tally_;
+};
+
+/// The head runs 300 cells along the ground.
+void expect_ellipse(Plan plan, Tick ticks) {
+  constexpr double kRun = 300;
+  plan.tick_s = std::round(kRun / plan.head_cells_s() / double(ticks) * 1000) / 1000;
+  const Spread spread = plan.spread();
+  const double half_length = kRun / (1 + spread.eccentricity());
+  const double foreshortening = maths::cos_degrees(plan.slope_deg);
+  const double area = std::numbers::pi * half_length * half_length / spread.length_to_width * foreshortening;
+  const Vector head = heading(plan.aspect_deg + 180) * (spread.direction.x * foreshortening * kRun) +
+                      heading(plan.aspect_deg + 270) * (spread.direction.y * kRun);
+
+  Fire fire(plan);
+  fire.run(ticks);
+  const double area_ratio = double(fire.total("burnt_cells")) / area;
+  const double head_ratio = fire.extent(head * (1 / length(head))) / length(head);
+  const auto name =
+      fmt::format("from {}, length to width {:.2f}, {} ticks", plan.from_deg, spread.length_to_width, ticks);
+  testing::Test::RecordProperty(name, fmt::format("area {:.3f}, head {:.3f}", area_ratio, head_ratio));
+  EXPECT_NEAR(area_ratio, 1, 0.03) << name;
+  EXPECT_NEAR(head_ratio, 1, 0.03) << name;
+}
+
+TEST(Wildfire, APointGrowsIntoTheAnalyticEllipseInAnyWind) {
+  for (const double wind_m_s : {1.0, 4.5, 7.0, 10.0}) {
+    for (const double from_deg : {270, 0, 45, 97, 112, 203, 328}) expect_ellipse({wind_m_s, from_deg}, 300);
+  }
+}
+
+TEST(Wildfire, TheEllipseLiesOnTheSlope) {
+  for (const double from_deg : {20, 140, 250}) expect_ellipse({2, from_deg, 10, 35, 200}, 300);
+}
+
+TEST(Wildfire, TheFireMayCrossManyCellsInATick) { expect_ellipse({7, 112}, 20); }
+
+TEST(Wildfire, FlamesAtTheHeadAreByrams) {
+  const Plan plan{3, 270};
+  const FuelBed bed(*find_fuel_model(kChaparral), kMoisture);
+  const double flame_m = flame_length_ft(bed.fireline_btu_ft_s(plan.spread().head_ft_min)) * kFoot_m;
+  int checked = 0;
+  for (const Cell& cell : Fire(plan).run(100).cells()) {
+    EXPECT_LE(cell.flame_m, flame_m * 1.0001);
+    if (cell.at.y != 0 || cell.at.x <= 0) continue;
+    EXPECT_NEAR(cell.flame_m, flame_m, 1e-4);
+    EXPECT_NEAR(cell.arrival_s, cell.at.x / plan.head_cells_s(), 0.1);
+    ++checked;
+  }
+  EXPECT_GT(checked, 50);
+}
+
+TEST(Wildfire, EveryMicrogramOfSmokeIsAccountedFor) {
+  Fire fire({.wind_m_s = 9, .from_deg = 140, .more = "", .ignition = "x = 300, y = 300"});
+  u64 airborne = 0;
+  u64 dropped = 0;
+  for (int tick = 0; tick < 120; ++tick) {
+    fire.run(1);
+    airborne += fire.total("smoke_emitted_ug") - fire.total("smoke_settled_ug") - fire.total("smoke_dropped_ug");
+    dropped += fire.total("smoke_dropped_ug");
+    ASSERT_EQ(fire.total("smoke_airborne_ug"), airborne) << tick;
+  }
+  EXPECT_GT(airborne, 0);
+  EXPECT_GT(dropped, airborne / 10);
+}
+
+TEST(Wildfire, SmokeTravelsWithTheWindAndTheCellsHoldItsMass) {
+  // Only one cell burns, as the fuel is soaked straight after.
+  Fire fire({.more = "smoke = { threshold_ug_m3 = 1, mixing_height_m = 10, half_life_s = 1e12 }",
+             .weather_csv = kCsvHeadings + std::string("0,0,0,4,5,6,30,60\n0.003,6,300,90,90,90,300,300\n")});
+  const u64 airborne_ug = fire.run(99).total("smoke_airborne_ug");
+  double mass_ug = 0;
+  double farthest = 0;
+  Vector moment;
+  for (const Cell& cell : fire.run(1).cells()) {
+    mass_ug += cell.pm25 * 10 * 10 * 10;
+    moment = moment + cell.at * cell.pm25;
+    farthest = std::max(farthest, length(cell.at));
+  }
+  EXPECT_EQ(fire.total("burnt_cells"), 1);
+  EXPECT_NEAR(mass_ug / double(airborne_ug), 1, 0.01);
+  EXPECT_GT(dot(moment, heading(120)) / length(moment), 0.999);
+  EXPECT_NEAR(farthest, 600, 150);
+}
+
+TEST(Wildfire, AnEnclosedFireBurnsOutSleepsAndCannotBeLitAgain) {
+  Fire fire({.wind_m_s = 4, .tick_s = 30, .more = "embers.per_hectare = 0"});
+  fire.input(R"({"kind":"firebreak","width_m":0,"line":[[1000,970],[1030,1000],[1000,1030],[990,1000],[1000,970]]})");
+  const Tally before = fire.run(900).tally();
+  EXPECT_LT(fire.extent({1, 0}), 30);
+  EXPECT_GT(fire.total("burnt_cells"), 1000);
+  EXPECT_EQ(fire.total("cells"), fire.total("burnt_cells"));
+  EXPECT_EQ(before.sent.count, 0);
+
+  fire.input(R"({"kind":"ignite","x":1005,"y":1000,"radius_m":30})");
+  EXPECT_EQ(fire.run(3).tally().digest, before.digest);
+}
+
+TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
+  for (const int per_hectare : {0, 1}) {
+    Fire fire({.wind_m_s = 5, .more = fmt::format("smoke.g_per_kg = 0\nembers.per_hectare = {}", per_hectare)});
+    fire.run(10).input(R"({"kind":"firebreak","width_m":30,"line":[[1060,0],[1060,1999]]})");
+    EXPECT_EQ(fire.run(90).extent({1, 0}) > 60, per_hectare > 0);
+  }
+}
+
+TEST(Wildfire, ATurnOfTheWindActsFromItsTickAndNoSooner) {
+  const Plan plan{4, 270};
+  Fire steady(plan);
+  Fire turned(plan);
+  turned.input(R"({"kind":"wind","speed_m_s":4,"from_deg":0})", 50);
+  EXPECT_EQ(turned.run(50).tally(), steady.run(50).tally());
+  const double expected = turned.extent({0, 1}) + plan.head_cells_s() * 50 * plan.tick_s;
+  EXPECT_NEAR(turned.run(50).extent({0, 1}), expected, 0.05 * expected);
+}
+
+TEST(Wildfire, AFireWaitsOutWetFuel) {
+  Plan plan{3, 270};
+  plan.weather_csv =
+      kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n0.2,3,270,4,5,6,30,60\n");
+  EXPECT_NEAR(Fire(plan).run(108).extent({1, 0}), plan.head_cells_s() * 720, 1);
+}
+
+TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
+  Fire fire(
+      {.tick_s = 1,
+       .ignition = "time_s = 5, perimeter = [[[900.5, 900.5], [1099.5, 900.5], [1099.5, 1099.5], [900.5, 1099.5]]]"});
+  EXPECT_EQ(fire.run(5).total("cells"), 0);
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 200 * 200);
+  EXPECT_EQ(fire.total("burning_cells"), 4 * 199);
+}
+
+TEST(Wildfire, MistakesAreNamed) {
+  const auto expect_refusal = [](const Plan& plan, const char* words) {
+    EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr(words)));
+  };
+  const std::string headings = kCsvHeadings;
+  expect_refusal({.weather_csv = headings + "0,3,270,4,5,6,30,60\n1,3,west,4,5,6,30,60"},
+                 "line 3: wind_from_deg must be");
+  expect_refusal({.weather_csv = headings + "1,3,270,4,5,6,30,60"}, "line 2: hour is after the start");
+  expect_refusal({.weather_csv = "hour,wind_mph\n0,3"}, "no column wind_from_deg");
+  expect_refusal({.ignition = "x = 3000, y = 5"}, "wildfire.ignitions[0].x: must be a number from 0 to 2001");
+  expect_refusal({.ignition = "x = 3, y = 5, time = 2024-08-01T14:00:00"}, "the run has no date");
+  expect_refusal({.tick_s = 100, .more = "smoke.diffusivity_m2_s = 9000"}, "wildfire.tick_s: smoke would spread");
+  EXPECT_THAT([] { Fire({}).input(R"({"kind":"wind","speed_m_s":40,"from_deg":0})"); },
+              ThrowsMessage<UserError>(HasSubstr("speed_m_s: must be a number from 0 to 30")));
+}
+
+}  // namespace
+}  // namespace tickgrid::models::fire
