@@ -74,3 +74,9 @@ def machines(tmp_path):
 def reference():
     """reference(scenario, *options) gives the records of `tickgrid reference`."""
     return functools.cache(golden.reference)
+
+
+@pytest.fixture
+def own_cache(tmp_path, monkeypatch):
+    """Keeps the test's imports out of the user's cache."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))

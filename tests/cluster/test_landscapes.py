@@ -1,0 +1,174 @@
+"""One's own landscape loads, however it was made, or is refused with the mend."""
+
+import json
+
+import numpy as np
+import pytest
+from cluster import tickgrid
+from fires import CALM, Landscape, data_folder, exported, write_scenario
+from osgeo import gdal, osr
+
+pytestmark = pytest.mark.usefixtures("own_cache")
+
+FLAMMAPS_WEATHER = CALM | dict(m1_pct=6, m10_pct=8, m100_pct=10, mherb_pct=75, mwoody_pct=60)
+
+
+@pytest.fixture
+def land(tmp_path):
+    return Landscape(tmp_path)
+
+
+def last_record(scenario):
+    result = tickgrid("reference", scenario)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout.splitlines()[-1])
+
+
+def refusal(scenario):
+    result = tickgrid("reference", scenario)
+    assert result.returncode == 2 and result.stdout == "", result.stderr
+    return result.stderr
+
+
+def test_every_form_of_one_landscape_gives_the_same_fire(land):
+    usual = last_record(land.scenario(land.layers()))
+    assert usual["totals"]["burnt_cells"] > 5000
+    landfire = ["US_ELEV2020", "US_SLPD2020", "US_ASP2020", "US_220F40_22", "US_220CC_22", "US_220CH_22"]
+    lcp = land.folder / "land.lcp"
+    land.stack("eight.tif", [*land.values, "canopy_height", "canopy_cover"])
+    gdal.Translate(str(lcp), str(land.folder / "eight.tif"), format="LCP", creationOptions=["LINEAR_UNIT=METER"])
+    percent = np.tan(np.radians(land.values["slope"])) * 100
+    doubled = np.kron(land.values["aspect"], np.ones((2, 2)))
+    forms = {
+        "an .lcp": {"file": lcp.name},
+        "named bands": {"file": land.stack("named.tif", list(land.values)[::-1], landfire[::-1])},
+        "unnamed bands": {"file": land.stack("unnamed.tif", list(land.values))},
+        "numbered bands": {"file": land.stack("numbered.tif", list(land.values)[::-1])}
+        | {key: 6 - n for n, key in enumerate(land.values)},
+        "slope in percent": land.layers() | {"slope": land.write("s.tif", percent)},
+        "floating-point fuels": land.layers() | {"fuel": land.write("f.tif", land.values["fuel"] + 1e-4)},
+        "a finer layer": land.layers() | {"aspect": land.write("a.tif", doubled, plot_m=15)},
+        "a wider layer": land.layers() | {"aspect": land.write("w.tif", np.pad(land.values["aspect"], 3), margin=3)},
+        "one layer with no CRS": land.layers() | {"fuel": land.write("n.tif", land.values["fuel"], crs=None)},
+        "no CRS but the scenario's": {key: land.write(f"n{key}.tif", v, crs=None) for key, v in land.values.items()}
+        | {"crs": land.CRS},
+    }
+    for nodata in (np.nan, -3.4e38, 255):
+        holes = np.where(land.values["fuel"] == 98, nodata, land.values["fuel"])
+        forms[f"nodata {nodata}"] = land.layers() | {"fuel": land.write(f"h{nodata}.tif", holes, nodata=nodata)}
+    for name, form in forms.items():
+        assert last_record(land.scenario(form))["digest"] == usual["digest"], name
+
+
+@pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:3857", "EPSG:2230", "EPSG:5070"])
+def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
+    def burnt(layers):
+        raster = exported(land.folder, "--scenario", land.scenario(layers, cell_m=10))["arrival_s"]
+        rows, columns = np.nonzero(raster.ReadAsArray())
+        middle = gdal.ApplyGeoTransform(raster.GetGeoTransform(), columns.mean(), rows.mean())
+        return len(rows), osr.CoordinateTransformation(raster.GetSpatialRef(), land.crs()).TransformPoint(*middle)
+
+    # Without aspects, which warping does not turn to the new grid's north.
+    land.values["fuel"][:] = 102
+    layers = {key: land.layers()[key] for key in ("fuel", "elevation")}
+    for name in layers.values():
+        gdal.Warp(
+            str(land.folder / f"w{name}"), str(land.folder / name), dstSRS=crs, dstNodata=-1, resampleAlg="bilinear"
+        )
+    cells, middle = burnt(layers)
+    warped_cells, warped_middle = burnt({key: f"w{name}" for key, name in layers.items()})
+    assert warped_cells == pytest.approx(cells, rel=0.05)
+    assert warped_middle == pytest.approx(middle, abs=40)
+
+
+def test_what_cannot_be_used_is_refused_with_the_mend(land):
+    layers, fuel = land.layers(), land.values["fuel"]
+    custom = land.write("custom.tif", np.where(fuel == 98, 42, fuel))
+    cases = {
+        "landscape.fuel: cannot read none.tif": layers | {"fuel": "none.tif"},
+        "landscape.fuel: is missing": {"elevation": layers["elevation"]},
+        '(42); reclassify them, or set unknown_fuel = "unburnable"': layers | {"fuel": custom},
+        "use nearest neighbour": layers | {"fuel": land.write("smooth.tif", fuel + 0.4)},
+        "has no coordinate system; add one": {"fuel": land.write("bare.tif", fuel, crs=None)},
+        "landscape.slope: far.tif has no values under": layers | {"slope": land.write("far.tif", fuel, margin=900)},
+        'set slope_unit = "degrees" or "percent"': {key: layers[key] for key in ("fuel", "slope", "aspect")},
+        "landscape.slope_unit: must be one of": layers | {"slope_unit": "radians"},
+        "landscape.fuels: unknown key": layers | {"fuels": "x"},
+    }
+    for words, form in cases.items():
+        assert words in refusal(land.scenario(form))
+    assert "outside the landscape, which spans" in refusal(land.scenario(layers, point=[33.8, -17.5]))
+    lenient = layers | {"fuel": custom, "unknown_fuel": "unburnable"}
+    assert last_record(land.scenario(lenient)) == last_record(land.scenario(layers))
+
+
+def test_an_import_is_run_once_and_again_when_a_raster_changes(land, monkeypatch):
+    scenario = land.scenario(land.layers())
+    before = last_record(scenario)
+    monkeypatch.setenv("TICKGRID_PYTHON", "/none")
+    assert last_record(scenario) == before
+    land.write("fuel.tif", np.full_like(land.values["fuel"], 1))
+    assert "apt install python3-gdal" in refusal(scenario)
+
+
+def test_geojson_is_lit_where_and_when_it_says(land):
+    def feature(kind, coordinates, time):
+        return {"type": "Feature", "properties": {"time": time}, "geometry": {"type": kind, "coordinates": coordinates}}
+
+    ring = [land.lon_lat(*plot) for plot in [(20, 20), (40, 20), (40, 40), (20, 40), (20, 20)]]
+    features = [
+        feature("MultiPoint", [land.lon_lat(100.5, 70.5)], "2024-08-01T21:01:00Z"),
+        feature("Polygon", [ring], "2024-08-01T14:02:00-07:00"),
+    ]
+    (land.folder / "lit.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    (land.folder / "weather.csv").write_text(
+        "time,rh,wind_mph,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\r\n"
+        "2024-08-01 14:00-07:00,12,0,0,6,7,8,60,90\r\n2024-08-01 15:00-07:00,11,9,0,6,7,8,60,90\r\n"
+    )
+    land.values["fuel"][:] = 2
+    settings = dict(landscape=land.layers(), ignitions="lit.geojson", weather="weather.csv", tick_s=10)
+    arrival = exported(land.folder, "--scenario", write_scenario(land.folder, 13, **settings))[
+        "arrival_s"
+    ].ReadAsArray()
+    assert arrival[70, 100] == 60
+    assert (arrival[20:40, 20:40] == 120).all() and not arrival[:18].any()
+
+
+def worcester(name):
+    raster = gdal.Open(str(data_folder() / "worcester_vt" / f"{name}.tif"))
+    return raster.ReadAsArray()
+
+
+def test_flame_lengths_in_worcester_are_flammaps(tmp_path):
+    """A cell that is lit directly burns as a head fire, so every row is lit."""
+    names = dict(fuel="LC22_F40_230", elevation="LC20_Elev_220", slope="LC20_SlpP_220", aspect="LC20_Asp_220")
+    layers = {key: str(data_folder() / "worcester_vt" / f"{name}.tif") for key, name in names.items()}
+    rows = [{"line": [[0, row + 0.5], [549, row + 0.5]]} for row in range(613)]
+    scenario = write_scenario(tmp_path, 1, landscape=layers, weather=FLAMMAPS_WEATHER, ignitions=rows, tick_s=1)
+    flames = exported(tmp_path, "--scenario", scenario)["flame_m"]
+    assert flames.GetGeoTransform() == (1833825, 30, 0, 2617605, 0, -30)
+    surface = worcester("flammap/fire_type") == 1
+    assert surface.sum() == 220_846
+    np.testing.assert_allclose(flames.ReadAsArray()[surface] / 0.3048, worcester("flammap/FL_ft")[surface], rtol=0.01)
+
+
+def test_spread_rates_in_worcester_are_flammaps(land):
+    """Each pair of a fuel and a slope that occurs there gets a lane of its own, up which a fire is timed."""
+    surface = worcester("flammap/fire_type") == 1
+    grounds = np.stack([worcester("LC22_F40_230")[surface], worcester("LC20_SlpP_220")[surface]])
+    (fuels, slopes_pct), lane_of_cell = np.unique(grounds, axis=1, return_inverse=True)
+    fuel, slope = np.zeros((2, 2 * len(fuels), 2))
+    fuel[::2], slope[::2] = fuels[:, None], slopes_pct[:, None]
+    layers = dict(fuel=land.write("f.tif", fuel), slope=land.write("s.tif", slope), slope_unit="percent")
+    scenario = write_scenario(
+        land.folder,
+        100,
+        landscape=layers | {"aspect": land.write("a.tif", np.full_like(fuel, 270))},
+        weather=FLAMMAPS_WEATHER,
+        ignitions=[{"line": [[0.5, 0], [0.5, len(fuel)]]}],
+        tick_s=3600,
+    )
+    arrival_s = exported(land.folder, "--scenario", scenario)["arrival_s"].ReadAsArray()[::2, 1]
+    along_ground_m = 30 / np.cos(np.radians(np.rint(np.degrees(np.arctan(slopes_pct / 100)))))
+    chains_an_hour = along_ground_m / arrival_s * 3600 / 20.1168
+    np.testing.assert_allclose(chains_an_hour[lane_of_cell], worcester("flammap/ROS_ch_hr")[surface], rtol=0.01)

@@ -1,0 +1,160 @@
+"""A fire on a cluster: the same bits whatever happens, and what forecasters get out of it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+import tickgrid as client
+from cluster import assert_complete, assert_moved, assert_published, tickgrid
+from fires import CALM, Landscape, data_folder, exported, write_scenario
+from harness import golden
+from harness.local import ROOT, victim
+from osgeo import ogr
+
+pytestmark = pytest.mark.usefixtures("own_cache")
+
+ENDLESS = 100_000
+
+
+@pytest.fixture
+def land(tmp_path):
+    return Landscape(tmp_path)
+
+
+def logged_inputs(cluster):
+    log = cluster.folder / "inputs"
+    log.write_bytes(cluster.gateway.get("/v1/inputs").body)
+    return log
+
+
+def assert_same_rasters(ours, theirs):
+    for field in ("fire", "arrival_s", "flame_m", "intensity_kw_m", "pm25"):
+        assert ours[field].GetMetadata() == theirs[field].GetMetadata()
+        assert np.array_equal(ours[field].ReadAsArray(), theirs[field].ReadAsArray()), field
+
+
+def test_the_demo_is_the_same_with_every_instruction_set():
+    def run(level):
+        return tickgrid(
+            "reference", ROOT / "examples/wildfire.toml", "--ticks", 200, env=os.environ | {"TICKGRID_SIMD": level}
+        )
+
+    outputs = {run(level).stdout for level in ("sse2", "avx2", "avx512")}
+    assert len(outputs) == 1
+    assert json.loads(outputs.pop().splitlines()[-1])["totals"]["cells"] > 10_000
+
+
+@pytest.mark.sanitized
+def test_inputs_moves_and_deaths_change_nothing(up, land):
+    scenario = land.scenario(land.layers(), ticks=ENDLESS, cell_m=5, tick_s=2)
+    cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
+    run = client.Run(cluster.gateway.url, patience_s=240)
+    run.ignite(600, 200, radius_m=40)
+    run.firebreak([(330, 0), (310, 779)], width_m=20)
+    cluster.await_tick(60)
+    # The new worker has no pages, and one of the two processes that hold them is gone.
+    for role in ("coordinator", "worker"):
+        os.kill(victim(cluster, role)["pid"], signal.SIGKILL)
+    cluster.stream(run.wind(12, 20) + 100)
+    records = cluster.records()
+    assert_moved(records)
+    assert records[-1]["generation"] > records[0]["generation"]
+    ticks = max(record["tick"] for record in records) + 1
+    assert_published(records, golden.reference(scenario, "--ticks", ticks, "--inputs", logged_inputs(cluster)))
+
+
+def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):
+    scenario = land.scenario(land.layers())
+    expected = golden.reference(scenario)
+    cluster = up(scenario, 1, tick_ms=0, ticks=20, stay=True)
+    cluster.await_state("finished")
+    cluster.stop()
+    for raster in land.folder.glob("*.tif"):
+        raster.unlink()
+    shutil.rmtree(land.folder / "cache")
+
+    copy = cluster.run_dir / "scenario-copy"
+    cluster = up(copy, 1, tick_ms=50, stay=True, environment={"TICKGRID_PYTHON": "/none"})
+    cluster.await_tick(21)
+    (copy / "imported.pages").unlink()
+    os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
+    assert_complete(cluster.stream(119), expected)
+
+
+def test_exports_lie_on_the_landscape_and_agree_wherever_they_come_from(up, land):
+    scenario = land.scenario(land.layers())
+    cluster = up(scenario, 2, tick_ms=0, stay=True)
+    totals = cluster.stream(119)[-1]["totals"]
+    cluster.await_state("finished")
+    live = exported(land.folder, "--url", cluster.gateway.url)
+    cluster.stop()
+    assert_same_rasters(live, exported(land.folder, "--dir", cluster.run_dir))
+    assert_same_rasters(live, exported(land.folder, "--scenario", scenario))
+
+    info = json.loads(subprocess.check_output(["gdalinfo", "-json", live["folder"] / "arrival_s.tif"]))
+    assert info["geoTransform"] == [land.WEST, 10, 0, land.NORTH, 0, -10]
+    assert info["size"] == [450, 390] and 'ID["EPSG",32611]' in info["coordinateSystem"]["wkt"]
+    assert info["metadata"][""]["time_s"] == "2400"
+    arrival = live["arrival_s"].ReadAsArray()
+    assert np.count_nonzero(arrival) == totals["burnt_cells"]
+    assert 0 < arrival[195, 120] < 0.01
+    assert not arrival[np.kron(land.values["fuel"], np.ones((3, 3))) == 98].any()
+
+    assert "Polygon" in subprocess.check_output(
+        ["ogrinfo", "-so", "-al", live["folder"] / "perimeter.geojson"], text=True
+    )
+    patches = json.loads((live["folder"] / "perimeter.geojson").read_text())["features"]
+    assert sum(patch["properties"]["area_ha"] for patch in patches) == pytest.approx(totals["burnt_cells"] / 100)
+    ignition = ogr.CreateGeometryFromWkt("POINT (%.8f %.8f)" % land.lon_lat(40.2, 65.2))
+    assert any(ogr.CreateGeometryFromJson(json.dumps(patch["geometry"])).Contains(ignition) for patch in patches)
+
+
+def test_a_live_grid_too_large_for_one_query_is_exported_whole(up, tmp_path):
+    scar = {"perimeter": [[[100, 100], [2300, 100], [2300, 2300], [100, 2300]]]}
+    landscape = dict(generate="uniform", fuel=2, side_m=24_000)
+    scenario = write_scenario(
+        tmp_path, ENDLESS, landscape=landscape, weather=CALM, ignitions=[scar], cell_m=10, tick_s=5
+    )
+    cluster = up(scenario, 2)
+    cluster.await_tick(3)
+    live = exported(tmp_path, "--dir", cluster.run_dir)
+    tick = int(live["fire"].GetMetadata()["tick"])
+    cluster.await_tick(tick + 3)
+    assert np.count_nonzero(live["fire"].ReadAsArray()) > 1 << 22
+    assert_same_rasters(live, exported(tmp_path, "--scenario", scenario, "--ticks", tick + 1))
+    assert exported(tmp_path, "--dir", cluster.run_dir, "--step", 7)["fire"].RasterXSize == 343
+
+
+def test_the_python_client_carries_on_through_a_gateways_death(up, land):
+    cluster = up(land.scenario(land.layers(), ticks=150, tick_s=5), 2, tick_ms=50, stay=True)
+    run = client.Run(["http://127.0.0.1:1", cluster.gateway.url], patience_s=480)
+    lit = run.ignite(*run.cell_at(land.WEST + 4005, land.NORTH - 505))
+    window = run.window(380, 30, 50, 40)
+    assert window.tick >= lit and window.crs == land.CRS and window.pm25.units == "µg/m³"
+    assert float(window.arrival_s.sel(x=land.WEST + 4005, y=land.NORTH - 505)) == pytest.approx(5 * lit, abs=0.01)
+    with pytest.raises(client.Refused, match="from_deg"):
+        run.wind(3, 400)
+
+    records = []
+    for record in run.ticks(0):
+        records.append(record)
+        if record["tick"] == lit + 5:
+            os.kill(victim(cluster, "gateway")["pid"], signal.SIGKILL)
+    assert [record["tick"] for record in records] == list(range(150))
+    assert int(run.window().active.sum()) == records[-1]["totals"]["cells"]
+    with pytest.raises(client.Unavailable):
+        client.Run("http://127.0.0.1:1", patience_s=0.2).status()
+
+
+def test_santa_ana_is_the_same_on_a_cluster(up, tmp_path):
+    (tmp_path / "santa_ana_ca").symlink_to(data_folder() / "santa_ana_ca")
+    shutil.copy(ROOT / "examples/santa-ana-ignitions.geojson", tmp_path)
+    scenario = tmp_path / "santa-ana.toml"
+    scenario.write_text((ROOT / "examples/santa-ana.toml").read_text().replace("cell_m = 1\n", "cell_m = 15\n"))
+    records = up(scenario, 3, tick_ms=0, ticks=300, repartition_every=0.5).finish()
+    assert_complete(records, golden.reference(scenario, "--ticks", 300))
+    assert records[-1]["totals"]["burnt_cells"] > 1000
