@@ -9,7 +9,10 @@ import tomllib
 def scaled_keys(keys, factor):
     _, x0, y0, _, _ = keys[0]
     for tick, x, y, radius, hole in keys:
-        yield [tick, *(round(v) for v in (x0 + (x - x0) * factor, y0 + (y - y0) * factor, radius * factor, hole * factor))]
+        yield [
+            tick,
+            *(round(v) for v in (x0 + (x - x0) * factor, y0 + (y - y0) * factor, radius * factor, hole * factor)),
+        ]
 
 
 def main():

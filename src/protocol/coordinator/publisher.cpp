@@ -15,7 +15,8 @@ void Publisher::restart(Instant now) {
 void Publisher::add(Report report) {
   const Schedule& schedule = context_.schedule();
   if (report.generation != schedule.generation() || report.tick <= tick_ || report.tick >= schedule.horizon()) return;
-  reports_[report.tick].add(std::move(report));
+  auto& sum = reports_[report.tick];
+  sum.add(std::move(report));
 }
 
 std::optional<Published> Publisher::take_next(Instant now) {

@@ -16,7 +16,8 @@ bool QueryDesk::answer_one(const Tiles& tiles, Tick tick, u64 room_bytes) {
   if (waiting_.empty() || waiting_.begin()->first != tick) return false;
   const auto [from, query] = std::move(waiting_.extract(waiting_.begin()).mapped());
   const Schema& schema = context_.kernel->schema();
-  const auto rows = capture(tiles, schema, query.window, std::min({kMaxWindowCells, query.most_cells, room_bytes / row_bytes(schema)}));
+  const auto rows = capture(tiles, schema, query.window,
+                            std::min({kMaxWindowCells, query.most_cells, room_bytes / row_bytes(schema)}));
   effects_.send(from, Lane::tick,
                 QueryPart{.request = query.request,
                           .worker = context_.id(),
@@ -28,7 +29,8 @@ bool QueryDesk::answer_one(const Tiles& tiles, Tick tick, u64 room_bytes) {
 
 void QueryDesk::leave(Tick tick) {
   earliest_ = tick + 1;
-  while (!waiting_.empty() && waiting_.begin()->first < earliest_) reply_late(waiting_.extract(waiting_.begin()).mapped());
+  while (!waiting_.empty() && waiting_.begin()->first < earliest_)
+    reply_late(waiting_.extract(waiting_.begin()).mapped());
 }
 
 void QueryDesk::reply_late(const Waiting& waiting) {

@@ -10,8 +10,9 @@ constexpr std::size_t kPiecesPerChunk = 4;
 
 /// One copy then costs no network, and a reload is likely to find it at home.
 const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
-  const auto home = std::ranges::find_if(
-      copysets, [&](const Copyset& stores) { return std::ranges::count(stores, self.machine, &StoreLocation::machine) > 0; });
+  const auto home = std::ranges::find_if(copysets, [&](const Copyset& stores) {
+    return std::ranges::count(stores, self.machine, &StoreLocation::machine) > 0;
+  });
   return home != copysets.end() ? *home : copysets.at(raw(self.id) % copysets.size());
 }
 
