@@ -6,6 +6,7 @@
 
 #include "fuzz/fuzz.hpp"
 #include "io/http/access.hpp"
+#include "io/http/json.hpp"
 
 namespace tickgrid::fuzz {
 namespace {
@@ -18,6 +19,7 @@ void examine(const Request& request) {
   static const Access with_tokens({.read_token = std::string(32, 'r'), .operator_token = std::string(32, 'o')}, true);
   static const Access without_tokens({}, true);
   (request.headers.contains("authorization") ? with_tokens : without_tokens).check(request, Right::operate);
+  if (!request.body.empty()) minify(request.body);
 }
 
 Task<void> read_requests(Connection& connection) try {
@@ -33,7 +35,8 @@ Task<void> read_requests(Connection& connection) try {
 
 std::vector<std::string> seeds() {
   return {"GET /v1/cells?x=1&y=%32&format=npy HTTP/1.1\r\nHost: [::1]:8700\r\nOrigin: http://[::1]:8700\r\n\r\n",
-          "POST /v1/inputs HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n{}",
+          "POST /v1/inputs HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 17\r\n\r\n"
+          R"({"a\" ": [1.0e1]})",
           "POST /v1/save HTTP/1.1\r\nAuthorization: Bearer x\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"};
 }
 
