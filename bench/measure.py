@@ -46,6 +46,7 @@ def parse(words):
     add("--golden", metavar="PATH", help="a file or folder of totals, or 'none'; by default tests/golden, or reference")
     add("--cell-bytes", type=int, default=8, help="the state of one cell")
     add("--forecasters", action="store_true", help="add the forecasters' load (hotspot only)")
+    add("--share", default="0/1", metavar="I/N", help="of the forecasters, when N machines make the load together")
     add("--input-every", type=float, metavar="SECONDS", help="time inputs that change nothing (hotspot only)")
     for action, subject in {"kill": "ROLE", "scale": "WORKERS", "drain": "WORKER"}.items():
         add(f"--{action}", dest="events", action="append", default=[], type=event(action), metavar=f"{subject}@TICK")
@@ -100,7 +101,7 @@ def observe(options):
         if options.forecasters:
             from harness.forecasters import Forecasters  # This alone needs Python 3.11.
 
-            forecasters = Forecasters(cluster.gateway, options.scenario)
+            forecasters = Forecasters(cluster.gateway, options.scenario, *map(int, options.share.split("/")))
         observer = Observer(cluster, options.events, options.input_every)
         observer.follow(options.ticks - 1)
         return observer, forecasters.finish() if options.forecasters else None

@@ -120,12 +120,12 @@ def work(gateway, scenario, numbers, pipe):
 
 
 class Forecasters:
-    def __init__(self, gateway, scenario):
+    def __init__(self, gateway, scenario, share, shares):
         context = multiprocessing.get_context("spawn")
         self._pipes = []
         for index in range(PROCESSES):
             ours, theirs = context.Pipe()
-            numbers = range(index, CLIENTS, PROCESSES)
+            numbers = range(share, CLIENTS, shares)[index::PROCESSES]
             context.Process(target=work, args=(gateway, scenario, numbers, theirs), daemon=True).start()
             self._pipes.append(ours)
 
