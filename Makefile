@@ -3,7 +3,7 @@
 # They bundle the map page. Debian's npm would displace a Node.js from elsewhere.
 NODE_PACKAGES := $(if $(shell command -v npm),,nodejs npm)
 BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libboost-json1.81-dev \
-  libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
+  libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   liblz4-dev libstb-dev python3-gdal $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
   golly spin iproute2 nftables prometheus systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray
