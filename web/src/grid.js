@@ -1,6 +1,7 @@
 // The grid as a map. A map coordinate is [x, -y], in cells.
 import { Map, View } from "ol";
 import { ScaleLine, Zoom } from "ol/control.js";
+import { defaults as usualInteractions } from "ol/interaction.js";
 import { Layer } from "ol/layer.js";
 import { Projection } from "ol/proj.js";
 
@@ -32,7 +33,12 @@ export function createMap(model) {
     minResolution: 1 / 48,
     maxResolution: Math.max(world.width, world.height) / 300,
   });
-  const map = new Map({ target: "map", view, controls: model.place ? [new Zoom(), new ScaleLine()] : [new Zoom()] });
+  const map = new Map({
+    target: "map",
+    view,
+    interactions: usualInteractions(),
+    controls: model.place ? [new Zoom(), new ScaleLine()] : [new Zoom()],
+  });
   view.fit(extentOf(world));
   return map;
 }

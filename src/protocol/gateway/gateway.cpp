@@ -32,7 +32,7 @@ void Gateway::handle(Instant now, Event event) {
     std::visit(Overloaded{
                    [&](Feed& feed) { receive(now, received->from, feed); },
                    [&](Published& published) { receive(now, published); },
-                   [&](QueryPart& part) { queries_.handle(part, ticks_.current(), answers_); },
+                   [&](QueryPart& part) { queries_.handle(part, answers_); },
                    [&](CommandReply& reply) { commands_.handle(reply, answers_); },
                    [&](ChunkPart& part) { archives_.fetcher().handle(now, part); },
                    [&](ChunkMissing& missing) { archives_.fetcher().handle(now, missing); },
@@ -61,7 +61,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
     if (entry.previous_hash != state_.position().hash) return raise_alarm(now, "a gateway saw the log fork");
     apply(entry);
   }
-  if (ticks_.current() > before) queries_.note_progress(now, false);
+  if (ticks_.current() > before) queries_.note_progress(now);
 
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
@@ -110,7 +110,7 @@ void Gateway::receive(Instant now, Published& published) {
   const auto& order = schedule.checkpoint();
   effort.checkpointing = order && state_.saved_tick() < order->tick && order->tick <= record.tick;
   ticks_.offer(record, effort);
-  queries_.note_progress(now, published.lateness < status_.period);
+  queries_.note_progress(now);
   moves_.credit(published.workers);
   if (auto why = timings_.add(now, std::move(published), status_.period)) effects_.warn("slow_tick", *std::move(why));
 }

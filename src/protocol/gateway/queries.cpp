@@ -21,9 +21,6 @@ constexpr Duration kResendAfterBreak = 20ms;
 
 constexpr double kFreeScanCells = 512 * 512;
 
-constexpr double kLongestLead = 128;
-constexpr double kLeadDecay = 0.995;
-
 /// How many cells the window would hold if all were active, up to one more than any answer may.
 u64 most_cells_in(const Window& window) { return std::min(window.columns() * window.rows(), kMaxWindowCells + 1); }
 
@@ -68,8 +65,9 @@ std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& ru
                                   run.state.books().replay_through});
   if (earliest > latest) return std::nullopt;
   if (run.status.at_rest) return earliest == run.status.tick ? std::optional(earliest) : std::nullopt;
-  const Tick lead = Tick(lead_ticks_) << std::clamp(waiter.times_late - 1, 0, 8);
-  return std::clamp(run.ticks.current() + lead, earliest, latest);
+  // A late owner says where it is. One that was late again moves faster than a query travels, and needs a head start.
+  const Tick head_start = (Tick{1} << std::clamp(waiter.times_late - 1, 0, 8)) - 1;
+  return std::min(std::max(run.ticks.current() + 1, earliest) + head_start, latest);
 }
 
 bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
@@ -132,7 +130,7 @@ void Queries::answer(Flights::iterator flight, Result result, Answers& answers) 
   waiting_ -= shared.requests.size();
 }
 
-void Queries::handle(const QueryPart& part, Tick current, Answers& answers) {
+void Queries::handle(const QueryPart& part, Answers& answers) {
   const auto place = places_.find(part.request);
   if (place == places_.end()) return;
   const auto at = flights_.find(place->second);
@@ -141,7 +139,6 @@ void Queries::handle(const QueryPart& part, Tick current, Answers& answers) {
 
   if (part.outcome == QueryPart::Outcome::late) {
     if (part.earliest <= flight.query.tick) return;
-    lead_ticks_ = std::min(std::max(lead_ticks_, double(part.earliest - current + 1)), kLongestLead);
     return unbind(at, [&](Waiter& waiter) {
       waiter.earliest = part.earliest;
       ++waiter.times_late;
@@ -175,8 +172,7 @@ void Queries::handle(Instant now, const LinkBroken& broken) {
   }
 }
 
-void Queries::note_progress(Instant now, bool on_time) {
-  lead_ticks_ = on_time ? 1 : std::max(1.0, lead_ticks_ * kLeadDecay);
+void Queries::note_progress(Instant now) {
   for (Waiter& waiter : unbound_) {
     if (waiter.times_late == 0) waiter.deadline = std::min(now + kPatience, waiter.asked + kLongestWait);
   }

@@ -23,10 +23,10 @@ class Queries {
   Queries(std::size_t row_bytes, u64 first_number) : row_bytes_(row_bytes), next_number_(first_number) {}
 
   void ask(Instant now, RequestId request, const AskCells& query, Answers& answers);
-  void handle(const QueryPart& part, Tick current, Answers& answers);
+  void handle(const QueryPart& part, Answers& answers);
   void handle(Instant now, const LinkBroken& broken);
-  /// Another tick is published. `on_time` means that workers rest between ticks, and so are not running ahead.
-  void note_progress(Instant now, bool on_time);
+  /// Another tick is published.
+  void note_progress(Instant now);
   void refuse_all(const std::string& why, Answers& answers);
 
   Instant advance(Instant now, const RunView& run, Effects& effects, Answers& answers);
@@ -86,8 +86,6 @@ class Queries {
   std::map<u64, Place> places_;  ///< by Query::request
   std::size_t waiting_ = 0;
   u64 reserved_bytes_ = 0;
-  /// How far beyond the last published tick to aim.
-  double lead_ticks_ = 1;
   Instant next_send_ = kNever;
   Instant next_expiry_;
   u64 rebound_ = 0;
