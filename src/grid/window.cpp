@@ -1,6 +1,6 @@
 #include "grid/window.hpp"
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <numeric>
 
 #include "grid/maxima.hpp"
 #include "grid/tiles.hpp"
@@ -39,12 +39,23 @@ void capture_tile(const TileRecord& tile, const Schema& schema, const Window& wi
 }
 
 struct PlacedRow {
-  u64 patch = 0;  ///< numbered densely, so that a radix sort needs few passes
+  u64 patch = 0;  ///< numbered densely, so that sorting needs few passes
   const std::byte* bytes = nullptr;
-
-  u64 operator>>(unsigned shift) const { return patch >> shift; }
-  bool operator<(const PlacedRow& other) const { return patch < other.patch; }
 };
+
+/// A radix sort, from the lowest digit up.
+void sort_by_patch(std::vector<PlacedRow>& rows, u64 patches) {
+  constexpr int kDigitBits = 9;
+  constexpr u64 kDigits = u64{1} << kDigitBits;
+  std::vector<PlacedRow> sorted(rows.size());
+  for (int shift = 0; (patches - 1) >> shift != 0; shift += kDigitBits) {
+    std::array<u32, kDigits> next{};
+    for (const PlacedRow& row : rows) ++next[(row.patch >> shift) % kDigits];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), u32{0});
+    for (const PlacedRow& row : rows) sorted[next[(row.patch >> shift) % kDigits]++] = row;
+    rows.swap(sorted);
+  }
+}
 
 }  // namespace
 
@@ -67,15 +78,18 @@ Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window
   const auto step = u32(window.step);
   const u64 columns = window.columns();
   std::vector<PlacedRow> rows;
+  std::size_t bytes = 0;
+  for (const Bytes& part : parts) bytes += part.size();
+  rows.reserve(bytes / size);
   for (const Bytes& part : parts) {
     for (const std::byte* row = part.data(); row != part.data() + part.size(); row += size) {
       const auto point = read_value<Point>(row);
       rows.push_back({u32(point.y - window.box.y) / step * columns + u32(point.x - window.box.x) / step, row});
     }
   }
-  boost::sort::spreadsort::integer_sort(rows.begin(), rows.end());
+  sort_by_patch(rows, columns * window.rows());
 
-  Buffer joined(rows.size() * size);
+  Buffer joined(bytes);
   for (std::size_t i = 0; i < rows.size(); ++i) {
     if (i > 0 && rows[i].patch == rows[i - 1].patch) {
       raise_row(joined.data() + joined.size() - size, rows[i].bytes, schema);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "io/http/handlers.hpp"
+#include "io/log.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -100,6 +101,7 @@ TickStreams::Subscription subscription_for(const Request& request) {
 Task<void> answer(Services& services, const Access& access, Connection& connection, Request request) {
   const Instant began = std::chrono::steady_clock::now();
   std::string_view name = "unknown";
+  bool is_streaming = false;
   Response response;
   try {
     const Route& route = find_route(request);
@@ -108,12 +110,17 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
     bind_parameters(route, request);
     if (!route.handle) {
       const TickStreams::Subscription subscription = subscription_for(request);
+      is_streaming = true;
       co_await services.streams.serve(connection, subscription);
       co_return;
     }
     response = co_await route.handle(services, request);
   } catch (const Problem& problem) {
     response = problem.response();
+  } catch (const std::logic_error& bug) {
+    if (is_streaming) throw;
+    write_log(Note::Level::error, "request_failed", bug.what());
+    response = Problem(500, bug.what()).response();
   }
   services.meters.count_request(name, response.status, std::chrono::steady_clock::now() - began);
   co_await connection.write(response);

@@ -66,6 +66,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
     status_ = std::move(feed.status);
+    announced_ = std::max(announced_, status_.tick);
     if (status_.at_rest) timings_.note_rest();
     last_fed_ = now;
     out_of_touch_ = false;
@@ -202,7 +203,7 @@ Epoch Gateway::current_epoch() const {
 
 std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_) return std::nullopt;
-  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), status_.tick),
+  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick};
 }
 
@@ -216,7 +217,7 @@ Overview Gateway::overview() const {
                     .term = term_,
                     .generation = schedule.generation(),
                     .epoch = current_epoch(),
-                    .tick = std::max(ticks_.highest(), status_.tick),
+                    .tick = std::max(ticks_.highest(), announced_),
                     .saved_tick = state_.saved_tick(),
                     .horizon = schedule.horizon(),
                     .cells = (highest ? highest->tally : state_.books().last_tally).cells,

@@ -70,6 +70,7 @@ class Gateway : public Machine {
 
   RunState state_;
   Status status_;
+  Tick announced_ = kNoTick;  ///< the highest tick in any status
   TickLog ticks_;
   EpochLog epochs_;
   MoveLog moves_;

@@ -1,0 +1,63 @@
+# Queries ride the tick
+
+Workers step in place, so by the time that tick t is published some have overwritten it. A query is therefore bound to
+a tick that its owners have not left, captured as they pass it, and released when it is published. Keeping past ticks
+in memory was not built: it doubles a worker's state, and memory is the hard limit.
+
+The times below were taken on a 32-core machine with a load average of 65 to 97. Trust only the comparisons.
+
+## Which tick to ask for
+
+Paced, the next one is nearly always right. Unpaced or catching up, workers run ahead of what is published, and say
+`late`, with the earliest tick that they still have.
+
+- **A lead shared by all queries**, raised by each `late` and decaying by 0.5% a tick. This was the first design, on the
+  guess that a retry is the thing to avoid.
+- **No lead.** Every query asks for the next tick. After a `late` it asks for the tick that the owner named, and only if
+  it is late again does it add a head start: 1, 3, 7 ticks.
+
+Six clients asked for a sampled window over a whole fire on 4 workers, unpaced, for 5 s; two runs of each, in turn.
+
+| fire | policy | a tick, ms | query p50 / p99, ms | retries for each query |
+| --- | --- | --- | --- | --- |
+| radius 70 | shared lead | 0.6, 0.6 | 3 / 13, 3 / 11 | 0.08, 0.08 |
+| radius 70 | no lead | 0.6, 0.5 | 2 / 10, 2 / 10 | 0.44, 0.42 |
+| radius 1,200 | shared lead | 14.5, 13.7 | 28 / 62, 27 / 52 | 0.02, 0.02 |
+| radius 1,200 | no lead | 24.7, 14.2 | 23 / 61, 17 / 35 | 0.03, 0.09 |
+
+The guess was wrong. A retry costs a round trip, but a tick of needless lead costs a whole tick, and one owner that is
+ahead imposed it on everybody. The second policy is also less code. It has not been compared across a slow network.
+
+## What "never goes back" means
+
+An answer's tick is at least every tick that was published or answered when its request arrived. Ordering the answers
+of overlapping requests too was considered and dropped: holding later answers lets one unreachable worker block every
+client, and rebinding the overtaken query lets small queries starve a large one.
+
+## One careless query
+
+An answer holds at most 4 million cells, but if each of 400 owners may send that many before the gateway can add them
+up, one request for the whole fire pulls 25 GB. So for a window that could exceed the limit, each owner may at first
+send twice its even share. The share is quadrupled only while the total could still fit.
+
+## Thin fronts on a map
+
+Sampling every Nth cell loses a front that is one cell wide, so the map asks for each patch's maxima. Thread CPU time
+over 5.0 million hotspot cells, which is one worker's load at full size; the median of 7:
+
+| step | rows | sample, ms | maxima, ms |
+| --- | --- | --- | --- |
+| 4 | 313,000 | 8.9 | 16.7 |
+| 8 | 78,000 | 2.3 | 11.2 |
+| 32 | 5,000 | 0.1 | 9.4 |
+| 256 | under 100 | 0.02 | 8.0 |
+
+One pass fits in a tick's slack, and ten open maps would not. So the gateway binds only one of any overlapping large
+windows to a tick, and more viewers lower the frame rate instead of the tick rate.
+
+## The gateway's threads
+
+Under the forecasters' load on valleys-8m (40,856 queries in 42 s) the gateway used 17.9 CPU s: 2.3 on the machine's
+thread, 6.7 on the four that talk to clients, 8.8 on the four that sort and render, and under 0.1 on the one that writes
+tick streams and nothing else. All answers of a tick are released at once, so sorting is on their path. Joining 78,000
+rows took 2.9 ms with Boost's spreadsort, and takes 1.4 ms with a plain radix sort on dense patch numbers.
