@@ -14,7 +14,7 @@ install(DIRECTORY include/tickgrid TYPE INCLUDE)
 install(TARGETS tickgrid_base tickgrid_grid tickgrid_partition tickgrid_protocol tickgrid_io tickgrid_cli
         ARCHIVE DESTINATION ${runtime})
 install(FILES $<TARGET_FILE:Boost::json> $<TARGET_FILE:Boost::url> $<TARGET_FILE:Boost::container>
-              $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${MSGPUCK}
+              $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${LZ4} ${MSGPUCK}
         DESTINATION ${runtime})
 
 include(CMakePackageConfigHelpers)
@@ -31,7 +31,7 @@ install(DIRECTORY scenarios examples deploy/slurm deploy/prometheus deploy/grafa
         DESTINATION share/tickgrid USE_SOURCE_PERMISSIONS)
 install(DIRECTORY docs/ TYPE DOC)
 foreach(package IN ITEMS etcd-server libboost1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev
-                         libtomlplusplus-dev libxxhash-dev)
+                         liblz4-dev libstb-dev libtomlplusplus-dev libxxhash-dev)
   if(EXISTS /usr/share/doc/${package}/copyright)
     file(REAL_PATH /usr/share/doc/${package}/copyright licence)
     install(FILES ${licence} DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences RENAME ${package})
@@ -48,6 +48,7 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36)")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "cmake, g++, gdal-bin")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS python3-gdal)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "cmake, g++")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst)
 include(CPack)

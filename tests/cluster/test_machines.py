@@ -65,6 +65,7 @@ def test_a_cluster_that_is_stopped_saves_and_resumes(machines, endless, how):
     assert_right_so_far(cluster, endless)
 
 
+@pytest.mark.sanitized
 def test_pause_save_status_and_verify(machines, endless):
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0)
     cluster.start(0, 1, 2)

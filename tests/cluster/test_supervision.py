@@ -8,6 +8,7 @@ import socket
 import subprocess
 from contextlib import ExitStack, suppress
 
+import pytest
 from cluster import PATIENCE_S, TINY, assert_published, assert_undisturbed, eventually, processes_in, tickgrid
 from harness import golden
 from harness.local import TICKGRID
@@ -33,6 +34,7 @@ def test_everything_listens_on_loopback(up):
     assert all(address.startswith("127.") for address in ours), ours
 
 
+@pytest.mark.sanitized
 def test_a_resumed_run_needs_none_of_its_old_ports_and_prints_only_what_is_new(up, reference):
     first = up(TINY, 2, tick_ms=0, ticks=50, stay=True)
     first.await_state("finished")
