@@ -34,8 +34,7 @@ std::string explain_wait(const WorkerTick& worker, const TickTiming& before) {
     case WorkerTick::Wait::neighbour:
       break;
   }
-  const std::string wait =
-      fmt::format("waiting for worker {}'s messages of tick {}", raw(worker.neighbour), before.tick);
+  std::string wait = fmt::format("waiting for worker {}'s messages of tick {}", raw(worker.neighbour), before.tick);
   const WorkerTick* neighbour = find_worker(before, worker.neighbour);
   if (!neighbour) return wait;
   return fmt::format("{}, on which that had worked for {:.0f} ms", wait, in_ms(neighbour->busy));
