@@ -204,7 +204,7 @@ struct StoreBeat {
   std::string trouble;
 };
 
-/// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a second or so.
+/// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
 struct Witness {
   LogPosition position;
   bool urgent = false;

@@ -44,6 +44,11 @@ void hand_over(const Link& link, Endpoint& receiver, EncodedMessage encoded) {
 
 }  // namespace
 
+/// Open endpoints hold each other through their links.
+Network::~Network() {
+  for (const auto& [address, endpoint] : listeners_) endpoint->links.clear();
+}
+
 std::shared_ptr<Endpoint> Network::open(Address address, NodeId node, std::function<void(Event)> deliver) {
   return listeners_[address] = std::make_shared<Endpoint>(Endpoint{address, node, std::move(deliver)});
 }

@@ -47,6 +47,8 @@ class Network {
 
   Network(Timeline& timeline, Random& random, Conditions conditions)
       : timeline_(timeline), random_(random), conditions_(conditions) {}
+  Network(const Network&) = delete;
+  ~Network();
 
   std::shared_ptr<Endpoint> open(Address address, NodeId node, std::function<void(Event)> deliver);
   /// With `reset`, the peers' links to it break at once. Without, as in a power cut, only when they are next used.
