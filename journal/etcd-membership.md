@@ -53,9 +53,8 @@ On a machine that was busy with other work (load over 60 on 32 cores), so only t
 | the same with it | no write until the leader woke, and nothing lost |
 | 30 seeds of six rounds: up to three members killed within a second, and in half the rounds everything else too | no acknowledged write lost, three voters again each time |
 
-With compaction every 30 s and a snapshot every 2,000 entries, at 100 ticks a second, a member's database stopped growing at
-2.8 MiB after 150 s. From then until 330 s it was resident in 67 to 71 MiB, and its folder stayed at 125 MiB, nearly all of it
-preallocated log.
+With compaction every 30 s and a snapshot every 2,000 entries, at 100 ticks a second, a member's database was 2.8 MiB
+after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 to 71 MiB, and its folder stayed at 125 MiB.
 
 ## What failed
 
