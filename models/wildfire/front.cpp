@@ -98,7 +98,22 @@ void Front::advance() {
     due_.pop();
     if (!has_burnt(letter.to)) catch_fire(letter);
   }
-  std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
+  if (!letters_.empty()) drop_losers();
+}
+
+/// A path that another will beat is kept only if it is a single step, which a turn of the wind may yet favour.
+void Front::drop_losers() {
+  Plane<Milliseconds> soonest_ms;
+  const auto soonest = [&](Point cell) -> Milliseconds& { return soonest_ms[cell.y % kTileSide][cell.x % kTileSide]; };
+  for (const auto& [cell, path] : letters_) soonest(cell) = kNeverMs;
+  for (const auto& [cell, path] : letters_) {
+    if (is_mine(cell)) soonest(cell) = std::min(soonest(cell), path.due_ms);
+  }
+  std::erase_if(letters_, [&](const Letter& letter) {
+    const bool is_step = std::max(std::abs(letter.path.from_x), std::abs(letter.path.from_y)) <= Path::kStepsInCell;
+    const bool loses = letter.path.due_ms > soonest(letter.to) || letter.path.due_ms == kNeverMs;
+    return is_mine(letter.to) && (has_burnt(letter.to) || (loses && !is_step));
+  });
 }
 
 bool Front::is_blocked(const Segment& line) const {
@@ -138,9 +153,10 @@ void Front::catch_fire(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   const Vector run = centre - start_of(letter);
   const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, letter.path.due_ms);
-  if (run == Vector{} && (intensity_kw_m == 0 || is_blocked({centre, centre}))) return;
+  // An ember may land anywhere, and a path may end on the very edge of ground that does not burn.
+  if (intensity_kw_m == 0 || is_blocked({centre, centre})) return;
   record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
-  caught_[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
+  caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);
   throw_embers(letter.to, letter.path.due_ms);
 }
@@ -189,7 +205,7 @@ void Front::throw_embers(Point cell, Milliseconds at_ms) {
     const Milliseconds lands_ms = rounded(at_ms + 1000 * flight_s);
     letters_.push_back(
         {{std::uint32_t(landing.x), std::uint32_t(landing.y)}, {.left_ms = lands_ms, .due_ms = lands_ms}});
-    ++embers_;
+    ++caught_.embers;
   }
 }
 

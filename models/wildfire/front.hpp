@@ -17,6 +17,12 @@
 
 namespace tickgrid::models::fire {
 
+/// What is new in one tick.
+struct Catch {
+  Mask cells = {};
+  std::uint64_t embers = 0;
+};
+
 class Front {
  public:
   /// In cells: how far behind a burning cell its paths may start, and how far ahead of it they may end.
@@ -33,10 +39,9 @@ class Front {
   /// Follows every path that is due in this tick.
   void advance();
 
-  /// After advance(): the paths to send, how many of them are new embers, and the cells that have caught.
+  /// After advance(): the paths to send, embers among them.
   const std::vector<Letter>& letters() const { return letters_; }
-  std::uint64_t embers() const { return embers_; }
-  const Mask& caught() const { return caught_; }
+  const Catch& caught() const { return caught_; }
 
  private:
   struct Later {
@@ -50,6 +55,7 @@ class Front {
   bool is_blocked(const Segment& line) const;
   void offer(Point cell, Vector from, Milliseconds left_ms);
   void route(const Letter& letter);
+  void drop_losers();
   void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
   void catch_fire(const Letter& letter);
   void spread_from(const Letter& letter);
@@ -66,8 +72,7 @@ class Front {
   bool conditions_changed_;
   std::priority_queue<Letter, std::vector<Letter>, Later> due_;
   std::vector<Letter> letters_;
-  std::uint64_t embers_ = 0;
-  Mask caught_ = {};
+  Catch caught_;
 };
 
 }  // namespace tickgrid::models::fire

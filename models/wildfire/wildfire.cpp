@@ -103,24 +103,21 @@ class Wildfire {
     const std::span<const Period> periods = weather_.until(options_.start_of(tile.tick()));
     behaviour_.begin_step(tile.pages(), periods);
     smoke_.begin(tile.origin());
-    Front front(options_, behaviour_, events_, periods.back(), tile.tick(), tile.origin(), tile.cells());
-
-    take_in(tile, front);
-    front.advance();
-    const int burning = burn(tile, front.caught());
+    const bool has_paths = take_in_smoke(tile);
+    const Catch caught = has_paths || ignites(tile.square(), tile.tick()) ? spread(tile, periods.back()) : Catch{};
+    const int burning = burn(tile, caught.cells);
     smoke_.blow(periods.back().wind_m_s);
 
-    for (const auto& [to, path] : front.letters()) tile.send(to, std::bit_cast<Message>(path));
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
     const bool only_scar = show(tile);
     const SmokeAccount& smoke = smoke_.account();
     tile.add(kBurningCells, burning);
-    tile.add(kEmbers, front.embers());
+    tile.add(kEmbers, caught.embers);
     tile.add(kEmitted, smoke.emitted_ug);
     tile.add(kAirborne, smoke.airborne_ug);
     tile.add(kSettled, smoke.settled_ug);
     tile.add(kDropped, smoke.dropped_ug);
-    if (only_scar && burning == 0 && front.embers() == 0 && smoke == SmokeAccount{}) tile.sleep();
+    if (only_scar && burning == 0 && caught.embers == 0 && smoke == SmokeAccount{}) tile.sleep();
   }
 
  private:
@@ -140,18 +137,28 @@ class Wildfire {
     }
   }
 
-  void take_in(Tile<Wildfire>& tile, Front& front) {
+  /// Returns whether anything else has arrived.
+  bool take_in_smoke(const Tile<Wildfire>& tile) {
+    bool others = false;
     for (const auto& arrival : tile.arrivals()) {
-      if (arrival.message().kind == Kind::puff) {
-        smoke_.receive(std::bit_cast<Puff>(arrival.message()));
-      } else {
-        const Point cell{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
-        front.receive(cell, std::bit_cast<Path>(arrival.message()));
-      }
+      if (arrival.message().kind == Kind::puff) smoke_.receive(std::bit_cast<Puff>(arrival.message()));
+      others |= arrival.message().kind != Kind::puff;
+    }
+    return others;
+  }
+
+  Catch spread(Tile<Wildfire>& tile, const Period& weather) {
+    Front front(options_, behaviour_, events_, weather, tile.tick(), tile.origin(), tile.cells());
+    for (const auto& arrival : tile.arrivals()) {
+      const Point cell{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
+      if (arrival.message().kind == Kind::path) front.receive(cell, std::bit_cast<Path>(arrival.message()));
     }
     for (const Ignition& ignition : events_.ignitions(tile.tick())) {
       if (ignition.shape.may_touch(tile.square())) front.light(ignition);
     }
+    front.advance();
+    for (const auto& [to, path] : front.letters()) tile.send(to, std::bit_cast<Message>(path));
+    return front.caught();
   }
 
   /// Ages the cells that are alight, and returns how many still are. One that has just caught shows as flaming.

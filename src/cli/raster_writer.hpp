@@ -19,8 +19,9 @@ class RasterWriter {
  private:
   void send(std::string_view record);
 
-  UniqueFd channel_;
   std::optional<Python> python_;
+  /// Closed first, upon which an unfinished program clears away its drafts.
+  UniqueFd channel_;
 };
 
 }  // namespace tickgrid

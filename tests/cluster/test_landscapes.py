@@ -81,6 +81,15 @@ def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
     assert warped_middle == pytest.approx(middle, abs=40)
 
 
+@pytest.mark.parametrize("cell_m", [30, 20, 12, 7])
+def test_a_river_of_plots_that_touch_only_at_their_corners_stops_the_fire(land, cell_m):
+    rows, columns = np.indices(land.values["fuel"].shape)
+    land.values["fuel"][rows + columns == 125] = 98
+    scenario = land.scenario(land.layers(), cell_m=cell_m, embers={"per_hectare": 0})
+    rows, columns = np.nonzero(exported(land.folder, "--scenario", scenario)["fire"].ReadAsArray())
+    assert 125 < (rows + columns + 1).max() * cell_m / 30 <= 126
+
+
 def test_what_cannot_be_used_is_refused_with_the_mend(land):
     layers, fuel = land.layers(), land.values["fuel"]
     custom = land.write("custom.tif", np.where(fuel == 98, 42, fuel))

@@ -10,6 +10,8 @@ namespace tickgrid {
 class Python {
  public:
   Python(std::string_view program, std::vector<std::string> arguments, const Path& folder, int channel);
+  /// Gives it a moment to end by itself.
+  ~Python() { child_.wait(std::chrono::seconds(2)); }
 
   /// Waits for it. If it fails, throws a UserError with its last line, after `prefix` if it exited with 2.
   void finish(const std::string& prefix);

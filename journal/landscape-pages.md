@@ -1,0 +1,35 @@
+# Landscapes are imported once, and fetched in pages
+
+## The problem
+
+One's own landscape must simply load, which takes GDAL. Workers must run where nothing is installed, share no file system, and
+hold only what they need. And the model may use nothing but the public API.
+
+## Options
+
+We built only the last of each, so there are no figures to compare.
+
+**Reading rasters.** Linking GDAL brings a hundred libraries, and its headers conflict with our Boost. A reader of our own would
+fail on just the odd files that matter. An import command that users run first is a step to forget, and lets the rasters and
+the run drift apart. So the model carries a Python program as text, and the runtime runs it when the scenario is read, and caches
+its output. The runtime knows nothing of rasters: it gets numbered pages.
+
+**Getting pages to workers.**
+1. Copy everything with the scenario, as for small files. Santa Ana's 625 pages are 15 MB before compression, but a state's
+   would be gigabytes, for every worker.
+2. Keep the ground in the tiles. At 1 m that repeats each plot 900 times, in every move and checkpoint.
+3. Keep pages in the stores. They would gain repair, which data that can be imported again does not need, and nothing could be
+   stepped until an upload had finished.
+4. Let every coordinator, leading or not, serve them from a mapped file. The index has each page's hash and is in the run's
+   fingerprint, so a worker can trust any source. It fetches the pages of its blocks and of the blocks around them, within a
+   sixteenth of its memory, and waits before a block only if one is still missing.
+
+Workers of `up` fetch their pages too, though the file is beside them, so that every local run tests that path.
+
+## What we learnt from the data
+
+- Santa Ana's slopes are in degrees and Worcester's in percent, and a GeoTIFF does not say which. Slopes worked out from the
+  elevations tell them apart, so the user is asked only when there are none.
+- Roads and rivers are often plots that touch only at their corners, so a path may not pass between two such.
+- With cells of 12 or 20 m, some centres lie exactly on the edge of a plot. A path could then end on ground that it never crossed,
+  and light water. We found that by reading, and it is now a test.
