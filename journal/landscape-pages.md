@@ -32,4 +32,5 @@ Workers of `up` fetch their pages too, though the file is beside them, so that e
   elevations tell them apart, so the user is asked only when there are none.
 - Roads and rivers are often plots that touch only at their corners, so a path may not pass between two such.
 - With cells of 12 or 20 m, some centres lie exactly on the edge of a plot. A path could then end on ground that it never crossed,
-  and light water. We found that by reading, and it is now a test.
+  and light water; we found that by reading. The test for it then showed fire slipping through such a river's corners.
+  Positions are now nudged by a millionth of a plot.

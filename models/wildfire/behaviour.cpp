@@ -62,8 +62,8 @@ std::size_t Behaviour::period_at(double time_ms) const {
 
 std::optional<double> Behaviour::arrival_ms(const Segment& line, double left_ms) {
   constexpr double kTie = 1e-9;
-  Axis x(line.from.x * plots_per_cell_, line.to.x * plots_per_cell_);
-  Axis y(line.from.y * plots_per_cell_, line.to.y * plots_per_cell_);
+  Axis x(in_plots(line.from.x), in_plots(line.to.x));
+  Axis y(in_plots(line.from.y), in_plots(line.to.y));
   double time_ms = left_ms;
   for (double done = 0;;) {
     const double until = std::min({x.next_border, y.next_border, 1.0});

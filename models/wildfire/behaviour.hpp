@@ -55,7 +55,9 @@ class Behaviour {
     Ellipse ellipse;
   };
 
-  std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(cells * plots_per_cell_)); }
+  /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
+  double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
+  std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(in_plots(cells))); }
   std::size_t period_at(double time_ms) const;
   double cross_ms(Ground ground, Vector run, double left_ms);
   const Ellipse& ellipse(Ground ground, const Period& period);

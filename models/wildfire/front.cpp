@@ -153,7 +153,7 @@ void Front::catch_fire(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   const Vector run = centre - start_of(letter);
   const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, letter.path.due_ms);
-  // An ember may land anywhere, and a path may end on the very edge of ground that does not burn.
+  // Embers and ignitions come by no line that was checked.
   if (intensity_kw_m == 0 || is_blocked({centre, centre})) return;
   record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
   caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);

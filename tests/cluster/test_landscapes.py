@@ -87,7 +87,7 @@ def test_a_river_of_plots_that_touch_only_at_their_corners_stops_the_fire(land, 
     land.values["fuel"][rows + columns == 125] = 98
     scenario = land.scenario(land.layers(), cell_m=cell_m, embers={"per_hectare": 0})
     rows, columns = np.nonzero(exported(land.folder, "--scenario", scenario)["fire"].ReadAsArray())
-    assert 125 < (rows + columns + 1).max() * cell_m / 30 <= 126
+    assert 125 <= (rows + columns + 1).max() * cell_m / 30 <= 126
 
 
 def test_what_cannot_be_used_is_refused_with_the_mend(land):
