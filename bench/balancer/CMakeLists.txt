@@ -1,5 +1,5 @@
 # The balancer apart from the cluster. Its unit tests run the same trials, small.
-add_library(tickgrid_balancing STATIC fire.cpp trial.cpp)
+add_library(tickgrid_balancing STATIC fire.cpp processor.cpp trial.cpp)
 target_include_directories(tickgrid_balancing PUBLIC ..)
 target_link_libraries(tickgrid_balancing PUBLIC tickgrid_partition)
 

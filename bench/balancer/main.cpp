@@ -32,9 +32,8 @@ std::vector<Case> cases() {
       {"valleys-age-20", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 20}},
       {"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 64}},
       {"valleys-thin-link", valleys, {.slice_bytes = 128 * KiB}},
-      {"valleys-uneven", valleys, {.speed_spread = 2, .speed_noise = 0.08}},
-      {"valleys-crowded", valleys, {.speed_noise = 0.2}},
-      {"valleys-quiet", valleys, {.speed_noise = 0.01}},
+      {"valleys-uneven", valleys, {.speed_spread = 2}},
+      {"valleys-quiet", valleys, {.spell_speed = 1}},
       {"valleys-off", valleys, {.balance = false}},
       {"valleys-recut", valleys, {.budget_ns = 0, .recut_every = 10}},
       {"valleys-tight", valleys, {.capacity_bytes = 45 * MiB}},
@@ -77,7 +76,7 @@ void apply(const std::string& setting, Conditions& conditions) {
                                                 {"range_price", &tuning.range_price},
                                                 {"distance_price", &tuning.distance_price},
                                                 {"speed_spread", &conditions.speed_spread},
-                                                {"speed_noise", &conditions.speed_noise}};
+                                                {"spell_speed", &conditions.spell_speed}};
   const std::size_t equals = setting.find('=');
   *settings.at(setting.substr(0, equals)) = std::stod(setting.substr(equals + 1));
 }
@@ -90,18 +89,23 @@ struct Figure {
 std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditions) {
   double busiest_ms = 0;
   double mean_ms = 0;
+  double noisy_busiest_ms = 0;
+  double noisy_mean_ms = 0;
   double epochs = 0;
   Outcome loaded;
   for (const TickOutcome& tick : outcome.ticks | std::views::drop(kStartUpTicks)) {
     busiest_ms += tick.busiest_ms;
     mean_ms += tick.mean_ms;
+    noisy_busiest_ms += tick.noisy_busiest_ms;
+    noisy_mean_ms += tick.noisy_mean_ms;
     epochs += tick.moves > 0;
     if (tick.median_ms >= 20) loaded.ticks.push_back(tick);
   }
   const auto most = [&](auto member) { return outcome.quantile(1, member); };
   const double peak_bytes = most(&TickOutcome::state_bytes);
   const auto ranges_each = [](const TickOutcome& tick) { return static_cast<double>(tick.ranges) / tick.seats; };
-  return {{"finish", busiest_ms / mean_ms},
+  return {{"noisy", noisy_busiest_ms / noisy_mean_ms},
+          {"usual", busiest_ms / mean_ms},
           {"p95", loaded.quantile(0.95, balance_of, 0)},
           {"max_ms", most(&TickOutcome::busiest_ms)},
           {"moved", outcome.unforced_bytes() / peak_bytes},

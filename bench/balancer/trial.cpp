@@ -4,37 +4,29 @@
 #include <ctime>
 #include <deque>
 #include <numeric>
-#include <random>
 #include <utility>
 
 #include "partition/neighbours.hpp"
+#include "processor.hpp"
 
 namespace tickgrid::balancing {
 namespace {
 
 constexpr double kMessageNs = 15;
-constexpr double kIdleNs = 100'000;
-constexpr double kPreemptionNs = 4e6;
-constexpr double kPreemptionsPerNs = 0.5e-9;
 /// Only one tile in this many throws embers, all of them to one place.
-constexpr u64 kEmberSampling = 4;
+constexpr double kEmberSampling = 4;
 
 double processor_ms() { return 1000.0 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 struct Worker {
-  double slowness = 1;
-  double hash_bias = 1;  ///< hashing tells only roughly how fast it steps
-  double drift = 0;
-  double overhead_ns = 0;  ///< smoothed and clipped, as a real worker does
-  double cost_ns = 0;
-  double mail_ns = 0;
+  Processor processor;
   std::vector<Piece> tiles;
 };
 
 class Trial {
  public:
   Trial(const Fire& fire, const Conditions& conditions)
-      : fire_(fire), conditions_(conditions), random_(conditions.seed), balancer_(fire.reach, conditions.tuning) {
+      : fire_(fire), conditions_(conditions), dice_(conditions.seed), balancer_(fire.reach, conditions.tuning) {
     scale(conditions.workers);
     std::vector<OwnedPiece> pieces;
     for (const Piece& piece : fire.ignitions_at(0)) pieces.push_back({piece});
@@ -60,14 +52,11 @@ class Trial {
   }
 
  private:
-  double uniform() { return static_cast<double>(random_()) / 0x1p64; }
-  /// Bell-shaped, with a deviation of 1, and the same with every standard library.
-  double wobble() { return 2 * (uniform() + uniform() + uniform() - 1.5); }
-
   void scale(u32 workers) {
     while (workers_.size() < workers) {
       const auto id = static_cast<u32>(workers_.size());
-      workers_.push_back({std::pow(conditions_.speed_spread, uniform() - 0.5), 1 + 0.1 * wobble()});
+      const double slowness = std::pow(conditions_.speed_spread, dice_.uniform() - 0.5);
+      workers_.push_back({Processor(slowness, conditions_.spell_speed, dice_)});
       seats_.push_back({WorkerId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes});
     }
     for (Seat& seat : seats_) seat.leaving = raw(seat.worker) >= workers;
@@ -117,36 +106,35 @@ class Trial {
   }
 
   void throw_embers(TileKey key, Worker& sender) {
-    sender.mail_ns += kMessageNs * fire_.embers_per_tile;
-    if (random_() % kEmberSampling != 0) return;
+    sender.processor.handle_mail(kMessageNs * fire_.embers_per_tile);
+    if (dice_.uniform() * kEmberSampling > 1) return;
     const auto fly = [&](u32 from) {
-      return static_cast<u32>(from + kTileSide * uniform() + fire_.reach * (2 * uniform() - 1));
+      return static_cast<u32>(from + kTileSide * dice_.uniform() + fire_.reach * (2 * dice_.uniform() - 1));
     };
     const Point origin = origin_of(key);
     Worker& receiver = workers_[raw(table_.owner_of(key_of({fly(origin.x), fly(origin.y)})))];
-    receiver.mail_ns += kMessageNs * fire_.embers_per_tile * kEmberSampling;
+    receiver.processor.handle_mail(kMessageNs * fire_.embers_per_tile * kEmberSampling);
     outcome_.cross_worker_share += &receiver != &sender;
     embers_ += 1;
   }
 
   void step(Tick tick) {
-    tiles_ = fire_.tiles_at(tick);
-    std::vector<double> slowness;
-    for (Worker& worker : workers_) {
-      worker.drift = 0.98 * worker.drift + 0.2 * conditions_.speed_noise * wobble();
-      slowness.push_back(worker.slowness * std::exp(worker.drift + conditions_.speed_noise * wobble()));
-      worker.tiles.clear();
-      worker.mail_ns = kIdleNs;
-      worker.cost_ns = 0;
-    }
+    const std::vector<Piece> old_tiles = std::exchange(tiles_, fire_.tiles_at(tick));
+    const std::vector<TileTimes> old_times = std::exchange(times_, {});
+    for (Worker& worker : workers_) worker.tiles.clear();
     std::size_t row = 0;
-    for (Piece tile : tiles_) {
-      while (table_.range_of(row).end <= tile.range.from) ++row;
-      const u32 id = raw(table_.rows[row].worker);
-      if (tile.cost_ns > 0) throw_embers(tile.range.from, workers_[id]);
-      tile.cost_ns = static_cast<u64>(static_cast<double>(tile.cost_ns) * slowness[id] * (0.83 + 0.34 * uniform()));
-      workers_[id].cost_ns += static_cast<double>(tile.cost_ns);
-      workers_[id].tiles.push_back(tile);
+    std::size_t old = 0;
+    for (const auto& [range, work_ns, bytes] : tiles_) {
+      while (table_.range_of(row).end <= range.from) ++row;
+      while (old < old_tiles.size() && old_tiles[old].range < range) ++old;
+      const bool lives_on = old < old_tiles.size() && old_tiles[old].range == range;
+      TileTimes& times = times_.emplace_back(lives_on && work_ns > 0 ? old_times[old] : TileTimes{});
+      Worker& worker = workers_[raw(table_.rows[row].worker)];
+      if (work_ns > 0) {
+        throw_embers(range.from, worker);
+        worker.processor.step(static_cast<double>(work_ns), times, dice_);
+      }
+      worker.tiles.push_back({range, times.cost_ns, bytes});
     }
   }
 
@@ -154,10 +142,10 @@ class Trial {
     std::vector<double> times_ms;
     for (const Seat& seat : seats_) {
       Worker& worker = workers_[raw(seat.worker)];
-      times_ms.push_back((worker.cost_ns + worker.mail_ns) / 1e6);
-      // No balancer can help a preemption, so it is reported to it but not held against it.
-      const double stolen_ns = uniform() < kPreemptionsPerNs * worker.cost_ns ? kPreemptionNs : 0;
-      worker.overhead_ns += std::min(worker.mail_ns + stolen_ns - worker.overhead_ns, worker.cost_ns / 4 + 1e6) / 4;
+      const Processor::Busy busy = worker.processor.end_tick(dice_);
+      times_ms.push_back(busy.usual_ns / 1e6);
+      outcome.noisy_busiest_ms = std::max(outcome.noisy_busiest_ms, busy.ns / 1e6);
+      outcome.noisy_mean_ms += busy.ns / 1e6 / static_cast<double>(seats_.size());
       const auto bytes = static_cast<double>(worker.tiles.size() * fire_.tile_bytes);
       outcome.fullest = std::max(outcome.fullest, bytes / static_cast<double>(seat.capacity_bytes));
       outcome.state_bytes += bytes;
@@ -184,11 +172,8 @@ class Trial {
     Survey survey{tick + 1};
     for (const Seat& seat : seats_) {
       const Worker& worker = workers_[raw(seat.worker)];
-      const double speed = worker.tiles.empty()
-                               ? 0
-                               : worker.hash_bias * (1 + 0.05 * wobble()) / worker.slowness / std::exp(worker.drift);
-      survey.profiles.push_back({seat.worker, speed, static_cast<u64>(worker.cost_ns + worker.overhead_ns),
-                                 summarise(worker.tiles, ranges[raw(seat.worker)], kProfilePieces)});
+      survey.profiles.push_back(
+          worker.processor.profile(seat.worker, summarise(worker.tiles, ranges[raw(seat.worker)], kProfilePieces)));
     }
     return survey;
   }
@@ -208,12 +193,13 @@ class Trial {
 
   const Fire& fire_;
   const Conditions& conditions_;
-  std::mt19937_64 random_;
+  Dice dice_;
   Balancer balancer_;
   std::vector<Worker> workers_;  ///< by id
   std::vector<Seat> seats_;
   Table table_;
-  std::vector<Piece> tiles_;
+  std::vector<Piece> tiles_;  ///< at their true costs
+  std::vector<TileTimes> times_;
   std::deque<Survey> surveys_;
   Outcome outcome_;
   double neighbour_counts_ = 0;

@@ -24,8 +24,8 @@ struct Conditions {
   Tick recut_every = 0;
   /// The slowest worker takes this many times as long as the fastest.
   double speed_spread = 1.3;
-  /// How much a worker's speed wanders, and jumps from tick to tick. Its tiles' times vary by a tenth besides.
-  double speed_noise = 0.03;
+  /// How much faster a worker is in a fast spell, which 2 ticks in 5 are. 1.6 is as measured on cloud machines.
+  double spell_speed = 1.6;
   /// From each of these ticks on, the workers with a lower id are to be seated, and the others leave.
   std::map<Tick, u32> scaling;
   u32 seed = 1;
@@ -33,6 +33,9 @@ struct Conditions {
 };
 
 struct TickOutcome {
+  double noisy_busiest_ms = 0;
+  double noisy_mean_ms = 0;
+  /// At each worker's usual speed, which is all that a balancer can answer for.
   double busiest_ms = 0;
   double mean_ms = 0;
   double median_ms = 0;

@@ -206,18 +206,10 @@ bool Shard::find_room(TileKey key) {
   return !overflowed_;
 }
 
-/// The lesser of two consecutive times is taken, so that a tile is not blamed for the process being preempted.
 void Shard::charge(TileRecord& tile, Instant stepped) {
   const Instant now = stopwatch_();
-  const u32 step_ns = u32(std::clamp<i64>((now - std::exchange(lap_, now)).count(), 1, UINT32_MAX));
-  const u32 steady_ns = tile.last_step_ns == 0 ? step_ns : std::min(step_ns, tile.last_step_ns);
-  tile.cost_ns = tile.cost_ns == 0 || tile.cost_ns / 2 > steady_ns ? steady_ns : std::midpoint(tile.cost_ns, steady_ns);
-  tile.last_step_ns = step_ns;
-  outcome_.cost_ns += tile.cost_ns;
-
-  constexpr double kWeight = 1.0 / 1024;
-  const auto digest_ns = double((now - stepped).count());
-  digest_ns_ = digest_ns_ > 0 ? digest_ns_ + kWeight * (std::min(digest_ns, 4 * digest_ns_) - digest_ns_) : digest_ns;
+  const Duration took = now - std::exchange(lap_, now);
+  timer_.charge(tile.cost_ns, tile.last_step_ns, double(took.count()), double((now - stepped).count()));
 }
 
 void Shard::ship(TileKey block, Carrier& carrier) {

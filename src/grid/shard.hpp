@@ -10,6 +10,7 @@
 #include "grid/inbox.hpp"
 #include "grid/outbox.hpp"
 #include "grid/page_cache.hpp"
+#include "grid/tile_timer.hpp"
 
 namespace tickgrid {
 
@@ -26,8 +27,6 @@ struct TickPlan {
 
 struct TickOutcome {
   Tally tally;
-  /// The costs of the tiles that were stepped.
-  u64 cost_ns = 0;
   /// If not empty, the tick did not fit, and the shard is spoilt. These are all the tiles that the tick would make.
   std::vector<TileKey> overflow;
 };
@@ -58,8 +57,7 @@ class Shard {
   const Tiles& tiles() const { return tiles_; }
   PageCache& pages() { return pages_; }
   u64 mail_bytes() const { return inbox_.bytes(); }
-  /// Bytes digested in a nanosecond, lately: the same work on every worker, whatever its tiles cost. 0 if unknown.
-  double speed() const { return digest_ns_ > 0 ? double(tiles_.bytes_each()) / digest_ns_ : 0; }
+  TileTimer& timer() { return timer_; }
 
   // ---- A tick. These throw a Violation if the shard holds anything that it does not own ----
 
@@ -100,7 +98,7 @@ class Shard {
   Inbox inbox_;
   Outbox outbox_;
   PageCache pages_;
-  double digest_ns_ = 0;
+  TileTimer timer_;
 
   TickPlan plan_;
   std::vector<Job> jobs_;  ///< the last is next

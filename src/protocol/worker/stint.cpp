@@ -190,8 +190,8 @@ bool Stint::short_of_runway() const { return context_.paced && context_.schedule
 
 void Stint::survey() {
   Profile profile{.worker = context_.id(),
-                  .speed = shard_.speed(),
-                  .busy_ns = u64(std::max(overhead_ns_, 0.0)),
+                  .speed = shard_.timer().speed(),
+                  .busy_ns = u64(shard_.timer().overhead_ns()),
                   .pieces = load_of(shard_.tiles(), neighbours_.owned_next, kProfilePieces)};
   for (const Piece& piece : profile.pieces) profile.busy_ns += piece.cost_ns;
   effects_.send(context_.leader, Lane::control,
@@ -231,9 +231,7 @@ void Stint::finish_tick(const TickOutcome& outcome) {
   if (counts.moved_bytes > 0)
     effects_.debug("tiles_shipped", fmt::format("tick {}, {} bytes", tick_, counts.moved_bytes));
   room_.observe(shard_.tiles().bytes() + counts.moved_bytes, counts.mail_bytes);
-  // One preemption should not look like load.
-  const double overhead_ns = double(timing_.busy.count()) - double(outcome.cost_ns);
-  overhead_ns_ += std::min(overhead_ns - overhead_ns_, double(outcome.cost_ns) / 4 + 1e6) / 4;
+  shard_.timer().end_tick(double(timing_.busy.count()));
 
   timing_.worker = context_.id();
   timing_.cells = outcome.tally.cells;

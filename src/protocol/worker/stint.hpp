@@ -99,7 +99,6 @@ class Stint {
   Instant timing_origin_;
   Instant finished_at_;
   /// The smoothed part of a tick's working time that no tile accounts for.
-  double overhead_ns_ = 0;
 };
 
 }  // namespace tickgrid

@@ -9,7 +9,7 @@ namespace {
 constexpr u32 kWorkers = 6;
 constexpr double kTiles = 3000;
 
-Conditions small() { return {.workers = kWorkers, .budget_ns = 0, .speed_noise = 0.01}; }
+Conditions small() { return {.workers = kWorkers, .budget_ns = 0, .spell_speed = 1.1}; }
 
 double peak_bytes(const Outcome& outcome) { return outcome.quantile(1, &TickOutcome::state_bytes); }
 

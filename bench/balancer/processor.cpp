@@ -1,0 +1,46 @@
+#include "processor.hpp"
+
+#include <utility>
+
+namespace tickgrid::balancing {
+namespace {
+
+constexpr double kIdleNs = 100'000;
+constexpr double kDigestNs = 1000;
+constexpr double kSpellNs = 90e6;
+constexpr double kPreemptionNs = 4e6;
+constexpr double kNsBetweenPreemptions = 8e9;
+
+}  // namespace
+
+double Processor::spend(double work_ns, Dice& dice) {
+  const double usual_ns = work_ns * slowness_;
+  const double chance = dice.uniform();
+  if (chance < usual_ns / kSpellNs) {
+    const double kind = dice.uniform();
+    speed_now_ = kind < 0.6 ? 1 : kind < 0.8 ? (1 + spell_speed_) / 2 : spell_speed_;
+  }
+  const double stolen_ns = 1 - chance < usual_ns / kNsBetweenPreemptions ? kPreemptionNs : 0;
+  const double ns = usual_ns / speed_now_ * (0.83 + 0.34 * dice.uniform()) + stolen_ns;
+  busy_ = {busy_.ns + ns, busy_.usual_ns + usual_ns};
+  return ns;
+}
+
+void Processor::step(double work_ns, TileTimes& times, Dice& dice) {
+  const double step_ns = spend(work_ns, dice);
+  timer_.charge(times.cost_ns, times.last_step_ns, step_ns, kDigestNs * digest_bias_ * slowness_ / speed_now_);
+}
+
+Processor::Busy Processor::end_tick(Dice& dice) {
+  spend(kIdleNs + std::exchange(mail_ns_, 0), dice);
+  timer_.end_tick(busy_.ns);
+  return std::exchange(busy_, {});
+}
+
+Profile Processor::profile(WorkerId worker, std::vector<Piece> pieces) const {
+  auto busy_ns = static_cast<u64>(timer_.overhead_ns());
+  for (const Piece& piece : pieces) busy_ns += piece.cost_ns;
+  return {worker, timer_.speed(), busy_ns, std::move(pieces)};
+}
+
+}  // namespace tickgrid::balancing

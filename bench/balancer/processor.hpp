@@ -1,0 +1,58 @@
+// A worker's processor, as uneven as real ones were measured to be, and timed by the worker's own timer.
+#pragma once
+
+#include <random>
+
+#include "grid/tile_timer.hpp"
+#include "partition/load.hpp"
+
+namespace tickgrid::balancing {
+
+/// Gives the same numbers with every standard library.
+class Dice {
+ public:
+  explicit Dice(u64 seed) : engine_(seed) {}
+  double uniform() { return static_cast<double>(engine_()) / 0x1p64; }
+  /// Bell-shaped, with a deviation of 1.
+  double wobble() { return 2 * (uniform() + uniform() + uniform() - 1.5); }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+/// What a tile carries with it from tick to tick, and from worker to worker.
+struct TileTimes {
+  u32 cost_ns = 0;
+  u32 last_step_ns = 0;
+};
+
+class Processor {
+ public:
+  /// In a fast spell, while it has its core to itself, it is `spell_speed` times as fast as usual.
+  Processor(double slowness, double spell_speed, Dice& dice)
+      : slowness_(slowness), spell_speed_(spell_speed), digest_bias_(1 + 0.1 * dice.wobble()) {}
+
+  void step(double work_ns, TileTimes& times, Dice& dice);
+  void handle_mail(double work_ns) { mail_ns_ += work_ns; }
+
+  struct Busy {
+    double ns = 0;
+    double usual_ns = 0;  ///< what it would have been with no spells and no noise
+  };
+  Busy end_tick(Dice& dice);
+
+  Profile profile(WorkerId worker, std::vector<Piece> pieces) const;
+
+ private:
+  double spend(double work_ns, Dice& dice);
+
+  double slowness_;
+  double spell_speed_;
+  double digest_bias_;  ///< a digest tells only roughly how fast it steps
+  double speed_now_ = 1;
+  double mail_ns_ = 0;
+  Busy busy_;
+  TileTimer timer_;
+};
+
+}  // namespace tickgrid::balancing

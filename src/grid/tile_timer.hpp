@@ -1,0 +1,47 @@
+// Turns the times that tiles took into what they usually take.
+#pragma once
+
+#include <vector>
+
+#include "base/basics.hpp"
+
+namespace tickgrid {
+
+/// A core's speed jumps by half from one moment to the next, as its other hardware thread starts and stops. That is
+/// over before a move could answer it, and the slowest worker sets the pace. So a tile's cost is its time at the slow
+/// end of this worker's recent speeds, however fast the core happened to be when it was stepped.
+///
+/// The speed of the moment shows in the tiles stepped just before, most of which have not changed since the last tick.
+class TileTimer {
+ public:
+  /// Updates a tile's two figures, which start at 0. `digest_ns` is the part of `step_ns` that is alike for all tiles.
+  void charge(u32& cost_ns, u32& last_step_ns, double step_ns, double digest_ns);
+
+  /// `busy_ns` is all the time spent on the tick, in tiles and outside them.
+  void end_tick(double busy_ns);
+
+  /// The usual time for a tick beyond the tiles' costs: mail, and what other processes take.
+  double overhead_ns() const { return outside_ns_ + stolen_ns_; }
+  /// Digests a second, at the usual speed; 0 until there has been one.
+  double speed() const { return digest_ns_ > 0 ? 1e9 / digest_ns_ : 0; }
+
+ private:
+  struct Sums {
+    double step_ns = 0;
+    double spike_ns = 0;
+    double cost_ns = 0;
+    double slowed_cost_ns = 0;
+  };
+
+  // A slowdown is a time over a cost.
+  double slowdown_now_ = 1;
+  double slowdown_last_tick_ = 1;
+  std::vector<double> recent_slowdowns_;
+  double revision_ = 1;  ///< multiplies each cost in this tick, because the usual speed has changed
+  Sums tick_;
+  double outside_ns_ = 0;
+  double stolen_ns_ = 0;
+  double digest_ns_ = 0;
+};
+
+}  // namespace tickgrid

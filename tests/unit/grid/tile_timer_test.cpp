@@ -1,0 +1,79 @@
+#include "grid/tile_timer.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tickgrid {
+namespace {
+
+/// A thousand tiles that take 20 microseconds each at the usual speed, and made-up times.
+class TileTimerTest : public testing::Test {
+ protected:
+  struct Tile {
+    double work_ns = 20'000;
+    u32 cost_ns = 0;
+    u32 last_step_ns = 0;
+  };
+
+  TileTimerTest() { run(200); }
+
+  void run(int ticks, double slowdown = 1) {
+    while (ticks-- > 0) {
+      double busy_ns = 1e6;
+      for (Tile& tile : tiles) {
+        timer.charge(tile.cost_ns, tile.last_step_ns, tile.work_ns * slowdown, 1000 * slowdown);
+        busy_ns += tile.work_ns;
+      }
+      timer.end_tick(busy_ns * slowdown);
+    }
+  }
+
+  double total_ms() const {
+    double ns = timer.overhead_ns();
+    for (const Tile& tile : tiles) ns += tile.cost_ns;
+    return ns / 1e6;
+  }
+
+  std::vector<Tile> tiles{1000};
+  TileTimer timer;
+};
+
+TEST_F(TileTimerTest, AFastSpellChangesNothing) {
+  const double speed = timer.speed();
+  run(10, 0.6);
+  EXPECT_NEAR(total_ms(), 21, 0.7);
+  EXPECT_NEAR(timer.speed() / speed, 1, 0.03);
+}
+
+TEST_F(TileTimerTest, ALastingChangeOfSpeedShows) {
+  run(40, 1.5);
+  EXPECT_NEAR(total_ms(), 1.5 * 21, 1.5);
+  run(200, 0.8);
+  EXPECT_NEAR(total_ms(), 0.8 * 21, 1);
+}
+
+TEST_F(TileTimerTest, ATileThatChangesShowsWithinTwoTicksEvenInASpell) {
+  tiles[500].work_ns = 100'000;
+  tiles[600].work_ns = 5000;
+  run(2, 0.6);
+  EXPECT_NEAR(tiles[500].cost_ns, 100'000, 5000);
+  EXPECT_NEAR(tiles[600].cost_ns, 5000, 250);
+}
+
+TEST_F(TileTimerTest, ATileIsNotBlamedForOnePreemption) {
+  tiles[500].work_ns = 4e6;
+  run(1);
+  EXPECT_LT(tiles[500].cost_ns, 24'000u);
+  EXPECT_NEAR(total_ms(), 21, 0.5);
+}
+
+TEST_F(TileTimerTest, TimeThatIsStolenInEveryTickCounts) {
+  for (int tick = 0; tick < 200; ++tick) {
+    tiles[tick].work_ns += 10e6;
+    run(1);
+    tiles[tick].work_ns -= 10e6;
+  }
+  EXPECT_NEAR(total_ms(), 31, 1.5);
+}
+
+}  // namespace
+}  // namespace tickgrid
