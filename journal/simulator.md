@@ -1,0 +1,95 @@
+# What the simulator found
+
+## The problem
+
+The faults that matter fall between two steps of a protocol, and a test on real processes meets each such moment once in
+a long while and cannot repeat it. Every role is a state machine without I/O, so a simulator can run the production code
+under one seed (`tests/simulation/`). A seed costs 0.09 s of one core, and 2,000 are part of `make test`.
+
+Each seed draws its own subset of the faults, since a rare path often needs a common fault to be absent. A third of the
+seeds with faults also strike a process at the very moment that it notes a step. Each seed runs in a process of its own,
+so a crash is reported like any other failure.
+
+## Bugs in the product
+
+None of them gave a wrong answer. They cost progress, or a needless rollback.
+
+| what happened | why | the mend |
+| --- | --- | --- |
+| A worker waited for ever to load the saved tick. It was most of the 33 stuck runs in 3,000. | Its load order named a store's address, and the store came back at another. | A worker that has tried all of a chunk's stores asks for a fresh order. |
+| Short of memory, a run rolled back 2,497 times and never halted. | Overflows alternated between two ticks, and each reset the count of attempts that should have ended in "add workers". | Attempts are counted by the tick that they restart from. |
+| A healthy run was rolled back onto one new worker. 2 seeds in 8,000. | The leader was cut off from everybody but etcd and a machine that had just joined, and took the rest for dead. | Nobody's silence counts while no quorum of stores is heard. |
+| A paced run stopped for good after its first tick. 1 in 8,000. | The leader that published it died before telling anybody the pace, and its successor set the pace only on publishing a tick. | A leader that finds workers waiting for a pace sets one. |
+| Stopping a worker that had just started cost a rollback. 1 in 8,000. | A worker that knows no leader exits at once, but the leader had heard it and given it tiles. | A generation starts only on workers that have heard a leader. Our first mend had the worker wait half a second, and another seed got round that. |
+| An input to a finished run was never answered. 2 in 8,000. | Inputs were refused only while an entry was drafted, and none was. | A finished run refuses at once. |
+
+After these, 15,000 fresh seeds passed. In them the rarest steps were rehoming a lost store's chunks (68 seeds), a
+worker's overflow (129), a halt for memory (200) and a damaged witness (420). The one step that no seed reaches is the
+refusal of an upload that arrives damaged, since simulated links do not flip bits; a unit test covers it.
+
+## What it showed to be beyond the design
+
+- **etcd going back is noticed only if somebody remembers.** If it loses entries that no majority of the stores has
+  synced, *and* every process that saw them dies, the run carries on from the short log. In 2,000 seeds, four then
+  answered a query from an older tick and one published a tick differently; we take it that all five were this, since
+  they went when the fault was confined to witnessed entries. Stores now sync the log's end on every beat, not once a
+  second, which narrows the gap to about a quarter of a second. Closing it would put the stores' disks on the path of
+  every seal. Acknowledged inputs are safe either way: they wait for the witnesses.
+- **With half of the stores gone for good, the run halts**, even if every chunk has a copy left, until one is started
+  again under its old id, if need be with an empty disk.
+- **A chunk that is lost from every store that answers is waited for** while one of its stores is away and cannot be
+  replaced, since that one may have it.
+
+The storm stays within these limits.
+
+## Where the simulator was wrong
+
+Most of the first failures were the checkers' own. They demanded copies of empty chunks, which are not stored; called it
+a rollback when a resting run starts a generation that replays nothing; refused an answer from the tick just loaded that
+names the new generation's first epoch; forgot that the host syncs a store's folder when it starts; and destroyed the
+last listed copy of an archive because a deposed leader had left another where nobody would look.
+
+## Planted bugs
+
+`tests/simulation/planted/run` plants each in a copy of the tree. `alarm` is the product's own halt; the last column is
+with the leader's checks taken out too, where what is left of `alarm` is the workers' own invariants.
+
+| bug | caught by, in so many of 500 seeds | without the leader's alarms |
+| --- | --- | --- |
+| A store says "synced" when it has only begun to write. | saved 42 |  |
+| A leader never compares its log with what others have seen. | progress 9, in-order 4, amnesia 4, replay 1, inputs 1 |  |
+| After a rollback, queries do not wait for the replay. | in-order 183 |  |
+| A frame that is sent again after a broken link is applied again. | alarm 17 | alarm 14, replay 2, exactly-once 1 |
+| A worker drops a frame that arrives a tick early, all but its marker. | alarm 186 | exactly-once 92, replay 76, state 10, whole-answer 4, alarm 3 |
+| A worker is taken for dead after 0.8 s of silence. | no-rollback 2 |  |
+| An input is acknowledged when the leader accepts it, before etcd has it. | inputs 105 |  |
+| After a rollback, an input may be bound to a tick that has been published. | alarm 54, replay 1 | replay 55 |
+| A checkpoint leaves out the last parcel of the messages that are on their way. | alarm 485 | replay 109, exactly-once 39 |
+| A chunk counts once one store has synced it. | saved 290 |  |
+| A leader whose write is refused compares with the new head and writes anyway. | fencing 65, progress 1 |  |
+| Frames are not sent again after a broken link. | progress 4 |  |
+| A worker answers a query that comes late from the tick that it holds. | whole-answer 186, in-order 2 |  |
+
+This found a gap in the product's defences. In its first run, the dropped frame gave **wrong ticks with no alarm** in 9
+seeds. The ledger counts messages, so a frame of nothing but shipped tiles could vanish unseen. Reports now carry the
+digest of the tiles that a tick began with, which must be the digest that the tick before ended with. It costs nothing,
+as the sum was already kept, and the table above, made afterwards, has no such seed.
+
+The hasty death and the missing resend are caught by under 1% of seeds, so 2,000 is not too many.
+
+## The control plane at 2,000 workers
+
+`simulate --workers 100 400 2000`: four workers and a store on each machine, 2 ms round trips, a tile or two for each
+worker, 100 ms ticks, a checkpoint every 5 s and a forced move every 3 s. Traffic is that of the control lane, for each
+tick. Processes start within 200 ms of each other. Time is simulated, and handling a message takes next to none, so this
+counts traffic, not the leader's processor.
+
+| workers | first tick, ms | leader in: messages / KB | leader out: messages / KB | worker out: messages, mean / most | worker out: KB, mean / most | links of a worker, mean / most | etcd: writes / KB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | 389 | 146 / 19.0 | 49 / 7.0 | 4.3 / 9.2 | 0.55 / 1.3 | 19 / 33 | 1.0 / 0.3 |
+| 400 | 388 | 402 / 58.6 | 93 / 22.2 | 4.8 / 21.3 | 0.73 / 3.9 | 22 / 49 | 1.0 / 0.6 |
+| 2000 | 435 | 1654 / 262.4 | 270 / 96.5 | 5.0 / 87.0 | 1.10 / 30.5 | 19 / 100 | 1.0 / 2.1 |
+
+etcd's load and a typical worker's hardly grow. What reaches the leader grows in step with the workers, since beats and
+profiles go to it directly and not up the tree: 16,500 messages a second at 2,000. That is the first thing to move if
+the leader falls behind.
