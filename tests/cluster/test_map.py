@@ -1,12 +1,19 @@
 """The map page, in a real browser."""
 
+import io
+import math
 import os
 import subprocess
 from pathlib import Path
 
+from PIL import Image
+
 from cluster import PATIENCE_S
+from harness import golden
 from harness.local import ROOT, TICKGRID
 from hotspot import steady_fire
+
+WILDFIRE = ROOT / "examples/wildfire.toml"
 
 
 def visit(cluster):
@@ -18,3 +25,30 @@ def visit(cluster):
 
 def test_the_page_finds_and_shows_any_model(up, tmp_path):
     visit(up(steady_fire(ticks=1_000_000).write(tmp_path), 3))
+
+
+def test_the_page_sends_a_wildfire_its_inputs(up):
+    cluster = up(WILDFIRE, 2)
+    visit(cluster)
+    inputs = [line["input"] for line in golden.parse_lines(cluster.gateway.get("/v1/inputs").body.decode())]
+    assert [one["kind"] for one in inputs] == ["ignite", "firebreak", "wind"]
+    assert (len(inputs[1]["line"]), inputs[2]["from_deg"]) == (3, 200)
+
+
+def test_map_tiles_show_a_small_fire_where_it_is_at_any_zoom(up):
+    cluster = up(WILDFIRE, 2, tick_ms=0, ticks=30, stay=True)
+    cluster.await_state("finished")
+    place = cluster.gateway.get("/v1/model").json()["place"]
+    assert place["crs"] == "EPSG:3857"
+    cells = cluster.gateway.get("/v1/cells", x=0, y=0, width=place["width"], height=place["height"]).json()
+    burning = [row[:2] for row in cells["rows"] if row[cells["columns"].index("fire")]]
+    x, y = (sum(axis) / len(axis) + 0.5 for axis in zip(*burning))
+    equator_m = 2 * math.pi * 6378137
+    east = 0.5 + (place["west_m"] + x * place["cell_m"]) / equator_m
+    south = 0.5 - (place["north_m"] - y * place["cell_m"]) / equator_m
+    for zoom in (6, 10, 14, 18):
+        (column, left), (row, top) = (divmod(int(share * (256 << zoom)), 256) for share in (east, south))
+        tile = Image.open(io.BytesIO(cluster.gateway.get(f"/v1/tiles/fire/{zoom}/{column}/{row}.png").body))
+        drawn = tile.getchannel("A").getbbox()
+        assert drawn[0] - 1 <= left <= drawn[2] and drawn[1] - 1 <= top <= drawn[3], zoom
+        assert zoom > 10 or drawn[2] - drawn[0] < 8

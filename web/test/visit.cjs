@@ -35,12 +35,24 @@ async function sendInputs(page) {
   await page.keyboard.press("Escape");
 }
 
+/** A local cluster has no tokens, so the browser is made to refuse requests as a gateway with them would. */
+async function signIn(page) {
+  await page.route("**/v1/**", (route) =>
+    route.request().headers().authorization === "Bearer secret"
+      ? route.continue()
+      : route.fulfill({ status: 401, json: { detail: "no token" } }),
+  );
+  await page.goto(url);
+  await page.fill("dialog[open] input", "secret");
+  await page.keyboard.press("Enter");
+}
+
 async function visit(page) {
   const complaints = [];
   page.on("pageerror", (error) => complaints.push(error.stack));
   page.on("request", (request) => request.url().startsWith(url) || complaints.push(`fetched ${request.url()}`));
   page.setDefaultTimeout(PATIENCE_MS);
-  await page.goto(url);
+  await signIn(page);
   const model = await (await page.request.get(`${url}/v1/model`)).json();
   await page.locator("#state", { hasText: "running" }).waitFor();
   await page.locator("#frame", { hasText: "tick" }).waitFor();

@@ -8,7 +8,7 @@
       ".incbin \"" path              \
       "\"\n"                         \
       ".byte 0\n.popsection");       \
-  extern "C" [[gnu::visibility("hidden")]] const char name[]  // NOLINT(bugprone-macro-parentheses)
+  extern "C" [[gnu::visibility("hidden")]] const char name[]
 
 TICKGRID_EMBED(kTickgridPage, TICKGRID_WEB_SOURCE "/index.html");
 TICKGRID_EMBED(kTickgridOpenApi, TICKGRID_WEB_SOURCE "/openapi.json");
