@@ -61,3 +61,7 @@ Under the forecasters' load on valleys-8m (40,856 queries in 42 s) the gateway u
 thread, 6.7 on the four that talk to clients, 8.8 on the four that sort and render, and under 0.1 on the one that writes
 tick streams and nothing else. All answers of a tick are released at once, so sorting is on their path. Joining 78,000
 rows took 2.9 ms with Boost's spreadsort, and takes 1.4 ms with a plain radix sort on dense patch numbers.
+
+Connections first ran as coroutines on strands of one pool. Under ThreadSanitizer, built by clang 16, that crashed: a
+coroutine that had moved to another thread went on using the first thread's cache of frames inside Asio, as it would if
+the compiler had kept a thread_local's address across the suspension. Each connection now stays on one thread.

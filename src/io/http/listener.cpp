@@ -7,7 +7,6 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/strand.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/url/authority_view.hpp>
 
@@ -46,7 +45,7 @@ tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& exe
 }  // namespace
 
 Listener::Listener(const HttpOptions& options, std::size_t threads)
-    : threads_(threads), acceptor_(listen_on(options.listen, asio::make_strand(threads_))) {
+    : threads_(threads), acceptor_(listen_on(options.listen, threads_.front().get_executor())) {
   if (!options.certificate_file.empty()) tls_ = load_certificate(options);
 }
 
@@ -56,9 +55,9 @@ void Listener::start(Answerer answerer) {
 }
 
 Task<void> Listener::accept() {
-  while (acceptor_.is_open()) {
-    const asio::any_io_executor strand = asio::make_strand(threads_);
-    auto [error, socket] = co_await acceptor_.async_accept(strand, asio::as_tuple(asio::use_awaitable));
+  for (std::size_t turn = 0; acceptor_.is_open(); ++turn) {
+    const asio::any_io_executor thread = threads_[turn % threads_.size()].get_executor();
+    auto [error, socket] = co_await acceptor_.async_accept(thread, asio::as_tuple(asio::use_awaitable));
     if (error) {
       asio::steady_timer rest(acceptor_.get_executor(), acceptor_.is_open() ? kRestAfterError : 0ms);
       co_await rest.async_wait(asio::use_awaitable);
@@ -68,7 +67,7 @@ Task<void> Listener::accept() {
     if (stopping_ || sockets_.size() >= kMostOpen) continue;
     socket.set_option(tcp::no_delay(true), error);
     sockets_.insert(socket.native_handle());
-    asio::co_spawn(strand, attend(std::move(socket), sockets_.size() <= kMostServed), asio::detached);
+    asio::co_spawn(thread, attend(std::move(socket), sockets_.size() <= kMostServed), asio::detached);
   }
 }
 
@@ -112,7 +111,7 @@ void Listener::stop() {
   all_ended_.wait_for(lock, kTimeToFinish, [this] { return sockets_.empty(); });
   for (const int socket : sockets_) ::shutdown(socket, SHUT_RDWR);
   lock.unlock();
-  threads_.join();
+  for (Thread& thread : threads_) thread.join();
 }
 
 }  // namespace tickgrid::http

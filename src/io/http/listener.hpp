@@ -36,7 +36,12 @@ class Listener {
   std::condition_variable all_ended_;
   std::multiset<int> sockets_;
   bool stopping_ = false;
-  asio::thread_pool threads_;
+  /// A connection stays on one thread. Built by clang 16, a coroutine that wanders among the threads of a pool goes on
+  /// using the thread_local allocator of the first, and corrupts it.
+  struct Thread : asio::thread_pool {
+    Thread() : thread_pool(1) {}
+  };
+  std::vector<Thread> threads_;
   asio::ip::tcp::acceptor acceptor_;
 };
 
