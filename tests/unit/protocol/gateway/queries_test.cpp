@@ -116,6 +116,22 @@ TEST_F(GatewayQueries, AHugeWindowIsRefusedOnlyForItsCells) {
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::too_large);
 }
 
+TEST_F(GatewayQueries, ManyOwnersStartWithAShareOfTheLimitWhichGrowsWhileTheTotalMayFit) {
+  Restart many{Generation{2}, Epoch{2}};
+  for (u32 id = 0; id < 8; ++id) {
+    many.table.rows.push_back({id, WorkerId{id}});
+    many.roster.push_back({WorkerId{id}});
+  }
+  commit({}, {many, Seal{5, kNoTick}});
+  ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
+  const Query first = take_sent<Query>().at(0);
+  EXPECT_EQ(first.most_cells, kMaxWindowCells / 4);
+  hear(QueryPart{.request = first.request, .outcome = QueryPart::Outcome::too_large});
+  for (u32 id = 1; id < 8; ++id) answer(first, {WorkerId{id}});
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  EXPECT_EQ(take_sent<Query>().at(0).most_cells, kMaxWindowCells);
+}
+
 TEST_F(GatewayQueries, MapsOfTheSameLandTakeTurns) {
   ask(AskCells{{{0, 0, 4000, 4000}, 8, Reduce::max}});
   ask(AskCells{{{0, 0, 3000, 3000}, 8, Reduce::max}});
