@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <new>
 #include <vector>
@@ -58,6 +59,7 @@ class Spares {
 struct AllSpares {
   Spares huge{kHugePageBytes};
   Spares tails{kTailPieceBytes};
+  std::atomic<std::size_t> taken_bytes = 0;
 };
 
 /// Never destroyed, because a buffer may outlive main().
@@ -83,14 +85,27 @@ std::span<std::byte> map_aligned(std::size_t size) {
 
 std::span<std::byte> take_pages(std::size_t size) {
   const std::span<std::byte> pages = map_aligned(size + -size % kTailPieceBytes);
+  spares().taken_bytes += pages.size();
   spares().huge.move_into(pages.first(huge_part(pages.size())));
   spares().tails.move_into(pages.subspan(huge_part(pages.size())));
   return pages;
 }
 
 void give_back_pages(std::span<std::byte> pages) {
+  spares().taken_bytes -= pages.size();
   spares().huge.keep(pages.first(huge_part(pages.size())));
   spares().tails.keep(pages.subspan(huge_part(pages.size())));
+}
+
+bool warm_pages(std::size_t total_bytes) {
+  constexpr std::size_t kSmallPageBytes = 4 * KiB;
+  const std::size_t size = kHugePageBytes + kTailPieceBytes;
+  if (spares().taken_bytes + spare_page_bytes() + size > total_bytes) return false;
+  const std::span<std::byte> pages = map_aligned(size);
+  for (std::size_t at = 0; at < size; at += kSmallPageBytes) pages[at] = std::byte{1};
+  spares().taken_bytes += size;
+  give_back_pages(pages);
+  return true;
 }
 
 void release_idle_pages() {

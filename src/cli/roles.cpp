@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/pages.hpp"
 #include "cli/credentials_folder.hpp"
 #include "io/host.hpp"
 #include "io/http/server.hpp"
@@ -53,7 +54,8 @@ int run(const WorkerArguments& worker, Models models) {
                               .memory_bytes = memory_bytes,
                               .bulk_sharers = worker.sharers,
                               .stopwatch = [] { return std::chrono::steady_clock::now(); },
-                              .resident_bytes = resident_bytes}));
+                              .resident_bytes = resident_bytes,
+                              .warm_memory = warm_pages}));
 }
 
 int run(const CoordinatorArguments& coordinator, Models models) {

@@ -19,6 +19,8 @@ struct WorkerOptions {
   /// Measurements, on which no answer depends: the clock that times tiles, and the process's resident size.
   std::function<Instant()> stopwatch;
   std::function<u64()> resident_bytes;
+  /// If set, it is called in spare time, until it returns false, with the memory that will soon be needed.
+  std::function<bool(u64 bytes)> warm_memory;
 };
 
 /// Of a worker's memory, this much is for the program, its sockets, and tiles on their way in or out.

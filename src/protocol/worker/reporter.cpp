@@ -1,6 +1,12 @@
 #include "protocol/worker/reporter.hpp"
 
 namespace tickgrid {
+namespace {
+
+/// Shorter ticks would notice the cost of a second report.
+constexpr Duration kLongTick = 5ms;
+
+}  // namespace
 
 void Reporter::add(Report report) {
   const Tick tick = report.tick;
@@ -16,7 +22,8 @@ void Reporter::add(Report report) {
   effects_.send(parent, Lane::control, sum_of(node));
   // A report is small, so it goes both ways at once rather than waiting to see whether the first has stalled.
   const bool next_door = place.parent != nullptr && place.parent->machine == context_.options.self.machine;
-  if (context_.paced && place.opposite != nullptr && !next_door) {
+  const bool worthwhile = context_.paced || node.reports.sum().workers.front().busy > kLongTick;
+  if (worthwhile && place.opposite != nullptr && !next_door) {
     effects_.send(place.opposite->address, Lane::control, Detour{parent, Lane::control, sum_of(node)});
   }
 }

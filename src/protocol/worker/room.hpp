@@ -20,6 +20,10 @@ class Room {
   u64 most_tile_bytes() const { return u64(spendable_ / (2 + kMailCopies * mail_share_)); }
   /// What the balancer may plan on. The rest is for growth that it did not foresee.
   u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
+  /// Enough for the next checkpoint, and for the tiles that come before it.
+  u64 warm_bytes(u64 tile_bytes) const {
+    return std::min(2 * tile_bytes + tile_bytes / 3 + 4 * MiB, 2 * capacity_bytes());
+  }
   /// For one answer to a query, whose buffer is held more than twice over as it grows.
   u64 answer_bytes(u64 tile_bytes) const {
     return u64(std::max(spendable_ - double(tile_bytes) * (2 + kMailCopies * mail_share_), 0.0) / 3) + 2 * MiB;

@@ -22,6 +22,10 @@ constexpr u32 kMostPleaSpacing = 8;
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a bulletin is stuck on its way.
 constexpr Tick kShortRunway = 2;
 
+/// A virtual machine can take many milliseconds over the first touch of a page, so that is done with this much to
+/// spare.
+constexpr Duration kTimeToWarm = 40ms;
+
 using Wait = WorkerTick::Wait;
 
 }  // namespace
@@ -171,8 +175,10 @@ Instant Stint::advance(Instant now, Resting& resting) {
   }
   if (due == kNever) timing_.waited_for = Wait::seal;
   if (now < due) {
-    if (due != kNever) timing_.waited_for = Wait::nothing;
-    return due;
+    if (due == kNever) return due;
+    timing_.waited_for = Wait::nothing;
+    const auto& warm_memory = context_.options.warm_memory;
+    return warm_memory && due - now > kTimeToWarm && warm_memory(room_.warm_bytes(shard_.tiles().bytes())) ? now : due;
   }
   begin_tick(now, due);
   return now;
