@@ -24,7 +24,6 @@ class Forecast {
   /// The whole grid's, in `tick` and a little after.
   double expected_bytes(Tick tick) const;
   Pace pace_of(WorkerId worker) const { return gauges_.pace_of(worker); }
-  /// By how much a typical worker's speed differs from one survey to the next, as a share.
   double noise() const { return gauges_.noise(); }
 
  private:

@@ -46,6 +46,7 @@ class Gauges {
   std::vector<Scale> observe(const Survey& survey, std::span<const double> seen, const Tuning& tuning);
 
   Pace pace_of(WorkerId worker) const;
+  /// By how much a typical worker's speed differs from one survey to the next, as a share.
   double noise() const { return noise_.value(); }
 
  private:

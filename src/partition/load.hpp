@@ -11,7 +11,7 @@ namespace tickgrid {
 /// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last.
 struct Piece {
   Range range;
-  u64 cost_ns = 0;  ///< to step them once, on the worker that measured it; 0 for sleeping tiles
+  u64 cost_ns = 0;  ///< to step them once, at their worker's usual speed; 0 for sleeping tiles
   u64 bytes = 0;    ///< to hold them, and to ship them
 };
 
@@ -26,7 +26,8 @@ struct Profile {
   WorkerId worker{};
   /// How fast its processor did a fixed piece of work lately. Only ratios between workers mean anything; 0 is unknown.
   double speed = 0;
-  /// Its whole working time for a tick, smoothed. This exceeds the pieces' costs by mail, and by time stolen from it.
+  /// Its whole working time for a tick, at its usual speed. This exceeds the pieces' costs by mail, and by time stolen
+  /// from it.
   u64 busy_ns = 0;
   std::vector<Piece> pieces;
 };

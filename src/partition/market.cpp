@@ -144,13 +144,16 @@ std::optional<Offer> Market::carve(LotIndex lot, Side side, SeatIndex target, Lo
   return priced({.lot = lot, .part = part, .side = side, .target = target, .load = outlook.in(part)});
 }
 
+bool Market::for_sale(const Lot& lot) const {
+  if (lot.moved || value_of(lot.load, terms_.worth) <= 0) return false;
+  return terms_.reason != MoveReason::ignition || !draft_.outlook().unborn.hull(lot.range).empty();
+}
+
 std::optional<Offer> Market::best_offer(SeatIndex source, Load most, SeatIndex target) {
   std::optional<Offer> best;
   double best_bargain = 0;
   for (const LotIndex lot : draft_.accounts()[source].lots) {
-    if (draft_.lots()[lot].moved || value_of(draft_.lots()[lot].load, terms_.worth) <= 0) continue;
-    if (terms_.reason == MoveReason::ignition && draft_.outlook().unborn.hull(draft_.lots()[lot].range).empty())
-      continue;
+    if (!for_sale(draft_.lots()[lot])) continue;
     for (const Side side : {Side::front, Side::back}) {
       for (const SeatIndex taker : target == kNone ? targets_for(lot, side, most) : std::array{target, kNone, kNone}) {
         if (taker == kNone || taker == source || room_of(taker).bytes <= 0) continue;

@@ -60,6 +60,7 @@ class Market {
   SeatIndex best_nearby(const Lot& lot, Side side, double enough) const;
   SeatIndex roomiest_but(SeatIndex source);
   std::array<SeatIndex, 3> targets_for(LotIndex index, Side side, Load most);
+  bool for_sale(const Lot& lot) const;
   std::optional<Offer> carve(LotIndex lot, Side side, SeatIndex target, Load most) const;
   Offer priced(Offer offer) const;
 

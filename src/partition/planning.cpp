@@ -5,6 +5,9 @@
 namespace tickgrid {
 namespace {
 
+/// In one plan. Each needs a market of its own.
+constexpr std::size_t kMostUnstuck = 8;
+
 /// The marks that a plan steers by. The gaps between them are what keeps load from going back and forth.
 struct Marks {
   Load mean;  ///< of the seats that stay
@@ -61,6 +64,7 @@ class Planner {
     if (!aims_.balance) return;
     if (aims_.merge) merge();
     relieve_time(MoveReason::time);
+    unstick();
     welcome();
   }
 
@@ -86,6 +90,7 @@ class Planner {
   void give_away_vacant_lots(SeatIndex source);
   void merge();
   void relieve_time(MoveReason reason);
+  void unstick();
   void welcome();
 
   Draft& draft_;
@@ -179,6 +184,22 @@ void Planner::relieve_time(MoveReason reason) {
   // Nobody's local room is given to a stranger before its own neighbours have had it.
   for (const bool near_only : {true, false}) {
     shed(sources, {reason, pricing_.by_work(), marks_.ceiling_ns, marks_.ceiling_fill, near_only}, excess);
+  }
+}
+
+/// A source is stuck if its tiles are costlier than anybody's room, or if those with time have no memory. It may then
+/// overfill a target, which will pass on smaller or cheaper tiles, as long as the busier of the two gains.
+void Planner::unstick() {
+  const double stuck_ns = marks_.even_ns + 2 * marks_.slack_ns;
+  std::vector<SeatIndex> sources =
+      draft_.ranked([&](const Account& seat) { return seat.seat.leaving ? 0 : seat.time_ns() - stuck_ns; });
+  sources.resize(std::min(sources.size(), kMostUnstuck));
+  for (const SeatIndex source : sources) {
+    const Account& stuck = account(source);
+    Market market(draft_, pricing_,
+                  {MoveReason::time, pricing_.by_work(), stuck.time_ns() - marks_.slack_ns, marks_.ceiling_fill});
+    const Load most{(stuck.load.work_ns - stuck.pace.work_ns(marks_.even_ns)) / 2, kUnlimited};
+    if (const std::optional<Offer> offer = market.best_offer(source, most)) market.accept(*offer);
   }
 }
 

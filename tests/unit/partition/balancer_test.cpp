@@ -161,6 +161,14 @@ TEST(Balancer, LeavesATileThatOutweighsAllElseAlone) {
   EXPECT_EQ(cluster.table, settled);
 }
 
+TEST(Balancer, MovesTilesThatAreCostlierThanAnybodysRoom) {
+  Cluster cluster(4, row_of_tiles(0, 307, 90'000),
+                  {{{0, WorkerId{0}}, {7, WorkerId{1}}, {107, WorkerId{2}}, {207, WorkerId{3}}}});
+  for (Piece& tile : std::span(cluster.tiles).first(7)) tile.cost_ns = 2'000'000;
+  cluster.settle();
+  EXPECT_EQ(cluster.tiles_of(0).size(), 5u);
+}
+
 TEST(Balancer, SpreadsAnIgnitionInItsOwnTickWithoutShippingAnything) {
   Cluster cluster(4, row_of_tiles(0, 400, 50'000), kAllOnOne);
   cluster.settle();
