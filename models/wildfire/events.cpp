@@ -60,7 +60,7 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
 }
 
 void Events::schedule_ignition(const Settings& table, double cells_per_unit) {
-  constexpr double kLatest_s = kNeverMs / 1000;
+  constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
   double at_s = number_or(table, "time_s", 0, 0, kLatest_s);
   if (const auto time = table.find("time")) {
     const auto parsed = parse_time(time->text());

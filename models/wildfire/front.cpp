@@ -15,7 +15,7 @@ Vector start_of(const Letter& letter) {
          Vector{double(letter.path.from_x), double(letter.path.from_y)} * (1 / Path::kStepsInCell);
 }
 
-Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(time_ms + 0.5) : kNeverMs; }
+Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(std::llround(time_ms)) : kNeverMs; }
 
 double on_step(double cells) { return std::floor(cells * Path::kStepsInCell + 0.5) / Path::kStepsInCell; }
 

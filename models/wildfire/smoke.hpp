@@ -56,6 +56,7 @@ class Smoke {
     const auto& below = along_rows_[row / spacing_ + 1];
     const float share = float(row % spacing_) / float(spacing_);
     for (int c = 0; c < kTileSide; ++c) {
+      // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is never negative, and lround would not be vectorised
       pm25_ug_m3[c] = std::uint16_t(std::int32_t(above[c] + (below[c] - above[c]) * share + 0.5F));
     }
     const std::int64_t inside = origin_.y + row < height_ ? width_ - origin_.x : 0;

@@ -73,7 +73,7 @@ Ground Valleys::ground(std::int64_t column, std::int64_t row) const {
   const double feels_like_m = here_m * (1 + variety) + 260 * uphill.y;
   const Vegetation& belt = *std::ranges::find_if(kBelts, [&](const Vegetation& b) { return feels_like_m > b.above_m; });
   return {.fuel = belt.fuel,
-          .slope_deg = std::uint8_t(maths::atan2_degrees(length(uphill), 1) + 0.5),
+          .slope_deg = std::uint8_t(std::lround(maths::atan2_degrees(length(uphill), 1))),
           .aspect_deg = std::uint16_t(int(maths::atan2_degrees(-uphill.x, uphill.y) + 360.5) % 360),
           .canopy_cover_pct = belt.canopy_cover_pct,
           .canopy_height_m = belt.canopy_height_m};

@@ -53,7 +53,7 @@ class Run:
         return self._saw(int(headers["Tickgrid-Tick"])), np.load(io.BytesIO(body))
 
     def window(self, x=0, y=0, width=None, height=None, step=1, min_tick=0):
-        """One tick of a window, by default the whole landscape, as an xarray Dataset that is zero where no cell is active.
+        """One tick of a window, by default the whole landscape, as an xarray Dataset. Inactive cells are zero.
 
         The arguments count cells. If the model lies on the Earth, the coordinates x and y are in metres in the system
         of the attribute `crs`, with `column` and `row` beside them.
@@ -101,7 +101,7 @@ class Run:
         return (easting - place["west_m"]) / place["cell_m"], (place["north_m"] - northing) / place["cell_m"]
 
     def send(self, document, key=None):
-        """Adds a live input exactly once, however often it has to be repeated, and returns the tick that it is bound to."""
+        """Adds a live input exactly once, however often it has to be repeated, and returns its tick."""
         headers = {"Content-Type": "application/json", "Idempotency-Key": key or str(uuid.uuid4())}
         body = json.dumps(document, default=lambda value: value.tolist()).encode()
         return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
