@@ -39,7 +39,7 @@ class Smoke {
   double reach(double wind_m_s) const { return wind_m_s * nodes_per_m_s_ * spacing_ + 4 * spacing_; }
 
   void begin(Point origin);
-  void receive(const Puff& puff) { mass_ug_[puff.row][puff.column] += puff.mass_ug; }
+  void receive(const Puff& puff) { mass_ug_.at(puff.row).at(puff.column) += puff.mass_ug; }
   void emit(int row, int column, std::uint64_t mass_ug) {
     fresh_ug_[(row + spacing_ / 2) / spacing_][(column + spacing_ / 2) / spacing_] += mass_ug;
     account_.emitted_ug += mass_ug;

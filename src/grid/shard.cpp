@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "grid/ignition.hpp"
+#include "grid/sparse.hpp"
 
 namespace tickgrid {
 namespace {
@@ -38,7 +39,8 @@ void Shard::accept(const Bytes& parcels) {
   inbox_.add(parcels, parsed);
 }
 
-void Shard::load(const Bytes& parcels, std::span<const Range> ranges) {
+void Shard::load(const Bytes& snapshot, std::span<const Range> ranges) {
+  const Bytes parcels = make_dense(snapshot);
   Buffer mail;
   for (const Parcel& parcel : format_.parse(parcels.span())) {
     const TileSet mine = tiles_within(parcel.block, ranges);

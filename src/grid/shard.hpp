@@ -49,8 +49,8 @@ class Shard {
 
   /// Takes in tiles, and mail for the next tick.
   void accept(const Bytes& parcels);
-  /// Takes in what a snapshot holds for these ranges.
-  void load(const Bytes& parcels, std::span<const Range> ranges);
+  /// Takes in what a snapshot holds for these ranges. Its parcels may have been made sparse.
+  void load(const Bytes& snapshot, std::span<const Range> ranges);
   /// The start of the range: about `bytes` of it, or all if that is less.
   Snapshot snapshot(Range range, u64 bytes);
 

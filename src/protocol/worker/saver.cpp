@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "grid/sparse.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -37,12 +39,13 @@ bool Saver::copy_some(Shard& shard, Tick tick, const Ranges& ranges) {
   left_.back().from = snapshot.range.end;
   if (left_.back().empty()) left_.pop_back();
 
+  const Bytes bytes = make_sparse(snapshot.parcels);
   ChunkRef ref{.name = {ChunkName::Kind::checkpoint, part_.order, context_.id(), u32(part_.chunks.size())},
-               .size = snapshot.parcels.size(),
-               .hash = hash_bytes(snapshot.parcels.span())};
+               .size = bytes.size(),
+               .hash = hash_bytes(bytes.span())};
   if (ref.size > 0) {
     for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
-    uploader_.add(ref, snapshot.parcels, copyset_);
+    uploader_.add(ref, bytes, copyset_);
   }
   part_.chunks.push_back({ref, snapshot.range, load_of(shard.tiles(), {&snapshot.range, 1}, kPiecesPerChunk)});
   part_.digest += snapshot.digest;

@@ -1,0 +1,63 @@
+#include "grid/sparse.hpp"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+namespace tickgrid {
+namespace {
+
+constexpr std::size_t kStretchBytes = 256;
+constexpr std::array<std::byte, kStretchBytes> kZeros{};
+
+/// Then a byte for each stretch, 1 if it is kept, and then those that are.
+struct Header {
+  u64 mark = UINT64_MAX;  ///< where parcels have the key of a block
+  u64 dense_bytes = 0;
+};
+
+std::size_t stretches_in(u64 bytes) { return bytes / kStretchBytes + (bytes % kStretchBytes != 0 ? 1 : 0); }
+
+std::size_t size_of_stretch(std::size_t n, u64 bytes) { return std::min(kStretchBytes, bytes - n * kStretchBytes); }
+
+}  // namespace
+
+Bytes make_sparse(const Bytes& parcels) {
+  const auto stretch = [&](std::size_t n) {
+    return parcels.span().subspan(n * kStretchBytes, size_of_stretch(n, parcels.size()));
+  };
+  std::vector<u8> kept(stretches_in(parcels.size()));
+  std::size_t size = sizeof(Header) + kept.size();
+  for (std::size_t n = 0; n < kept.size() && size <= parcels.size() / 2; ++n) {
+    kept[n] = std::memcmp(stretch(n).data(), kZeros.data(), stretch(n).size()) != 0 ? 1 : 0;
+    size += kept[n] * stretch(n).size();
+  }
+  if (size > parcels.size() / 2) return parcels;
+
+  Buffer sparse(size);
+  sparse.append_value(Header{.dense_bytes = parcels.size()});
+  sparse.append(std::as_bytes(std::span(kept)));
+  for (std::size_t n = 0; n < kept.size(); ++n) {
+    if (kept[n] != 0) sparse.append(stretch(n));
+  }
+  return sparse.share();
+}
+
+Bytes make_dense(const Bytes& bytes) {
+  if (bytes.size() < sizeof(Header) || read_value<Header>(bytes.data()).mark != Header{}.mark) return bytes;
+  const u64 dense_bytes = read_value<Header>(bytes.data()).dense_bytes;
+  const Bytes kept = bytes.slice(sizeof(Header), stretches_in(dense_bytes));
+  std::span rest = bytes.span().subspan(sizeof(Header) + kept.size());
+
+  Buffer dense(dense_bytes);
+  for (std::size_t n = 0; n < kept.size(); ++n) {
+    const std::size_t size = size_of_stretch(n, dense_bytes);
+    const bool is_kept = kept.data()[n] != std::byte{0};
+    ensure(!is_kept || size <= rest.size(), "sparse parcels are cut short");
+    dense.append({is_kept ? rest.data() : kZeros.data(), size});
+    if (is_kept) rest = rest.subspan(size);
+  }
+  return dense.share();
+}
+
+}  // namespace tickgrid
