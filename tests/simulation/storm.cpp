@@ -7,6 +7,8 @@ namespace tickgrid::sim {
 namespace {
 
 constexpr u64 kAmbushGroups = 4;
+/// Longer than a leader waits before it gives a store's chunks to another.
+constexpr Duration kStranded = 30s;
 
 }  // namespace
 
@@ -33,6 +35,7 @@ std::span<const Storm::Kind> Storm::kinds() {
       {"destroy a worker", rough, &Storm::destroy_worker},
       {"destroy a store", rough, &Storm::destroy_store},
       {"destroy a checkpoint", rough, &Storm::destroy_checkpoint},
+      {"strand a chunk", rough, &Storm::strand_chunk},
   };
   return kKinds;
 }
@@ -294,6 +297,19 @@ void Storm::destroy_checkpoint() {
     files.erase(file);
     store->drive->overwrite(std::move(files));
   }
+}
+
+/// Every store of one saved chunk is out of reach for a long time, and the chunk is needed meanwhile.
+void Storm::strand_chunk() {
+  const std::optional<Manifest>& saved = referee_.state().books().saved;
+  if (!saved || std::exchange(has_stranded_, true)) return;
+  const std::vector<StoreId>& holders = random_.pick_from(saved->chunks).ref.stores;
+  for (Post* store : cluster_.posts_of(Role::store)) {
+    if (std::ranges::count(holders, StoreId{store->id}) == 0) continue;
+    world_.timeline.trace(store->process.name(), "is stranded");
+    store->process.pause(kStranded);
+  }
+  any(Role::worker).process.kill();
 }
 
 }  // namespace tickgrid::sim

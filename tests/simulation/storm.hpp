@@ -13,7 +13,7 @@ class Storm {
   /// Some faults strike a process just as it takes a step of the protocol.
   void see_note(Process& process, const Note& note);
 
-  /// No fault lasts longer.
+  /// No fault lasts longer, but for the stranding of a chunk.
   static constexpr Duration kLongestFault = 6s;
 
  private:
@@ -57,6 +57,7 @@ class Storm {
   void swap_disk();
   void destroy_store();
   void destroy_checkpoint();
+  void strand_chunk();
 
   World& world_;
   Random& random_;
@@ -67,6 +68,7 @@ class Storm {
   /// A note whose event hashes to this, modulo a small number, may get its process killed or paused.
   std::optional<u64> ambush_;
   Duration next_stall_at_{};
+  bool has_stranded_ = false;
 };
 
 }  // namespace tickgrid::sim

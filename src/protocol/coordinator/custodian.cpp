@@ -71,6 +71,7 @@ void Custodian::propose(Entry& entry) const {
       entry.books.emplace_back(Retirement{store.id});
       return;
     }
+    if (!can_be_copied(orphans->second)) continue;
     if (const auto home = new_home_for(orphans->second)) {
       context_.effects.warn("rehoming",
                             fmt::format("store {} is gone; its chunks go to store {}", raw(store.id), raw(*home)));
@@ -80,11 +81,20 @@ void Custodian::propose(Entry& entry) const {
   }
 }
 
+bool Custodian::holds_all_its_chunks(StoreId store) const {
+  const auto heard = context_.roll.stores().find(store);
+  return heard != context_.roll.stores().end() && heard->second.beat.keep >= nothing_.version &&
+         heard->second.beat.missing_chunks == 0;
+}
+
 bool Custodian::all_copies_exist() const {
-  return std::ranges::all_of(keeps_, [&](const auto& keep) {
-    const auto heard = context_.roll.stores().find(keep.first);
-    return heard != context_.roll.stores().end() && heard->second.beat.keep >= nothing_.version &&
-           heard->second.beat.missing_chunks == 0;
+  return std::ranges::all_of(keeps_, [&](const auto& keep) { return holds_all_its_chunks(keep.first); });
+}
+
+/// A store that is given up is never asked for its chunks again, so it must not be the last that might have one.
+bool Custodian::can_be_copied(const Keep& orphans) const {
+  return std::ranges::all_of(orphans.chunks, [&](const ChunkRef& chunk) {
+    return std::ranges::any_of(chunk.stores, [&](StoreId holder) { return holds_all_its_chunks(holder); });
   });
 }
 

@@ -21,7 +21,9 @@ class Custodian {
 
  private:
   void revise_keeps();
+  bool holds_all_its_chunks(StoreId store) const;
   bool all_copies_exist() const;
+  bool can_be_copied(const Keep& orphans) const;
   std::optional<StoreId> new_home_for(const Keep& orphans) const;
 
   const LeaderContext& context_;
