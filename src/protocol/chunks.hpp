@@ -57,6 +57,7 @@ struct Manifest {
   Tick tick = kNoTick;
   Tally tally;
   std::vector<CheckpointChunk> chunks;
+  Epoch epoch{};  ///< in which the tick ran
 };
 
 }  // namespace tickgrid

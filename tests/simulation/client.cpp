@@ -110,7 +110,7 @@ void Client::query() {
     demand(cells->tick >= floor, "in-order", "{} answers from tick {}, after {}", post_.process.name(), cells->tick,
            floor);
     demand(cells->tick <= referee_.highest_published(), "whole-answer", "tick {} is not published", cells->tick);
-    if (const LogChecker* log = referee_.log()) log->check_answer(cells->epoch, cells->tick);
+    if (const LogChecker* log = referee_.log()) log->check_epoch(cells->epoch, cells->tick);
     referee_.truth().claim_cells(cells->tick, window, cells->parts);
     highest_seen_ = std::max(highest_seen_, cells->tick);
     highest_answered_ = std::max(highest_answered_, cells->tick);

@@ -45,6 +45,7 @@ void Checkpoints::observe(const TickRecord& record) {
 
 void Checkpoints::note_published(const Tally& tally) {
   current_->tally = tally;
+  current_->epoch = context_.schedule().layout_at(current_->order.tick).epoch;
   current_->writers = context_.schedule().layout_at(current_->order.tick + 1).roster;
 }
 
@@ -86,7 +87,8 @@ std::string_view Checkpoints::hopeless(Instant now) const {
 }
 
 Manifest Checkpoints::assemble() const {
-  Manifest manifest{current_->order.id, current_->order.tick, *current_->tally};
+  Manifest manifest{
+      .order = current_->order.id, .tick = current_->order.tick, .tally = *current_->tally, .epoch = current_->epoch};
   u64 digest = 0;
   Ledger pending;
   for (const auto& [worker, part] : current_->parts) {

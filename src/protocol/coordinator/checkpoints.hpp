@@ -34,6 +34,7 @@ class Checkpoints {
     CheckpointOrder order;
     /// Known once the tick is published.
     std::optional<Tally> tally;
+    Epoch epoch{};
     std::shared_ptr<const Roster> writers;
     std::map<WorkerId, PartStored> parts;
   };

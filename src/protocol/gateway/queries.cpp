@@ -47,8 +47,8 @@ bool must_take_turns(const Window& a, const Window& b) {
 Epoch epoch_at(Tick tick, const RunView& run) {
   const Schedule& schedule = run.state.schedule();
   if (tick >= schedule.generation_first_tick()) return schedule.layout_at(tick).epoch;
-  const TickRecord* saved = run.ticks.find(tick);
-  return saved ? saved->epoch : schedule.layout_at(tick + 1).epoch;
+  const TickRecord* record = run.ticks.find(tick);
+  return record ? record->epoch : run.state.books().saved.value().epoch;
 }
 
 }  // namespace

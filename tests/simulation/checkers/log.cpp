@@ -75,14 +75,6 @@ void LogChecker::check_epoch(Epoch epoch, Tick tick) const {
          raw(epoch));
 }
 
-void LogChecker::check_answer(Epoch epoch, Tick tick) const {
-  const auto reign = reigns_.find(epoch);
-  const bool is_loaded = reign != reigns_.end() && reign != reigns_.begin() &&
-                         reign->second.layout.first_tick == tick + 1 &&
-                         std::prev(reign)->second.generation != reign->second.generation;
-  if (!is_loaded) check_epoch(epoch, tick);
-}
-
 void LogChecker::check_table(Epoch epoch, Tick first_tick, const Table& table) const {
   check_epoch(epoch, first_tick);
   const Layout& layout = reigns_.at(epoch).layout;

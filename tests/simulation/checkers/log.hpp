@@ -15,8 +15,6 @@ class LogChecker {
   void check_record(const TickRecord& record) const;
   /// The epoch was in force at that tick, in its generation.
   void check_epoch(Epoch epoch, Tick tick) const;
-  /// An answer from the tick that a generation was loaded from may name that generation's first epoch instead.
-  void check_answer(Epoch epoch, Tick tick) const;
   void check_table(Epoch epoch, Tick first_tick, const Table& table) const;
   void check_called_saved(Tick tick) const;
   void check_acknowledged(const Input& input) const;
