@@ -135,9 +135,7 @@ void Client::send_input() {
   }
   ask(*input_, [this, sent = *input_](const Result& result) {
     if (const auto* done = std::get_if<Done>(&result)) {
-      const Input input{done->tick, sent.key, sent.json};
-      if (const LogChecker* log = referee_.log()) log->check_acknowledged(input);
-      referee_.truth().claim_input(input);
+      referee_.see_acknowledged({done->tick, sent.key, sent.json});
     } else if (std::get<Refusal>(result).kind == Refusal::Kind::unavailable) {
       return;
     }

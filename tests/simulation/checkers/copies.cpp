@@ -16,6 +16,7 @@ bool is_sound(const Drive::Files& files, const std::string& file) {
 CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(cluster), log_(log) {
   for (Post* post : cluster.posts_of(Role::store)) {
     post->drive->on_change = [this, store = StoreId{post->id}](const std::string& file, bool present) {
+      if (file == kWitnessFile && present) note_witness(store);
       const auto key = parse_chunk_file_name(file);
       if (!key) return;
       if (present) {
@@ -50,8 +51,20 @@ void CopiesChecker::check_manifest(const Manifest& manifest) const {
 void CopiesChecker::check_counts(const ChunkRef& chunk) const {
   const std::string file = chunk_file_name(key_of(chunk));
   const auto synced = synced_.find(file);
-  const std::size_t copies = synced == synced_.end() ? 0 : synced->second.size();
+  const std::size_t copies = std::ranges::count_if(
+      chunk.stores, [&](StoreId store) { return synced != synced_.end() && synced->second.contains(store); });
   demand(copies >= kQuorum, "saved", "{} counts with {} durable copies", file, copies);
+}
+
+void CopiesChecker::note_witness(StoreId store) {
+  const Bytes& file = cluster_.drive_of(store).durable().at(std::string(kWitnessFile));
+  witnessed_[store] = std::max(witnessed_[store], parse_witness_file(file.span()).value_or(LogPosition{}).index);
+}
+
+void CopiesChecker::check_witnessed(LogIndex entry, std::size_t stores) const {
+  const std::size_t witnesses = std::ranges::count_if(witnessed_, [&](const auto& one) { return one.second >= entry; });
+  demand(2 * witnesses > stores, "inputs", "an input in entry {} is acknowledged with {} witnesses among {} stores",
+         raw(entry), witnesses, stores);
 }
 
 std::string CopiesChecker::missing_copy() const {

@@ -12,6 +12,8 @@ class CopiesChecker {
 
   void check_manifest(const Manifest& manifest) const;
   void check_counts(const ChunkRef& chunk) const;
+  /// A majority of so many stores has synced a witness of the entry, so that etcd cannot lose it unnoticed.
+  void check_witnessed(LogIndex entry, std::size_t stores) const;
 
   /// Empty if every chunk that the log relies on is sound on each of its stores that still exists.
   std::string missing_copy() const;
@@ -24,6 +26,7 @@ class CopiesChecker {
   bool log_is_true = true;
 
  private:
+  void note_witness(StoreId store);
   std::vector<ChunkRef> relied_on() const;
   bool would_be_asked(StoreId store, const std::string& file) const;
 
@@ -31,6 +34,7 @@ class CopiesChecker {
   const RunState& log_;
   /// For each file, the stores that have synced it and not removed it. Faults do not show here.
   std::map<std::string, std::set<StoreId>> synced_;
+  std::map<StoreId, LogIndex> witnessed_;
   std::set<std::string> written_off_;
 };
 

@@ -26,6 +26,14 @@ void Referee::see_record(const TickRecord& record) {
   if (log()) log_.check_record(record);
 }
 
+void Referee::see_acknowledged(const Input& input) {
+  truth_.claim_input(input);
+  if (!log()) return;
+  log_.check_acknowledged(input);
+  const auto [entry, stores] = logged_.at(input.key);
+  copies_.check_witnessed(entry, std::min(stores, state().books().stores.size()));
+}
+
 void Referee::conclude() const { truth_.check(forgot_ && alarmed_ ? *forgot_ : state().schedule().inputs()); }
 
 void Referee::turn_back(LogChecker older) {
@@ -61,6 +69,10 @@ void Referee::see_entry(const Entry& entry) {
                           },
                           [&](const Alarm& alarm) { see_alarm(alarm.reason); }, [](const auto&) {}},
                change);
+  }
+  for (const ScheduleChange& change : entry.schedule) {
+    if (const auto* input = std::get_if<Input>(&change))
+      logged_[input->key] = {entry.index, state().books().stores.size()};
   }
   // A new generation that starts where the old one rests undoes nothing.
   const Schedule& schedule = state().schedule();

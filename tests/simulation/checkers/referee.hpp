@@ -14,6 +14,7 @@ class Referee {
 
   void see_note(const Process& process, const Note& note);
   void see_record(const TickRecord& record);
+  void see_acknowledged(const Input& input);
   /// The end of the run: compares all that was claimed with the reference.
   void conclude() const;
 
@@ -53,6 +54,8 @@ class Referee {
   Tick highest_published_ = kNoTick;
   std::map<Generation, Tick> highest_by_generation_;
   Duration published_at_{};
+  /// By key: the entry that logged each input, and how many stores the log had then.
+  std::map<std::string, std::pair<LogIndex, std::size_t>> logged_;
 };
 
 }  // namespace tickgrid::sim
