@@ -26,12 +26,13 @@ Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, Kernel&
       publisher_(publisher),
       kernel_(kernel),
       balancer_(kernel.schema().reach),
+      surveyed_(context.schedule().generation_first_tick()),
       next_repartition_(now + context.options.repartition_every) {}
 
 void Sealer::restart() {
   balancer_ = Balancer(kernel_.schema().reach);
   surveys_.clear();
-  surveyed_ = kNoTick;
+  surveyed_ = context_.schedule().generation_first_tick();
   workers_needed_ = 0;
 }
 

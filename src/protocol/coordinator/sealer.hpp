@@ -39,7 +39,8 @@ class Sealer {
   Balancer balancer_;
   LinkBudgets budgets_;
   std::map<Tick, Survey> surveys_;
-  Tick surveyed_ = kNoTick;
+  /// A survey from before a generation's first tick is not used: the next would take that tick's ignitions for growth.
+  Tick surveyed_;
   Instant next_repartition_;
   u32 workers_needed_ = 0;
   bool room_found_ = false;
