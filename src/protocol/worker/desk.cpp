@@ -13,7 +13,7 @@ void QueryDesk::add(const Address& from, const Query& query) {
 }
 
 bool QueryDesk::answer_one(const Tiles& tiles, Tick tick, u64 room_bytes) {
-  if (waiting_.empty() || waiting_.begin()->first != tick) return false;
+  if (!has_query_for(tick) || *unsent_bytes_ > room_bytes / 2) return false;
   const auto [from, query] = std::move(waiting_.extract(waiting_.begin()).mapped());
   const Schema& schema = context_.kernel->schema();
   const auto rows = capture(tiles, schema, query.window,
@@ -23,8 +23,14 @@ bool QueryDesk::answer_one(const Tiles& tiles, Tick tick, u64 room_bytes) {
                           .worker = context_.id(),
                           .outcome = rows ? QueryPart::Outcome::rows : QueryPart::Outcome::too_large,
                           .epoch = context_.schedule.layout_at(tick + 1).epoch,
-                          .rows = rows.value_or(Bytes{})});
+                          .rows = rows ? track(*rows) : Bytes{}});
   return true;
+}
+
+Bytes QueryDesk::track(Bytes rows) {
+  *unsent_bytes_ += rows.size();
+  const auto release = [rows, unsent_bytes = unsent_bytes_](const void*) { *unsent_bytes -= rows.size(); };
+  return {std::shared_ptr<const void>(rows.data(), release), rows.span()};
 }
 
 void QueryDesk::leave(Tick tick) {

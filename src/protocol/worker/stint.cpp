@@ -175,8 +175,10 @@ Instant Stint::advance(Instant now, Resting& resting) {
   }
   if (due == kNever) timing_.waited_for = Wait::seal;
   if (now < due) {
+    if (due != kNever) timing_.waited_for = Wait::nothing;
+    // No event says that an answer has left, and has made room for the next.
+    if (desk_.has_query_for(tick_)) return std::min(due, now + kSlice);
     if (due == kNever) return due;
-    timing_.waited_for = Wait::nothing;
     const auto& warm_memory = context_.options.warm_memory;
     return warm_memory && due - now > kTimeToWarm && warm_memory(room_.warm_bytes(shard_.tiles().bytes())) ? now : due;
   }
