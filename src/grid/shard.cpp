@@ -204,7 +204,7 @@ void Shard::step_next_tile(Progress& progress) {
 
 bool Shard::find_room(TileKey key) {
   made_.push_back(key);
-  overflowed_ |= tiles_.bytes() + tiles_.bytes_each() > plan_.most_tile_bytes;
+  overflowed_ |= tiles_.bytes() + tiles_.bytes_each() > most_tile_bytes_;
   return !overflowed_;
 }
 

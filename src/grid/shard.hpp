@@ -21,8 +21,6 @@ struct TickPlan {
   Ranges owned;
   /// Those that it owns in the next tick. Its other tiles are stepped first, and handed to the carrier.
   Ranges owned_next;
-  /// No tile is made once the tiles take this much.
-  u64 most_tile_bytes = UINT64_MAX;
 };
 
 struct TickOutcome {
@@ -62,6 +60,8 @@ class Shard {
   // ---- A tick. These throw a Violation if the shard holds anything that it does not own ----
 
   void begin(TickPlan plan);
+  /// From now on, no tile is made once the tiles take this much.
+  void limit_tiles(u64 bytes) { most_tile_bytes_ = bytes; }
   /// Steps at least one tile, and more until the deadline. Returns the outcome once all is handed to the carrier.
   std::optional<TickOutcome> step_until(Instant deadline, Carrier& carrier);
   /// Whether step_until() stopped for want of a page.
@@ -108,6 +108,7 @@ class Shard {
   Instant lap_;          ///< when the last tile was done
   TickOutcome outcome_;  ///< so far, and without the tiles that are still here
   std::vector<TileKey> made_;
+  u64 most_tile_bytes_ = UINT64_MAX;
   bool overflowed_ = false;
   bool starved_ = false;
 };

@@ -66,6 +66,8 @@ class Departures final : public Carrier {
   void begin(Tick tick);
   Route route(TileKey key) const override;
   void carry(Sack sack) override;
+  /// So far in this tick.
+  const Counts& counts() const { return counts_; }
   /// Sends the end-of-tick markers.
   Counts finish();
 

@@ -13,11 +13,20 @@ class Room {
   explicit Room(u64 memory_bytes) : spendable_(double(memory_bytes - std::min(memory_bytes, kWorkerReserveBytes))) {}
 
   void observe(u64 tile_bytes, u64 mail_bytes) {
-    if (tile_bytes > 0) mail_share_ += (std::min(double(mail_bytes) / double(tile_bytes), 4.0) - mail_share_) / 8;
+    if (tile_bytes > 0) mail_share_ += (share(tile_bytes, mail_bytes) - mail_share_) / 8;
+  }
+
+  /// After a tick that did not fit, there is no time to get used to its mail.
+  void observe_overflow(u64 tile_bytes, u64 mail_bytes) {
+    mail_share_ = std::max(mail_share_, share(tile_bytes, mail_bytes));
   }
 
   /// The worker refuses to make a tile beyond this.
   u64 most_tile_bytes() const { return u64(spendable_ / (2 + kMailCopies * mail_share_)); }
+  /// The same in a tick that has sent this much mail so far, which may be far more than earlier ticks did.
+  u64 most_tile_bytes(u64 mail_bytes) const {
+    return std::min(most_tile_bytes(), u64(std::max(spendable_ - kMailCopies * double(mail_bytes), 0.0) / 2));
+  }
   /// What the balancer may plan on. The rest is for growth that it did not foresee.
   u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
   /// Enough for the next checkpoint, and for the tiles that come before it.
@@ -31,6 +40,10 @@ class Room {
 
  private:
   static constexpr double kMailCopies = 5;
+
+  static double share(u64 tile_bytes, u64 mail_bytes) {
+    return tile_bytes > 0 ? std::min(double(mail_bytes) / double(tile_bytes), 4.0) : 0;
+  }
 
   double spendable_;
   double mail_share_ = 0.05;

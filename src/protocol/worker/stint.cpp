@@ -214,12 +214,13 @@ void Stint::begin_tick(Instant now, Instant due) {
   timing_.began = now - due;
   departures_.begin(tick_);
   inherited_digest_ = shard_.tiles().sum().digest;
-  shard_.begin({tick_, neighbours_.owned, neighbours_.owned_next, room_.most_tile_bytes()});
+  shard_.begin({tick_, neighbours_.owned, neighbours_.owned_next});
   phase_ = Stepping{};
 }
 
 Instant Stint::advance(Instant now, Stepping& /*stepping*/) {
   const Instant began = context_.options.stopwatch();
+  shard_.limit_tiles(room_.most_tile_bytes(departures_.counts().mail_bytes));
   const std::optional<TickOutcome> outcome = shard_.step_until(began + kSlice, departures_);
   const Duration spent = context_.options.stopwatch() - began;
   timing_.busy += spent;
@@ -270,6 +271,7 @@ void Stint::overflow(std::span<const TileKey> keys) {
   std::vector<Piece> tiles;
   for (const TileKey key : keys) tiles.push_back({{key, key + 1}, 0, shard_.tiles().bytes_each()});
   effects_.warn("overflow", fmt::format("tick {} makes {} tiles, for which there is no room", tick_, keys.size()));
+  room_.observe_overflow(shard_.tiles().bytes() + departures_.counts().moved_bytes, departures_.counts().mail_bytes);
   phase_ = Overflowed{summarise(tiles, neighbours_.owned, kProfilePieces)};
   news_ = true;
 }
