@@ -120,7 +120,8 @@ std::string Recovery::find_cause(bool outgrown) const {
   if (!stays_at_rest) return {};
   const std::vector<Seat> seats = seats_of(*schedule.newest().roster, context_.roll);
   const auto asks_to_leave = [](const Seat& seat) { return seat.leaving && seat.capacity_bytes > 0; };
-  return std::ranges::any_of(seats, asks_to_leave) && capacity_of(seats) > 0 ? "a worker is leaving" : "";
+  return std::ranges::any_of(seats, asks_to_leave) && size_up(Leavers::excused).fullness <= 1 ? "a worker is leaving"
+                                                                                              : "";
 }
 
 bool Recovery::from_cold() const {
@@ -130,26 +131,27 @@ bool Recovery::from_cold() const {
   });
 }
 
-/// The workers for the next generation, once each has been heard since the trouble began.
-std::optional<Roster> Recovery::muster(Instant now) {
-  const Roll& roll = context_.roll;
-  Roster staying;
-  Roster all;
-  bool settled = now - roll.last_arrival() >= kSettle;
-  for (const auto& [id, heard] : roll.workers()) {
-    settled &= heard.at >= cause_since_ || !context_.begun();
+Roster Recovery::volunteers(Leavers leavers) const {
+  Roster roster;
+  for (const auto& [id, heard] : context_.roll.workers()) {
     // One that has never heard a leader may not be able to, and exits at once if it is told to stop.
-    if (heard.beat.term == Term{}) continue;
-    all.push_back(heard.beat.member);
-    if (!heard.beat.leaving) staying.push_back(heard.beat.member);
+    if (heard.beat.term != Term{} && (!heard.beat.leaving || leavers == Leavers::called))
+      roster.push_back(heard.beat.member);
   }
+  return roster;
+}
+
+/// Whether there are workers for the next generation, and each has been heard since the trouble began.
+bool Recovery::muster(Instant now) {
+  const Roll& roll = context_.roll;
+  const std::size_t present = volunteers(Leavers::called).size();
   const u32 expected = from_cold() && now - roll.last_arrival() < kLastCall ? context_.options.expected_workers : 1;
-  if (all.size() < std::max(expected, 1U)) {
-    obstacle_ = {fmt::format("{} of {} workers are here", all.size(), context_.options.expected_workers), !from_cold()};
-    return std::nullopt;
+  if (present < std::max(expected, 1U)) {
+    obstacle_ = {fmt::format("{} of {} workers are here", present, context_.options.expected_workers), !from_cold()};
+    return false;
   }
-  if (!settled) return std::nullopt;
-  return staying.empty() ? all : staying;
+  const auto heard_since = [&](const auto& worker) { return worker.second.at >= cause_since_ || !context_.begun(); };
+  return now - roll.last_arrival() >= kSettle && std::ranges::all_of(roll.workers(), heard_since);
 }
 
 std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
@@ -172,24 +174,34 @@ std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, T
   return overlay(held, coming);
 }
 
-bool Recovery::propose(Instant now, Entry& entry) {
-  if (cause_.empty() || now < next_attempt_) return false;
-  std::optional<Roster> roster = muster(now);
-  if (!roster) return false;
+const std::optional<Manifest>& Recovery::starting_point() const {
+  return chunk_lost_ ? context_.books().previous : context_.books().saved;
+}
 
-  const std::optional<Manifest>& saved = chunk_lost_ ? context_.books().previous : context_.books().saved;
-  const Tick first_tick = saved ? saved->tick + 1 : 0;
-  std::vector<Seat> seats = seats_of(*roster, context_.roll);
+Recovery::Prospect Recovery::size_up(Leavers leavers) const {
+  const std::optional<Manifest>& saved = starting_point();
+  Prospect next{.roster = volunteers(leavers), .first_tick = saved ? saved->tick + 1 : 0};
+  next.seats = seats_of(next.roster, context_.roll);
   // If cuts from this very tick have overflowed before, the next leaves more room, until it needs more workers.
-  const double trusted = overflow_ && overflow_->first_tick == first_tick ? std::pow(0.9, attempts_) : 1;
-  for (Seat& seat : seats) {
+  const double trusted = overflow_ && overflow_->first_tick == next.first_tick ? std::pow(0.9, attempts_) : 1;
+  for (Seat& seat : next.seats) {
     seat.leaving = false;
     seat.capacity_bytes = u64(double(seat.capacity_bytes) * trusted);
   }
-  const std::vector<Piece> load = load_to_cut(saved, first_tick, capacity_of(seats));
-  const double fullness = double(sum_of(load, &Piece::bytes)) / (kUsableShare * double(capacity_of(seats) + 1));
-  if (fullness > 1) {
-    obstacle_ = {describe_shortage(u32(std::min(std::ceil(fullness * double(seats.size())), 1e9)), seats.size()), true};
+  const u64 capacity_bytes = capacity_of(next.seats);
+  next.load = load_to_cut(saved, next.first_tick, capacity_bytes);
+  next.fullness = double(sum_of(next.load, &Piece::bytes) + 1) / (kUsableShare * double(capacity_bytes + 1));
+  return next;
+}
+
+bool Recovery::propose(Instant now, Entry& entry) {
+  if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
+  Prospect next = size_up(Leavers::excused);
+  // A drain waits while the others have no room for its tiles.
+  if (next.fullness > 1) next = size_up(Leavers::called);
+  if (next.fullness > 1) {
+    const std::size_t workers = next.seats.size();
+    obstacle_ = {describe_shortage(u32(std::min(std::ceil(next.fullness * double(workers)), 1e9)), workers), true};
     next_attempt_ = now + kBeatEvery;
     return false;
   }
@@ -198,9 +210,9 @@ bool Recovery::propose(Instant now, Entry& entry) {
   if (chunk_lost_) entry.books.emplace_back(Previous::restored);
   entry.schedule.emplace_back(Restart{.generation = successor(schedule.generation()),
                                       .epoch = successor(context_.begun() ? schedule.newest().epoch : Epoch{}),
-                                      .first_tick = first_tick,
-                                      .table = cut(with_writers(load, saved), seats),
-                                      .roster = std::move(*roster)});
+                                      .first_tick = next.first_tick,
+                                      .table = cut(with_writers(next.load, starting_point()), next.seats),
+                                      .roster = std::move(next.roster)});
   return true;
 }
 

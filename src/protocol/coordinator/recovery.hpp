@@ -43,8 +43,21 @@ class Recovery {
     bool cut_for = false;
   };
 
+  /// What the next generation would be, on certain workers.
+  struct Prospect {
+    Roster roster;
+    Tick first_tick = 0;
+    std::vector<Seat> seats;
+    std::vector<Piece> load;
+    double fullness = 0;  ///< above 1, it does not fit
+  };
+  enum class Leavers : u8 { excused, called };
+
   std::string find_cause(bool outgrown) const;
-  std::optional<Roster> muster(Instant now);
+  bool muster(Instant now);
+  Roster volunteers(Leavers leavers) const;
+  const std::optional<Manifest>& starting_point() const;
+  Prospect size_up(Leavers leavers) const;
   std::vector<Piece> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick, u64 capacity_bytes) const;
   void send_load_order(const Member& member) const;
 
