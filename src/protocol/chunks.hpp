@@ -30,7 +30,7 @@ struct ChunkRef {
   ChunkName name;
   u64 size = 0;
   u64 hash = 0;
-  /// Where it belongs: up to kCopies stores, of which at least kQuorum had synced it when it counted.
+  /// Where it belongs. When it counted, these were up to kCopies stores, of which at least kQuorum had synced it.
   std::vector<StoreId> stores;
 };
 

@@ -12,6 +12,14 @@ namespace {
 /// Bounds the books of a run that never saves. A replay of an older tick is checked through the ticks after it.
 constexpr std::size_t kMostOriginals = 32'768;
 
+void for_each_chunk(Books& books, auto&& visit) {
+  for (auto* manifest : {&books.saved, &books.previous}) {
+    if (!*manifest) continue;
+    for (CheckpointChunk& chunk : (*manifest)->chunks) visit(chunk.ref);
+  }
+  for (ArchiveRef& archive : books.archives) visit(archive.chunk);
+}
+
 }  // namespace
 
 u64 fingerprint(const Tally& tally) {
@@ -56,9 +64,7 @@ void RunState::apply(const BookChange& change) {
                    books_.stores.push_back(store);
                  },
                  [&](const Rehome& move) { rehome(move); },
-                 [&](const Retirement& gone) {
-                   std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == gone.store; });
-                 },
+                 [&](const Retirement& gone) { retire(gone.store); },
                  [&](Intent intent) { books_.intent = intent; },
                  [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
              },
@@ -85,14 +91,15 @@ void RunState::save(const Manifest& manifest) {
 }
 
 void RunState::rehome(const Rehome& rehome) {
-  const auto repoint = [&](ChunkRef& chunk) {
-    if (std::ranges::count(chunk.stores, rehome.to) == 0) std::ranges::replace(chunk.stores, rehome.from, rehome.to);
-  };
-  for (auto* manifest : {&books_.saved, &books_.previous}) {
-    if (!*manifest) continue;
-    for (CheckpointChunk& chunk : (*manifest)->chunks) repoint(chunk.ref);
-  }
-  for (ArchiveRef& archive : books_.archives) repoint(archive.chunk);
+  for_each_chunk(books_, [&](ChunkRef& chunk) {
+    if (std::ranges::count(chunk.stores, rehome.from) > std::ranges::count(chunk.stores, rehome.to))
+      chunk.stores.push_back(rehome.to);
+  });
+}
+
+void RunState::retire(StoreId store) {
+  std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == store; });
+  for_each_chunk(books_, [&](ChunkRef& chunk) { std::erase(chunk.stores, store); });
 }
 
 void RunState::note_restart() {

@@ -30,13 +30,13 @@ struct ArchiveRef {
   Epoch last_epoch{};
 };
 
-/// Every chunk that belonged on one store now belongs on another.
+/// Every chunk that belongs on one store, which is away, now belongs on another as well.
 struct Rehome {
   StoreId from{};
   StoreId to{};
 };
 
-/// A store that is gone, and on which no chunk belongs, is forgotten.
+/// A store that is away is forgotten, now that each of its chunks has all its copies elsewhere.
 struct Retirement {
   StoreId store{};
 };
@@ -124,6 +124,7 @@ class RunState {
   void record(const TickRecord& record);
   void save(const Manifest& manifest);
   void rehome(const Rehome& rehome);
+  void retire(StoreId store);
   void note_restart();
 
   LogPosition position_;

@@ -63,22 +63,36 @@ void Custodian::propose(Entry& entry) const {
   if (find_change<Manifest>(entry.books) != nullptr || find_change<ArchiveRef>(entry.books) != nullptr) return;
   if (books.previous && all_copies_exist()) entry.books.emplace_back(Previous::released);
 
-  for (const StoreLocation& store : books.stores) {
-    if (context_.roll.silence_of(store.id) < kGiveUpOnStoreAfter) continue;
-    const auto orphans = keeps_.find(store.id);
-    if (orphans == keeps_.end()) {
-      if (books.stores.size() <= kCopies || context_.roll.stores().size() < kCopies) continue;
-      entry.books.emplace_back(Retirement{store.id});
-      return;
-    }
-    if (!can_be_copied(orphans->second)) continue;
-    if (const auto home = new_home_for(orphans->second)) {
-      context_.effects.warn("rehoming",
-                            fmt::format("store {} is gone; its chunks go to store {}", raw(store.id), raw(*home)));
-      entry.books.emplace_back(Rehome{store.id, *home});
-      return;
-    }
+  // A store may be forgotten between a checkpoint's order and its manifest, which then names it again.
+  std::set<StoreId> named;
+  for (const StoreLocation& store : books.stores) named.insert(store.id);
+  for (const auto& [id, keep] : keeps_) named.insert(id);
+  for (const StoreId store : named) {
+    const std::optional<BookChange> change = is_away(store) ? replace(store) : std::nullopt;
+    if (change) return entry.books.push_back(*change);
   }
+}
+
+bool Custodian::is_away(StoreId store) const { return context_.roll.silence_of(store) >= kGiveUpOnStoreAfter; }
+
+/// The next step in doing without a store. It stays listed until others really hold its chunks, since it may have the
+/// only sound copy of one, and come back.
+std::optional<BookChange> Custodian::replace(StoreId store) const {
+  const Keep& orphans = keeps_.contains(store) ? keeps_.at(store) : nothing_;
+  bool copied = context_.roll.stores().size() >= kCopies;
+  for (const ChunkRef& chunk : orphans.chunks) {
+    const std::size_t holders =
+        std::ranges::count_if(chunk.stores, [&](StoreId id) { return holds_all_its_chunks(id); });
+    const std::size_t homes = std::ranges::count_if(chunk.stores, [&](StoreId id) { return !is_away(id); });
+    copied &= holders >= kCopies;
+    if (homes >= kCopies) continue;
+    const std::optional<StoreId> home = new_home_for(chunk, orphans.stores);
+    if (!home) return std::nullopt;
+    context_.effects.warn("rehoming",
+                          fmt::format("store {} is gone; its chunks go to store {}", raw(store), raw(*home)));
+    return Rehome{store, *home};
+  }
+  return copied ? std::optional(Retirement{store}) : std::nullopt;
 }
 
 bool Custodian::holds_all_its_chunks(StoreId store) const {
@@ -91,18 +105,11 @@ bool Custodian::all_copies_exist() const {
   return std::ranges::all_of(keeps_, [&](const auto& keep) { return holds_all_its_chunks(keep.first); });
 }
 
-/// A store that is given up is never asked for its chunks again, so it must not be the last that might have one.
-bool Custodian::can_be_copied(const Keep& orphans) const {
-  return std::ranges::all_of(orphans.chunks, [&](const ChunkRef& chunk) {
-    return std::ranges::any_of(chunk.stores, [&](StoreId holder) { return holds_all_its_chunks(holder); });
-  });
-}
-
-/// A usable store, on a machine of its own, that lacks the first of these chunks.
-std::optional<StoreId> Custodian::new_home_for(const Keep& orphans) const {
+/// A usable store, on another machine than any of the chunk's stores, whose locations are among `known`.
+std::optional<StoreId> Custodian::new_home_for(const ChunkRef& chunk, std::span<const StoreLocation> known) const {
   const auto shares_a_machine = [&](const StoreLocation& store) {
-    return std::ranges::any_of(orphans.stores, [&](const StoreLocation& holder) {
-      return holder.machine == store.machine && std::ranges::count(orphans.chunks.front().stores, holder.id) > 0;
+    return std::ranges::any_of(known, [&](const StoreLocation& holder) {
+      return holder.machine == store.machine && std::ranges::count(chunk.stores, holder.id) > 0;
     });
   };
   for (const StoreLocation& store : context_.books().stores) {

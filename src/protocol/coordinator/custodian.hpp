@@ -23,8 +23,9 @@ class Custodian {
   void revise_keeps();
   bool holds_all_its_chunks(StoreId store) const;
   bool all_copies_exist() const;
-  bool can_be_copied(const Keep& orphans) const;
-  std::optional<StoreId> new_home_for(const Keep& orphans) const;
+  bool is_away(StoreId store) const;
+  std::optional<BookChange> replace(StoreId store) const;
+  std::optional<StoreId> new_home_for(const ChunkRef& chunk, std::span<const StoreLocation> known) const;
 
   const LeaderContext& context_;
   Keep nothing_;
