@@ -108,6 +108,8 @@ Plan draw_plan(Random& random) {
   plan.network.patience = random.between(1500ms, 5s);
   draw_run(random, plan);
   draw_scenario(random, plan);
+  // Or each tick of the largest grids would take seconds, and a sound run longer than progress is waited for.
+  if (plan.land.width > 400) plan.slowest_step /= 4;
   plan.storm = 3s + plan.run.ticks * random.between(60ms, 150ms);
   plan.mean_fault_gap = random.scale(200ms, 3s);
   return plan;
