@@ -39,6 +39,16 @@ class Coordinator final : public Machine {
     return std::min(now + kBeatEvery, std::visit([&](auto& role) { return role.advance(now); }, role_));
   }
 
+  std::vector<Reading> readings() const override {
+    const auto* leader = std::get_if<Leader>(&role_);
+    std::vector<Reading> readings{
+        {"tickgrid_coordinator_leads", "1 for the leader, 0 for a standby.", leader != nullptr ? 1.0 : 0.0},
+        {"tickgrid_coordinator_workers_heard", "Workers that it takes to be alive.", double(roll_.workers().size())},
+        {"tickgrid_coordinator_stores_heard", "Stores that it takes to be alive.", double(roll_.stores().size())}};
+    if (leader != nullptr) leader->add_readings(readings);
+    return readings;
+  }
+
  private:
   /// Pages never change, so a standby serves them too.
   void serve(const Address& worker, const PageRequest& request) {

@@ -21,6 +21,7 @@ class Leader {
   /// Returns false if the term is over.
   bool handle(Instant now, const TransactionResult& result);
   Instant advance(Instant now);
+  void add_readings(std::vector<Reading>& readings) const;
 
  private:
   struct Request {

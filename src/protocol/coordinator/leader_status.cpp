@@ -30,6 +30,17 @@ Status Leader::status(Instant now) const {
   return status;
 }
 
+void Leader::add_readings(std::vector<Reading>& readings) const {
+  u64 missing_copies = 0;
+  for (const auto& [id, heard] : context_.roll.stores()) missing_copies += heard.beat.missing_chunks;
+  readings.push_back({"tickgrid_leader_sealed_ticks", "How far the horizon is ahead of the published tick.",
+                      double(context_.schedule().horizon() - publisher_.tick())});
+  readings.push_back({"tickgrid_leader_checkpoint_seconds", "How long the checkpoint under way has taken.",
+                      in_ms(checkpoints_.age(reviewed_at_)) / 1000});
+  readings.push_back({"tickgrid_leader_missing_copies", "Copies of chunks that live stores have yet to fetch.",
+                      double(missing_copies)});
+}
+
 std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   using enum RunPhase;
   const Schedule& schedule = context_.schedule();

@@ -326,4 +326,12 @@ void Stint::describe(WorkerBeat& beat) const {
   if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->tiles;
 }
 
+void Stint::add_readings(std::vector<Reading>& readings) const {
+  readings.push_back(
+      {"tickgrid_worker_tick", "The last tick that it has held whole.", double(whole_tick_.value_or(kNoTick))});
+  readings.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_.tiles().bytes())});
+  readings.push_back({"tickgrid_worker_neighbours", "The workers that it waits for in each tick.",
+                      double(neighbours_.senders.size())});
+}
+
 }  // namespace tickgrid

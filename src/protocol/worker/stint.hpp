@@ -30,6 +30,7 @@ class Stint {
 
   /// Fills in how it is doing.
   void describe(WorkerBeat& beat) const;
+  void add_readings(std::vector<Reading>& readings) const;
   /// Whether the leader should hear at once. Asking resets it.
   bool take_news() { return std::exchange(news_, false); }
 
@@ -98,7 +99,6 @@ class Stint {
   WorkerTick timing_;
   Instant timing_origin_;
   Instant finished_at_;
-  /// The smoothed part of a tick's working time that no tile accounts for.
 };
 
 }  // namespace tickgrid

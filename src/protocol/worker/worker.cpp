@@ -56,6 +56,14 @@ class Worker final : public Machine {
     return std::min(next, next_beat_);
   }
 
+  std::vector<Reading> readings() const override {
+    std::vector<Reading> readings{
+        {"tickgrid_worker_room_bytes", "The most tiles that it may hold.", double(room_.most_tile_bytes())},
+        {"tickgrid_worker_horizon", "The last tick that it knows to be sealed.", double(context_.schedule.horizon())}};
+    if (stint_) stint_->add_readings(readings);
+    return readings;
+  }
+
  private:
   /// A model's error or a broken invariant would recur after a restart, so it halts the run instead of the process.
   void guarded(auto&& work) {
