@@ -60,6 +60,8 @@ void Sealer::observe(ProfileReport report) {
 
 Tick Sealer::lead() const {
   const Duration period = context_.options.period;
+  // An overflow that is sealed before it is foreseen costs a rollback.
+  if (period == Duration{} && crowded_) return kLeastLead;
   const Tick ticks = period > Duration{} ? ticks_in(kPacedLead, period) : ticks_in(kUnpacedLead, publisher_.interval());
   return std::clamp(ticks, kLeastLead, kMostLead);
 }
@@ -129,6 +131,14 @@ std::vector<Seat> Sealer::seat(const Roster& roster) const {
   return seats;
 }
 
+/// Whether the grid would no longer fit in half the workers' memory.
+bool Sealer::is_crowded(Situation situation) const {
+  std::vector<Seat> halves(situation.seats.begin(), situation.seats.end());
+  for (Seat& seat : halves) seat.capacity_bytes /= 2;
+  situation.seats = halves;
+  return balancer_.workers_needed(situation) > 0;
+}
+
 std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::vector<Member> joining) {
   Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = std::move(joining)};
   std::vector<Seat> seats = seat(cutover.joining.empty() ? *layout.roster : *layout.after(cutover).roster);
@@ -147,6 +157,7 @@ std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::vector
     needed = balancer_.workers_needed(situation);
   }
   room_found_ = needed == 0;
+  crowded_ = is_crowded(situation);
   if (needed > 0) workers_needed_ = needed;
   if (workers_needed_ > 0) return std::nullopt;
 

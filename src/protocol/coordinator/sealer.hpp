@@ -31,6 +31,7 @@ class Sealer {
   bool cutover_prepared() const;
   std::vector<Member> joiners() const;
   std::vector<Seat> seat(const Roster& roster) const;
+  bool is_crowded(Situation situation) const;
   std::optional<Cutover> plan(const Layout& layout, Tick tick, std::vector<Member> joining);
 
   const LeaderContext& context_;
@@ -44,6 +45,7 @@ class Sealer {
   Instant next_repartition_;
   u32 workers_needed_ = 0;
   bool room_found_ = false;
+  bool crowded_ = false;
 };
 
 }  // namespace tickgrid
