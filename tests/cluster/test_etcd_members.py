@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import time
@@ -90,6 +91,7 @@ def etcd(up):
     etcd = Etcd(up(TINY, 1, tick_ms=0, ticks=5, stay=True))
     etcd.cluster.await_state("finished")
     etcd.await_whole()
+    eventually("stamps", lambda: all((Path(member["data_dir"]) / "stamp").exists() for member in etcd.members()))
     return etcd
 
 
@@ -108,7 +110,6 @@ def test_a_member_that_dies_comes_back_as_somebody_new(etcd, place):
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_a_forgetful_member_and_a_lagging_one_elect_nobody(etcd, tmp_path, disk):
     forgetful, lagging, leader = etcd.leader_last()
-    eventually("its stamp", (Path(forgetful["data_dir"]) / "stamp").exists)
     backup = tmp_path / "backup"
     freeze(forgetful["pid"])
     shutil.copytree(forgetful["data_dir"], backup, ignore=shutil.ignore_patterns("*.new", "*.tmp"))
@@ -167,7 +168,6 @@ def test_rejoining_survives_interruptions_and_second_failures(etcd, up, seed):
 
 def test_two_lost_disks_halt_etcd_until_one_is_found(etcd, up, tmp_path):
     *lost, _ = etcd.members()
-    eventually("stamps", lambda: all((Path(member["data_dir"]) / "stamp").exists() for member in etcd.members()))
     etcd.cluster.stop()
     for member in lost:
         shutil.move(member["data_dir"], tmp_path / f"lost-{member['id']}")
@@ -182,3 +182,27 @@ def test_two_lost_disks_halt_etcd_until_one_is_found(etcd, up, tmp_path):
     etcd.cluster = up(TINY, 1, tick_ms=0, ticks=10, stay=True)
     etcd.assert_nothing_lost()
     etcd.cluster.await_tick(9, "saved_tick")
+    assert [record["tick"] for record in eventually("its records", etcd.cluster.records)][0] == 5
+
+
+def test_losing_every_disk_halts_the_run_and_spares_the_stores(etcd, up):
+    members, stores = etcd.members(), [Path(store["data_dir"]) for store in etcd.cluster.processes("store")]
+    eventually("witnesses", lambda: all((store / "witness").exists() for store in stores))
+    etcd.cluster.stop()
+    chunks = {chunk for store in stores for chunk in store.glob("checkpoint-*")}
+    for member in members:
+        shutil.rmtree(member["data_dir"])
+    cluster = up(TINY, 1, tick_ms=0, ticks=10, stay=True)
+    cluster.await_status("the loss to be noticed", lambda status: "etcd has lost" in status["reason"])
+    assert not cluster.records()
+    assert chunks and all(chunk.exists() for chunk in chunks)
+
+
+def test_a_stamp_that_cannot_be_read_is_not_another_disk(etcd):
+    members, pid = etcd.members(), etcd.cluster.up.pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    time.sleep(2)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    etcd.assert_nothing_lost()
+    assert etcd.members() == members

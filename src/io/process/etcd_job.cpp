@@ -38,9 +38,10 @@ class MemberDisk {
 
   bool has_data() const { return fs::exists(folder_ / "member" / "wal"); }
 
+  /// Throws if it cannot tell, for a failure to read must not pass for another disk.
   std::optional<i64> stamp_ms() const {
-    const auto text = read_file(folder_ / "stamp");
-    return text ? std::optional(std::atoll(text->c_str())) : std::nullopt;
+    if (!fs::exists(folder_ / "stamp")) return std::nullopt;
+    return std::atoll(read_required_file(folder_ / "stamp").c_str());
   }
 
   i64 stamp(Keeping keeping) const {
