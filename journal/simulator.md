@@ -37,8 +37,8 @@ refusal of an upload that arrives damaged, since simulated links do not flip bit
   every seal. Acknowledged inputs are safe either way: they wait for the witnesses.
 - **With half of the stores gone for good, the run halts**, even if every chunk has a copy left, until one is started
   again under its old id, if need be with an empty disk.
-- **A chunk that is lost from every store that answers is waited for** while one of its stores is away and cannot be
-  replaced, since that one may have it.
+- **A chunk that is lost from every store that answers is waited for** while one of its stores is away, since that one
+  may have it.
 
 The storm stays within these limits.
 
@@ -47,7 +47,8 @@ The storm stays within these limits.
 Most of the first failures were the checkers' own. They demanded copies of empty chunks, which are not stored; called it
 a rollback when a resting run starts a generation that replays nothing; refused an answer from the tick just loaded that
 names the new generation's first epoch; forgot that the host syncs a store's folder when it starts; and destroyed the
-last listed copy of an archive because a deposed leader had left another where nobody would look.
+last listed copy of an archive because a deposed leader had left another where nobody would look. A later
+check of these changes ([replaced-tests.md](replaced-tests.md)) found that the answer's epoch was the product's fault after all.
 
 ## Planted bugs
 
