@@ -182,7 +182,8 @@ TEST_F(OneShard, RefusesATileTwiceOrDamaged) {
 }
 
 TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
-  EXPECT_THAT(step({0, all, all, 1}).overflow, testing::ElementsAre(0));
+  shard.limit_tiles(1);
+  EXPECT_THAT(step({0, all, all}).overflow, testing::ElementsAre(0));
   EXPECT_EQ(shard.tiles().bytes(), 0);
 }
 
