@@ -54,6 +54,8 @@ struct CheckpointOrder {
   LogIndex id{};
   Tick tick = 0;
   std::vector<Copyset> copysets;
+  /// Its chunks leave evenly over this time. Sent all at once, they would crowd the ticks for no gain.
+  Duration spread{};
 };
 
 /// Nothing about the ticks through `horizon` will change in this generation. Tick t may run once t+1 is sealed.

@@ -112,12 +112,14 @@ void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry
   const Tick tick = rest_tick.value_or(context_.rest_tick());
   const Tick saved = context_.state().saved_tick();
   const Duration every = context_.options.checkpoint_every;
-  const bool due = rest_tick || requested_ > saved || (every > Duration{} && now - ordered_at_ >= every);
+  const bool awaited = rest_tick || requested_ > saved;
+  const bool due = awaited || (every > Duration{} && now - ordered_at_ >= every);
   if (!due || current_ || tick <= saved || find_change<Manifest>(entry.books) != nullptr) return;
   std::vector<Copyset> copysets = choose_copysets(context_.roll, context_.books(), failures_);
   if (copysets.empty()) return;
 
-  current_ = UnderWay{{successor(context_.state().position().index), tick, std::move(copysets)}};
+  current_ = UnderWay{
+      {successor(context_.state().position().index), tick, std::move(copysets), awaited ? Duration{} : every * 3 / 4}};
   if (publisher_.tick() == tick) note_published(publisher_.tally());
   ordered_at_ = now;
   entry.schedule.emplace_back(current_->order);

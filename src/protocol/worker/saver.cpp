@@ -8,6 +8,8 @@ namespace tickgrid {
 namespace {
 
 constexpr u64 kChunkBytes = 4 * MiB;
+/// Less than this crowds nobody, and leaves sooner in proportion.
+constexpr u64 kLeastSpreadBytes = 32 * MiB;
 constexpr std::size_t kPiecesPerChunk = 4;
 
 /// One copy then costs no network, and a reload is likely to find it at home.
@@ -45,7 +47,7 @@ bool Saver::copy_some(Shard& shard, Tick tick, const Ranges& ranges) {
                .hash = hash_bytes(bytes.span())};
   if (ref.size > 0) {
     for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
-    uploader_.add(ref, bytes, copyset_);
+    queued_.push_back({ref, bytes});
   }
   part_.chunks.push_back({ref, snapshot.range, load_of(shard.tiles(), {&snapshot.range, 1}, kPiecesPerChunk)});
   part_.digest += snapshot.digest;
@@ -59,16 +61,41 @@ void Saver::start(const CheckpointOrder& order, const Ranges& ranges) {
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = nearest(order.copysets, context_.options.self);
   left_.assign(ranges.rbegin(), ranges.rend());
+  queued_.clear();
+  spread_ = order.spread;
+  next_release_.reset();
   stored_ = false;
 }
 
+Instant Saver::release_chunks(Instant now) {
+  if (!left_.empty() || queued_.empty()) return kNever;
+  const auto time_for = [&](const Queued& chunk) {
+    return Duration(i64(double(chunk.ref.size) * release_ns_per_byte_));
+  };
+  if (!next_release_) {
+    u64 bytes = 0;
+    for (const Queued& chunk : queued_) bytes += chunk.ref.size;
+    release_ns_per_byte_ = double(spread_.count()) / double(std::max(bytes, kLeastSpreadBytes));
+    // Workers take turns, rather than all sending their first chunk at once.
+    next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
+  }
+  // A checkpoint that the workers have come to rest behind is being waited for.
+  const bool hurry = context_.schedule.recorded() + 1 == context_.schedule.horizon();
+  for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
+    uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_);
+    *next_release_ += time_for(queued_.front());
+  }
+  return queued_.empty() ? kNever : *next_release_;
+}
+
 Instant Saver::advance(Instant now, bool yield) {
-  if (!stored_ && part_.order != LogIndex{} && left_.empty() && uploader_.all_count()) {
+  const Instant next_release = release_chunks(now);
+  if (!stored_ && part_.order != LogIndex{} && left_.empty() && queued_.empty() && uploader_.all_count()) {
     stored_ = true;
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }
-  return uploader_.advance(now, yield, effects_);
+  return std::min(next_release, uploader_.advance(now, yield, effects_));
 }
 
 void Saver::resend() {

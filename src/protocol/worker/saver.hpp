@@ -20,10 +20,17 @@ class Saver {
   Instant advance(Instant now, bool yield);
   /// Tells the leader again, if the part is stored.
   void resend();
-  bool uploading() const { return uploader_.busy(); }
+  bool uploading() const { return !queued_.empty() || uploader_.busy(); }
 
  private:
+  struct Queued {
+    ChunkRef ref;
+    Bytes bytes;
+  };
+
   void start(const CheckpointOrder& order, const Ranges& ranges);
+  /// Hands the uploader the chunks whose time has come, and returns that of the next.
+  Instant release_chunks(Instant now);
 
   const WorkerContext& context_;
   Effects& effects_;
@@ -32,6 +39,11 @@ class Saver {
   PartStored part_;
   Copyset copyset_;
   Ranges left_;  ///< the last is next
+  std::deque<Queued> queued_;
+  Duration spread_{};
+  /// Both are set once all is copied.
+  std::optional<Instant> next_release_;
+  double release_ns_per_byte_ = 0;
   bool stored_ = false;
 };
 

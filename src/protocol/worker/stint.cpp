@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 
 namespace tickgrid {
@@ -18,6 +19,7 @@ constexpr Duration kYieldToFrames = 20ms;
 /// Bulk bytes stop this long before a tick is due, so that those in flight have landed.
 constexpr Duration kClearTheLink = 5ms;
 constexpr Duration kPleadEvery = 40ms;
+constexpr u32 kPleasWorthNoting = 3;
 constexpr u32 kMostPleaSpacing = 8;
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a bulletin is stuck on its way.
 constexpr Tick kShortRunway = 2;
@@ -281,6 +283,11 @@ Instant Stint::advance(Instant now, Gathering& gathering) {
     timing_.waited_for = Wait::neighbour;
     if (now >= gathering.plead_at) {
       plead(missing, gathering.pleas++);
+      if (gathering.pleas == kPleasWorthNoting) {
+        effects_.info("frames_overdue", fmt::format("tick {}: {} of {} neighbours are unheard: {}", tick_,
+                                                    missing.size(), neighbours_.senders.size(),
+                                                    fmt::join(missing | std::views::transform(raw<WorkerId>), " ")));
+      }
       gathering.plead_at = now + kPleadEvery * std::min(gathering.pleas, kMostPleaSpacing);
     }
     return gathering.plead_at;
