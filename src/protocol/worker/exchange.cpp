@@ -5,8 +5,7 @@
 namespace tickgrid {
 namespace {
 
-/// Frames that left more recently than this are probably just on their way.
-constexpr Duration kOverdueAfter = 20ms;
+constexpr Duration kOverdueAfter = 15ms;
 constexpr u64 kDetourShare = 8;
 constexpr u64 kMostDetourBytes = 16 * MiB;
 
@@ -100,7 +99,6 @@ void Departures::carry(Sack sack) {
 Departures::Counts Departures::finish() {
   for (const WorkerId receiver : neighbours_.receivers) send(receiver, {.last = true});
   finished_tick_ = tick_;
-  finished_at_ = context_.options.stopwatch();
   note_deliveries();
   return counts_;
 }
@@ -116,6 +114,7 @@ void Departures::send(WorkerId to, Frame frame) {
   Sent& sent = kept_[{to, tick_}];
   sent.to = member->address;
   sent.frames.push_back(frame);
+  if (frame.last) sent.overdue_at = context_.options.stopwatch() + kOverdueAfter;
   detour_bytes_ = std::min(detour_bytes_ + frame.parcels.size() / kDetourShare, kMostDetourBytes);
   effects_.send(sent.to, Lane::tick, std::move(frame));
 }
@@ -130,8 +129,9 @@ void Departures::resend_to(const Address& peer) {
 
 void Departures::handle(const Plea& plea) {
   const auto sent = kept_.find({plea.receiver, plea.tick});
-  if (sent == kept_.end() || plea.tick > finished_tick_) return;
-  if (plea.tick == finished_tick_ && context_.options.stopwatch() - finished_at_ < kOverdueAfter) return;
+  const Instant now = context_.options.stopwatch();
+  if (sent == kept_.end() || now < sent->second.overdue_at) return;
+  sent->second.overdue_at = now + kOverdueAfter;
   for (Frame frame : sent->second.frames) {
     if (frame.sequence < plea.sequence) continue;
     if (frame.parcels.size() > detour_bytes_) return;

@@ -84,6 +84,8 @@ class Departures final : public Carrier {
   struct Sent {
     Address to;
     std::vector<Frame> frames;
+    /// A plea is not heeded before this, since the frames are probably just on their way.
+    Instant overdue_at = kNever;
   };
   struct Shipment {
     Instant began;
@@ -102,7 +104,6 @@ class Departures final : public Carrier {
 
   Tick tick_ = kNoTick;
   Tick finished_tick_ = kNoTick;
-  Instant finished_at_;
   /// Detours may add only a share to what is sent anyway, or a link that is merely slow would get slower.
   u64 detour_bytes_ = 0;
   Counts counts_;

@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-#include <set>
-
 namespace tickgrid {
 namespace {
 
@@ -18,9 +15,6 @@ constexpr Duration kYieldToFrames = 20ms;
 
 /// Bulk bytes stop this long before a tick is due, so that those in flight have landed.
 constexpr Duration kClearTheLink = 5ms;
-constexpr Duration kPleadEvery = 40ms;
-constexpr u32 kPleasWorthNoting = 3;
-constexpr u32 kMostPleaSpacing = 8;
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a bulletin is stuck on its way.
 constexpr Tick kShortRunway = 2;
 
@@ -258,12 +252,7 @@ void Stint::finish_tick(const TickOutcome& outcome) {
                  .moved_bytes = counts.moved_bytes,
                  .workers = {std::exchange(timing_, {})}});
   if (context_.member_in(context_.schedule.layout_at(tick_ + 1)) != nullptr) {
-    // In good time for a detour to arrive before the next tick is due, if there is such time.
-    const bool on_schedule =
-        context_.paced && context_.metronome.running() && context_.metronome.due(tick_ + 1) > finished_at_;
-    phase_ = Gathering{on_schedule
-                           ? std::max(finished_at_ + kPleadEvery, context_.metronome.due(tick_ + 1) - kPleadEvery / 2)
-                           : finished_at_ + 2 * kPleadEvery};
+    phase_ = Gathering{Pleader(context_, tick_, finished_at_)};
   } else {
     phase_ = Retired{};
   }
@@ -279,18 +268,9 @@ void Stint::overflow(std::span<const TileKey> keys) {
 }
 
 Instant Stint::advance(Instant now, Gathering& gathering) {
-  if (const std::vector<WorkerId> missing = arrivals_.missing(neighbours_); !missing.empty()) {
+  if (!arrivals_.missing(neighbours_).empty()) {
     timing_.waited_for = Wait::neighbour;
-    if (now >= gathering.plead_at) {
-      plead(missing, gathering.pleas++);
-      if (gathering.pleas == kPleasWorthNoting) {
-        effects_.info("frames_overdue", fmt::format("tick {}: {} of {} neighbours are unheard: {}", tick_,
-                                                    missing.size(), neighbours_.senders.size(),
-                                                    fmt::join(missing | std::views::transform(raw<WorkerId>), " ")));
-      }
-      gathering.plead_at = now + kPleadEvery * std::min(gathering.pleas, kMostPleaSpacing);
-    }
-    return gathering.plead_at;
+    return gathering.pleader ? gathering.pleader->advance(now, neighbours_, arrivals_, effects_) : kNever;
   }
   timing_.neighbour = arrivals_.last_sender();
   const Instant began = context_.options.stopwatch();
@@ -298,26 +278,6 @@ Instant Stint::advance(Instant now, Gathering& gathering) {
   timing_.busy += context_.options.stopwatch() - began;
   rest();
   return now;
-}
-
-/// The relay is a neighbour on a third machine whose own frames have arrived, and another at each attempt.
-void Stint::plead(std::span<const WorkerId> missing, u32 attempt) {
-  const Roster& roster = *context_.schedule.layout_at(tick_).roster;
-  const std::string& here = context_.options.self.machine;
-  std::set<std::string_view> doubtful{here};
-  for (const WorkerId id : missing) doubtful.insert(find_member(roster, id)->machine);
-  std::vector<const Member*> relays;
-  for (const WorkerId id : neighbours_.senders) {
-    if (const Member* member = find_member(roster, id); !doubtful.contains(member->machine)) relays.push_back(member);
-  }
-  if (relays.empty()) return;
-  for (const WorkerId id : missing) {
-    const Member& sender = *find_member(roster, id);
-    if (sender.machine == here) continue;
-    const Address& relay = relays[hash_pair(raw(id) + raw(context_.id()), tick_ + attempt) % relays.size()]->address;
-    const Plea plea{context_.schedule.generation(), tick_, context_.id(), arrivals_.first_missing_from(id), relay};
-    effects_.send(relay, Lane::tick, Detour{sender.address, Lane::tick, plea});
-  }
 }
 
 void Stint::describe(WorkerBeat& beat) const {

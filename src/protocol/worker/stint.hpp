@@ -9,6 +9,7 @@
 #include "protocol/worker/desk.hpp"
 #include "protocol/worker/exchange.hpp"
 #include "protocol/worker/page_fetcher.hpp"
+#include "protocol/worker/pleader.hpp"
 #include "protocol/worker/reporter.hpp"
 #include "protocol/worker/room.hpp"
 #include "protocol/worker/saver.hpp"
@@ -47,8 +48,7 @@ class Stint {
   };
   struct Stepping {};
   struct Gathering {
-    Instant plead_at = kNever;
-    u32 pleas = 0;
+    std::optional<Pleader> pleader;
   };
   struct Overflowed {
     std::vector<Piece> tiles;
@@ -68,7 +68,6 @@ class Stint {
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
   Instant bulk_curfew_end(Instant now) const;
-  void plead(std::span<const WorkerId> missing, u32 attempt);
   bool short_of_runway() const;
   void rest();
   void survey();

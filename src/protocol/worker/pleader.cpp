@@ -1,0 +1,75 @@
+#include "protocol/worker/pleader.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "base/hash.hpp"
+#include "partition/neighbours.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr Duration kPleadEvery = 20ms;
+constexpr std::size_t kRelaysAtOnce = 2;
+/// After so many attempts the sender is probably waiting itself, and pleas become rarer.
+constexpr u32 kEagerAttempts = 8;
+constexpr Duration kPleadRarelyEvery = 100ms;
+
+}  // namespace
+
+Pleader::Pleader(const WorkerContext& context, Tick tick, Instant now)
+    : context_(&context), tick_(tick), next_(now + 3 * kPleadEvery), doubtful_{context.options.self.machine} {
+  // In time for two attempts before the next tick is due, if there is such time.
+  if (context.paced && context.metronome.running() && context.metronome.due(tick + 1) > now) {
+    next_ = std::max(now + kPleadEvery, context.metronome.due(tick + 1) - 3 * kPleadEvery / 2);
+  }
+}
+
+Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arrivals& arrivals, Effects& effects) {
+  if (now < next_) return next_;
+  const Roster& roster = *context_->schedule.layout_at(tick_).roster;
+  const std::vector<WorkerId> missing = arrivals.missing(neighbours);
+  for (const WorkerId id : missing) doubtful_.insert(find_member(roster, id)->machine);
+
+  for (const WorkerId id : missing) {
+    const Member& sender = *find_member(roster, id);
+    if (sender.machine == context_->options.self.machine) continue;
+    const std::vector<const Member*> relays = relays_to(sender, neighbours);
+    for (std::size_t way = 0; way < std::min(kRelaysAtOnce, relays.size()); ++way) {
+      const u64 turn = hash_pair(raw(id), raw(context_->id())) + attempts_ * kRelaysAtOnce + way;
+      const Address& relay = relays[turn % relays.size()]->address;
+      const Plea plea{context_->schedule.generation(), tick_, context_->id(), arrivals.first_missing_from(id), relay};
+      effects.send(relay, Lane::tick, Detour{sender.address, Lane::tick, plea});
+    }
+  }
+  if (++attempts_ == kEagerAttempts) {
+    effects.info("frames_overdue", fmt::format("tick {}: {} of {} neighbours are unheard: {}", tick_, missing.size(),
+                                               neighbours.senders.size(),
+                                               fmt::join(missing | std::views::transform(raw<WorkerId>), " ")));
+  }
+  return next_ = now + (attempts_ < kEagerAttempts ? kPleadEvery : kPleadRarelyEvery);
+}
+
+/// One worker on each machine whose frames came in good time; if possible only those that have links to both ends
+/// already.
+std::vector<const Member*> Pleader::relays_to(const Member& sender, const Neighbours& neighbours) const {
+  const Layout& layout = context_->schedule.layout_at(tick_);
+  std::vector<WorkerId> common;
+  std::ranges::set_intersection(
+      neighbours.senders,
+      owners_within_reach(layout.table, layout.table.ranges_of(sender.id), context_->kernel->schema().reach),
+      std::back_inserter(common));
+  std::set<std::string_view> taken(doubtful_.begin(), doubtful_.end());
+  std::vector<const Member*> relays;
+  for (const std::vector<WorkerId>* candidates : {&std::as_const(common), &neighbours.senders}) {
+    if (relays.size() > 2 * kRelaysAtOnce) break;
+    for (const WorkerId id : *candidates) {
+      if (const Member* member = find_member(*layout.roster, id); taken.insert(member->machine).second)
+        relays.push_back(member);
+    }
+  }
+  return relays;
+}
+
+}  // namespace tickgrid
