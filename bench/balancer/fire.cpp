@@ -17,6 +17,16 @@ struct Ring {
   Spot::Key shape;
   u32 rounds = 0;
 
+  /// Roughly what share of a tile it covers, so that a tile's cost climbs as a front crosses it.
+  double cover(Square tile) const {
+    const double distance = std::hypot(static_cast<double>(tile.x) + kTileSide / 2.0 - shape.x,
+                                       static_cast<double>(tile.y) + kTileSide / 2.0 - shape.y);
+    const auto inside = [&](double radius) {
+      return radius > 0 ? std::clamp((radius - distance) / 90 + 0.5, 0.0, 1.0) : 0;
+    };
+    return std::max(inside(shape.radius) - inside(shape.hole), 0.05);
+  }
+
   bool touches(Square square) const {
     const double half = static_cast<double>(square.side) / 2;
     const double dx = std::abs(static_cast<double>(square.x) + half - shape.x);
@@ -41,14 +51,14 @@ Spot::Key shape_at(const Spot& spot, Tick tick) {
 void paint(Range node, std::vector<Ring>& rings, std::size_t first, u64 tile_bytes, std::vector<Piece>& tiles) {
   const std::size_t end = rings.size();
   const Square square = square_of(node);
-  u32 rounds = 0;
+  double rounds = 0;
   for (std::size_t i = first; i < end; ++i) {
     if (!rings[i].touches(square)) continue;
-    rounds = std::max(rounds, rings[i].rounds);
+    if (node.width() == 1) rounds = std::max(rounds, rings[i].rounds * rings[i].cover(square));
     rings.push_back(Ring(rings[i]));
   }
   if (rings.size() == end) return;
-  if (node.width() == 1) tiles.push_back({node, rounds == 0 ? 0 : 5000 + 750 * u64{rounds}, tile_bytes});
+  if (node.width() == 1) tiles.push_back({node, rounds == 0 ? 0 : static_cast<u64>(5000 + 750 * rounds), tile_bytes});
   for (TileKey from = node.from; node.width() > 1 && from < node.end; from += node.width() / 4) {
     paint({from, from + node.width() / 4}, rings, end, tile_bytes, tiles);
   }

@@ -1,5 +1,6 @@
 #include "processor.hpp"
 
+#include <cmath>
 #include <utility>
 
 namespace tickgrid::balancing {
@@ -19,6 +20,7 @@ double Processor::spend(double work_ns, Dice& dice) {
   if (chance < usual_ns / kSpellNs) {
     const double kind = dice.uniform();
     speed_now_ = kind < 0.6 ? 1 : kind < 0.8 ? (1 + spell_speed_) / 2 : spell_speed_;
+    digest_speed_now_ = std::pow(speed_now_, 1.15) * (1 + (spell_speed_ - 1) / 10 * dice.wobble());
   }
   const double stolen_ns = 1 - chance < usual_ns / kNsBetweenPreemptions ? kPreemptionNs : 0;
   const double ns = usual_ns / speed_now_ * (0.83 + 0.34 * dice.uniform()) + stolen_ns;
@@ -28,7 +30,8 @@ double Processor::spend(double work_ns, Dice& dice) {
 
 void Processor::step(double work_ns, TileTimes& times, Dice& dice) {
   const double step_ns = spend(work_ns, dice);
-  timer_.charge(times.cost_ns, times.last_step_ns, step_ns, kDigestNs * digest_bias_ * slowness_ / speed_now_);
+  timer_.charge(times.cost_ns, times.last_step_ns, step_ns,
+                kDigestNs * digest_bias_ * slowness_ / digest_speed_now_ * (0.8 + 0.4 * dice.uniform()));
 }
 
 Processor::Busy Processor::end_tick(Dice& dice) {

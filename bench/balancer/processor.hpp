@@ -50,6 +50,7 @@ class Processor {
   double spell_speed_;
   double digest_bias_;  ///< a digest tells only roughly how fast it steps
   double speed_now_ = 1;
+  double digest_speed_now_ = 1;
   double mail_ns_ = 0;
   Busy busy_;
   TileTimer timer_;

@@ -11,7 +11,7 @@ namespace tickgrid {
 /// over before a move could answer it, and the slowest worker sets the pace. So a tile's cost is its time at the slow
 /// end of this worker's recent speeds, however fast the core happened to be when it was stepped.
 ///
-/// The speed of the moment shows in the tiles stepped just before, most of which have not changed since the last tick.
+/// The speed of the moment shows in the time for a tile's digest, which is the same work whatever the tile holds.
 class TileTimer {
  public:
   /// Updates a tile's two figures, which start at 0. `digest_ns` is the part of `step_ns` that is alike for all tiles.
@@ -22,26 +22,27 @@ class TileTimer {
 
   /// The usual time for a tick beyond the tiles' costs: mail, and what other processes take.
   double overhead_ns() const { return outside_ns_ + stolen_ns_; }
-  /// Digests a second, at the usual speed; 0 until there has been one.
-  double speed() const { return digest_ns_ > 0 ? 1e9 / digest_ns_ : 0; }
+  /// Digests a second, at the usual speed; 0 until a tick has had one.
+  double speed() const { return usual_digest_ns_ > 0 ? 1e9 / usual_digest_ns_ : 0; }
 
  private:
   struct Sums {
     double step_ns = 0;
     double spike_ns = 0;
     double cost_ns = 0;
-    double slowed_cost_ns = 0;
+    double tiles = 0;
+    double digest_ns = 0;
   };
 
-  // A slowdown is a time over a cost.
-  double slowdown_now_ = 1;
-  double slowdown_last_tick_ = 1;
-  std::vector<double> recent_slowdowns_;
-  double revision_ = 1;  ///< multiplies each cost in this tick, because the usual speed has changed
+  /// How many times longer than usual a step takes, when a digest takes this long.
+  double slowdown_at(double digest_ns) const;
+
+  double digest_now_ns_ = 0;
+  std::vector<double> recent_digests_ns_;  ///< one for each tick
+  double usual_digest_ns_ = 0;
   Sums tick_;
   double outside_ns_ = 0;
   double stolen_ns_ = 0;
-  double digest_ns_ = 0;
 };
 
 }  // namespace tickgrid

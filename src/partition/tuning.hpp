@@ -7,7 +7,7 @@ struct Tuning {
   /// A trend is averaged over this share of the time for which it is to be followed.
   double trend_memory = 0.8;
   /// How much of a change in a worker's speed is believed at once.
-  double slowness_gain = 0.35;
+  double slowness_gain = 0.5;
   /// How strongly a worker's slowness is drawn to what its Profile::speed says.
   double anchor_gain = 0.2;
   /// Loads are balanced for this many ticks after the one being sealed.

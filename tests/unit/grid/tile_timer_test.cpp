@@ -20,7 +20,7 @@ class TileTimerTest : public testing::Test {
     while (ticks-- > 0) {
       double busy_ns = 1e6;
       for (Tile& tile : tiles) {
-        timer.charge(tile.cost_ns, tile.last_step_ns, tile.work_ns * slowdown, 1000 * slowdown);
+        timer.charge(tile.cost_ns, tile.last_step_ns, tile.work_ns * slowdown, 1000 * (1 + (slowdown - 1) / 0.8));
         busy_ns += tile.work_ns;
       }
       timer.end_tick(busy_ns * slowdown);
@@ -59,10 +59,18 @@ TEST_F(TileTimerTest, ATileThatChangesShowsWithinTwoTicksEvenInASpell) {
   EXPECT_NEAR(tiles[600].cost_ns, 5000, 250);
 }
 
+TEST_F(TileTimerTest, ARegionThatGrowsCostlierByDegreesIsNoSlowSpell) {
+  for (int tick = 0; tick < 10; ++tick) {
+    for (std::size_t tile = 0; tile < 500; ++tile) tiles[tile].work_ns += 2000;
+    run(1);
+  }
+  EXPECT_NEAR(total_ms(), 31, 1.5);
+}
+
 TEST_F(TileTimerTest, ATileIsNotBlamedForOnePreemption) {
   tiles[500].work_ns = 4e6;
   run(1);
-  EXPECT_LT(tiles[500].cost_ns, 24'000u);
+  EXPECT_LT(tiles[500].cost_ns, 26'000u);
   EXPECT_NEAR(total_ms(), 21, 0.5);
 }
 
