@@ -49,3 +49,6 @@ Keeping all the stores of one chunk away for 30 s failed 10 seeds of 1,472: see 
 - `test_an_old_disk_is_left_out_when_all_start_again` failed once, because a member came back with a new identity after a
   run of under half a second. We take it that it had not been stamped yet, and rejoining is then right. The fixture now waits
   for the stamps, as two tests beside it already did. No assertion changed.
+- Seed 200074, one of 8,000 fresh ones, failed because etcd had gone back and the run "never said so". The run had finished,
+  so the simulation ended with the storm, while the only coordinator was still down. The alarm is now given the same 60 s
+  as all other progress, and in that seed it comes.

@@ -46,6 +46,8 @@ void Simulation::run() {
     pass(kLookEvery);
     if (referee_.state().schedule().recorded() > before) progressed_at = std::max(progressed_at, timeline.now());
   }
+  // A run that had finished owes nothing else, but may have no coordinator yet to notice that etcd has gone back.
+  if (referee_.log() == nullptr) timeline.run_until(progressed_at + kPatience, [this] { return referee_.alarmed(); });
   if (referee_.alarmed()) {
     ++events_["halted_for_amnesia"];
     pass(Storm::kLongestFault);
