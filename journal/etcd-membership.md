@@ -12,8 +12,14 @@ memory. And "start again whatever dies" does exactly that.
 1. **Always restart from the disk**, and rely on the stores, which remember the log's end and halt the run if it goes back.
    Never a wrong answer, but one bad disk and one slow member end a run for good.
 2. **Always rejoin as a learner.** That needs a quorum, so nothing comes back after a power cut.
-3. **Rejoin where the others have a quorum, and otherwise use the disk.** Chosen. It leaves the very case of the trials
-   open: with the leader down there is no quorum, so the old disk is used. Hence the stamp, below.
+3. **Rejoin where the others have a quorum, and otherwise use the disk.** Our first choice, with a stamp to catch a disk
+   that changes under a living supervisor. The audit broke it: see "What failed".
+4. **The same, but a disk that nobody vouches for is first compared with all the others.** Chosen. The price is that after
+   a power cut a run waits for all three of etcd's machines (four of five), or for the operator's `--trust-etcd-disk`.
+   Two cannot do better by themselves: one old disk and one lagging member look exactly like two good disks that lost
+   power together.
+5. **Let the two start, and have the newest disk take over when it returns.** That needs `--force-new-cluster`, which lost a
+   write when we tried it, and by then the log has forked.
 
 ## What is done
 
@@ -21,8 +27,9 @@ Before each start (`src/io/process/etcd_job.cpp`):
 
 | | then |
 | --- | --- |
-| the others take a write within 2 s | remove the old identity, set the data aside, add a learner, start it, promote it |
-| no quorum, and it has data | start from the disk |
+| the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
+| no quorum for 2 s, and this supervisor saw it run on this disk | start from the disk |
+| no quorum, and any other disk with data | compare, and start or wait |
 | no data, and every member is known never to have been in a cluster | found one |
 | no data otherwise | wait, and say so |
 
@@ -30,11 +37,18 @@ No step records progress. Each leaves a state from which the same table leads on
 own. The data is set aside by one rename, and only after its vote is gone.
 
 **The stamp.** The supervisor writes the time into the member's folder five times a second, and remembers it. A folder that
-says anything else is not the disk that the member was running on, and its data is set aside. When `up` starts all three,
-one whose stamp is over a second behind another's asks first, which lets the fresher two elect a leader.
+says anything else is not the disk that the member was running on.
+
+**Comparing** (`etcd_standing.cpp`). Each supervisor tells the others, at a port of its own, the term and index of the last
+entry in its member's log. It reads them from etcd's files, since a member without a quorum answers nothing. Those with the
+longest log start. Of those behind, one starts (two of five), counting any that is running already. So every quorum has a
+longest log in it, and Raft elects that. Whoever is left rejoins as a learner. No clock is involved.
+
+**Nothing in doubt is deleted.** Data is discarded only if this supervisor saw it serve in the quorum. The last three others are
+kept beside the member's own.
 
 **Founding.** An empty machine cannot tell a new cluster from an old one whose other members are down. So founding takes
-evidence from all of them: no stamp in their folders, or on other machines a port that is open only while there is none. The
+evidence from all of them: each supervisor says that its folder has no stamp. The
 price is that a new cluster waits for all of etcd's machines, not a majority.
 
 **Ports.** A disk remembers its peers' addresses, and `up` takes whichever ports are free. Its members therefore talk over
@@ -42,7 +56,8 @@ Unix sockets in the run's folder. Rewriting the addresses would have needed the 
 
 ## Measured
 
-On a machine that was busy with other work (load over 60 on 32 cores), so only the large differences count.
+On a machine that was busy with other work (load over 60 on 32 cores), so only the large differences count. All were taken
+under option 3.
 
 | | |
 | --- | --- |
@@ -58,6 +73,12 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
 
 ## What failed
 
+- **One old disk lost a run for good.** An independent audit restarted a whole machine on an old disk, while a second member
+  lagged and the third was down. The first two made a quorum at entry 46. The stores' witness halted the run, as we had
+  planned. Then the third came back, saw a quorum, and rejoined it with an empty disk, and with that went the only copy of
+  saved tick 91 and of acknowledged inputs. We had listed the case as open and thought it safe, because "the run halts
+  rather than diverges". We had not asked what our own repair would do next. Our tests swapped disks only under a living
+  supervisor, or under `up`, which compared stamps by the wall clock.
 - A founder that died before it had written anything was never started again: it had no data, and `up` only founded on
   its first try. A test of the back-off found it. Now the same evidence decides on every try.
 - We meant to document `etcd --force-new-cluster` for when two disks are lost, and tested the advice first. In one run of four it
@@ -67,7 +88,10 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
 
 ## What is left open
 
-- If a whole machine restarts on an old disk, its supervisor has forgotten the stamp. With no quorum for 2 s the disk is
-  used, and the stores' witness is the only guard: the run halts rather than diverges.
+- If all the disks that are compared are old, or `--trust-etcd-disk` is given for one that is, the stores' witness halts the
+  run, and the operator must put the newer disks back, from `set-aside-N` if need be.
+- A member counts as a learner from just before its removal until its supervisor hears of its promotion. A second fault at
+  either edge, together with an old disk, could still elect a short log. The witness would halt the run.
+- We read etcd's write-ahead log ourselves, so a change of its format would need one of ours.
 - During a rejoin there are two voters. If one dies then, the run halts for about 2 s until it starts from its disk; if its
   disk is lost too, that counts as two lost disks.

@@ -48,6 +48,7 @@ struct NodeArguments {
   std::optional<u32> workers;
   double grace_s = 60;
   bool stay = false;
+  bool trust_etcd_disk = false;
 };
 
 /// Which run an operator means. One of `dir`, `cluster` and `url` is given.

@@ -89,19 +89,21 @@ std::vector<Address> start_local_etcd(const RunFolder& run, const Path& program,
   std::vector<Address> endpoints;
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     endpoints.push_back(ports.reserve_any());
-    seats.push_back({fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back(), run.etcd(id)});
+    seats.push_back(
+        {fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back(), ports.reserve_any()});
   }
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     const EtcdJobOptions member{.program = program,
                                 .seats = seats,
                                 .own_seat = id,
+                                .folder = run.etcd(id),
                                 .cluster = "local",
                                 .listen_peer_url = seats[id].peer_url,
                                 .listen_client = endpoints[id],
+                                .listen_beacon = seats[id].beacon,
                                 .listen_metrics = ports.reserve_any(),
-                                .all_start_together = true,
                                 .notify = notify};
-    supervisor.start({"etcd", id, seats[id].folder, member.listen_client, member.listen_metrics}, etcd_job(member));
+    supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));
   }
   return endpoints;
 }

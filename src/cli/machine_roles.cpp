@@ -52,6 +52,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       name_(own_name(node, cluster)),
       workers_(node.workers.value_or(place_of(name_, cluster.no_workers) ? 0 : workers_on_a_machine(cluster))),
       etcd_program_(place_of(name_, cluster.etcd) ? find_etcd() : Path()),
+      trusts_etcd_disk_(node.trust_etcd_disk),
       data_{create_writable_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
@@ -152,17 +153,18 @@ void MachineRoles::start_etcd(u32 seat) {
   const std::string scheme = cluster_.insecure ? "http://" : "https://";
   EtcdJobOptions options{.program = etcd_program_,
                          .own_seat = seat,
+                         .folder = data_.etcd(),
                          .cluster = cluster_.name,
                          .listen_peer_url = scheme + listen(Port::etcd_peer),
                          .listen_client = listen(Port::etcd_client),
                          .listen_beacon = listen(Port::etcd_beacon),
                          .listen_metrics = metrics(Port::etcd_client),
                          .credentials = tls_from(cluster_.credentials()),
+                         .trusts_disk = trusts_etcd_disk_,
                          .notify = notify_};
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
-                             cluster_.address(host, Port::etcd_client), host == name_ ? data_.etcd() : Path(),
-                             cluster_.address(host, Port::etcd_beacon)});
+                             cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});
   }
   supervisor_.start({"etcd", seat, data_.etcd(), options.seats[seat].client, options.listen_metrics},
                     etcd_job(options));

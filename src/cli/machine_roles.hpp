@@ -45,6 +45,7 @@ class MachineRoles {
   std::string name_;
   u32 workers_;
   Path etcd_program_;
+  bool trusts_etcd_disk_;
   DataFolder data_;
   FolderLock lock_;
   PortBook ports_;

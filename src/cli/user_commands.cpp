@@ -91,6 +91,7 @@ void add_node(CommandLine& line) {
       ->transform(number(0, RunOptions::kMostSeconds))
       ->capture_default_str();
   command.add_flag("--stay", node.stay, "Keep running after the last tick");
+  command.add_flag("--trust-etcd-disk", node.trust_etcd_disk, "Start etcd without waiting to compare all its disks");
 }
 
 /// Returns the group of options of which exactly one must be given.

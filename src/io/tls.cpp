@@ -16,8 +16,6 @@
 namespace tickgrid {
 namespace {
 
-constexpr int kValidDays = 10 * 365;
-
 void require(bool holds) {
   if (!holds) throw UserError(fmt::format("cannot make a certificate: {}", take_tls_error()));
 }
@@ -50,9 +48,9 @@ class Draft {
     require(BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1);
     require(BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)) != nullptr);
     require(X509_set_version(certificate, X509_VERSION_3) == 1 && X509_set_pubkey(certificate, key_.get()) == 1);
-    // From yesterday, for machines whose clocks are behind.
-    require(X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr);
-    require(X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr) != nullptr);
+    // No clock may stop a run, however wrong it is. The second date is RFC 5280's for "does not expire".
+    require(ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19500101000000Z") == 1);
+    require(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1);
     add_to_subject("O", organisation);
     add_to_subject("OU", unit);
   }

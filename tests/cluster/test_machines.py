@@ -125,6 +125,52 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
     assert_right_so_far(cluster, endless)
 
 
+def crash(cluster):
+    cluster.kill()
+    eventually("all to be gone", lambda: not processes_in(cluster.folder))
+
+
+def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(machines, endless, tmp_path):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    old, newest, lagging = 0, 1, 2
+    cluster.start(old, newest, lagging)
+    cluster.await_tick(10, "saved_tick")
+    crash(cluster)
+    shutil.copytree(cluster.data(old) / "etcd", tmp_path / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.start(old, newest, trust_etcd_disk=True)
+    saved = cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 100, "saved_tick")["saved_tick"]
+    crash(cluster)
+    shutil.rmtree(cluster.data(old) / "etcd")
+    (tmp_path / "backup").rename(cluster.data(old) / "etcd")
+
+    for number in (old, lagging):
+        (cluster.folder / f"node-{number}.log").unlink()
+        cluster.start(number)
+    for number in (old, lagging):
+        eventually("it to wait", lambda: f"or for {machine_name(newest)} to compare" in cluster.said(number))
+    cluster.start(newest)
+    assert cluster.await_tick(0, "saved_tick")["saved_tick"] >= saved
+    cluster.await_tick(saved + 20, "saved_tick")
+    assert_right_so_far(cluster, endless)
+
+
+def test_a_disk_that_nobody_vouches_for_is_kept(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    eventually("a stamp", (cluster.data(2) / "etcd" / "stamp").exists)
+    cluster.kill(2)
+    cluster.await_tick(cluster.await_tick(0)["tick"] + 100)
+    cluster.start(2)
+    eventually("it to rejoin", (cluster.data(2) / "etcd" / "set-aside-1" / "wal").exists)
+
+
+def test_certificates_hold_whatever_the_clock_says(machines, endless):
+    credentials = machines(endless, 3).credentials
+    for seconds_since_1970 in (0, 2**33):
+        verify = ["openssl", "verify", "-attime", str(seconds_since_1970), "-CAfile", credentials / "authority.pem"]
+        subprocess.run([*verify, credentials / "member.pem"], check=True)
+
+
 def test_an_etcd_that_is_already_there(machines, reference, tmp_path):
     client, peer = (f"{machine_name(20)}:{BASE_PORT + offset}" for offset in (0, 1))
     words = [f"--{kind}-client-urls=http://{client}" for kind in ("listen", "advertise")]

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
-#include "io/process/ports.hpp"
+#include "io/process/beacon.hpp"
+#include "io/process/etcd_standing.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid {
@@ -15,7 +17,6 @@ namespace fs = std::filesystem;
 
 /// Long enough for two elections, since the member that has just died may have been the leader.
 constexpr Duration kQuorumPatience = 2s;
-constexpr i64 kSameMomentMs = 1000;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
@@ -30,95 +31,74 @@ std::vector<std::string> environment_for_etcd() {
   return variables;
 }
 
-/// A member's folder. Besides etcd's data it holds a stamp: the time at which the member was last seen running in a
-/// cluster. A disk with no stamp has never been in one, as far as it knows.
-class MemberDisk {
- public:
-  explicit MemberDisk(Path folder) : folder_(std::move(folder)) {}
-
-  bool has_data() const { return fs::exists(folder_ / "member" / "wal"); }
-
-  /// Throws if it cannot tell, for a failure to read must not pass for another disk.
-  std::optional<i64> stamp_ms() const {
-    if (!fs::exists(folder_ / "stamp")) return std::nullopt;
-    return std::atoll(read_required_file(folder_ / "stamp").c_str());
-  }
-
-  i64 stamp(Keeping keeping) const {
-    const auto now_ms = i64(in_ms(std::chrono::system_clock::now().time_since_epoch()));
-    replace_file(folder_ / "stamp", std::to_string(now_ms), keeping);
-    return now_ms;
-  }
-
-  /// In one step, so that an interruption cannot leave half of the data to start from.
-  void set_data_aside() const {
-    if (!fs::exists(folder_ / "member")) return;
-    fs::remove_all(aside());
-    fs::rename(folder_ / "member", aside());
-  }
-  void discard_what_was_set_aside() const { fs::remove_all(aside()); }
-
- private:
-  Path aside() const { return folder_ / "set-aside"; }
-
-  Path folder_;
-};
-
 class EtcdJob final : public Job {
  public:
   explicit EtcdJob(EtcdJobOptions options)
-      : options_(std::move(options)), seat_(options_.seats[options_.own_seat]), disk_(seat_.folder) {}
+      : options_(std::move(options)),
+        seat_(options_.seats[options_.own_seat]),
+        disk_(options_.folder),
+        cleared_(options_.trusts_disk),
+        beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override {
-    const bool at_once = std::exchange(options_.all_start_together, false) && is_as_fresh_as_any();
-    create_writable_folder(seat_.folder);
-    fs::permissions(seat_.folder, fs::perms::owner_all);
-    votes_ = false;
+    create_writable_folder(options_.folder);
+    fs::permissions(options_.folder, fs::perms::owner_all);
+    served_ = false;
     if (disk_was_swapped()) {
-      disk_.set_data_aside();
+      cleared_ = is_the_quorums_ = false;
       stamp_ms_ = disk_.stamp(Keeping::durable);
     }
-    light_beacon_if_blank();
-    if (!at_once && others_have_quorum(stop)) return rejoin();
-    if (disk_.has_data()) return as_seated("existing");
-    if (all_are_blank()) return found(stop);
-    if (!std::exchange(said_it_waits_, true)) {
-      say("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
-    }
-    return std::nullopt;
+    if (!cleared_ || !disk_.has_data()) return consult_the_others(stop);
+    return others_have_quorum(kQuorumPatience, stop) ? rejoin() : start_from_disk();
   }
 
   bool tend() override {
     if (disk_was_swapped()) return false;
-    if (beacon_) beacon_->clear();
-    if (!votes_) votes_ = win_vote();
-    if (!stamp_ms_ && !votes_) return true;
-    stamp_ms_ = disk_.stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
-    beacon_.reset();
+    if (!served_) served_ = win_vote();
+    if (stamp_ms_ || served_) stamp_ms_ = disk_.stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
     return true;
   }
 
  private:
   bool disk_was_swapped() const { return stamp_ms_ && disk_.stamp_ms() != stamp_ms_; }
 
-  void light_beacon_if_blank() {
-    if (options_.listen_beacon.empty() || disk_.stamp_ms()) return;
-    if (!beacon_) beacon_.emplace(options_.listen_beacon);
-    beacon_->clear();
+  Standing standing() const {
+    return {.blank = !disk_.stamp_ms(),
+            .cleared = cleared_,
+            .served = served_,
+            .joining = disk_.is_joining(),
+            .position = disk_.has_data() ? disk_.position() : RaftPosition{}};
   }
 
-  bool all_are_blank() const {
-    return !disk_.stamp_ms() && std::ranges::all_of(options_.seats, [](const EtcdSeat& seat) {
-      return seat.folder.empty() ? Beacon::is_lit(seat.beacon, kCallPatience) : !MemberDisk(seat.folder).stamp_ms();
-    });
+  /// For a disk that is empty, or that may be old.
+  std::optional<Invocation> consult_the_others(const std::stop_token& stop) {
+    std::vector<std::optional<Standing>> all;
+    std::vector<std::string> silent;
+    for (const EtcdSeat& seat : options_.seats) {
+      all.push_back(&seat == &seat_ ? standing() : parse_standing(Beacon::read(seat.beacon, options_.credentials)));
+      if (!all.back()) silent.push_back(seat.name);
+    }
+    const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
+    if (may_be_up && others_have_quorum(0s, stop)) return rejoin();
+
+    if (!disk_.has_data()) {
+      if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
+      wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
+    } else if (may_start(all, options_.own_seat)) {
+      return start_from_disk();
+    } else if (are_enough_to_compare(all)) {
+      wait("is behind, and lets the other members elect a leader without it");
+    } else {
+      wait(fmt::format("cannot tell whether its disk is old, and waits for a quorum, or for {} to compare it with",
+                       fmt::join(silent, " and ")));
+    }
+    return std::nullopt;
   }
 
-  /// A member whose disk is older than another's asks first, which lets the others elect a leader without it.
-  bool is_as_fresh_as_any() const {
-    const i64 own_ms = disk_.stamp_ms().value_or(0);
-    return disk_.has_data() && std::ranges::none_of(options_.seats, [&](const EtcdSeat& seat) {
-             return MemberDisk(seat.folder).stamp_ms() > own_ms + kSameMomentMs;
-           });
+  Invocation start_from_disk() {
+    if (disk_.stamp_ms()) stamp_ms_ = disk_.stamp(Keeping::transient);
+    cleared_ = true;
+    return as_seated("existing");
   }
 
   EtcdAdmin others() const {
@@ -129,10 +109,9 @@ class EtcdJob final : public Job {
     return EtcdAdmin(etcd, kCallPatience);
   }
 
-  bool others_have_quorum(const std::stop_token& stop) const {
-    if (options_.seats.size() == 1 || all_are_blank()) return false;
-    // With no data there is no second choice to fall back on, so the question is simply asked again later.
-    const Instant deadline = std::chrono::steady_clock::now() + (disk_.has_data() ? kQuorumPatience : 0s);
+  bool others_have_quorum(Duration patience, const std::stop_token& stop) const {
+    if (options_.seats.size() == 1) return false;
+    const Instant deadline = std::chrono::steady_clock::now() + patience;
     do {
       if (others().healthy()) return true;
     } while (std::chrono::steady_clock::now() < deadline && sleep_for(50ms, stop));
@@ -146,10 +125,11 @@ class EtcdJob final : public Job {
 
   /// Each step leaves a state from which prepare() can begin again. The old data is kept until its vote is gone.
   Invocation rejoin() {
+    disk_.set_joining(true);
     if (const auto old_self = find_self(others())) others().remove(old_self->id);
-    disk_.set_data_aside();
+    is_the_quorums_&& disk_.has_data() ? disk_.discard_data() : disk_.set_data_aside();
     stamp_ms_ = disk_.stamp(Keeping::durable);
-    beacon_.reset();
+    cleared_ = is_the_quorums_ = true;
     std::vector<std::string> peers;
     for (const EtcdMember& member : others().add_learner(seat_.peer_url)) {
       // A member has no name until it has started, and etcd takes any for it meanwhile.
@@ -171,13 +151,15 @@ class EtcdJob final : public Job {
   bool win_vote() {
     // A learner refuses this call.
     if (EtcdAdmin({.endpoints = {seat_.client}, .credentials = options_.credentials}, kCallPatience).healthy()) {
-      disk_.discard_what_was_set_aside();
-      said_it_waits_ = false;
+      disk_.set_joining(false);
+      cleared_ = is_the_quorums_ = true;
+      waits_for_.clear();
       return true;
     }
     try {
       if (const auto self = find_self(others()); self && self->learner) {
         others().promote(self->id);
+        disk_.set_joining(false);
         say("has caught up, and votes again");
       }
     } catch (const EtcdError&) {
@@ -195,9 +177,10 @@ class EtcdJob final : public Job {
   Invocation invocation(const std::vector<std::string>& peers, const std::string& state) const {
     const std::string scheme = options_.credentials ? "https://" : "http://";
     std::vector<std::string> arguments{
-        "--name=" + seat_.name, "--data-dir=" + seat_.folder.string(), "--listen-peer-urls=" + options_.listen_peer_url,
-        "--initial-advertise-peer-urls=" + seat_.peer_url, "--listen-client-urls=" + scheme + options_.listen_client,
-        "--advertise-client-urls=" + scheme + seat_.client, "--listen-metrics-urls=http://" + options_.listen_metrics,
+        "--name=" + seat_.name, "--data-dir=" + options_.folder.string(),
+        "--listen-peer-urls=" + options_.listen_peer_url, "--initial-advertise-peer-urls=" + seat_.peer_url,
+        "--listen-client-urls=" + scheme + options_.listen_client, "--advertise-client-urls=" + scheme + seat_.client,
+        "--listen-metrics-urls=http://" + options_.listen_metrics,
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-state=" + state,
         "--initial-cluster-token=" + options_.cluster, "--heartbeat-interval=50", "--election-timeout=300",
         "--pre-vote", "--logger=zap", "--log-level=warn",
@@ -210,7 +193,7 @@ class EtcdJob final : public Job {
     return {.program = options_.program,
             .arguments = std::move(arguments),
             .environment = environment_for_etcd(),
-            .working_folder = seat_.folder.parent_path()};
+            .working_folder = options_.folder.parent_path()};
   }
 
   static void add_tls(std::vector<std::string>& arguments, const Credentials& credentials) {
@@ -225,15 +208,22 @@ class EtcdJob final : public Job {
   }
 
   void say(std::string_view what) const { options_.notify(fmt::format("etcd {} {}", options_.own_seat, what)); }
+  void wait(const std::string& why) {
+    if (std::exchange(waits_for_, why) != why) say(why);
+  }
 
   EtcdJobOptions options_;
   const EtcdSeat& seat_;
-  MemberDisk disk_;
+  EtcdDisk disk_;
   /// What this process last wrote. If the disk says anything else, it is not the disk that the member was running on.
   std::optional<i64> stamp_ms_;
-  std::optional<Beacon> beacon_;
-  bool votes_ = false;
-  bool said_it_waits_ = false;
+  /// Whether the data is known to be a copy of the quorum's. Any other may hold what they have lost, and is kept.
+  bool is_the_quorums_ = false;
+  std::string waits_for_;
+  /// As in Standing. The beacon's thread reads them.
+  std::atomic<bool> cleared_;
+  std::atomic<bool> served_ = false;
+  Beacon beacon_;
 };
 
 }  // namespace

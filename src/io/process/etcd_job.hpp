@@ -12,8 +12,7 @@ struct EtcdSeat {
   /// "unix://NAME:0" names a socket beside the folder.
   std::string peer_url;
   Address client;
-  /// How to tell that it has never been in a cluster: by its folder, if that is on this machine, or else by its beacon.
-  Path folder;
+  /// Where its supervisor says how it stands.
   Address beacon;
 };
 
@@ -21,14 +20,15 @@ struct EtcdJobOptions {
   Path program;
   std::vector<EtcdSeat> seats;
   std::size_t own_seat = 0;
+  Path folder;
   std::string cluster;
   std::string listen_peer_url;
   Address listen_client;
   Address listen_beacon;
   Address listen_metrics;
   std::optional<Credentials> credentials;
-  /// No member is running yet, so that its first start need not ask the others.
-  bool all_start_together = false;
+  /// The operator vouches that the disk is not an old one.
+  bool trusts_disk = false;
   Notify notify;
 };
 

@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netdb.h>
-#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -20,8 +19,8 @@ namespace {
 constexpr u32 kFirstPort = 16384;
 constexpr u32 kPortCount = 16384;
 
-/// A socket for the address, after `step`, which is bind or connect. On failure there is none, and errno says why.
-UniqueFd open_socket(const HostAndPort& where, int (*step)(int, const sockaddr*, socklen_t)) {
+/// A socket that is bound to the address. On failure there is none, and errno says why.
+UniqueFd bind_socket(const HostAndPort& where) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (::getaddrinfo(where.host.c_str(), std::to_string(where.port).c_str(), &hints, &found) != 0) {
@@ -32,7 +31,7 @@ UniqueFd open_socket(const HostAndPort& where, int (*step)(int, const sockaddr*,
   UniqueFd socket(::socket(found->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int yes = 1;
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
-  const bool opened = socket && (step(socket.get(), found->ai_addr, found->ai_addrlen) == 0 || errno == EINPROGRESS);
+  const bool opened = socket && ::bind(socket.get(), found->ai_addr, found->ai_addrlen) == 0;
   return opened ? std::move(socket) : UniqueFd();
 }
 
@@ -81,25 +80,9 @@ Address PortBook::reserve_any() {
 
 int PortBook::try_to_reserve(const HostAndPort& where) {
   UniqueFd reservation = claim_name("tickgrid/" + join_address(where));
-  if (!reservation || !open_socket(where, ::bind)) return errno;
+  if (!reservation || !bind_socket(where)) return errno;
   reservations_.push_back(std::move(reservation));
   return 0;
-}
-
-Beacon::Beacon(const Address& address) : listener_(open_socket(parse_address(address), ::bind)) {
-  if (!listener_ || ::listen(listener_.get(), SOMAXCONN) != 0) refuse_to_listen(address, errno);
-}
-
-void Beacon::clear() const {
-  for (int cleared = 0; cleared < SOMAXCONN; ++cleared) {
-    if (!UniqueFd(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC))) return;
-  }
-}
-
-bool Beacon::is_lit(const Address& address, Duration patience) {
-  const UniqueFd socket = open_socket(parse_address(address), ::connect);
-  pollfd connected{.fd = socket.get(), .events = POLLOUT};
-  return socket && ::poll(&connected, 1, int(in_ms(patience))) == 1 && connected.revents == POLLOUT;
 }
 
 }  // namespace tickgrid

@@ -35,18 +35,4 @@ class PortBook {
   u32 next_;
 };
 
-/// A port that is open, and says nothing. Being open is its message.
-class Beacon {
- public:
-  /// Throws a UserError if it cannot listen.
-  explicit Beacon(const Address& address);
-
-  /// Hangs up on those who have looked, to make room for more.
-  void clear() const;
-  static bool is_lit(const Address& address, Duration patience);
-
- private:
-  UniqueFd listener_;
-};
-
 }  // namespace tickgrid

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <compare>
+
+#include "io/process/files.hpp"
+
+namespace tickgrid {
+
+/// The last entry of a member's Raft log. The greater of two logs holds every committed entry that the lesser does.
+struct RaftPosition {
+  u64 term = 0;
+  u64 index = 0;
+
+  friend auto operator<=>(RaftPosition, RaftPosition) = default;
+};
+
+/// A member's folder: etcd's data, and what its supervisor notes beside it. Whatever cannot be read throws, for a
+/// failure to read must not pass for another disk.
+class EtcdDisk {
+ public:
+  explicit EtcdDisk(Path folder) : folder_(std::move(folder)) {}
+
+  bool has_data() const;
+  /// From etcd's write-ahead log, since a member without a quorum answers no request. It may be running.
+  RaftPosition position() const;
+
+  /// When the member was last seen running. A disk with no stamp has never been in a cluster, as far as it knows.
+  std::optional<i64> stamp_ms() const;
+  i64 stamp(Keeping keeping) const;
+
+  /// From before it gives up its vote until it has another.
+  bool is_joining() const;
+  void set_joining(bool joining) const;
+
+  /// In one step, so that an interruption cannot leave half of the data to start from. The last few are kept.
+  void set_data_aside() const;
+  void discard_data() const;
+
+ private:
+  Path folder_;
+};
+
+}  // namespace tickgrid

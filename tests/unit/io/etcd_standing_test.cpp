@@ -1,0 +1,57 @@
+#include "io/process/etcd_standing.hpp"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace tickgrid {
+namespace {
+
+using Members = std::vector<std::optional<Standing>>;
+
+Standing waiting(u64 index) { return {.position = {.term = 2, .index = index}}; }
+Standing running(u64 index) { return {.cleared = true, .position = {.term = 2, .index = index}}; }
+
+/// Each takes its turn, and sees what those before it did.
+void start_in_turn(Members& all, std::span<const std::size_t> order) {
+  for (const std::size_t seat : order) all[seat]->cleared |= may_start(all, seat);
+}
+
+TEST(EtcdStanding, TwoOfThreeCannotTellThatNeitherIsOld) {
+  EXPECT_FALSE(may_start(Members{waiting(46), std::nullopt, running(46)}, 0));
+  EXPECT_TRUE(may_start(Members{waiting(46), waiting(46), std::nullopt, waiting(46), waiting(46)}, 0));
+}
+
+TEST(EtcdStanding, AQuorumStartsAndAnyQuorumHasTheLongestLog) {
+  for (u32 lengths = 0; lengths < 27; ++lengths) {
+    for (std::size_t survivor = 0; survivor <= 3; ++survivor) {
+      std::vector<std::size_t> order{0, 1, 2};
+      do {
+        Members all{waiting(1 + lengths % 3), waiting(1 + lengths / 3 % 3), waiting(1 + lengths / 9)};
+        if (survivor < all.size()) all[survivor]->cleared = true;
+        const RaftPosition longest = std::max({all[0]->position, all[1]->position, all[2]->position});
+        start_in_turn(all, order);
+        EXPECT_GE(std::ranges::count_if(all, [](const auto& one) { return one->cleared; }), 2);
+        EXPECT_LE(std::ranges::count_if(all, [&](const auto& one) { return one->cleared && one->position < longest; }),
+                  1);
+      } while (std::ranges::next_permutation(order).found);
+    }
+  }
+}
+
+TEST(EtcdStanding, ALearnerKeepsNoVoterWaiting) {
+  for (const u64 index : {5, 15, 25}) {
+    Members all{waiting(10), waiting(20), running(index)};
+    all[2]->joining = true;
+    EXPECT_TRUE(may_start(all, 0) && may_start(all, 1));
+  }
+}
+
+TEST(EtcdStanding, HalfAnAnswerIsNone) {
+  const std::string text = to_text(running(123));
+  EXPECT_EQ(parse_standing(text)->position.index, 123U);
+  for (std::size_t size = 0; size < text.size(); ++size) EXPECT_FALSE(parse_standing(text.substr(0, size)));
+}
+
+}  // namespace
+}  // namespace tickgrid
