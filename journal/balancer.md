@@ -26,7 +26,7 @@ means of 3 seeds, and of one for 400 workers. In the small trials, a difference 
 | column | meaning |
 | --- | --- |
 | `usual` | the busiest worker's time over the mean, summed over ticks, at each worker's usual speed: the balancer's own error |
-| `noisy` | the same with the fast spells of real cores, which alone make it about 1.15 |
+| `noisy` | the same with the fast spells of real cores, which no balancer can answer |
 | `p95`, `max_ms` | of `usual`, over the ticks whose median worker is busy 20 ms; the longest that any worker was busy |
 | `moved`, `forced` | bytes moved unasked, and on request, over the peak state |
 | `ranges`, `neighb`, `cross` | ranges and neighbours for each worker; the share of embers that change worker |
@@ -39,16 +39,17 @@ The rival stops every 10 ticks and cuts one range each by prefix sums, from cost
 
 | | usual | p95 | moved | ranges | neighbours |
 | --- | --- | --- | --- | --- | --- |
-| `valleys-120m`, no balancing | 8.04 | | 0 | 1 | 10 |
-| one range each | 1.16 | 1.25 | 3.3 | 1 | 13 |
-| **ours** | 1.11 | 1.12 | 1.0 | 3.4 | 17 |
-| ours, with whole epochs (`pause`) | 1.15 | 1.21 | 0.7 | | 16 |
-| `flash-100m`, one range each | 1.19 | 1.46 | 6.6 | 1 | 16 |
-| **ours** | 1.14 | 1.45 | 1.4 | 3.3 | 21 |
-| `peak-2b` (300 ticks, 400 workers), one range each | 1.41 | 1.63 | 9.6 | 1 | 31 |
-| **ours** | 1.19 | 1.36 | 0.6 | 3.3 | 72 |
+| `valleys-120m`, no balancing | 8.21 | | 0 | 1 | 10 |
+| one range each | 1.17 | 1.24 | 4.5 | 1 | 14 |
+| **ours** | 1.16 | 1.19 | 1.2 | 3.3 | 17 |
+| ours, with whole epochs (`pause`) | 1.22 | 1.26 | 0.7 | 3.2 | 16 |
+| ours, on cores without spells | 1.10 | 1.12 | 0.9 | 3.2 | 17 |
+| `flash-100m`, one range each | 1.19 | 1.54 | 8.4 | 1 | 16 |
+| **ours** | 1.16 | 1.59 | 1.8 | 2.9 | 21 |
+| `peak-2b` (300 ticks, 400 workers), one range each | 1.43 | 1.66 | 12.1 | 1 | 31 |
+| **ours** | 1.24 | 1.40 | 0.7 | 3.1 | 69 |
 
-Several ranges win on balance and by far on bytes. **They lose on neighbours:** we hoped to stay near an even cut, and
+Several ranges win by far on bytes, and on balance at 400 workers; at 24 it is close. **They lose on neighbours:** we hoped to stay near an even cut, and
 have more than twice as many at 400 workers. Offering load first to workers that are near on the map took that from 78
 to 65 in an earlier version. Raising the prices and tolerating more before a distant move reached 52, but moved 1.3
 instead of 0.8 and was less even (1.28 against 1.22), so we did not keep it. Having a worker move house altogether,
@@ -58,18 +59,18 @@ rather than keep a foot in two valleys, is untried.
 
 | `valleys-120m`, and `flash-100m` in brackets | usual | moved | ranges |
 | --- | --- | --- | --- |
-| **as chosen** | 1.106 (1.139) | 1.04 (1.40) | 3.4 (3.3) |
-| no trends | 1.160 (1.203) | 0.84 (1.17) | 3.2 (3.1) |
-| growth left where it was measured | 1.109 (1.151) | 1.09 (1.45) | 3.2 (3.3) |
-| ranges and distance cost nothing | 1.107 (1.128) | 0.47 (0.91) | 32 (26) |
-| a range costs three times as much | 1.108 (1.141) | 1.27 (1.71) | 2.6 (2.7) |
-| tolerance 1.5% instead of 3% | 1.101 (1.132) | 1.15 (1.58) | 3.5 (3.4) |
-| tolerance 8% | 1.131 (1.156) | 0.83 (1.14) | 3.3 (2.8) |
-| surveys 20 ticks old | 1.20 | 1.27 | |
-| surveys 64 ticks old | 1.82 | 1.79 | |
-| slices of 128 KiB (512 KiB) | 1.42 (1.22) | 0.55 (1.11) | |
+| **as chosen** | 1.155 (1.158) | 1.24 (1.77) | 3.3 (2.9) |
+| no trends | 1.192 (1.214) | 1.12 (1.50) | 3.0 (2.8) |
+| growth left where it was measured | 1.153 (1.178) | 1.31 (1.78) | 3.2 (3.0) |
+| ranges and distance cost nothing | 1.155 (1.150) | 0.67 (1.12) | 29 (22) |
+| a range costs three times as much | 1.150 (1.159) | 1.47 (2.11) | 2.4 (2.5) |
+| tolerance 1.5% instead of 3% | 1.149 (1.155) | 1.44 (1.95) | 3.3 (3.0) |
+| tolerance 8% | 1.181 (1.186) | 0.99 (1.43) | 3.2 (2.8) |
+| surveys 20 ticks old | 1.25 | 1.39 | 3.4 |
+| surveys 64 ticks old | 1.85 | 1.72 | 3.4 |
+| slices of 128 KiB (512 KiB) | 1.50 (1.26) | 0.57 (1.36) | 7.6 (3.4) |
 
-So the age of a survey matters more than any setting, and an unpaced run is sealed only a little ahead. More than half
+So the age of a survey matters more than any setting, and an unpaced run is sealed only a little ahead. Nearly half
 of all the bytes moved go to keep ranges few. Putting growth in the empty land does little for balance with these
 slices. We added it because a trace of `flash-100m` showed "empty" land changing owner with 8.8 MB of tiles that had
 appeared since the survey, against a budget of 1 MiB.
@@ -78,19 +79,24 @@ appeared since the survey, against a budget of 1 MiB.
 
 | trial | usual | p95 | moved | note |
 | --- | --- | --- | --- | --- |
-| steady | 1.05 | 1.09 | 0.23 | |
-| 300 scattered fires | 1.08 | 1.11 | 0.81 | |
-| a thin front | 1.10 | 1.16 | 2.26 | its tiles live about 10 ticks |
-| a front around a sleeping scar | 1.12 | 1.17 | 0.71 | fullest worker 87% |
-| large ignitions | 1.08 | 1.21 | 0.18 | |
-| one fire moves, another vanishes | 1.12 | 1.71 | 1.24 | |
-| specks 100 times as costly | 1.29 | 2.58 | 0.52 | one worker is busy 169 ms before a survey shows it |
-| `valleys-120m`, 52 MiB each | 1.12 | 1.14 | 1.56 | fullest 90% |
-| `valleys-120m`, 45 MiB each | 1.13 | 1.16 | 1.34 | fullest 98% |
-| `valleys-120m`, speeds 2 times apart | 1.14 | 1.23 | 1.11 | |
-| `valleys-120m`, a tenth forced every second | 1.14 | 1.19 | 1.57 | 4.3 ranges each |
+| steady | 1.08 | 1.12 | 0.64 | |
+| 300 scattered fires | 1.14 | 1.19 | 1.09 | |
+| a thin front | 1.21 | | 4.02 | its tiles live about 10 ticks |
+| a front around a sleeping scar | 1.18 | 1.26 | 0.72 | fullest worker 87% |
+| large ignitions | 1.10 | 1.17 | 0.65 | fullest 80% |
+| one fire moves, another vanishes | 1.14 | 1.75 | 1.65 | |
+| specks 100 times as costly | 1.27 | 2.11 | 0.42 | one worker is busy 157 ms before a survey shows it |
+| `valleys-120m`, 52 MiB each | 1.16 | 1.19 | 1.79 | fullest 91% |
+| `valleys-120m`, 45 MiB each | 1.18 | 1.22 | 1.57 | fullest 98% |
+| `valleys-120m`, speeds 2 times apart | 1.16 | 1.17 | 1.27 | |
+| `valleys-120m`, a tenth forced every second | 1.17 | 1.22 | 1.72 | 4.1 ranges each |
+
+On a quiet 32-core machine, a tick with a survey takes the leader 0.6 ms for 24 workers, 4.7 ms for 400 (we aimed for 2)
+and 15 ms for 2,000. A tick without one takes 2, 17 and 60 us. These are real times.
 
 ## What failed
+
+These were measured on earlier versions, so they compare only with each other.
 
 - **Learning a worker's speed against the forecast, trend included.** A rising slowness and a falling trend explained
   each other for ever: 1.68 on `valleys-120m`, where comparing with the last level alone gave 1.14.
@@ -101,6 +107,6 @@ appeared since the survey, against a budget of 1 MiB.
 
 ## Limits
 
-- A slice's size is an estimate. At the front of `flash-100m`, one tick shipped 3.3 times its budget of 2 MiB. And a
+- A slice's size is an estimate. At the front of `flash-100m`, one tick shipped 3.1 times its budget of 2 MiB. And a
   worker that is about to run out of memory ignores the budget on purpose.
 - Nothing foresees a cost that appears on tiles that are already there.

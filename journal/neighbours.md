@@ -10,13 +10,13 @@ each is widened by the reach, and one walk goes down the quadtree with the list 
 a node that has one owner, or that one box covers. So it goes deep only where a box meets a boundary.
 
 Nothing else was built, because this was well under the 100 us that we allowed. Processor time for one search, the mean
-over all workers in `balancer_bench` (column `find_us`), on a busy machine:
+over all workers in `balancer_bench` (column `find_us`), on a quiet machine:
 
 | table | one search |
 | --- | --- |
-| `valleys-120m`, 24 workers | 18 us |
-| `peak-2b`, 400 workers | 29 us |
-| one fire of 2.4 million tiles, 2,000 workers | 25 us |
+| `valleys-120m`, 24 workers | 16 us |
+| `peak-2b`, 400 workers | 26 us |
+| one fire of 2.4 million tiles, 2,000 workers | 34 us |
 
 `neighbours_test.cpp` compares it with a tile-by-tile search, at the map's corners and at its central seam too, and
 checks symmetry between two different tables, which is how a cutover uses it.
