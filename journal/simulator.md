@@ -29,18 +29,10 @@ refusal of an upload that arrives damaged, since simulated links do not flip bit
 
 ## What it showed to be beyond the design
 
-- **etcd going back is noticed only if somebody remembers.** If it loses entries that no majority of the stores has
-  synced, *and* every process that saw them dies, the run carries on from the short log. In 2,000 seeds, four then
-  answered a query from an older tick and one published a tick differently; we take it that all five were this, since
-  they went when the fault was confined to witnessed entries. Stores now sync the log's end on every beat, not once a
-  second, which narrows the gap to about a quarter of a second. Closing it would put the stores' disks on the path of
-  every seal. Acknowledged inputs are safe either way: they wait for the witnesses.
-- **With half of the stores gone for good, the run halts**, even if every chunk has a copy left, until one is started
-  again under its old id, if need be with an empty disk.
-- **A chunk that is lost from every store that answers is waited for** while one of its stores is away, since that one
-  may have it.
-
-The storm stays within these limits.
+etcd going back was noticed only if somebody remembered, and in five of 2,000 seeds nobody did: four answered a query from
+an older tick, and one published a tick differently. Runs also stayed halted with half of their stores gone, or waited for a
+lost store that might have had a chunk. We first narrowed the faults to avoid all three, which was the wrong thing to do.
+They are as wide as they were again, and [witness.md](witness.md) has the mend.
 
 ## Where the simulator was wrong
 

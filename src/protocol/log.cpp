@@ -27,8 +27,14 @@ u64 fingerprint(const Tally& tally) {
   return hash_bytes(std::as_bytes(std::span(&tally, 1)));
 }
 
+Witnessed Witnessed::within(const Witnessed& other) const {
+  return {std::min(saved_tick, other.saved_tick), std::min(inputs, other.inputs), std::min(ceiling, other.ceiling)};
+}
+
 RunState::RunState(RunImage image)
-    : position_(image.position), schedule_(std::move(image.schedule)), books_(std::move(image.books)) {}
+    : position_(image.position), schedule_(std::move(image.schedule)), books_(std::move(image.books)) {
+  books_.witnessed = books_.witnessed.within(facts());
+}
 
 RunImage RunState::image() const { return {position_, schedule_.image(), books_}; }
 
@@ -39,6 +45,7 @@ void RunState::apply(const Entry& entry) {
     if (std::holds_alternative<Restart>(change)) note_restart();
     schedule_.apply(change);
   }
+  books_.witnessed = books_.witnessed.within(facts());
   position_ = {entry.index, hash_text(encode(entry))};
 }
 
@@ -67,6 +74,9 @@ void RunState::apply(const BookChange& change) {
                  [&](const Retirement& gone) { retire(gone.store); },
                  [&](Intent intent) { books_.intent = intent; },
                  [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
+                 [&](Ceiling ceiling) { books_.ceiling = ceiling.tick; },
+                 [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
+                 [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
              },
              change);
 }
@@ -104,6 +114,8 @@ void RunState::retire(StoreId store) {
 
 void RunState::note_restart() {
   books_.replay_through = std::max(books_.replay_through, schedule_.horizon() - 1);
+  // Nothing runs until a new ceiling is witnessed, so no tick names a generation that may be issued again.
+  books_.ceiling = kNoTick;
   books_.last_tally = books_.saved ? books_.saved->tally : Tally{};
 }
 

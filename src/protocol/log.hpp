@@ -55,9 +55,31 @@ struct Alarm {
   std::string reason;
 };
 
+/// The horizon may go this far once the entry is witnessed. A new leader cannot know whether etcd has lost the last few
+/// entries, but it knows that they sealed nothing beyond the ceiling.
+struct Ceiling {
+  Tick tick = kNoTick;
+};
+
+/// Goes with a Restart. Entries that etcd has lost may have let the ticks through here be published.
+struct Replay {
+  Tick through = kNoTick;
+};
+
+/// What a majority of the stores has witnessed, so that etcd cannot lose it unnoticed. Clients are told only this.
+struct Witnessed {
+  Tick saved_tick = kNoTick;
+  u64 inputs = 0;  ///< how many of the schedule's
+  Tick ceiling = kNoTick;
+
+  /// The lesser of each.
+  Witnessed within(const Witnessed& other) const;
+  friend bool operator==(const Witnessed&, const Witnessed&) = default;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using BookChange =
-    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Alarm>;
+using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
+                                Alarm, Ceiling, Replay, Witnessed>;
 
 struct Entry {
   LogIndex index{};
@@ -84,6 +106,8 @@ struct Books {
   std::vector<StoreLocation> stores;
   Intent intent = Intent::run;
   std::string alarm;
+  Tick ceiling = kNoTick;
+  Witnessed witnessed;
 };
 
 struct RunImage {
@@ -116,6 +140,11 @@ class RunState {
   const Books& books() const { return books_; }
 
   Tick saved_tick() const { return books_.saved ? books_.saved->tick : kNoTick; }
+  /// What will have been witnessed once position() is.
+  Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), books_.ceiling}; }
+  std::span<const Input> witnessed_inputs() const {
+    return std::span(schedule_.inputs()).first(books_.witnessed.inputs);
+  }
   /// The fingerprint of the tick's first record, if there is one and it is still kept.
   std::optional<u64> original(Tick tick) const;
 

@@ -110,6 +110,7 @@ struct Pace {
 struct ScheduleUpdate {
   LogPosition position;
   std::vector<ScheduleChange> changes;
+  u64 previous_hash = 0;
 };
 
 /// From the leader, down the tree or directly.
@@ -210,7 +211,8 @@ struct Witness {
   bool urgent = false;
 };
 
-/// What a store should hold. It states only facts from the log, so a stale one does no harm.
+/// What a store should hold. It states only facts from the log, so a stale one does no harm, and the saved tick that
+/// was last witnessed is always among the live.
 struct Keep {
   LogIndex version{};
   /// The store fetches from the others any of these that it lacks or finds damaged.

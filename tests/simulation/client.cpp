@@ -35,6 +35,7 @@ void Client::act() {
   world_.timeline.after(random.scale(20ms, 400ms), [this] { act(); });
   if (!post_.process.alive()) return;
   catch_up();
+  look_at_run();
   if (!plan_.clients || asked_.size() >= kMostAsked) return;
   query();
   if (input_ || (!winding_down_ && random.one_in(20))) send_input();
@@ -117,6 +118,14 @@ void Client::query() {
   });
 }
 
+/// An input that is listed binds the run just as one that is acknowledged.
+void Client::look_at_run() {
+  referee_.see_called_saved(post_.gateway->overview().saved_tick);
+  const auto listed = post_.gateway->inputs();
+  if (const auto* inputs = std::get_if<std::vector<Input>>(&listed); inputs != nullptr && !inputs->empty())
+    referee_.truth().claim_input(inputs->back());
+}
+
 void Client::look_up_table() {
   const Schedule& schedule = referee_.state().schedule();
   if (schedule.layouts().empty()) return;
@@ -163,7 +172,7 @@ void Client::operate() {
   } else {
     ask(Command::Save{}, [this](const Result& result) {
       const auto* done = std::get_if<Done>(&result);
-      if (done != nullptr && referee_.log()) referee_.log()->check_called_saved(done->tick);
+      if (done != nullptr) referee_.see_called_saved(done->tick);
     });
   }
 }

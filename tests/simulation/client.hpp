@@ -26,6 +26,7 @@ class Client {
   void see_publication(const gateway::Publication& publication);
   void catch_up();
   void query();
+  void look_at_run();
   void look_up_table();
   void send_input();
   void operate();

@@ -34,6 +34,11 @@ void Cluster::add_worker(bool ample_memory) {
       ample ? kAmpleMemoryBytes : kWorkerReserveBytes + plan_.scarce_memory_bytes;
 }
 
+void Cluster::replace_lost_stores() {
+  for (Post* store : stores_)
+    if (std::exchange(store->retired, false)) start(*store);
+}
+
 std::vector<Post*> Cluster::posts_of(Role role) {
   std::vector<Post*> found;
   for (Post& post : posts_)

@@ -32,6 +32,8 @@ class Cluster {
   Cluster(World& world, const Plan& plan);
 
   void add_worker(bool ample_memory);
+  /// Starts each store that was gone for good again, under its old id and with an empty disk.
+  void replace_lost_stores();
 
   std::deque<Post>& posts() { return posts_; }
   /// Those that are not retired.

@@ -20,12 +20,13 @@ int main(int argc, char** argv) try {
   app.add_option("--first", sweep.first_seed, "The first of them")->capture_default_str();
   app.add_option("--jobs", sweep.jobs, "How many at once")->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--most-failures", sweep.most_failures, "Stop after this many")->capture_default_str();
+  app.add_flag("--amnesia", sweep.amnesia, "Turn etcd back in every seed, not just in one of twelve");
   auto* replay = app.add_option("--replay", replayed, "Run this one seed, and print its transcript");
   app.add_flag("--messages", messages, "Put every message in the transcript")->needs(replay);
   app.add_option("--workers", workers, "Measure the control plane at these sizes instead")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
-  if (replayed) return sim::replay(*replayed, messages ? Detail::messages : Detail::notes) ? 0 : 1;
+  if (replayed) return sim::replay(*replayed, sweep.amnesia, messages ? Detail::messages : Detail::notes) ? 0 : 1;
   if (workers.empty()) return sim::run_sweep(sweep, argv[0]) ? 0 : 1;
   sim::print_control_plane_heading();
   for (const u32 count : workers) sim::measure_control_plane(count);

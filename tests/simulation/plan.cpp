@@ -92,10 +92,11 @@ void draw_run(Random& random, Plan& plan) {
 
 }  // namespace
 
-Plan draw_plan(Random& random) {
+Plan draw_plan(Random& random, bool always_amnesia) {
   using enum Weather;
   Plan plan;
   plan.weather = random.pick({calm, gentle, gentle, gentle, rough, rough, rough, rough, rough, rough, rough, amnesia});
+  if (always_amnesia) plan.weather = amnesia;
   plan.workers = random.one_in(16) ? random.between(20u, 45u) : random.between(1u, 7u);
   plan.workers_per_node = random.pick({1u, 1u, 2u, 4u});
   plan.stores = random.pick({3u, 3u, 4u, 6u});

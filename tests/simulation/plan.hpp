@@ -37,7 +37,7 @@ struct Plan {
   bool clients = true;
 };
 
-Plan draw_plan(Random& random);
+Plan draw_plan(Random& random, bool always_amnesia);
 /// A calm run with one tile or two for each worker, in which the control plane is nearly all there is to measure.
 Plan wide_plan(u32 workers);
 std::string describe(const Plan& plan);

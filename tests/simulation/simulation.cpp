@@ -42,18 +42,21 @@ void Simulation::run() {
       ++events_["halted_for_memory"];
       cluster_.add_worker(true);
     }
+    if (timeline.now() > progressed_at + kPatience / 2 && is_halted_for_lost_stores()) {
+      ++events_["halted_for_lost_stores"];
+      cluster_.replace_lost_stores();
+      progressed_at = timeline.now();
+    }
     const Tick before = referee_.state().schedule().recorded();
     pass(kLookEvery);
     if (referee_.state().schedule().recorded() > before) progressed_at = std::max(progressed_at, timeline.now());
   }
-  // A run that had finished owes nothing else, but may have no coordinator yet to notice that etcd has gone back.
-  if (referee_.log() == nullptr) timeline.run_until(progressed_at + kPatience, [this] { return referee_.alarmed(); });
-  if (referee_.alarmed()) {
-    ++events_["halted_for_amnesia"];
+  if (referee_.log() == nullptr) {
+    // A run that had finished owes nothing else, but may have no coordinator yet to notice that etcd has gone back.
+    timeline.run_until(progressed_at + kPatience, [this] { return referee_.alarmed(); });
     pass(Storm::kLongestFault);
+    ++events_[referee_.alarmed() ? "halted_for_amnesia" : "outlived_amnesia"];
   }
-  // Nothing lets the run go on from a log that a majority of the stores knows to be short.
-  demand(referee_.log() != nullptr || referee_.alarmed(), "amnesia", "etcd went back, and the run never said so");
   referee_.conclude();
 }
 
@@ -64,6 +67,17 @@ std::string Simulation::outstanding() {
   for (const Client& client : clients_)
     if (const std::string grievance = client.grievance(); !grievance.empty()) return "a client " + grievance;
   return referee_.copies().missing_copy();
+}
+
+bool Simulation::is_halted_for_lost_stores() {
+  const auto& known = referee_.state().books().stores;
+  const std::size_t left =
+      std::ranges::count_if(known, [&](const StoreLocation& store) { return !cluster_.is_retired(store.id); });
+  const bool enough_left = 2 * left > known.size() || (2 * left == known.size() && left >= kCopies);
+  // Nobody can know that a lost store did not have the last copy of a saved chunk.
+  const bool has_cause = !enough_left || (referee_.checkpoint_destroyed && left < known.size());
+  const gateway::Gateway* gateway = cluster_.posts_of(Role::gateway).front()->gateway;
+  return has_cause && gateway != nullptr && !gateway->overview().status.reason.empty();
 }
 
 bool Simulation::is_halted_for_memory() {

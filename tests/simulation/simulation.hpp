@@ -24,6 +24,8 @@ class Simulation {
   /// What is still owed. Empty once the run is finished, saved, repaired and told to every client.
   std::string outstanding();
   bool is_halted_for_memory();
+  /// Whether the run has halted in one of the cases in which only an operator can do without a store.
+  bool is_halted_for_lost_stores();
 
   Plan plan_;
   World world_;

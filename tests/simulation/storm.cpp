@@ -200,12 +200,10 @@ void Storm::stop_etcd() {
 
 void Storm::turn_etcd_back() {
   world_.timeline.after(any_length(), [this, contents = world_.etcd.contents(), log = referee_.remember()] {
-    // What is promised: the loss of an entry that a majority of the stores has witnessed is noticed.
-    if (!is_witnessed_beyond(log.state().position().index)) return;
     world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
     if (random_.one_in(2)) lose_all_power();
     world_.etcd.turn_back(contents);
-    referee_.turn_back(log);
+    referee_.turn_back(log, is_witnessed_beyond(log.state().position().index));
   });
 }
 
@@ -271,13 +269,7 @@ void Storm::swap_disk() {
 void Storm::destroy_store() {
   Post& store = any(Role::store);
   cut_power(store);
-  if (referee_.checkpoint_destroyed) return;  // the run would rightly wait for the store that might have a copy
-  // Without a majority of the stores that the log knows, the run rightly halts.
-  const auto& known = referee_.state().books().stores;
-  const auto stays = [&](const StoreLocation& each) {
-    return raw(each.id) != store.id && !cluster_.is_retired(each.id);
-  };
-  if (2 * std::ranges::count_if(known, stays) <= plan_.stores || !may_lose(store, {})) return;
+  if (cluster_.posts_of(Role::store).size() <= kQuorum || !may_lose(store, {})) return;
   world_.timeline.trace(store.process.name(), "is gone for good");
   store.retired = true;
   store.drive->overwrite({});
@@ -287,7 +279,6 @@ void Storm::destroy_store() {
 void Storm::destroy_checkpoint() {
   const std::optional<Manifest>& saved = referee_.state().books().saved;
   if (!saved || saved->tick == plan_.run.ticks - 1 || !random_.one_in(3)) return;
-  if (cluster_.posts_of(Role::store).size() < plan_.stores) return;
   const std::string file = chunk_file_name(key_of(random_.pick_from(saved->chunks).ref));
   world_.timeline.trace("stores", "all lose {}", file);
   referee_.checkpoint_destroyed = true;

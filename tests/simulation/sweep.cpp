@@ -16,9 +16,9 @@ namespace {
 constexpr rlim_t kMostCpuSeconds = 300;
 
 /// The first line says what went wrong, or is empty. Each of the rest is an event and its count.
-std::string run_seed(u64 seed, Timeline::Detail detail) {
+std::string run_seed(u64 seed, bool amnesia, Timeline::Detail detail) {
   Random random(seed);
-  Plan plan = draw_plan(random);
+  Plan plan = draw_plan(random, amnesia);
   Simulation simulation(std::move(plan), random.next(), detail);
   std::string report;
   try {
@@ -38,7 +38,7 @@ struct Child {
   int pipe = -1;
 };
 
-std::pair<pid_t, Child> spawn(u64 seed) {
+std::pair<pid_t, Child> spawn(u64 seed, bool amnesia) {
   std::array<int, 2> ends{};
   std::fflush(stdout);
   ensure(pipe(ends.data()) == 0, "cannot make a pipe");
@@ -47,7 +47,7 @@ std::pair<pid_t, Child> spawn(u64 seed) {
   if (pid == 0) {
     const rlimit limit{kMostCpuSeconds, kMostCpuSeconds};
     setrlimit(RLIMIT_CPU, &limit);
-    const std::string report = run_seed(seed, Timeline::Detail::none);  // far less than a pipe holds
+    const std::string report = run_seed(seed, amnesia, Timeline::Detail::none);  // far less than a pipe holds
     std::exit(write(ends[1], report.data(), report.size()) == std::ssize(report) ? 0 : 1);
   }
   close(ends[1]);
@@ -76,14 +76,15 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
   u64 failures = 0;
   while (true) {
     while (children.size() < sweep.jobs && begun < sweep.seeds && failures < sweep.most_failures)
-      children.insert(spawn(sweep.first_seed + begun++));
+      children.insert(spawn(sweep.first_seed + begun++, sweep.amnesia));
     if (children.empty()) break;
     int status = 0;
     const Child child = children.extract(wait(&status)).mapped();
     std::istringstream report(read_report(child, status));
     std::string line;
     if (std::getline(report, line); !line.empty()) {
-      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}\n", child.seed, line, program);
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}\n", child.seed, line, program,
+                 sweep.amnesia ? " --amnesia" : "");
       ++failures;
     }
     for (u64 times = 0; report >> line >> times;)
@@ -95,8 +96,8 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
   return failures == 0;
 }
 
-bool replay(u64 seed, Timeline::Detail detail) {
-  const std::string report = run_seed(seed, detail);
+bool replay(u64 seed, bool amnesia, Timeline::Detail detail) {
+  const std::string report = run_seed(seed, amnesia, detail);
   const std::string failure = report.substr(0, report.find('\n'));
   fmt::print("seed {} {}\n", seed, failure.empty() ? "passed" : "FAILED: " + failure);
   return failure.empty();

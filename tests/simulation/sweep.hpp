@@ -10,6 +10,8 @@ struct Sweep {
   u32 jobs = 1;
   /// No more seeds are begun after this many have failed.
   u64 most_failures = 10;
+  /// Whether etcd goes back in every seed.
+  bool amnesia = false;
 };
 
 /// Runs each seed in a process of its own, so that a crash or an endless loop is just a failure like any other. Prints
@@ -17,6 +19,6 @@ struct Sweep {
 bool run_sweep(const Sweep& sweep, std::string_view program);
 
 /// Runs one seed in this process, with a transcript.
-bool replay(u64 seed, Timeline::Detail detail);
+bool replay(u64 seed, bool amnesia, Timeline::Detail detail);
 
 }  // namespace tickgrid::sim

@@ -61,6 +61,7 @@ bool Checkpoints::awaits(WorkerId worker) const {
 void Checkpoints::save(Instant now, Entry& entry) {
   if (!current_) return;
   if (current_->writers && current_->parts.size() == current_->writers->size()) {
+    if (!context_.saved_is_witnessed()) return;
     entry.books.emplace_back(assemble());
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     current_.reset();

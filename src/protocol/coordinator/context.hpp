@@ -13,6 +13,8 @@ struct LeaderContext {
   const Roll& roll;
   Effects& effects;
   StoredLog log;
+  /// The ceiling that this leader found, until it starts a generation. Lost entries may have sealed that far.
+  Tick inherited_ceiling = std::min(books().ceiling, options.ticks);
 
   const RunState& state() const { return log.state(); }
   const Schedule& schedule() const { return state().schedule(); }
@@ -21,6 +23,11 @@ struct LeaderContext {
   Tick last_tick() const { return options.ticks - 1; }
   /// The last tick that the workers may run, on which they rest unless more is sealed.
   Tick rest_tick() const { return schedule().horizon() - 1; }
+
+  /// Until it is, etcd may forget the saved tick, and the one before must be kept.
+  bool saved_is_witnessed() const { return books().witnessed.saved_tick == state().saved_tick(); }
+  /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.
+  Tick must_reach() const { return std::max(books().replay_through, inherited_ceiling - 1); }
 
   /// The member's last beat, if it is about this generation.
   const WorkerBeat* current_beat(const Member& member) const {

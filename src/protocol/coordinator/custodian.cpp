@@ -3,24 +3,19 @@
 #include <fmt/format.h>
 
 namespace tickgrid {
-namespace {
-
-/// Long enough for a restart; the next checkpoint makes new copies anyway.
-constexpr Duration kGiveUpOnStoreAfter = 20s;
-
-}  // namespace
 
 void Custodian::hear(const StoreBeat& beat) {
   const Address& store = beat.location.address;
-  if (beat.witnessed != context_.state().position())
-    context_.effects.send(store, Lane::control, Witness{context_.state().position()});
   if (beat.keep >= nothing_.version) return;
   const auto keep = keeps_.find(beat.location.id);
   context_.effects.send(store, Lane::control, keep != keeps_.end() ? keep->second : nothing_);
 }
 
 void Custodian::committed(const Entry& entry) {
-  const auto bears_on_stores = [](const BookChange& change) { return !std::holds_alternative<Records>(change); };
+  const auto bears_on_stores = [](const BookChange& change) {
+    return !std::holds_alternative<Records>(change) && !std::holds_alternative<Ceiling>(change) &&
+           !std::holds_alternative<Witnessed>(change);
+  };
   if (std::ranges::any_of(entry.books, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
     revise_keeps();
 }
@@ -61,19 +56,18 @@ void Custodian::propose(Entry& entry) const {
   }
   // What follows is judged by the chunks that the log lists now.
   if (find_change<Manifest>(entry.books) != nullptr || find_change<ArchiveRef>(entry.books) != nullptr) return;
-  if (books.previous && all_copies_exist()) entry.books.emplace_back(Previous::released);
+  if (books.previous && context_.saved_is_witnessed() && all_copies_exist())
+    entry.books.emplace_back(Previous::released);
 
   // A store may be forgotten between a checkpoint's order and its manifest, which then names it again.
   std::set<StoreId> named;
   for (const StoreLocation& store : books.stores) named.insert(store.id);
   for (const auto& [id, keep] : keeps_) named.insert(id);
   for (const StoreId store : named) {
-    const std::optional<BookChange> change = is_away(store) ? replace(store) : std::nullopt;
+    const std::optional<BookChange> change = context_.roll.has_given_up_on(store) ? replace(store) : std::nullopt;
     if (change) return entry.books.push_back(*change);
   }
 }
-
-bool Custodian::is_away(StoreId store) const { return context_.roll.silence_of(store) >= kGiveUpOnStoreAfter; }
 
 /// The next step in doing without a store. It stays listed until others really hold its chunks, since it may have the
 /// only sound copy of one, and come back.
@@ -83,7 +77,8 @@ std::optional<BookChange> Custodian::replace(StoreId store) const {
   for (const ChunkRef& chunk : orphans.chunks) {
     const std::size_t holders =
         std::ranges::count_if(chunk.stores, [&](StoreId id) { return holds_all_its_chunks(id); });
-    const std::size_t homes = std::ranges::count_if(chunk.stores, [&](StoreId id) { return !is_away(id); });
+    const std::size_t homes =
+        std::ranges::count_if(chunk.stores, [&](StoreId id) { return !context_.roll.has_given_up_on(id); });
     copied &= holders >= kCopies;
     if (homes >= kCopies) continue;
     const std::optional<StoreId> home = new_home_for(chunk, orphans.stores);
@@ -116,21 +111,6 @@ std::optional<StoreId> Custodian::new_home_for(const ChunkRef& chunk, std::span<
     if (context_.roll.is_usable(store) && !shares_a_machine(store)) return store.id;
   }
   return std::nullopt;
-}
-
-void Custodian::call_witnesses() const {
-  for (const auto& [id, heard] : context_.roll.stores()) {
-    context_.effects.send(heard.beat.location.address, Lane::control, Witness{context_.state().position(), true});
-  }
-}
-
-bool Custodian::is_witnessed(LogIndex index) const {
-  const auto& heard = context_.roll.stores();
-  const auto& stores = context_.books().stores;
-  const std::size_t witnesses = std::ranges::count_if(stores, [&](const StoreLocation& store) {
-    return heard.contains(store.id) && heard.at(store.id).beat.witnessed.index >= index;
-  });
-  return 2 * witnesses > stores.size();
 }
 
 }  // namespace tickgrid

@@ -4,8 +4,7 @@
 
 namespace tickgrid {
 
-/// Looks after the stores: tells each what to hold, finds new homes for the chunks of one that is gone, and has them
-/// witness the log.
+/// Looks after the stores: tells each what to hold, and finds new homes for the chunks of one that is gone.
 class Custodian {
  public:
   explicit Custodian(const LeaderContext& context) : context_(context) { revise_keeps(); }
@@ -14,16 +13,10 @@ class Custodian {
   void committed(const Entry& entry);
   void propose(Entry& entry) const;
 
-  /// Asks every store to witness the log's end at once.
-  void call_witnesses() const;
-  /// Whether a majority of the stores has synced a position at or after this entry.
-  bool is_witnessed(LogIndex index) const;
-
  private:
   void revise_keeps();
   bool holds_all_its_chunks(StoreId store) const;
   bool all_copies_exist() const;
-  bool is_away(StoreId store) const;
   std::optional<BookChange> replace(StoreId store) const;
   std::optional<StoreId> new_home_for(const ChunkRef& chunk, std::span<const StoreLocation> known) const;
 

@@ -23,7 +23,7 @@ Bulletin Herald::bulletin_after(Instant now, LogIndex known) const {
     return bulletin;
   }
   for (const StoredLog::Link& link : context_.log.links_after(known))
-    bulletin.updates.push_back({link.position, link.entry.schedule});
+    bulletin.updates.push_back({link.position, link.entry.schedule, link.entry.previous_hash});
   return bulletin;
 }
 

@@ -29,14 +29,13 @@ std::optional<Tick> first_excess(Kernel& with, Kernel& without, Tick from, Tick 
 
 }  // namespace
 
-Intake::Intake(const LeaderContext& context, const Custodian& custodian)
-    : context_(context), custodian_(custodian), kernel_(context.scenario.kernel->clone()) {
-  for (const Input& input : context.schedule().inputs()) note_logged(input, context.state().position().index);
+Intake::Intake(const LeaderContext& context) : context_(context), kernel_(context.scenario.kernel->clone()) {
+  for (const Input& input : context.schedule().inputs()) note_logged(input);
 }
 
-void Intake::note_logged(const Input& input, LogIndex entry) {
+void Intake::note_logged(const Input& input) {
   add_input(*kernel_, input.json, input.tick);
-  logged_.emplace(input.key, Logged{logged_.size(), entry});
+  logged_.emplace(input.key, logged_.size());
   logged_bytes_ += input.key.size() + input.json.size();
 }
 
@@ -52,9 +51,8 @@ std::optional<CommandReply> Intake::submit(const Command::AddInput& input) {
     return std::nullopt;
   }
   // The stores' witness is what shows it up, should etcd ever lose the entry.
-  if (context_.state().position().index < logged->second.entry || !custodian_.is_witnessed(logged->second.entry))
-    return std::nullopt;
-  const Input& first = context_.schedule().inputs()[logged->second.number];
+  if (logged->second >= context_.books().witnessed.inputs) return std::nullopt;
+  const Input& first = context_.schedule().inputs()[logged->second];
   if (first.json != input.json)
     return CommandReply{.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
   return CommandReply{.tick = first.tick};
@@ -63,8 +61,8 @@ std::optional<CommandReply> Intake::submit(const Command::AddInput& input) {
 /// After a rollback the horizon is lower than ticks that have been published, and those must stay as they were.
 Tick Intake::next_tick() const {
   const std::vector<Input>& inputs = context_.schedule().inputs();
-  return std::max({context_.schedule().horizon() + 1, context_.books().replay_through + 1,
-                   inputs.empty() ? 0 : inputs.back().tick});
+  return std::max(
+      {context_.schedule().horizon() + 1, context_.must_reach() + 1, inputs.empty() ? 0 : inputs.back().tick});
 }
 
 void Intake::propose(Entry& entry) {
@@ -77,7 +75,7 @@ void Intake::propose(Entry& entry) {
     }
     const Input input{tick, key, waiting.json};
     context_.effects.info("input_bound", fmt::format("to tick {}", tick));
-    note_logged(input, successor(context_.state().position().index));
+    note_logged(input);
     entry.schedule.emplace_back(input);
   }
 }

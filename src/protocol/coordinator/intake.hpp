@@ -1,13 +1,13 @@
 #pragma once
 
-#include "protocol/coordinator/custodian.hpp"
+#include "protocol/coordinator/context.hpp"
 
 namespace tickgrid {
 
 /// Live inputs: checks each, binds it to a tick that nobody can have run, and acknowledges it once it cannot be lost.
 class Intake {
  public:
-  Intake(const LeaderContext& context, const Custodian& custodian);
+  explicit Intake(const LeaderContext& context);
 
   /// The model, with every input that is in the log or on its way there.
   Kernel& kernel() { return *kernel_; }
@@ -18,19 +18,14 @@ class Intake {
   void propose(Entry& entry);
 
  private:
-  struct Logged {
-    std::size_t number;  ///< in the schedule's inputs
-    LogIndex entry;      ///< it is in this one or an earlier one
-  };
-
   Tick next_tick() const;
   std::optional<CommandReply> refusal(const Command::AddInput& input, Tick tick) const;
-  void note_logged(const Input& input, LogIndex entry);
+  void note_logged(const Input& input);
 
   const LeaderContext& context_;
-  const Custodian& custodian_;
   std::unique_ptr<Kernel> kernel_;
-  std::map<std::string, Logged> logged_;
+  /// For each key, its place among the schedule's inputs.
+  std::map<std::string, std::size_t> logged_;
   u64 logged_bytes_ = 0;
   std::map<std::string, Command::AddInput> waiting_;
   std::map<std::string, CommandReply> refused_;

@@ -17,8 +17,9 @@ constexpr Duration kReviewEvery = 50ms;
 Leader::Leader(LeaderContext context, Instant now)
     : context_(std::move(context)),
       publisher_(context_, now),
+      notary_(context_),
       custodian_(context_),
-      intake_(context_, custodian_),
+      intake_(context_),
       sealer_(context_, publisher_, intake_.kernel(), now),
       recovery_(context_, intake_.kernel()),
       checkpoints_(context_, publisher_, now),
@@ -26,6 +27,7 @@ Leader::Leader(LeaderContext context, Instant now)
       herald_(context_, publisher_, sealer_),
       intent_(context_.books().intent),
       alarm_(context_.books().alarm),
+      intent_entry_(context_.state().position().index),
       next_draft_(now),
       reviewed_at_(now),
       next_review_(now) {
@@ -51,7 +53,9 @@ void Leader::handle(Instant now, Received received) {
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreBeat& beat) {
                    cross_check(beat.witnessed);
-                   if (!doubt_) custodian_.hear(beat);
+                   if (doubt_) return;
+                   notary_.hear(beat);
+                   custodian_.hear(beat);
                  },
                  [&](ChunkAck& ack) { archiver_.handle(now, ack); },
                  [&](GatewayBeat& beat) {
@@ -141,9 +145,7 @@ void Leader::write(Instant now) {
     next_review_ = next_draft_;
     return;
   }
-  // Any majority of the stores includes a witness of the last input that was acknowledged.
-  witnesses_heard_ |= context_.books().stores.empty() || custodian_.is_witnessed(LogIndex{});
-  if (witnesses_heard_ && !doubt_) {
+  if (!doubt_ && notary_.trusts_log()) {
     Entry entry;
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
@@ -157,6 +159,7 @@ void Leader::write(Instant now) {
 
 void Leader::draft(Instant now, Entry& entry) {
   publisher_.record(entry);
+  notary_.propose(entry);
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
   } catch (const Violation& violation) {
@@ -185,13 +188,17 @@ void Leader::close_generation() {
 void Leader::draft_ticks(Instant now, Entry& entry) {
   const Schedule& schedule = context_.schedule();
   Seal seal{schedule.horizon(), publisher_.tick()};
+  const Tick limit = seal_limit();
   if (!alarmed() && recovery_.cause().empty()) {
     intake_.propose(entry);
-    const Tick limit = seal_limit();
-    seal.horizon = sealer_.extend(now, limit, entry);
+    // A sealer that is out of room seals nothing, but must go on looking for some.
+    const Tick trusted = sealer_.workers_needed() > 0 ? limit : notary_.highest_horizon(entry);
+    seal.horizon = sealer_.extend(now, std::min(limit, trusted), entry);
     const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
     checkpoints_.order(now, comes_to_rest ? std::optional(seal.horizon - 1) : std::nullopt, entry);
   }
+  const Duration tick = context_.options.period > Duration{} ? context_.options.period : publisher_.interval();
+  notary_.move_ceiling(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick, entry);
   if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
 }
 
@@ -201,7 +208,7 @@ Tick Leader::seal_limit() const {
   const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));
   if (!stores_have_quorum()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
-  return intent_ == Intent::run ? end : std::min(end, context_.books().replay_through + 1);
+  return intent_ == Intent::run ? end : std::min(end, context_.must_reach() + 1);
 }
 
 void Leader::committed(Instant now, const Entry& entry) {
@@ -210,6 +217,7 @@ void Leader::committed(Instant now, const Entry& entry) {
     effects.info("generation_begun",
                  fmt::format("generation {} starts with tick {}, on {} workers", raw(restart->generation),
                              restart->first_tick, restart->roster.size()));
+    context_.inherited_ceiling = kNoTick;
     publisher_.restart(now);
     sealer_.restart();
     recovery_.restart();
@@ -217,6 +225,7 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   // A pause is not a delay to be caught up with.
   const auto* intent = find_change<Intent>(entry.books);
+  if (intent != nullptr) intent_entry_ = entry.index;
   if (intent != nullptr && *intent == Intent::run && publisher_.metronome().running()) publisher_.set_pace(now);
   if (const auto* manifest = find_change<Manifest>(entry.books))
     effects.info("saved", fmt::format("tick {}", manifest->tick));
@@ -226,7 +235,7 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   herald_.announce(now);
   custodian_.committed(entry);
-  if (find_change<Input>(entry.schedule) != nullptr) custodian_.call_witnesses();
+  notary_.committed(entry);
 }
 
 }  // namespace tickgrid

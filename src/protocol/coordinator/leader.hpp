@@ -2,8 +2,10 @@
 
 #include "protocol/coordinator/archiver.hpp"
 #include "protocol/coordinator/checkpoints.hpp"
+#include "protocol/coordinator/custodian.hpp"
 #include "protocol/coordinator/herald.hpp"
 #include "protocol/coordinator/intake.hpp"
+#include "protocol/coordinator/notary.hpp"
 #include "protocol/coordinator/recovery.hpp"
 
 namespace tickgrid {
@@ -67,6 +69,7 @@ class Leader {
 
   LeaderContext context_;
   Publisher publisher_;
+  Notary notary_;
   Custodian custodian_;
   Intake intake_;
   Sealer sealer_;
@@ -79,7 +82,8 @@ class Leader {
   Intent intent_;
   std::string alarm_;
 
-  bool witnesses_heard_ = false;
+  /// The intent is in this entry or an earlier one.
+  LogIndex intent_entry_;
   std::optional<Doubt> doubt_;
   /// Whether this generation began with the whole cluster, rather than after a fault.
   bool started_cold_ = false;

@@ -47,7 +47,7 @@ void Leader::serve_requests(Instant now) {
 
 std::optional<CommandReply> Leader::serve(const Request& request) {
   using Reply = std::optional<CommandReply>;
-  const Tick saved = context_.state().saved_tick();
+  const Tick saved = context_.books().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
     if (context_.rest_tick() < context_.last_tick()) return CommandReply{};
     return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
@@ -55,8 +55,9 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
   const auto intend = [&](Intent intent) -> Reply {
     if (intent != intent_)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
-    if (context_.books().intent != intent || context_.log.appending()) return std::nullopt;
-    return CommandReply{.tick = std::max(context_.rest_tick(), context_.books().replay_through)};
+    if (context_.books().intent != intent || context_.log.appending() || doubt_ || !notary_.is_witnessed(intent_entry_))
+      return std::nullopt;
+    return CommandReply{.tick = std::max(context_.rest_tick(), context_.must_reach())};
   };
   return std::visit(
       Overloaded{

@@ -10,6 +10,7 @@ constexpr Duration kEtcdSilence = 1500ms;
 /// Longer than it takes to notice a death, so that a stall is only reported when nobody has died.
 constexpr Duration kStall = kDeadAfter + 1s;
 constexpr Duration kSlowCheckpoint = 30s;
+constexpr const char* kTooFewStores = "too few stores are up and able to write";
 
 }  // namespace
 
@@ -44,7 +45,7 @@ void Leader::add_readings(std::vector<Reading>& readings) const {
 std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   using enum RunPhase;
   const Schedule& schedule = context_.schedule();
-  const Tick saved = context_.state().saved_tick();
+  const Tick saved = context_.books().witnessed.saved_tick;
   const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
                                               : recovery_.from_cold();
 
@@ -53,10 +54,9 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
                                 raw(doubt_->position.index))};
   }
   if (alarmed() && !recovery_.from_cold()) return {halted, alarm_};
-  if (saved >= context_.last_tick()) return {finished, ""};
+  if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
-  if (!witnesses_heard_ || !stores_have_quorum())
-    return {cold ? starting : halted, "too few stores are up and able to write"};
+  if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
   if (!recovery_.cause().empty()) {
     const Recovery::Obstacle& obstacle = recovery_.obstacle();
     if (obstacle.lasting) return {halted, obstacle.reason};

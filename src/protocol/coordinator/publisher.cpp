@@ -36,7 +36,7 @@ std::optional<Published> Publisher::take_next(Instant now) {
                          .epoch = layout.epoch,
                          .generation = sum.generation,
                          .replay = tick_ <= context_.books().replay_through,
-                         .saved_tick = context_.state().saved_tick(),
+                         .saved_tick = context_.books().witnessed.saved_tick,
                          .tally = sum.tally,
                          .cross_worker = sum.cross_worker,
                          .moved_bytes = sum.moved_bytes});

@@ -208,8 +208,12 @@ bool Recovery::propose(Instant now, Entry& entry) {
 
   const Schedule& schedule = context_.schedule();
   if (chunk_lost_) entry.books.emplace_back(Previous::restored);
+  // Each tick that a lost entry may have sealed may have had an epoch, and clients may have seen its number.
+  const Tick doubtful_ticks = std::max<Tick>(context_.inherited_ceiling - schedule.horizon(), 0);
+  if (doubtful_ticks > 0) entry.books.emplace_back(Replay{context_.must_reach()});
+  const Epoch used{(context_.begun() ? raw(schedule.newest().epoch) : 0) + u64(doubtful_ticks)};
   entry.schedule.emplace_back(Restart{.generation = successor(schedule.generation()),
-                                      .epoch = successor(context_.begun() ? schedule.newest().epoch : Epoch{}),
+                                      .epoch = successor(used),
                                       .first_tick = next.first_tick,
                                       .table = cut(with_writers(next.load, starting_point()), next.seats),
                                       .roster = std::move(next.roster)});

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSweepEvery = 50ms;
 constexpr Duration kLately = 3 * kBeatEvery;
+/// Long enough for a restart; the next checkpoint makes new copies anyway.
+constexpr Duration kGiveUpOnStoreAfter = 20s;
 
 }  // namespace
 
@@ -73,10 +75,10 @@ bool Roll::is_usable(const StoreLocation& store) const {
   return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty();
 }
 
-Duration Roll::silence_of(StoreId store) const {
-  if (const auto living = stores_.find(store); living != stores_.end()) return now_ - living->second.at;
+bool Roll::has_given_up_on(StoreId store) const {
+  if (stores_.contains(store)) return false;
   const auto dead = stores_last_heard_.find(store);
-  return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_);
+  return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_) >= kGiveUpOnStoreAfter;
 }
 
 u32 Roll::heard_lately() const {

@@ -47,8 +47,8 @@ class Roll {
 
   /// Alive, at this address, and able to write.
   bool is_usable(const StoreLocation& store) const;
-  /// How long it has been since the store was heard, or since this roll began.
-  Duration silence_of(StoreId store) const;
+  /// Whether the store has been silent for so long that the run carries on without it.
+  bool has_given_up_on(StoreId store) const;
 
   /// How many processes have been heard within the last few beats.
   u32 heard_lately() const;

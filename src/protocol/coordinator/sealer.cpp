@@ -78,6 +78,9 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   const Tick wanted = std::min(limit, publisher_.tick() + 1 + lead());
   const auto unheard = [&](const Member& member) { return context_.roll.beat_of(member) == nullptr; };
   if (horizon >= wanted || std::ranges::any_of(*schedule.newest().roster, unheard)) return horizon;
+  // If ticks beyond the horizon have been published, any worker's answer to a new leader shows it.
+  const auto follows = [&](const Member& member) { return context_.roll.beat_of(member)->term == context_.log.term(); };
+  if (std::ranges::none_of(*schedule.newest().roster, follows)) return horizon;
   if (schedule.awaits_commit()) {
     if (!cutover_prepared()) return horizon;
     context_.effects.debug("cutover_committing", fmt::format("epoch {}", raw(schedule.newest().epoch)));

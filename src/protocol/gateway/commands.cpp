@@ -46,9 +46,9 @@ void Commands::send_again(Instant when) {
   for (auto& [number, pending] : pending_) pending.next_send = std::min(pending.next_send, when);
 }
 
-std::optional<Result> Commands::result_of(const Pending& pending, Instant now, const Schedule& schedule) {
+std::optional<Result> Commands::result_of(const Pending& pending, Instant now, std::span<const Input> inputs) {
   const auto* input = std::get_if<Command::AddInput>(&pending.action);
-  if (pending.done && (!input || std::ranges::count(schedule.inputs(), input->key, &Input::key) > 0)) {
+  if (pending.done && (!input || std::ranges::count(inputs, input->key, &Input::key) > 0)) {
     return *pending.done;
   }
   if (now < pending.deadline) return std::nullopt;
@@ -57,12 +57,12 @@ std::optional<Result> Commands::result_of(const Pending& pending, Instant now, c
                  fmt::format("{}; the outcome is unknown, and {}", pending.obstacle, advice)};
 }
 
-Instant Commands::advance(Instant now, const Address& leader, const Schedule& schedule, Effects& effects,
+Instant Commands::advance(Instant now, const Address& leader, std::span<const Input> inputs, Effects& effects,
                           Answers& answers) {
   Instant next = kNever;
   for (auto at = pending_.begin(); at != pending_.end();) {
     auto& [number, pending] = *at;
-    if (auto result = result_of(pending, now, schedule)) {
+    if (auto result = result_of(pending, now, inputs)) {
       if (pending.request) answers.push_back({{*pending.request}, *std::move(result)});
       at = pending_.erase(at);
       continue;

@@ -22,7 +22,8 @@ class Commands {
   void send_again(Instant when);
 
   /// An input is acknowledged only once it is in `schedule`, so that this gateway's input log has it.
-  Instant advance(Instant now, const Address& leader, const Schedule& schedule, Effects& effects, Answers& answers);
+  Instant advance(Instant now, const Address& leader, std::span<const Input> inputs, Effects& effects,
+                  Answers& answers);
 
  private:
   struct Pending {
@@ -34,7 +35,7 @@ class Commands {
     std::string obstacle = "no leader has answered";
   };
 
-  static std::optional<Result> result_of(const Pending& pending, Instant now, const Schedule& schedule);
+  static std::optional<Result> result_of(const Pending& pending, Instant now, std::span<const Input> inputs);
 
   std::map<u64, Pending> pending_;
   u64 next_number_;

@@ -142,7 +142,8 @@ Instant Gateway::advance(Instant now) {
   if (out_of_touch_ || !alarm_.empty()) queries_.refuse_all(trouble(), answers_);
   // Before the first whole feed the status is not the leader's, and its last tick of 0 would be taken at its word.
   const Instant queries = leader_ ? queries_.advance(now, {state_, status_, ticks_}, effects_, answers_) : kNever;
-  return std::min({next_beat_, queries, commands_.advance(now, leader_address_, state_.schedule(), effects_, answers_),
+  return std::min({next_beat_, queries,
+                   commands_.advance(now, leader_address_, state_.witnessed_inputs(), effects_, answers_),
                    archives_.advance(now, state_.books(), effects_, answers_)});
 }
 
@@ -178,6 +179,9 @@ void Gateway::ask_table(Instant now, RequestId request, std::optional<Epoch> epo
   }
   const Epoch wanted = epoch.value_or(current_epoch());
   if (auto table = epochs_.find(wanted)) return answers_.push_back({{request}, *std::move(table)});
+  const std::vector<ArchiveRef>& archives = state_.books().archives;
+  if (archives.empty() || wanted > archives.back().last_epoch)
+    return answers_.push_back({{request}, Refusal{Refusal::Kind::not_found, "a rollback skipped that epoch"}});
   archives_.ask(now, request, wanted, answers_);
 }
 
@@ -218,7 +222,7 @@ Overview Gateway::overview() const {
                     .generation = schedule.generation(),
                     .epoch = current_epoch(),
                     .tick = std::max(ticks_.highest(), announced_),
-                    .saved_tick = state_.saved_tick(),
+                    .saved_tick = state_.books().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
                     .cells = (highest ? highest->tally : state_.books().last_tally).cells,
                     .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
@@ -236,7 +240,8 @@ Overview Gateway::overview() const {
 std::variant<Refusal, std::vector<Input>> Gateway::inputs() const {
   if (!trouble().empty()) return Refusal{Refusal::Kind::unavailable, trouble()};
   if (!leader_) return Refusal{Refusal::Kind::unavailable, status_.reason};
-  return state_.schedule().inputs();
+  const std::span<const Input> inputs = state_.witnessed_inputs();
+  return std::vector(inputs.begin(), inputs.end());
 }
 
 std::vector<MoveStory> Gateway::moves(std::size_t most) const {

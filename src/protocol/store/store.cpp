@@ -8,7 +8,7 @@
 namespace tickgrid {
 namespace {
 
-/// If etcd loses entries that no store has witnessed yet, and every process dies, nobody can tell.
+/// The leader asks urgently for the entries that it waits for. The rest are synced this often.
 constexpr Duration kWitnessEvery = 200ms;
 
 class Store final : public Machine {

@@ -1,6 +1,8 @@
 // The worker: it follows the leader's schedule, and serves one stint in each generation that has it in its roster.
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "protocol/worker/stint.hpp"
 
 namespace tickgrid {
@@ -136,7 +138,8 @@ class Worker final : public Machine {
     }
     for (const ScheduleUpdate& update : bulletin.updates) {
       if (update.position.index <= context_.position.index) continue;
-      if (update.position.index != successor(context_.position.index)) {
+      if (update.position.index != successor(context_.position.index) ||
+          update.previous_hash != context_.position.hash) {
         effects_.debug("bulletin_missed", fmt::format("entry {}", raw(context_.position.index) + 1));
         news_ = missed_bulletin_ = true;
         break;
@@ -166,8 +169,11 @@ class Worker final : public Machine {
 
   void take_up_schedule(Instant now) {
     const Schedule& schedule = context_.schedule;
-    for (; inputs_added_ < schedule.inputs().size(); ++inputs_added_) {
-      add_input(*context_.kernel, schedule.inputs()[inputs_added_].json, schedule.inputs()[inputs_added_].tick);
+    // The kernel cannot forget an input, and etcd might until the horizon has passed it.
+    for (const Input& input : schedule.inputs() | std::views::drop(inputs_added_)) {
+      if (input.tick >= schedule.horizon()) break;
+      add_input(*context_.kernel, input.json, input.tick);
+      ++inputs_added_;
     }
     if (stint_) return stint_->schedule_changed();
 

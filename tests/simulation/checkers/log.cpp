@@ -62,7 +62,6 @@ void LogChecker::check_frame(const Frame& frame, const Address& to) const {
 void LogChecker::check_record(const TickRecord& record) const {
   check_sealed(record.generation, record.tick);
   check_epoch(record.epoch, record.tick);
-  check_called_saved(record.saved_tick);
 }
 
 void LogChecker::check_epoch(Epoch epoch, Tick tick) const {

@@ -23,6 +23,9 @@ void Referee::see_note(const Process& process, const Note& note) {
 
 void Referee::see_record(const TickRecord& record) {
   truth_.claim_tally(record.tick, record.tally);
+  see_called_saved(record.saved_tick);
+  const Generation first = generation_by_epoch_.try_emplace(record.epoch, record.generation).first->second;
+  demand(first == record.generation, "ownership", "ticks of two generations name epoch {}", raw(record.epoch));
   if (log()) log_.check_record(record);
 }
 
@@ -34,10 +37,21 @@ void Referee::see_acknowledged(const Input& input) {
   copies_.check_witnessed(entry, std::min(stores, state().books().stores.size()));
 }
 
-void Referee::conclude() const { truth_.check(forgot_ && alarmed_ ? *forgot_ : state().schedule().inputs()); }
+void Referee::see_called_saved(Tick tick) {
+  if (log()) log_.check_called_saved(tick);
+  called_saved_ = std::max(called_saved_, tick);
+}
 
-void Referee::turn_back(LogChecker older) {
-  forgot_ = state().schedule().inputs();
+void Referee::conclude() const {
+  demand(!must_halt_ || alarmed_, "amnesia", "etcd lost a witnessed entry, and the run never said so");
+  // A run that has halted was right by the log that it lost. One that has gone on must be right by the log that it has.
+  const std::vector<Input>& inputs = state().schedule().inputs();
+  truth_.check(alarmed_ && forgot_->size() > inputs.size() ? *forgot_ : inputs);
+}
+
+void Referee::turn_back(LogChecker older, bool witnessed) {
+  must_halt_ = witnessed;
+  forgot_.emplace(state().witnessed_inputs().begin(), state().witnessed_inputs().end());
   log_ = std::move(older);
   copies_.log_is_true = false;
 }
@@ -64,7 +78,7 @@ void Referee::see_entry(const Entry& entry) {
                           },
                           [&](const ArchiveRef& archive) { copies_.check_counts(archive.chunk); },
                           [&](Previous fate) {
-                            demand(fate == Previous::released || checkpoint_destroyed || forgot_, "saved",
+                            demand(fate == Previous::released || checkpoint_destroyed, "saved",
                                    "a saved tick is given up though each of its chunks has a copy");
                           },
                           [&](const Alarm& alarm) { see_alarm(alarm.reason); }, [](const auto&) {}},
@@ -74,6 +88,10 @@ void Referee::see_entry(const Entry& entry) {
     if (const auto* input = std::get_if<Input>(&change))
       logged_[input->key] = {entry.index, state().books().stores.size()};
   }
+  const bool restarts = std::ranges::any_of(
+      entry.schedule, [](const ScheduleChange& change) { return std::holds_alternative<Restart>(change); });
+  demand(!restarts || state().saved_tick() >= called_saved_ || checkpoint_destroyed, "saved",
+         "the run resumes from tick {}, though tick {} was called saved", state().saved_tick(), called_saved_);
   // A new generation that starts where the old one rests undoes nothing.
   const Schedule& schedule = state().schedule();
   const bool rolls_back = std::exchange(horizon_, schedule.horizon()) > schedule.horizon();
@@ -88,7 +106,7 @@ void Referee::see_published(const Published& published) {
   highest = std::max(highest, tick);
   for (const auto& [generation, earlier] : highest_by_generation_) {
     const bool repeats = generation < published.record.generation && tick <= earlier;
-    demand(!repeats || published.record.replay || forgot_, "replay", "tick {} is published again, unmarked", tick);
+    demand(!repeats || published.record.replay, "replay", "tick {} is published again, unmarked", tick);
   }
   if (tick <= highest_published_) return;
   const Duration gap = world_.timeline.now() - std::exchange(published_at_, world_.timeline.now());

@@ -15,6 +15,7 @@ class Referee {
   void see_note(const Process& process, const Note& note);
   void see_record(const TickRecord& record);
   void see_acknowledged(const Input& input);
+  void see_called_saved(Tick tick);
   /// The end of the run: compares all that was claimed with the reference.
   void conclude() const;
 
@@ -24,8 +25,9 @@ class Referee {
   const RunState& state() const { return log_.state(); }
   /// For etcd to go back to.
   LogChecker remember() const { return log_; }
-  /// From here on the log is no measure of anything, and an alarm has cause.
-  void turn_back(LogChecker older);
+  /// From here on the log is no measure of anything, and an alarm has cause. If a majority of the stores has
+  /// `witnessed` what is lost, one is owed. Otherwise the run may instead go on, and keep every promise to its clients.
+  void turn_back(LogChecker older, bool witnessed);
 
   TruthChecker& truth() { return truth_; }
   CopiesChecker& copies() { return copies_; }
@@ -47,12 +49,15 @@ class Referee {
   LogChecker log_;
   TruthChecker truth_;
   CopiesChecker copies_;
-  /// The inputs that etcd held when it went back.
+  /// The witnessed inputs that etcd held when it went back.
   std::optional<std::vector<Input>> forgot_;
+  bool must_halt_ = false;
   bool alarmed_ = false;
   Tick horizon_ = kNoTick;
   Tick highest_published_ = kNoTick;
   std::map<Generation, Tick> highest_by_generation_;
+  std::map<Epoch, Generation> generation_by_epoch_;
+  Tick called_saved_ = kNoTick;
   Duration published_at_{};
   /// By key: the entry that logged each input, and how many stores the log had then.
   std::map<std::string, std::pair<LogIndex, std::size_t>> logged_;

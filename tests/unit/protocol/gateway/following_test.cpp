@@ -121,7 +121,7 @@ TEST_F(GatewayFollows, ASlowTickIsBlamedOnWhoeverWasAwaitedButAPauseOnNobody) {
   EXPECT_EQ(gateway.timings().slow_count(), 1U);
 }
 
-TEST_F(GatewayFollows, AnInputIsRepeatedUnderOneKeyAndAcknowledgedOnceItIsInTheLog) {
+TEST_F(GatewayFollows, AnInputIsRepeatedUnderOneKeyAndShownOnceItIsWitnessed) {
   ask(Command::AddInput{"", "{}"});
   wait(1s);
   const std::vector<Command> commands = take_sent<Command>();
@@ -132,6 +132,10 @@ TEST_F(GatewayFollows, AnInputIsRepeatedUnderOneKeyAndAcknowledgedOnceItIsInTheL
   hear(CommandReply{.request = commands[0].request, .tick = 6});
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
   commit({}, {Input{6, key, "{}"}});
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  EXPECT_THAT(std::get<std::vector<Input>>(gateway.inputs()), IsEmpty());
+  commit({Witnessed{.inputs = 1}}, {});
+  EXPECT_EQ(std::get<std::vector<Input>>(gateway.inputs()).size(), 1U);
   EXPECT_EQ(take_answer<Done>().tick, 6);
 }
 

@@ -1,0 +1,103 @@
+#include "protocol/coordinator/notary.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// The ceiling is raised when it is this close, so the stores have this long to sync it before a tick waits for them.
+/// It is moved to half as far again, and brought down if it is twice as far: a crash costs that much replay.
+constexpr Duration kLeastHeadroom = 2s;
+constexpr Tick kLeastHeadroomTicks = 4;
+/// While no majority answers, the newest claim stands for all beyond these.
+constexpr std::size_t kMostClaims = 64;
+
+std::size_t count_stores(const LeaderContext& context, auto&& counts) {
+  return std::ranges::count_if(context.books().stores, counts);
+}
+
+std::size_t count_witnesses(const LeaderContext& context, LogIndex index) {
+  const auto& heard = context.roll.stores();
+  return count_stores(context, [&](const StoreLocation& store) {
+    return heard.contains(store.id) && heard.at(store.id).beat.witnessed.index >= index;
+  });
+}
+
+}  // namespace
+
+bool Notary::trusts_log() {
+  if (trusted_) return true;
+  const std::size_t all = context_.books().stores.size();
+  const std::size_t heard = count_witnesses(context_, LogIndex{});
+  const std::size_t gone =
+      count_stores(context_, [&](const StoreLocation& store) { return context_.roll.has_given_up_on(store.id); });
+  // A store with an empty disk has witnessed nothing, and counts only if there is nobody left to wait for. So does a
+  // half, which still shares a store with every majority, if it is large enough to carry on.
+  const bool enough = all == 0 || 2 * heard > all || (2 * heard == all && heard >= kCopies);
+  trusted_ = is_witnessed(LogIndex{1}) || (enough && heard + gone == all);
+  if (trusted_ && !claims_.empty()) call_witnesses();
+  return trusted_;
+}
+
+bool Notary::has_witnesses() const {
+  const auto usable = [&](const StoreLocation& store) { return context_.roll.is_usable(store); };
+  return trusted_ && 2 * count_stores(context_, usable) > context_.books().stores.size();
+}
+
+bool Notary::is_witnessed(LogIndex index) const {
+  return 2 * count_witnesses(context_, index) > context_.books().stores.size();
+}
+
+void Notary::hear(const StoreBeat& beat) {
+  const LogPosition end = context_.state().position();
+  if (trusts_log() && beat.witnessed != end) context_.effects.send(beat.location.address, Lane::control, Witness{end});
+}
+
+void Notary::committed(const Entry& entry) {
+  note_claims();
+  const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
+  if (is_news || find_change<Intent>(entry.books) != nullptr) call_witnesses();
+}
+
+void Notary::note_claims() {
+  const Books& books = context_.books();
+  const Witnessed facts = context_.state().facts();
+  for (Claim& claim : claims_) claim.facts = claim.facts.within(facts);
+  while (!claims_.empty() && claims_.front().facts.within(books.witnessed) == claims_.front().facts)
+    claims_.pop_front();
+  if (facts == (claims_.empty() ? books.witnessed : claims_.back().facts)) return;
+  if (claims_.size() == kMostClaims) claims_.pop_back();
+  claims_.push_back({context_.state().position().index, facts});
+}
+
+void Notary::call_witnesses() const {
+  for (const auto& [id, heard] : context_.roll.stores()) {
+    context_.effects.send(heard.beat.location.address, Lane::control, Witness{context_.state().position(), true});
+  }
+}
+
+Witnessed Notary::witnessed() const {
+  const auto open = std::ranges::find_if(claims_, [&](const Claim& claim) { return !is_witnessed(claim.entry); });
+  return open == claims_.begin() ? context_.books().witnessed : std::prev(open)->facts;
+}
+
+void Notary::propose(Entry& entry) const {
+  if (const Witnessed facts = witnessed(); facts != context_.books().witnessed) entry.books.emplace_back(facts);
+}
+
+Tick Notary::highest_horizon(const Entry& entry) const {
+  const Witnessed facts = witnessed();
+  const std::vector<Input>& inputs = context_.schedule().inputs();
+  const Input* first = facts.inputs < inputs.size() ? &inputs[facts.inputs] : find_change<Input>(entry.schedule);
+  return first != nullptr ? std::min(facts.ceiling, first->tick) : facts.ceiling;
+}
+
+void Notary::move_ceiling(Tick horizon, Tick limit, Duration tick, Entry& entry) const {
+  const Tick headroom = std::max<Tick>(kLeastHeadroom / (tick + 1ns), kLeastHeadroomTicks);
+  const auto beyond_horizon = [&](Tick ticks) {
+    return std::max({horizon, context_.must_reach() + 1, std::min(horizon + ticks, limit)});
+  };
+  const Tick ceiling = context_.books().ceiling;
+  if (ceiling < beyond_horizon(headroom) || ceiling > beyond_horizon(2 * headroom))
+    entry.books.emplace_back(Ceiling{beyond_horizon(headroom * 3 / 2)});
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+
+namespace tickgrid {
+
+/// Has the stores witness the log. If etcd loses an entry that a majority of them has synced, the next leader notices
+/// and halts. The loss of any later one may go unseen, so the run relies only on what the books list as Witnessed.
+class Notary {
+ public:
+  explicit Notary(const LeaderContext& context) : context_(context) { note_claims(); }
+
+  /// Whether so many stores have been heard that one would have contradicted a log that has gone back. Until then a new
+  /// leader writes nothing, and asks no store to witness its log.
+  bool trusts_log();
+  /// Whether the log is trusted, and enough stores are up to witness more of it.
+  bool has_witnesses() const;
+  /// Whether a majority of the stores has synced a position at or after this entry.
+  bool is_witnessed(LogIndex index) const;
+
+  void hear(const StoreBeat& beat);
+  void committed(const Entry& entry);
+  /// Adds to the entry what has been witnessed since the last.
+  void propose(Entry& entry) const;
+  /// Keeps the ceiling a few seconds beyond the new horizon, and no further than `limit`.
+  void move_ceiling(Tick horizon, Tick limit, Duration tick, Entry& entry) const;
+
+  /// The furthest horizon that relies on nothing unwitnessed, such as the inputs in this entry.
+  Tick highest_horizon(const Entry& entry) const;
+
+ private:
+  /// What will have been witnessed once this entry is.
+  struct Claim {
+    LogIndex entry{};
+    Witnessed facts;
+  };
+
+  void note_claims();
+  void call_witnesses() const;
+  Witnessed witnessed() const;
+
+  const LeaderContext& context_;
+  bool trusted_ = false;
+  std::deque<Claim> claims_;
+};
+
+}  // namespace tickgrid
