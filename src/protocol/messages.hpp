@@ -262,6 +262,7 @@ struct ChunkMissing {
 struct GatewayBeat {
   Incarnation incarnation{};
   LogPosition position;
+  Term term{};
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };

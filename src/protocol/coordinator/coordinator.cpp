@@ -70,7 +70,7 @@ class Coordinator final : public Machine {
   void settle(Instant now, const TransactionResult& result) {
     if (auto* leader = std::get_if<Leader>(&role_)) {
       if (leader->handle(now, result)) return;
-      effects_.warn("deposed", "the head in etcd is no longer this leader's");
+      effects_.warn("deposed", "a later term has begun");
       role_.emplace<Standby>(options_, scenario_.fingerprint, roll_, effects_);
     } else if (std::optional<StoredLog> log = std::get<Standby>(role_).handle(now, result)) {
       effects_.info("leading",

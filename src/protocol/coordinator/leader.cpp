@@ -121,7 +121,8 @@ bool Leader::handle(Instant now, const TransactionResult& result) {
   const StoredLog::Progress progress = context_.log.handle(now, result);
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
   if (progress != StoredLog::Progress::none) next_review_ = now;
-  return progress != StoredLog::Progress::deposed;
+  // If somebody follows a higher term and this one can still write, etcd has forgotten that term. A claim outbids it.
+  return progress != StoredLog::Progress::deposed && context_.roll.highest_term() <= context_.log.term();
 }
 
 Instant Leader::advance(Instant now) {

@@ -81,6 +81,13 @@ bool Roll::has_given_up_on(StoreId store) const {
   return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_) >= kGiveUpOnStoreAfter;
 }
 
+Term Roll::highest_term() const {
+  Term highest{};
+  for (const auto& [id, heard] : workers_) highest = std::max(highest, heard.beat.term);
+  for (const auto& [address, heard] : gateways_) highest = std::max(highest, heard.beat.term);
+  return highest;
+}
+
 u32 Roll::heard_lately() const {
   const auto lately = [&](const auto& entry) { return now_ - entry.second.at < kLately; };
   return std::ranges::count_if(workers_, lately) + std::ranges::count_if(stores_, lately) +

@@ -50,6 +50,8 @@ class Roll {
   /// Whether the store has been silent for so long that the run carries on without it.
   bool has_given_up_on(StoreId store) const;
 
+  /// The highest term that a living worker or gateway follows. It ignores a leader of any lower one.
+  Term highest_term() const;
   /// How many processes have been heard within the last few beats.
   u32 heard_lately() const;
 

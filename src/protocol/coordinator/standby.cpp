@@ -49,7 +49,7 @@ void Standby::consider(Instant now, const std::optional<std::string>& seen) {
   if (!silent && !deaf && head.leader != options_.id) return;
 
   effects_.info("claiming", fmt::format("term {} {}", raw(head.term), deaf ? "hears too few" : "is over"));
-  claiming_ = Head{.term = successor(head.term),
+  claiming_ = Head{.term = successor(std::max(head.term, roll_.highest_term())),
                    .leader = options_.id,
                    .incarnation = options_.incarnation,
                    .heard = roll_.heard_lately(),

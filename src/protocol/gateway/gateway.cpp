@@ -124,7 +124,7 @@ void Gateway::raise_alarm(Instant now, std::string reason) {
 
 void Gateway::beat(Instant now) {
   for (const Address& coordinator : options_.coordinators) {
-    effects_.send(coordinator, Lane::control, GatewayBeat{options_.incarnation, state_.position()});
+    effects_.send(coordinator, Lane::control, GatewayBeat{options_.incarnation, state_.position(), term_});
   }
   last_beat_ = now;
   next_beat_ = now + kBeatEvery;
