@@ -33,8 +33,7 @@ CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
 }
 
 const std::map<std::string, CutoverMode>& cutover_modes() {
-  static const std::map<std::string, CutoverMode> modes{
-      {"pause", CutoverMode::pause}, {"slices", CutoverMode::slices}, {"shadow", CutoverMode::shadow}};
+  static const std::map<std::string, CutoverMode> modes{{"pause", CutoverMode::pause}, {"slices", CutoverMode::slices}};
   return modes;
 }
 

@@ -77,17 +77,6 @@ Snapshot Shard::snapshot(Range range, u64 bytes) {
   return snapshot;
 }
 
-Bytes Shard::mail_within(Range range) {
-  Buffer out;
-  for (const Parcel& parcel : inbox_.within(range))
-    format_.append(parcel, tiles_within(parcel.block, {&range, 1}), out);
-  return out.share();
-}
-
-void Shard::adopt(const Tiles& tiles) {
-  tiles.for_each(kAllKeys, [&](const TileRecord& tile) { tiles_.adopt(tiles.bytes_of(tile)); });
-}
-
 void Shard::begin(TickPlan plan) {
   plan_ = std::move(plan);
   step_.tick = plan_.tick;
@@ -231,7 +220,6 @@ void Shard::ship(TileKey block, Carrier& carrier) {
     const Carrier::Route route = carrier.route(part.end);
     part = {part.end, std::min(route.end, block + kBlockTiles)};
     if (contains(plan_.owned_next, part.from)) continue;
-    drop_shadowed(part, route.destination);
     std::vector<TileKey> leaving;
     tiles_.for_each(part, [&](const TileRecord& tile) { leaving.push_back(tile.key); });
     if (leaving.empty()) continue;
@@ -241,17 +229,6 @@ void Shard::ship(TileKey block, Carrier& carrier) {
     for (const TileKey key : leaving) tiles_.drop(key);
     carrier.carry({route.destination, parcel.share(), 0, tile_bytes});
   }
-}
-
-void Shard::drop_shadowed(Range range, u32 destination) {
-  std::vector<TileKey> dropped;
-  tiles_.for_each(range, [&](const TileRecord& tile) {
-    if (!contains(plan_.shadowed, tile.key)) return;
-    dropped.push_back(tile.key);
-    outcome_.tally += share_of(tile);
-    outcome_.shadowed_digests[destination] += tile.digest;
-  });
-  for (const TileKey key : dropped) tiles_.drop(key);
 }
 
 TickOutcome Shard::finish(Carrier& carrier) {

@@ -23,16 +23,12 @@ struct TickPlan {
   Ranges owned_next;
   /// No tile is made once the tiles take this much.
   u64 most_tile_bytes = UINT64_MAX;
-  /// Of those that it loses, the ones whose next owners have the tiles already. These are dropped instead.
-  Ranges shadowed;
 };
 
 struct TickOutcome {
   Tally tally;
   /// If not empty, the tick did not fit, and the shard is spoilt. These are all the tiles that the tick would make.
   std::vector<TileKey> overflow;
-  /// Of the shadowed tiles, by the carrier's destination.
-  std::map<u32, u64> shadowed_digests;
 };
 
 /// The state of a range between two ticks, as parcels.
@@ -57,9 +53,6 @@ class Shard {
   void load(const Bytes& snapshot, std::span<const Range> ranges);
   /// The start of the range: about `bytes` of it, or all if that is less.
   Snapshot snapshot(Range range, u64 bytes);
-  /// A snapshot without its tiles.
-  Bytes mail_within(Range range);
-  void adopt(const Tiles& tiles);
 
   const Tiles& tiles() const { return tiles_; }
   PageCache& pages() { return pages_; }
@@ -96,7 +89,6 @@ class Shard {
   bool find_room(TileKey key);
   void charge(TileRecord& tile, Instant stepped);
   void ship(TileKey block, Carrier& carrier);
-  void drop_shadowed(Range range, u32 destination);
   TickOutcome finish(Carrier& carrier);
 
   Kernel& kernel_;

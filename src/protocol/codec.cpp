@@ -167,7 +167,6 @@ Bytes* body_of(Message& message) {
   }
   if (auto* frame = std::get_if<Frame>(&message)) return &frame->parcels;
   if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
-  if (auto* part = std::get_if<ShadowPart>(&message)) return &part->bytes;
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;
   return nullptr;

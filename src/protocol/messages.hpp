@@ -28,27 +28,6 @@ struct Frame {
   bool last = false;
   bool ships_tiles = false;
   Bytes parcels;
-  /// In a marker: of the tiles that the sender has dropped because the receiver has replicas of them.
-  u64 shadowed_digest = 0;
-};
-
-/// Part of a shadow's stream, which is a run of batches of parcels: a snapshot's, and then one for each tick's mail.
-struct ShadowPart {
-  /// With `latest_tick`, the source has nothing more to send until it has stepped again.
-  enum class Ends : u8 { nothing, batch, tick, latest_tick };
-
-  Generation generation{};
-  ShadowId shadow;
-  u64 sequence = 0;
-  Ends ends = Ends::nothing;
-  Bytes bytes;
-};
-
-/// The target has the stream's first `parts`.
-struct ShadowAck {
-  Generation generation{};
-  ShadowId shadow;
-  u64 parts = 0;
 };
 
 /// A frame that ships tiles has arrived. It serves only to time the link.
@@ -147,14 +126,6 @@ struct Bulletin {
   bool pass_down = false;
 };
 
-struct ShadowNews {
-  /// The later overrides the earlier.
-  enum class State : u8 { caught_up, no_room };
-
-  ShadowId shadow;
-  State state = State::caught_up;
-};
-
 /// To every coordinator, four times a second, and to the leader at once when there is news.
 struct WorkerBeat {
   Member member;
@@ -178,7 +149,6 @@ struct WorkerBeat {
   bool chunk_lost = false;
   /// If not empty, it has no room to step the tick after `whole_tick`, which would create these tiles.
   std::vector<Piece> overflow;
-  std::vector<ShadowNews> shadows;
 };
 
 struct LoadOrder {
@@ -387,6 +357,6 @@ struct QueryPart {
 using Message =
     std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave, StoreBeat,
                  Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat, Feed, Published, Command,
-                 CommandReply, Query, QueryPart, Plea, Detour, PageRequest, PageReply, ShadowPart, ShadowAck>;
+                 CommandReply, Query, QueryPart, Plea, Detour, PageRequest, PageReply>;
 
 }  // namespace tickgrid

@@ -30,7 +30,7 @@ inline constexpr u64 kLeastWorkerMemory = 48 * MiB;
 
 std::unique_ptr<Machine> make_worker(const Scenario& scenario, WorkerOptions options);
 
-enum class CutoverMode : u8 { pause, slices, shadow };
+enum class CutoverMode : u8 { pause, slices };
 
 struct CoordinatorOptions {
   CoordinatorId id{};

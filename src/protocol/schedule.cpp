@@ -41,16 +41,14 @@ Schedule::Schedule(ScheduleImage image)
       cutovers_(image.cutovers.begin(), image.cutovers.end()),
       inputs_(std::move(image.inputs)),
       checkpoint_(std::move(image.checkpoint)),
-      seal_(image.seal),
-      shadows_(std::move(image.shadows)) {
+      seal_(image.seal) {
   if (generation_ == Generation{}) return;
   layouts_.push_back(layout_of(std::move(image.oldest)));
   for (const Cutover& cutover : cutovers_) layouts_.push_back(newest().after(cutover));
 }
 
 ScheduleImage Schedule::image() const {
-  ScheduleImage image{
-      generation_first_tick_, {}, {cutovers_.begin(), cutovers_.end()}, inputs_, checkpoint_, seal_, shadows_};
+  ScheduleImage image{generation_first_tick_, {}, {cutovers_.begin(), cutovers_.end()}, inputs_, checkpoint_, seal_};
   if (!layouts_.empty()) {
     const Layout& oldest = layouts_.front();
     image.oldest = {generation_, oldest.epoch, oldest.first_tick, oldest.table, *oldest.roster};
@@ -65,7 +63,6 @@ void Schedule::apply(const ScheduleChange& change) {
     generation_first_tick_ = next.first_tick;
     layouts_ = {layout_of(next)};
     cutovers_.clear();
-    shadows_.clear();
     checkpoint_.reset();
     seal_ = {.horizon = next.first_tick, .recorded = next.first_tick - 1};
   };
@@ -73,11 +70,6 @@ void Schedule::apply(const ScheduleChange& change) {
     ensure(!layouts_.empty() && cutover.first_tick > horizon(), "an epoch starts in a sealed tick");
     layouts_.push_back(newest().after(cutover));
     cutovers_.push_back(cutover);
-    for (const ShadowId id : cutover.flips) unflipped(id)->flips_after = cutover.first_tick - 1;
-  };
-  const auto announce = [&](const Shadow& shadow) {
-    ensure(shadow.tick + Shadow::kNotice > horizon(), "a shadow starts in a tick that may be over");
-    shadows_.push_back(shadow);
   };
   const auto add_input = [&](const Input& input) {
     ensure(input.tick > horizon(), "an input is bound to a sealed tick");
@@ -86,28 +78,13 @@ void Schedule::apply(const ScheduleChange& change) {
   const auto seal = [&](const Seal& next) {
     ensure(next.horizon >= horizon() && next.recorded >= recorded(), "the horizon goes back");
     seal_ = next;
-    std::erase_if(shadows_,
-                  [&](const Shadow& shadow) { return shadow.flips_after && *shadow.flips_after < recorded(); });
     while (layouts_.size() > 1 && layouts_[1].first_tick <= recorded()) {
       layouts_.pop_front();
       cutovers_.pop_front();
     }
   };
-  std::visit(Overloaded{restart, cut_over, add_input, seal, announce,
-                        [&](const ShadowAbort& abort) { shadows_.erase(unflipped(abort.shadow)); },
-                        [&](const CheckpointOrder& order) { checkpoint_ = order; }},
+  std::visit(Overloaded{restart, cut_over, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; }},
              change);
-}
-
-const Shadow* Schedule::find(ShadowId id) const {
-  const auto found = std::ranges::find(shadows_, id, &Shadow::id);
-  return found != shadows_.end() ? &*found : nullptr;
-}
-
-std::vector<Shadow>::iterator Schedule::unflipped(ShadowId id) {
-  const auto found = std::ranges::find(shadows_, id, &Shadow::id);
-  ensure(found != shadows_.end() && !found->flips_after, "a shadow ends twice");
-  return found;
 }
 
 const Layout& Schedule::layout_at(Tick tick) const {

@@ -31,32 +31,6 @@ struct Restart {
   Roster roster;
 };
 
-/// Unique in its generation.
-struct ShadowId {
-  Tick tick = 0;
-  TileKey from = 0;
-
-  friend auto operator<=>(const ShadowId&, const ShadowId&) = default;
-};
-
-/// Announces a move. From its rest after `tick`, the source keeps a replica of the range going at the target, until a
-/// cutover flips the range to it or the shadow is aborted. No other move touches the range meanwhile.
-struct Shadow {
-  /// It is announced as `tick` + kNotice is sealed, when `tick` is the last that anybody may have stepped.
-  static constexpr Tick kNotice = 2;
-
-  Tick tick = 0;
-  Move move;
-  /// Set by that cutover: the last tick that the source steps.
-  std::optional<Tick> flips_after;
-
-  ShadowId id() const { return {tick, move.range.from}; }
-};
-
-struct ShadowAbort {
-  ShadowId shadow;
-};
-
 /// The next epoch, as a change to the one before. Its first tick is beyond the horizon.
 struct Cutover {
   Epoch epoch{};
@@ -66,8 +40,6 @@ struct Cutover {
   std::vector<WorkerId> leaving;
   /// The horizon stays at `first_tick` until every worker holds its new tiles and their messages.
   bool pauses = false;
-  /// The shadows whose moves are among `moves`. No tile of theirs is shipped.
-  std::vector<ShadowId> flips;
 };
 
 /// A live input. It keeps its tick for ever.
@@ -91,7 +63,7 @@ struct Seal {
   Tick recorded = kNoTick;
 };
 
-using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal, Shadow, ShadowAbort>;
+using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal>;
 
 /// One epoch in full.
 struct Layout {
@@ -112,7 +84,6 @@ struct ScheduleImage {
   std::vector<Input> inputs;
   std::optional<CheckpointOrder> checkpoint;
   Seal seal;
-  std::vector<Shadow> shadows;
 };
 
 class Schedule {
@@ -139,15 +110,7 @@ class Schedule {
   /// Whether the horizon is held at the first tick of a cutover that pauses.
   bool awaits_commit() const;
 
-  /// From their announcement until they are aborted, or their new owner's first tick is recorded.
-  const std::vector<Shadow>& shadows() const { return shadows_; }
-  const Shadow* find(ShadowId id) const;
-  /// False also for a shadow whose announcement is still to come.
-  bool has_ended(ShadowId id) const { return id.tick + Shadow::kNotice <= horizon() && find(id) == nullptr; }
-
  private:
-  std::vector<Shadow>::iterator unflipped(ShadowId id);
-
   Generation generation_{};
   Tick generation_first_tick_ = 0;
   std::deque<Layout> layouts_;
@@ -155,7 +118,6 @@ class Schedule {
   std::vector<Input> inputs_;
   std::optional<CheckpointOrder> checkpoint_;
   Seal seal_;
-  std::vector<Shadow> shadows_;
 };
 
 }  // namespace tickgrid

@@ -13,7 +13,7 @@ from harness.local import ROOT, TICKGRID, LocalCluster
 SCENARIOS = ROOT / "scenarios"
 TINY = SCENARIOS / "tiny.toml"
 VALLEYS_8M = SCENARIOS / "valleys-8m.toml"
-CUTOVERS = ["pause", "slices", "shadow"]
+CUTOVERS = ["pause", "slices"]
 # Only a hang takes this long, even on two busy cores.
 PATIENCE_S = 240
 

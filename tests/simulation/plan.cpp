@@ -81,7 +81,7 @@ void draw_run(Random& random, Plan& plan) {
   run.period = random.pick<Duration>({0ms, 50ms, 100ms, 100ms});
   run.ticks = random.one_in(20) ? random.between(1, 10) : random.between(30, 160);
   run.archive_every = random.pick({8u, 40u, 400u});
-  run.cutover = random.pick({CutoverMode::pause, CutoverMode::slices, CutoverMode::shadow});
+  run.cutover = random.pick({CutoverMode::pause, CutoverMode::slices, CutoverMode::slices});
   run.balance = !random.one_in(8);
   run.repartition_every = random.pick<Duration>({0ms, 100ms, 500ms, 3s});
   run.checkpoint_every = random.pick<Duration>({0ms, 100ms, 1s, 1s, 5s});
@@ -132,14 +132,13 @@ Plan wide_plan(u32 workers) {
 
 std::string describe(const Plan& plan) {
   constexpr std::array kWeathers{"calm", "gentle", "rough", "amnesia"};
-  constexpr std::array kCutovers{"pause", "slices", "shadow"};
   const CoordinatorOptions& run = plan.run;
   return fmt::format(
       "{} weather for {:.0f} ms; {} workers, {} stores, {} coordinators, {} gateways; {} ticks of {} at {} ms, "
       "cutover {}, balance {}, repartition every {} ms, checkpoint every {} ms, scarce memory {}",
       kWeathers[raw(plan.weather)], in_ms(plan.storm), plan.workers, plan.stores, plan.coordinators, plan.gateways,
-      run.ticks, plan.scenario.model, in_ms(run.period), kCutovers[raw(run.cutover)], run.balance,
-      in_ms(run.repartition_every), in_ms(run.checkpoint_every), plan.scarce_memory_bytes);
+      run.ticks, plan.scenario.model, in_ms(run.period), run.cutover == CutoverMode::pause ? "pause" : "slices",
+      run.balance, in_ms(run.repartition_every), in_ms(run.checkpoint_every), plan.scarce_memory_bytes);
 }
 
 std::optional<std::string> draw_input(Random& random, const Plan& plan) {

@@ -26,12 +26,10 @@ Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, Kernel&
       publisher_(publisher),
       kernel_(kernel),
       balancer_(kernel.schema().reach),
-      shadowing_(context),
       next_repartition_(now + context.options.repartition_every) {}
 
 void Sealer::restart() {
   balancer_ = Balancer(kernel_.schema().reach);
-  shadowing_.restart();
   surveys_.clear();
   surveyed_ = kNoTick;
   workers_needed_ = 0;
@@ -86,13 +84,12 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
     request_repartition();
   }
 
-  shadowing_.open_entry();
   Layout layout = schedule.newest();
   std::vector<Member> joining = joiners();
   while (horizon < wanted) {
     // The tick after the last is sealed only so that the last may run.
     if (horizon == context_.last_tick()) return horizon + 1;
-    std::optional<Cutover> cutover = plan(layout, horizon + 1, std::exchange(joining, {}), entry);
+    std::optional<Cutover> cutover = plan(layout, horizon + 1, std::exchange(joining, {}));
     if (workers_needed_ > 0) break;
     ++horizon;
     if (!cutover) continue;
@@ -131,20 +128,7 @@ std::vector<Seat> Sealer::seat(const Roster& roster) const {
   return seats;
 }
 
-std::vector<Move> Sealer::plan_shadows(const Situation& situation, Entry& entry) {
-  shadowing_.review(situation.tick, situation.seats, situation.ignitions, entry);
-  std::vector<Seat> seats(situation.seats.begin(), situation.seats.end());
-  if (!shadowing_.falls_back(situation.tick)) shadowing_.ration(seats);
-  const Table foreseen = shadowing_.foresee(situation.table);
-  return balancer_.plan({.tick = situation.tick,
-                         .table = foreseen,
-                         .seats = seats,
-                         .ignitions = situation.ignitions,
-                         .budget_ns = situation.budget_ns,
-                         .balance = situation.balance});
-}
-
-std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::vector<Member> joining, Entry& entry) {
+std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::vector<Member> joining) {
   Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = std::move(joining)};
   std::vector<Seat> seats = seat(cutover.joining.empty() ? *layout.roster : *layout.after(cutover).roster);
   const std::vector<Piece> ignitions = ignitions_in(kernel_, tick, capacity_of(seats));
@@ -165,10 +149,8 @@ std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::vector
   if (needed > 0) workers_needed_ = needed;
   if (workers_needed_ > 0) return std::nullopt;
 
-  const CutoverMode mode = context_.options.cutover;
-  cutover.moves = mode == CutoverMode::shadow ? plan_shadows(situation, entry) : balancer_.plan(situation);
-  if (mode == CutoverMode::shadow) shadowing_.divert(cutover, entry);
-  cutover.pauses = mode == CutoverMode::pause && !cutover.moves.empty();
+  cutover.moves = balancer_.plan(situation);
+  cutover.pauses = !situation.sliced && !cutover.moves.empty();
   std::optional<Table> next;
   for (const Seat& seat : seats) {
     if (!seat.leaving) continue;

@@ -3,7 +3,6 @@
 #include "protocol/coordinator/link_budgets.hpp"
 #include "protocol/coordinator/publisher.hpp"
 #include "protocol/coordinator/seating.hpp"
-#include "protocol/coordinator/shadowing.hpp"
 
 namespace tickgrid {
 
@@ -32,14 +31,12 @@ class Sealer {
   bool cutover_prepared() const;
   std::vector<Member> joiners() const;
   std::vector<Seat> seat(const Roster& roster) const;
-  std::vector<Move> plan_shadows(const Situation& situation, Entry& entry);
-  std::optional<Cutover> plan(const Layout& layout, Tick tick, std::vector<Member> joining, Entry& entry);
+  std::optional<Cutover> plan(const Layout& layout, Tick tick, std::vector<Member> joining);
 
   const LeaderContext& context_;
   const Publisher& publisher_;
   Kernel& kernel_;
   Balancer balancer_;
-  Shadowing shadowing_;
   LinkBudgets budgets_;
   std::map<Tick, Survey> surveys_;
   Tick surveyed_ = kNoTick;

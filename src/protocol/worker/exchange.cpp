@@ -56,12 +56,6 @@ u32 Arrivals::first_missing_from(WorkerId sender) const {
   return sequence;
 }
 
-u64 Arrivals::shadowed_digest() {
-  u64 digest = 0;
-  for (const auto& [sender, from] : ticks_[awaited_tick_]) digest += from.frames.rbegin()->second.shadowed_digest;
-  return digest;
-}
-
 std::vector<Bytes> Arrivals::take(const Neighbours& neighbours) {
   std::vector<Bytes> parcels = std::exchange(own_, {});
   for (auto& [sender, from] : ticks_[awaited_tick_]) {
@@ -103,11 +97,8 @@ void Departures::carry(Sack sack) {
   send(to, {.ships_tiles = sack.tile_bytes > 0, .parcels = std::move(sack.parcels)});
 }
 
-Departures::Counts Departures::finish(const std::map<u32, u64>& shadowed_digests) {
-  for (const WorkerId receiver : neighbours_.receivers) {
-    const auto shadowed = shadowed_digests.find(raw(receiver));
-    send(receiver, {.last = true, .shadowed_digest = shadowed != shadowed_digests.end() ? shadowed->second : 0});
-  }
+Departures::Counts Departures::finish() {
+  for (const WorkerId receiver : neighbours_.receivers) send(receiver, {.last = true});
   finished_tick_ = tick_;
   finished_at_ = context_.options.stopwatch();
   note_deliveries();

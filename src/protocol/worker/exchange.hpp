@@ -32,8 +32,6 @@ class Arrivals {
 
   /// The senders whose frames for the awaited tick are not all here.
   std::vector<WorkerId> missing(const Neighbours& neighbours) const;
-  /// What the markers of the awaited tick say of shadowed tiles, once none is missing.
-  u64 shadowed_digest();
   /// The parcels of the awaited tick, once none is missing. Throws a Violation for a frame that was wrongly addressed.
   std::vector<Bytes> take(const Neighbours& neighbours);
   /// The first of the sender's frames for the awaited tick that is not here.
@@ -69,7 +67,7 @@ class Departures final : public Carrier {
   Route route(TileKey key) const override;
   void carry(Sack sack) override;
   /// Sends the end-of-tick markers.
-  Counts finish(const std::map<u32, u64>& shadowed_digests);
+  Counts finish();
 
   void resend_to(const Address& peer);
   void handle(const Plea& plea);

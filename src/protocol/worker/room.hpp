@@ -16,13 +16,8 @@ class Room {
     if (tile_bytes > 0) mail_share_ += (std::min(double(mail_bytes) / double(tile_bytes), 4.0) - mail_share_) / 8;
   }
 
-  /// The worker refuses to make a tile beyond this, while its shadows hold `shadow_bytes`.
-  u64 most_tile_bytes(u64 shadow_bytes = 0) const {
-    return u64(std::max(spendable_ - double(shadow_bytes), 0.0) / (2 + kMailCopies * mail_share_));
-  }
-  u64 free_bytes(u64 tile_bytes) const {
-    return u64(std::max(spendable_ - double(tile_bytes) * (2 + kMailCopies * mail_share_), 0.0));
-  }
+  /// The worker refuses to make a tile beyond this.
+  u64 most_tile_bytes() const { return u64(spendable_ / (2 + kMailCopies * mail_share_)); }
   /// What the balancer may plan on. The rest is for growth that it did not foresee.
   u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
   /// Enough for the next checkpoint, and for the tiles that come before it.
@@ -30,7 +25,9 @@ class Room {
     return std::min(2 * tile_bytes + tile_bytes / 3 + 4 * MiB, 2 * capacity_bytes());
   }
   /// For one answer to a query, whose buffer is held more than twice over as it grows.
-  u64 answer_bytes(u64 tile_bytes) const { return free_bytes(tile_bytes) / 3 + 2 * MiB; }
+  u64 answer_bytes(u64 tile_bytes) const {
+    return u64(std::max(spendable_ - double(tile_bytes) * (2 + kMailCopies * mail_share_), 0.0) / 3) + 2 * MiB;
+  }
 
  private:
   static constexpr double kMailCopies = 5;

@@ -41,7 +41,6 @@ Stint::Stint(const WorkerContext& context, Room& room, Effects& effects, const L
       departures_(context, neighbours_, arrivals_, effects),
       reporter_(context, effects),
       saver_(context, effects),
-      shadows_(context, room, shard_, effects),
       desk_(context, effects, tick_),
       finished_at_(now) {
   if (first.first_tick > context.schedule.generation_first_tick()) {
@@ -69,15 +68,10 @@ void Stint::handle(Instant now, const Address& from, Message message) {
                  [&](Report& report) { reporter_.add(std::move(report)); },
                  [&](Query& query) { desk_.add(from, query); },
                  [&](ChunkAck& ack) { saver_.handle(now, ack); },
-                 [&](ShadowPart& part) { shadows_.handle(from, part); },
-                 [&](ShadowAck& ack) { shadows_.handle(now, ack); },
                  [&](LoadOrder& order) { receive(order); },
                  [&](ChunkPart& part) { to_fetcher(part); },
                  [&](ChunkMissing& missing) { to_fetcher(missing); },
-                 [&](PageReply& reply) {
-                   page_fetcher_.handle(reply);
-                   shadows_.handle(reply);
-                 },
+                 [&](PageReply& reply) { page_fetcher_.handle(reply); },
                  [](auto&) {},
              },
              message);
@@ -106,7 +100,6 @@ Fetcher* Stint::fetcher() const {
 void Stint::handle(Instant now, const LinkBroken& broken) {
   if (fetcher() != nullptr) fetcher()->handle(now, broken);
   saver_.handle(now, broken);
-  shadows_.handle(now, broken);
   if (broken.lane == Lane::tick) departures_.resend_to(broken.peer);
   if (broken.lane != Lane::control) return;
   reporter_.resend_to(broken.peer);
@@ -117,7 +110,6 @@ void Stint::schedule_changed() {
   // A tick is recorded only after everybody has stepped it, for which they needed the frames of the tick before.
   departures_.forget_through(context_.schedule.recorded() - 1);
   reporter_.forget_recorded();
-  shadows_.schedule_changed();
 }
 
 void Stint::leader_changed() { reporter_.resend_to(context_.leader); }
@@ -127,10 +119,8 @@ Instant Stint::advance(Instant now) {
                                              [](Overflowed&) { return kNever; }, [](Retired&) { return kNever; }},
                                   phase_);
   const Instant curfew_end = bulk_curfew_end(now);
-  const bool yield = now < curfew_end && (saver_.uploading() || shadows_.sending());
-  news_ |= shadows_.take_news();
-  return std::min({next, page_fetcher_.advance(now), shadows_.advance(now, yield), saver_.advance(now, yield),
-                   yield ? curfew_end : kNever});
+  const bool yield = now < curfew_end && saver_.uploading();
+  return std::min({next, page_fetcher_.advance(now), saver_.advance(now, yield), yield ? curfew_end : kNever});
 }
 
 /// All workers step at the same time and then send their frames, and bulk bytes would take processors and links from
@@ -168,7 +158,7 @@ void Stint::rest() {
 
 Instant Stint::advance(Instant now, Resting& resting) {
   const Instant due = next_tick_due();
-  if (saver_.copy_some(shard_, tick_, neighbours_.owned_next) || shadows_.copy_some(now, tick_)) {
+  if (saver_.copy_some(shard_, tick_, neighbours_.owned_next)) {
     if (now >= due) timing_.waited_for = Wait::snapshot;
     return now;
   }
@@ -183,8 +173,6 @@ Instant Stint::advance(Instant now, Resting& resting) {
     if (now >= due) resting.overtime += spent;
     return now;
   }
-  // An unpaced run has no spare time, so there a replica must take some.
-  if ((now < due || !context_.paced) && replay_some()) return now;
   if (due == kNever) timing_.waited_for = Wait::seal;
   if (now < due) {
     if (due == kNever) return due;
@@ -195,8 +183,6 @@ Instant Stint::advance(Instant now, Resting& resting) {
   begin_tick(now, due);
   return now;
 }
-
-bool Stint::replay_some() { return shadows_.replay_some(context_.options.stopwatch() + kSlice); }
 
 Instant Stint::next_tick_due() const {
   const Tick next = tick_ + 1;
@@ -226,8 +212,7 @@ void Stint::begin_tick(Instant now, Instant due) {
   timing_.began = now - due;
   departures_.begin(tick_);
   inherited_digest_ = shard_.tiles().sum().digest;
-  shard_.begin({tick_, neighbours_.owned, neighbours_.owned_next, room_.most_tile_bytes(shadows_.held_bytes()),
-                shadows_.leaving_after(tick_)});
+  shard_.begin({tick_, neighbours_.owned, neighbours_.owned_next, room_.most_tile_bytes()});
   phase_ = Stepping{};
 }
 
@@ -242,13 +227,13 @@ Instant Stint::advance(Instant now, Stepping& /*stepping*/) {
   if (outcome->overflow.empty()) {
     finish_tick(*outcome);
   } else {
-    overflow(outcome->overflow, neighbours_.owned);
+    overflow(outcome->overflow);
   }
   return now;
 }
 
 void Stint::finish_tick(const TickOutcome& outcome) {
-  const Departures::Counts counts = departures_.finish(outcome.shadowed_digests);
+  const Departures::Counts counts = departures_.finish();
   if (counts.moved_bytes > 0)
     effects_.debug("tiles_shipped", fmt::format("tick {}, {} bytes", tick_, counts.moved_bytes));
   room_.observe(shard_.tiles().bytes() + counts.moved_bytes, counts.mail_bytes);
@@ -258,17 +243,15 @@ void Stint::finish_tick(const TickOutcome& outcome) {
   timing_.cells = outcome.tally.cells;
   timing_.memory_bytes = context_.options.resident_bytes();
   timing_.deliveries = departures_.take_deliveries();
-  Report report{.generation = context_.schedule.generation(),
-                .tick = tick_,
-                .sender = context_.id(),
-                .tally = outcome.tally,
-                .coverage = coverage_of(neighbours_.owned),
-                .inherited_digest = inherited_digest_,
-                .cross_worker = counts.cross_worker,
-                .moved_bytes = counts.moved_bytes,
-                .workers = {std::exchange(timing_, {})}};
-  shadows_.account(finished_at_, report);
-  reporter_.add(std::move(report));
+  reporter_.add({.generation = context_.schedule.generation(),
+                 .tick = tick_,
+                 .sender = context_.id(),
+                 .tally = outcome.tally,
+                 .coverage = coverage_of(neighbours_.owned),
+                 .inherited_digest = inherited_digest_,
+                 .cross_worker = counts.cross_worker,
+                 .moved_bytes = counts.moved_bytes,
+                 .workers = {std::exchange(timing_, {})}});
   if (context_.member_in(context_.schedule.layout_at(tick_ + 1)) != nullptr) {
     // In good time for a detour to arrive before the next tick is due, if there is such time.
     const bool on_schedule =
@@ -281,34 +264,25 @@ void Stint::finish_tick(const TickOutcome& outcome) {
   }
 }
 
-void Stint::overflow(std::span<const TileKey> keys, const Ranges& ranges) {
+void Stint::overflow(std::span<const TileKey> keys) {
   std::vector<Piece> tiles;
   for (const TileKey key : keys) tiles.push_back({{key, key + 1}, 0, shard_.tiles().bytes_each()});
   effects_.warn("overflow", fmt::format("tick {} makes {} tiles, for which there is no room", tick_, keys.size()));
-  phase_ = Overflowed{summarise(tiles, ranges, kProfilePieces)};
+  phase_ = Overflowed{summarise(tiles, neighbours_.owned, kProfilePieces)};
   news_ = true;
 }
 
 Instant Stint::advance(Instant now, Gathering& gathering) {
-  if (const std::vector<TileKey> keys = shadows_.overflow_after(tick_); !keys.empty()) {
-    overflow(keys, neighbours_.owned_next);
-    return now;
-  }
   if (const std::vector<WorkerId> missing = arrivals_.missing(neighbours_); !missing.empty()) {
     timing_.waited_for = Wait::neighbour;
     if (now >= gathering.plead_at) {
       plead(missing, gathering.pleas++);
       gathering.plead_at = now + kPleadEvery * std::min(gathering.pleas, kMostPleaSpacing);
     }
-    return replay_some() ? now : gathering.plead_at;
-  }
-  if (!shadows_.ready_after(tick_)) {
-    timing_.waited_for = Wait::neighbour;
-    return replay_some() ? now : kNever;
+    return gathering.plead_at;
   }
   timing_.neighbour = arrivals_.last_sender();
   const Instant began = context_.options.stopwatch();
-  shadows_.adopt_after(tick_, arrivals_.shadowed_digest());
   for (Bytes& parcels : arrivals_.take(neighbours_)) shard_.accept(std::exchange(parcels, {}));
   timing_.busy += context_.options.stopwatch() - began;
   rest();
@@ -340,7 +314,6 @@ void Stint::describe(WorkerBeat& beat) const {
   beat.whole_tick = whole_tick_;
   beat.missed_bulletin |= short_of_runway();
   beat.uploading = saver_.uploading();
-  beat.shadows = shadows_.describe();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
     beat.chunk_lost = !loading->fetcher->lost().empty();

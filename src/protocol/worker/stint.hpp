@@ -12,7 +12,6 @@
 #include "protocol/worker/reporter.hpp"
 #include "protocol/worker/room.hpp"
 #include "protocol/worker/saver.hpp"
-#include "protocol/worker/shadows.hpp"
 
 namespace tickgrid {
 
@@ -71,11 +70,10 @@ class Stint {
   void plead(std::span<const WorkerId> missing, u32 attempt);
   bool short_of_runway() const;
   void rest();
-  bool replay_some();
   void survey();
   void begin_tick(Instant now, Instant due);
   void finish_tick(const TickOutcome& outcome);
-  void overflow(std::span<const TileKey> keys, const Ranges& ranges);
+  void overflow(std::span<const TileKey> keys);
 
   const WorkerContext& context_;
   Room& room_;
@@ -95,7 +93,6 @@ class Stint {
   Departures departures_;
   Reporter reporter_;
   Saver saver_;
-  Shadows shadows_;
   QueryDesk desk_;
 
   WorkerTick timing_;

@@ -80,7 +80,8 @@ void Referee::see_published(const Published& published) {
   }
   if (tick <= highest_published_) return;
   const Duration gap = world_.timeline.now() - std::exchange(published_at_, world_.timeline.now());
-  const bool is_timed = !ticks_may_be_late && plan_.run.cutover != CutoverMode::pause && tick == highest_published_ + 1;
+  const bool is_timed =
+      !ticks_may_be_late && plan_.run.cutover == CutoverMode::slices && tick == highest_published_ + 1;
   demand(!is_timed || gap == world_.timeline.now() || gap <= 2 * plan_.run.period, "on-time",
          "tick {} comes {:.0f} ms after the one before", tick, in_ms(gap));
   highest_published_ = tick;
