@@ -74,7 +74,14 @@ def aftermath(event, ticks):
     if not following:
         return event
     resumed = max(following, key=lambda tick: tick["gap_ms"])
-    return {**event, "gap_ms": resumed["gap_ms"], "recovery_s": resumed["at_s"] - event["at_s"]}
+    drained = {"drain_s": drain_s(event, ticks)} if event.get("action") == "drain" else {}
+    return {**event, **drained, "gap_ms": resumed["gap_ms"], "recovery_s": resumed["at_s"] - event["at_s"]}
+
+
+def drain_s(event, ticks):
+    """From the request to the first tick that a worker fewer stepped, if that came."""
+    following = [tick for tick in ticks if tick["at_s"] > event["at_s"]]
+    return next((tick["at_s"] - event["at_s"] for tick in following if tick["workers"] < following[0]["workers"]), None)
 
 
 def timing(ticks, period_ms):

@@ -57,6 +57,8 @@ def client_rows(figures):
     for event in figures["events"]:
         if "gap_ms" in event:
             recovery = f"; recovered in {event['recovery_s']:.2f} s" if event["action"] == "kill" else ""
+            if event["action"] == "drain":
+                recovery = f"; gone in {event['drain_s']:.2f} s" if event["drain_s"] else "; never gone"
             what = f"{event['subject']} at tick {event['tick']}"
             yield event["action"], f"{what}: longest gap {event['gap_ms']:.0f} ms{recovery}"
     if figures["input_delay_ms"]:
