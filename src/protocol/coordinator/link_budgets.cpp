@@ -16,10 +16,13 @@ struct Traffic {
 
 /// Nothing if the traffic was too slight to say anything about the link.
 std::optional<u64> revised(u64 budget, Traffic traffic, Duration allowed) {
-  if (traffic.bytes < budget / 2) return std::nullopt;
+  const bool late = traffic.took > allowed;
+  if (traffic.bytes < budget / (late ? 4 : 2)) return std::nullopt;
   // A short burst can pass faster than the link sustains, and one stall says little, so both steps are bounded.
-  const double fitting = double(traffic.bytes) * std::min(in_ms(allowed) / in_ms(traffic.took + 1us), 2.0);
-  const double least = traffic.took > allowed ? double(budget) / 2 : double(budget);
+  // A budget is in forecast bytes, so one that let too much through shrinks even if the link is as fast as was thought.
+  const u64 bytes = late ? std::min(traffic.bytes, budget) : traffic.bytes;
+  const double fitting = double(bytes) * std::min(in_ms(allowed) / in_ms(traffic.took + 1us), 2.0);
+  const double least = late ? double(budget) / 2 : double(budget);
   return u64(std::clamp(std::max(fitting, least), kLeastBytes, kMostBytes));
 }
 

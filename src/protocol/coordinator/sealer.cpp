@@ -37,9 +37,10 @@ void Sealer::restart() {
 }
 
 void Sealer::observe(const Published& published) {
-  // Tiles leave at the start of a tick and are needed at the start of the next; mail needs the link in between.
+  // Tiles leave at the start of a tick and are needed at the start of the next; mail needs the link in between, and
+  // at a fast front a slice can hold several times the tiles that were forecast.
   const Duration tick = context_.options.period > Duration{} ? context_.options.period : publisher_.interval();
-  budgets_.observe(published.workers, std::max<Duration>(tick * 2 / 5, 10ms));
+  budgets_.observe(published.workers, std::max<Duration>(tick / 4, 10ms));
 }
 
 void Sealer::observe(ProfileReport report) {

@@ -78,6 +78,8 @@ class Departures final : public Carrier {
   void forget_through(Tick tick);
 
   void handle(const Receipt& receipt);
+  /// Whether tiles that were shipped in the latest tick are still on their way.
+  bool shipping() const { return shipments_.lower_bound({tick_, {}}) != shipments_.end(); }
   std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
  private:

@@ -120,11 +120,13 @@ Instant Stint::advance(Instant now) {
 }
 
 /// All workers step at the same time and then send their frames, and bulk bytes would take processors and links from
-/// both. They get the rest of each period, and never less than a third of it.
+/// both. They get the rest of each period, and a third of it at least unless a slice is slow.
 Instant Stint::bulk_curfew_end(Instant now) const {
   const Metronome& metronome = context_.metronome;
   if (!context_.paced || !metronome.running()) return now;
   const auto latest_end = [&](Tick tick) { return metronome.due(tick) + metronome.period() * 2 / 3 - kClearTheLink; };
+  // A source is often at rest long before its slice has left the link, and its target cannot go on without that.
+  if (departures_.shipping() && now < metronome.due(tick_ + 1)) return metronome.due(tick_ + 1);
   if (std::holds_alternative<Stepping>(phase_)) return latest_end(tick_);
   if (std::holds_alternative<Gathering>(phase_)) return std::min(latest_end(tick_), finished_at_ + kYieldToFrames);
   const Instant due = next_tick_due();
