@@ -161,6 +161,7 @@ void MachineRoles::start_etcd(u32 seat) {
                          .listen_metrics = metrics(Port::etcd_client),
                          .credentials = tls_from(cluster_.credentials()),
                          .trusts_disk = trusts_etcd_disk_,
+                         .remembers_disk = true,
                          .notify = notify_};
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),

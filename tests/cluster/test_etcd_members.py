@@ -96,14 +96,23 @@ def etcd(up):
 
 
 @pytest.mark.parametrize("place", [0, -1], ids=["follower", "leader"])
-def test_a_member_that_dies_comes_back_as_somebody_new(etcd, place):
+def test_a_member_that_dies_comes_back_without_giving_up_its_vote(etcd, place):
     before, victim = etcd.await_whole(), etcd.leader_last()[place]
     os.kill(victim["pid"], signal.SIGKILL)
     eventually("it to be started again", lambda: len(etcd.members()) == 3 and victim not in etcd.members())
+    assert etcd.await_whole() == before
+    etcd.assert_nothing_lost()
+
+
+def test_a_member_whose_data_is_damaged_comes_back_as_somebody_new(etcd):
+    before, victim = etcd.await_whole(), etcd.members()[0]
+    freeze(victim["pid"])
+    for segment in Path(victim["data_dir"]).glob("member/wal/*.wal"):
+        segment.write_bytes(b"\x10" + bytes(7) + b"rot" * 100)
+    os.kill(victim["pid"], signal.SIGKILL)
+    eventually("it to rejoin", lambda: "votes again" in etcd.cluster.complaints())
     after = etcd.await_whole()
-    # Only if the others were too slow to elect a leader may it have started from its disk.
-    rejoined = "rejoins as a learner" in etcd.cluster.complaints()
-    assert {name for name in before if before[name] != after[name]} == ({f"etcd-{victim['id']}"} if rejoined else set())
+    assert {name for name in before if before[name] != after[name]} == {f"etcd-{victim['id']}"}
     etcd.assert_nothing_lost()
 
 

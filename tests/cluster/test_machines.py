@@ -130,38 +130,69 @@ def crash(cluster):
     eventually("all to be gone", lambda: not processes_in(cluster.folder))
 
 
-def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(machines, endless, tmp_path):
+def back_up_etcd(cluster, number):
+    """Returns what puts the copy back."""
+    folder, copy = cluster.data(number) / "etcd", cluster.folder / f"backup-{number}"
+    shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("*.tmp"))
+    return lambda: (shutil.rmtree(folder), copy.rename(folder))
+
+
+def start_with_stamps(cluster):
+    cluster.start(0, 1, 2)
+    cluster.await_tick(10, "saved_tick")
+    for number in range(3):
+        eventually("a stamp", (cluster.data(number) / "etcd" / "stamp").exists)
+        first = (cluster.data(number) / "etcd" / "stamp").read_text()
+        eventually("the next", lambda: (cluster.data(number) / "etcd" / "stamp").read_text() != first)
+
+
+def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(machines, endless):
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     old, newest, lagging = 0, 1, 2
-    cluster.start(old, newest, lagging)
-    cluster.await_tick(10, "saved_tick")
+    start_with_stamps(cluster)
     crash(cluster)
-    shutil.copytree(cluster.data(old) / "etcd", tmp_path / "backup", ignore=shutil.ignore_patterns("*.tmp"))
-    cluster.start(old, newest, trust_etcd_disk=True)
+    restore = back_up_etcd(cluster, old)
+    # Two are enough while they know their disks.
+    cluster.start(old, newest)
     saved = cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 100, "saved_tick")["saved_tick"]
     crash(cluster)
-    shutil.rmtree(cluster.data(old) / "etcd")
-    (tmp_path / "backup").rename(cluster.data(old) / "etcd")
+    restore()
 
-    for number in (old, lagging):
-        (cluster.folder / f"node-{number}.log").unlink()
-        cluster.start(number)
-    for number in (old, lagging):
-        eventually("it to wait", lambda: f"or for {machine_name(newest)} to compare" in cluster.said(number))
+    (cluster.folder / f"node-{old}.log").unlink()
+    cluster.start(old, lagging)
+    eventually("it to wait", lambda: f"or for {machine_name(newest)} to compare" in cluster.said(old))
     cluster.start(newest)
     assert cluster.await_tick(0, "saved_tick")["saved_tick"] >= saved
     cluster.await_tick(saved + 20, "saved_tick")
     assert_right_so_far(cluster, endless)
 
 
-def test_a_disk_that_nobody_vouches_for_is_kept(machines, endless):
-    cluster = machines(endless, 3, tick_ms=20)
+def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    start_with_stamps(cluster)
+    crash(cluster)
+    restore = back_up_etcd(cluster, 2)
     cluster.start(0, 1, 2)
-    eventually("a stamp", (cluster.data(2) / "etcd" / "stamp").exists)
-    cluster.kill(2)
-    cluster.await_tick(cluster.await_tick(0)["tick"] + 100)
+    cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 100, "saved_tick")
+    crash(cluster)
+    restore()
+    cluster.start(0, 1)
+    cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 20, "saved_tick")
     cluster.start(2)
-    eventually("it to rejoin", (cluster.data(2) / "etcd" / "set-aside-1" / "wal").exists)
+    eventually("a copy", (cluster.data(2) / "etcd" / "set-aside-1" / "wal").exists)
+    cluster.await_workers(3)
+    cluster.kill(1)
+    cluster.await_tick(cluster.await_tick(0)["tick"] + 100, "saved_tick")
+
+
+def test_the_operator_can_vouch_for_a_disk(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    start_with_stamps(cluster)
+    crash(cluster)
+    (cluster.data(0) / "etcd" / "stamp").write_text("1")  # as unknown as after a reboot
+    cluster.start(0, trust_etcd_disk=True)
+    cluster.start(1)
+    cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 20, "saved_tick")
 
 
 def test_certificates_hold_whatever_the_clock_says(machines, endless):

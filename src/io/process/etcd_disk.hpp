@@ -24,7 +24,8 @@ class EtcdDisk {
   /// From etcd's write-ahead log, since a member without a quorum answers no request. It may be running.
   RaftPosition position() const;
 
-  /// When the member was last seen running. A disk with no stamp has never been in a cluster, as far as it knows.
+  /// When the member was last seen running; it only rises. A disk with no stamp has never been in a cluster, as far as
+  /// it knows.
   std::optional<i64> stamp_ms() const;
   i64 stamp(Keeping keeping) const;
 
@@ -34,10 +35,26 @@ class EtcdDisk {
 
   /// In one step, so that an interruption cannot leave half of the data to start from. The last few are kept.
   void set_data_aside() const;
-  void discard_data() const;
+  void copy_data_aside() const;
 
  private:
+  Path make_room_aside() const;
+
   Path folder_;
+};
+
+/// A disk's last stamp, in shared memory: it outlives a supervisor, but not the machine, and no backup holds it.
+class StampMemory {
+ public:
+  StampMemory() = default;
+  /// If the system has no such memory to give, it remembers nothing.
+  explicit StampMemory(std::string_view member);
+
+  void keep(std::optional<i64> stamp_ms) const;
+  bool vouches_for(std::optional<i64> stamp_ms) const;
+
+ private:
+  UniqueFd memory_;
 };
 
 }  // namespace tickgrid

@@ -15,8 +15,9 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-/// Long enough for two elections, since the member that has just died may have been the leader.
-constexpr Duration kQuorumPatience = 2s;
+/// A member's data is given up once it has failed to start this often in a row, or to catch up in this many looks.
+constexpr u32 kMostFailedStarts = 2;
+constexpr u32 kMostLooksLeftOut = 30;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
@@ -37,30 +38,39 @@ class EtcdJob final : public Job {
       : options_(std::move(options)),
         seat_(options_.seats[options_.own_seat]),
         disk_(options_.folder),
-        cleared_(options_.trusts_disk),
+        memory_(options_.remembers_disk ? StampMemory(options_.cluster + seat_.name) : StampMemory()),
+        cleared_(options_.trusts_disk || memory_.vouches_for(disk_.stamp_ms())),
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override {
     create_writable_folder(options_.folder);
     fs::permissions(options_.folder, fs::perms::owner_all);
     served_ = false;
+    looks_left_out_ = 0;
     if (disk_was_swapped()) {
-      cleared_ = is_the_quorums_ = false;
-      stamp_ms_ = disk_.stamp(Keeping::durable);
+      cleared_ = false;
+      stamp(Keeping::durable);
     }
     if (!cleared_ || !disk_.has_data()) return consult_the_others(stop);
-    return others_have_quorum(kQuorumPatience, stop) ? rejoin() : start_from_disk();
+    const bool is_of_no_use = failed_starts_ >= kMostFailedStarts || disk_.is_joining();
+    return is_of_no_use && others_have_quorum() ? rejoin() : start_from_disk();
   }
 
   bool tend() override {
     if (disk_was_swapped()) return false;
     if (!served_) served_ = win_vote();
-    if (stamp_ms_ || served_) stamp_ms_ = disk_.stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
-    return true;
+    if (stamp_ms_ || served_) stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
+    return served_ || looks_left_out_ < kMostLooksLeftOut;
   }
 
  private:
   bool disk_was_swapped() const { return stamp_ms_ && disk_.stamp_ms() != stamp_ms_; }
+
+  void stamp(Keeping keeping) {
+    if (!cleared_) memory_.keep(std::nullopt);
+    stamp_ms_ = disk_.stamp(keeping);
+    if (cleared_) memory_.keep(stamp_ms_);
+  }
 
   Standing standing() const {
     return {.blank = !disk_.stamp_ms(),
@@ -79,7 +89,12 @@ class EtcdJob final : public Job {
       if (!all.back()) silent.push_back(seat.name);
     }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
-    if (may_be_up && others_have_quorum(0s, stop)) return rejoin();
+    if (may_be_up && others_have_quorum()) {
+      if (!disk_.has_data() || disk_.is_joining()) return rejoin();
+      // They have taken a write without it, so a majority holds whatever it may have forgotten.
+      disk_.copy_data_aside();
+      return start_from_disk();
+    }
 
     if (!disk_.has_data()) {
       if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
@@ -96,8 +111,9 @@ class EtcdJob final : public Job {
   }
 
   Invocation start_from_disk() {
-    if (disk_.stamp_ms()) stamp_ms_ = disk_.stamp(Keeping::transient);
     cleared_ = true;
+    ++failed_starts_;
+    if (disk_.stamp_ms()) stamp(Keeping::transient);
     return as_seated("existing");
   }
 
@@ -109,14 +125,7 @@ class EtcdJob final : public Job {
     return EtcdAdmin(etcd, kCallPatience);
   }
 
-  bool others_have_quorum(Duration patience, const std::stop_token& stop) const {
-    if (options_.seats.size() == 1) return false;
-    const Instant deadline = std::chrono::steady_clock::now() + patience;
-    do {
-      if (others().healthy()) return true;
-    } while (std::chrono::steady_clock::now() < deadline && sleep_for(50ms, stop));
-    return false;
-  }
+  bool others_have_quorum() const { return others().healthy(); }
 
   Invocation found(const std::stop_token& stop) const {
     sleep_for(options_.own_seat * kFounderStagger, stop);
@@ -127,9 +136,9 @@ class EtcdJob final : public Job {
   Invocation rejoin() {
     disk_.set_joining(true);
     if (const auto old_self = find_self(others())) others().remove(old_self->id);
-    is_the_quorums_&& disk_.has_data() ? disk_.discard_data() : disk_.set_data_aside();
-    stamp_ms_ = disk_.stamp(Keeping::durable);
-    cleared_ = is_the_quorums_ = true;
+    disk_.set_data_aside();
+    cleared_ = true;
+    stamp(Keeping::durable);
     std::vector<std::string> peers;
     for (const EtcdMember& member : others().add_learner(seat_.peer_url)) {
       // A member has no name until it has started, and etcd takes any for it meanwhile.
@@ -152,9 +161,14 @@ class EtcdJob final : public Job {
     // A learner refuses this call.
     if (EtcdAdmin({.endpoints = {seat_.client}, .credentials = options_.credentials}, kCallPatience).healthy()) {
       disk_.set_joining(false);
-      cleared_ = is_the_quorums_ = true;
+      cleared_ = true;
+      failed_starts_ = 0;
       waits_for_.clear();
       return true;
+    }
+    if (!disk_.is_joining()) {
+      looks_left_out_ += others_have_quorum() ? 1 : 0;
+      return false;
     }
     try {
       if (const auto self = find_self(others()); self && self->learner) {
@@ -217,8 +231,9 @@ class EtcdJob final : public Job {
   EtcdDisk disk_;
   /// What this process last wrote. If the disk says anything else, it is not the disk that the member was running on.
   std::optional<i64> stamp_ms_;
-  /// Whether the data is known to be a copy of the quorum's. Any other may hold what they have lost, and is kept.
-  bool is_the_quorums_ = false;
+  StampMemory memory_;
+  u32 failed_starts_ = 0;
+  u32 looks_left_out_ = 0;
   std::string waits_for_;
   /// As in Standing. The beacon's thread reads them.
   std::atomic<bool> cleared_;

@@ -29,6 +29,8 @@ struct EtcdJobOptions {
   std::optional<Credentials> credentials;
   /// The operator vouches that the disk is not an old one.
   bool trusts_disk = false;
+  /// Whether the next supervisor on this machine should know the disk too, and so need not wait for all the others.
+  bool remembers_disk = false;
   Notify notify;
 };
 

@@ -39,7 +39,7 @@ bool may_start(Standings all, std::size_t seat) {
   std::size_t behind = 1;
   for (std::size_t other = 0; other < all.size(); ++other) {
     const auto& member = all[other];
-    const bool lags = member && member->position != RaftPosition{} && member->position < longest;
+    const bool lags = member && !member->joining && member->position != RaftPosition{} && member->position < longest;
     if (lags && rank(other) > rank(seat)) ++behind;
   }
   return behind <= all.size() / 2;

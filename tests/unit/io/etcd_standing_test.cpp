@@ -48,6 +48,12 @@ TEST(EtcdStanding, ALearnerKeepsNoVoterWaiting) {
   }
 }
 
+TEST(EtcdStanding, OfTwoThatWereAboutToRejoinEitherMayStillHaveItsVote) {
+  Members all{waiting(30), waiting(10), running(20)};
+  all[1]->joining = all[2]->joining = true;
+  EXPECT_TRUE(may_start(all, 1));
+}
+
 TEST(EtcdStanding, HalfAnAnswerIsNone) {
   const std::string text = to_text(running(123));
   EXPECT_EQ(parse_standing(text)->position.index, 123U);
