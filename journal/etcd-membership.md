@@ -1,4 +1,4 @@
-# An etcd member that comes back is a new member
+# When an etcd member that comes back may vote
 
 ## The problem
 
@@ -14,7 +14,7 @@ memory. And "start again whatever dies" does exactly that.
 2. **Always rejoin as a learner.** That needs a quorum, so nothing comes back after a power cut.
 3. **Rejoin where the others have a quorum, and otherwise use the disk.** Our first choice, with a stamp to catch a disk
    that changes under a living supervisor. The audit broke it: see "What failed".
-4. **The same, but a disk that nobody vouches for is first compared with all the others.** Chosen. The price is that after
+4. **Keep the vote, but use a disk that may be old only when that can lose nothing.** Chosen. The price is that after
    a power cut a run waits for all three of etcd's machines (four of five), or for the operator's `--trust-etcd-disk`.
    Two cannot do better by themselves: one old disk and one lagging member look exactly like two good disks that lost
    power together.
@@ -27,9 +27,10 @@ Before each start (`src/io/process/etcd_job.cpp`):
 
 | | then |
 | --- | --- |
-| the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
-| no quorum for 2 s, and this supervisor saw it run on this disk | start from the disk |
-| no quorum, and any other disk with data | compare, and start or wait |
+| the disk's stamp is the one remembered | start from the disk, as plain Raft would |
+| any other disk, and the others take a write | a majority now holds whatever it forgot: copy the data aside, and start from the disk |
+| any other disk, and no quorum | compare, and start or wait |
+| no data, or it failed to start twice, and the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
 | no data, and every member is known never to have been in a cluster | found one |
 | no data otherwise | wait, and say so |
 
@@ -37,15 +38,15 @@ No step records progress. Each leaves a state from which the same table leads on
 own. The data is set aside by one rename, and only after its vote is gone.
 
 **The stamp.** The supervisor writes the time into the member's folder five times a second, and remembers it. A folder that
-says anything else is not the disk that the member was running on.
+says anything else is not the disk that the member was running on. `node` remembers it in shared memory, which outlives
+the process but not a reboot, and is in no backup.
 
 **Comparing** (`etcd_standing.cpp`). Each supervisor tells the others, at a port of its own, the term and index of the last
 entry in its member's log. It reads them from etcd's files, since a member without a quorum answers nothing. Those with the
 longest log start. Of those behind, one starts (two of five), counting any that is running already. So every quorum has a
-longest log in it, and Raft elects that. Whoever is left rejoins as a learner. No clock is involved.
+longest log in it, and Raft elects that. Whoever is left follows once they have a quorum. No clock is involved.
 
-**Nothing in doubt is deleted.** Data is discarded only if this supervisor saw it serve in the quorum. The last three others are
-kept beside the member's own.
+**Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own.
 
 **Founding.** An empty machine cannot tell a new cluster from an old one whose other members are down. So founding takes
 evidence from all of them: each supervisor says that its folder has no stamp. The
@@ -79,6 +80,12 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
   saved tick 91 and of acknowledged inputs. We had listed the case as open and thought it safe, because "the run halts
   rather than diverges". We had not asked what our own repair would do next. Our tests swapped disks only under a living
   supervisor, or under `up`, which compared stamps by the wall clock.
+- **Rejoining at every restart turned two small faults into a halt.** The audit restarted one member on its own good disk, and
+  took another away 0.1 to 0.6 s later. The first had given up its vote, so two machines of three had no quorum, in 3 runs
+  of 4. We had thought the window too short to matter. The removal was also needless: the very write that permits it proves
+  that the others hold everything.
+- The first rule for comparing let one learner keep another waiting, though the second had never lost its vote. Our test of
+  random kills hung on it. Learners now keep nobody waiting.
 - A founder that died before it had written anything was never started again: it had no data, and `up` only founded on
   its first try. A test of the back-off found it. Now the same evidence decides on every try.
 - We meant to document `etcd --force-new-cluster` for when two disks are lost, and tested the advice first. In one run of four it
@@ -93,5 +100,6 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
 - A member counts as a learner from just before its removal until its supervisor hears of its promotion. A second fault at
   either edge, together with an old disk, could still elect a short log. The witness would halt the run.
 - We read etcd's write-ahead log ourselves, so a change of its format would need one of ours.
-- During a rejoin there are two voters. If one dies then, the run halts for about 2 s until it starts from its disk; if its
-  disk is lost too, that counts as two lost disks.
+- While an empty or damaged disk rejoins there are two voters. If one dies then, the run halts until it is back; if its disk is
+  lost too, that counts as two lost disks.
+- A copy taken less than one stamp (0.2 s) before the member died passes for the disk itself.

@@ -141,6 +141,8 @@ struct WorkerBeat {
   std::optional<Pace> pace;
   bool leaving = false;
   bool uploading = false;
+  /// The checkpoint for which its stores have long been silent, if any.
+  LogIndex stuck_order{};
   /// The neighbours whose markers it lacks.
   std::vector<WorkerId> awaited;
   /// A violation or an error of the model, in `generation`.
@@ -272,6 +274,8 @@ struct Status {
   std::string reason;
   /// The last tick published in the current generation or, until there is one, the tick that it started from.
   Tick tick = kNoTick;
+  /// No later tick can ever have been published, by this leader or another.
+  bool caught_up = false;
   /// The workers have stopped on `tick` (paused, halted or finished), and no later one is sealed for them to run.
   bool at_rest = false;
   Tick last_tick = 0;

@@ -120,7 +120,10 @@ void Client::query() {
 
 /// An input that is listed binds the run just as one that is acknowledged.
 void Client::look_at_run() {
-  referee_.see_called_saved(post_.gateway->overview().saved_tick);
+  const Overview overview = post_.gateway->overview();
+  referee_.see_called_saved(overview.saved_tick);
+  demand(overview.tick == kNoTick || overview.tick >= highest_seen_, "in-order", "the status has tick {} after {}",
+         overview.tick, highest_seen_);
   const auto listed = post_.gateway->inputs();
   if (const auto* inputs = std::get_if<std::vector<Input>>(&listed); inputs != nullptr && !inputs->empty())
     referee_.truth().claim_input(inputs->back());

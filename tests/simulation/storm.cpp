@@ -33,6 +33,7 @@ std::span<const Storm::Kind> Storm::kinds() {
       {"lose a node", rough, &Storm::lose_node},
       {"lose all power", rough, &Storm::lose_all_power},
       {"destroy a worker", rough, &Storm::destroy_worker},
+      {"bar a worker", rough, &Storm::bar_worker},
       {"destroy a store", rough, &Storm::destroy_store},
       {"destroy a checkpoint", rough, &Storm::destroy_checkpoint},
       {"strand a chunk", rough, &Storm::strand_chunk},
@@ -181,6 +182,19 @@ void Storm::destroy_worker() {
   Post& worker = *random_.pick_from(workers);
   worker.retired = true;
   cut_power(worker);
+}
+
+/// For good, one worker's chunks miss the stores, or all that it says misses the coordinators. The others must finish.
+void Storm::bar_worker() {
+  if (world_.network.swallows || plan_.scarce_memory_bytes > 0) return;
+  Post& worker = any(Role::worker);
+  const bool from_stores = random_.one_in(2);
+  world_.timeline.trace(worker.process.name(), "is barred from the {}", from_stores ? "stores" : "coordinators");
+  world_.network.swallows = [this, &worker, from_stores](const Endpoint& from, const Send& send) {
+    if (!worker.process.alive() || &from != &worker.process.endpoint()) return false;
+    if (cluster_.staying_workers().size() < 3) cluster_.add_worker(false);
+    return from_stores ? std::holds_alternative<ChunkPart>(send.message) : send.to.starts_with("coordinator");
+  };
 }
 
 // ---- etcd ----

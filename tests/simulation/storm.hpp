@@ -13,7 +13,7 @@ class Storm {
   /// Some faults strike a process just as it takes a step of the protocol.
   void see_note(Process& process, const Note& note);
 
-  /// No fault lasts longer, but for the stranding of a chunk.
+  /// No fault lasts longer, but for the stranding of a chunk and the barring of a worker.
   static constexpr Duration kLongestFault = 6s;
 
  private:
@@ -46,6 +46,7 @@ class Storm {
   void lose_all_power();
   void terminate_worker();
   void destroy_worker();
+  void bar_worker();
 
   void upset_etcd();
   void stop_etcd();

@@ -7,7 +7,12 @@ namespace {
 
 /// A checkpoint that takes longer is tried again on other copysets, and given twice as long.
 constexpr Duration kPatience = 40s;
+constexpr Duration kSlow = 30s;
 constexpr u32 kMostDoublings = 6;
+
+bool has_bytes(const PartStored& part) {
+  return std::ranges::any_of(part.chunks, [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
+}
 
 }  // namespace
 
@@ -36,6 +41,7 @@ std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 r
 
 void Checkpoints::restart(Instant now) {
   current_.reset();
+  blame_.clear();
   if (context_.schedule().generation() == Generation{1}) ordered_at_ = now;
 }
 
@@ -50,7 +56,9 @@ void Checkpoints::note_published(const Tally& tally) {
 }
 
 void Checkpoints::add(PartStored part) {
-  if (current_ && part.order == current_->order.id) current_->parts[part.worker] = std::move(part);
+  if (!current_ || part.order != current_->order.id) return;
+  if (has_bytes(part)) sidelines_.pardon(part.worker);
+  current_->parts[part.worker] = std::move(part);
 }
 
 bool Checkpoints::awaits(WorkerId worker) const {
@@ -66,12 +74,43 @@ void Checkpoints::save(Instant now, Entry& entry) {
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     current_.reset();
     failures_ = 0;
+    blame_.clear();
   } else if (const std::string_view why = hopeless(now); !why.empty()) {
     context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
+    blame(stuck_writers());
     request(current_->order.tick);
     current_.reset();
     ++failures_;
   }
+}
+
+Roster Checkpoints::stuck_writers() const {
+  Roster stuck;
+  if (!current_->writers) return stuck;
+  for (const Member& writer : *current_->writers) {
+    if (!awaits(writer.id)) continue;
+    const WorkerBeat* beat = context_.roll.beat_of(writer);
+    if (beat == nullptr || beat->stuck_order != current_->order.id) return {};
+    stuck.push_back(writer);
+  }
+  return stuck;
+}
+
+void Checkpoints::blame(const Roster& stuck) {
+  if (stuck.empty()) return;
+  blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
+  // If most cannot, the fault is more likely the stores'.
+  if (2 * stuck.size() > current_->writers->size()) return;
+  for (const Member& worker : stuck) {
+    context_.effects.warn("worker_sidelined", fmt::format("worker {} cannot reach the stores", raw(worker.id)));
+    sidelines_.add(worker);
+  }
+}
+
+std::string Checkpoints::trouble(Instant now) const {
+  if (!blame_.empty()) return blame_;
+  const bool slow = current_ && age(now) > current_->order.spread + kSlow;
+  return slow || failures_ > 0 ? "the last checkpoint is not reaching the stores" : "";
 }
 
 std::string_view Checkpoints::hopeless(Instant now) const {
@@ -82,9 +121,15 @@ std::string_view Checkpoints::hopeless(Instant now) const {
     if (usable < kQuorum) return "a copyset has lost its quorum";
   }
   if (!current_->writers) return {};
-  const auto lost = [&](const Member& writer) { return awaits(writer.id) && roll.is_dead(writer); };
+  const auto lost = [&](const Member& writer) {
+    const WorkerBeat* beat = context_.current_beat(writer);
+    const bool was_sidelined = beat != nullptr && beat->phase == WorkerBeat::Phase::idle && !context_.is_needed(writer);
+    return awaits(writer.id) && (was_sidelined || roll.is_dead(writer));
+  };
   if (std::ranges::any_of(*current_->writers, lost)) return "a worker is gone with its part";
-  return age(now) > kPatience * (1 << std::min(failures_, kMostDoublings)) ? "it is taking too long" : "";
+  if (!stuck_writers().empty()) return "a worker cannot reach its stores";
+  const Duration patience = current_->order.spread + kPatience * (1 << std::min(failures_, kMostDoublings));
+  return age(now) > patience ? "it is taking too long" : "";
 }
 
 Manifest Checkpoints::assemble() const {

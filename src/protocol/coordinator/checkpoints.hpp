@@ -10,8 +10,8 @@ std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 r
 /// Orders checkpoints, one at a time, and saves a tick when every part counts and adds up to what was published.
 class Checkpoints {
  public:
-  Checkpoints(const LeaderContext& context, const Publisher& publisher, Instant now)
-      : context_(context), publisher_(publisher), ordered_at_(now) {}
+  Checkpoints(const LeaderContext& context, Sidelines& sidelines, const Publisher& publisher, Instant now)
+      : context_(context), sidelines_(sidelines), publisher_(publisher), ordered_at_(now) {}
 
   void restart(Instant now);
   void observe(const TickRecord& record);
@@ -28,6 +28,8 @@ class Checkpoints {
   bool awaits(WorkerId worker) const;
   /// How long the checkpoint under way has taken.
   Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
+  /// Why nothing is being saved, for the operator. It stands until something is.
+  std::string trouble(Instant now) const;
 
  private:
   struct UnderWay {
@@ -40,15 +42,21 @@ class Checkpoints {
   };
 
   void note_published(const Tally& tally);
+  /// The writers that get no answer from their stores, once no other is awaited.
+  Roster stuck_writers() const;
+  void blame(const Roster& stuck);
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
 
   const LeaderContext& context_;
+  Sidelines& sidelines_;
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
+  /// Of the last failure, if it was a worker's.
+  std::string blame_;
 };
 
 }  // namespace tickgrid

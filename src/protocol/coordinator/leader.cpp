@@ -22,7 +22,7 @@ Leader::Leader(LeaderContext context, Instant now)
       intake_(context_),
       sealer_(context_, publisher_, intake_.kernel(), now),
       recovery_(context_, intake_.kernel()),
-      checkpoints_(context_, publisher_, now),
+      checkpoints_(context_, context_.sidelines, publisher_, now),
       archiver_(context_),
       herald_(context_, publisher_, sealer_),
       intent_(context_.books().intent),
@@ -132,6 +132,9 @@ Instant Leader::advance(Instant now) {
   if (now >= next_review_) {
     next_review_ = now + kReviewEvery;
     reviewed_at_ = now;
+    context_.sidelines.review(
+        now, [&](const Member& worker) { return context_.roll.beat_of(worker) != nullptr; },
+        [&](const Member& worker) { return context_.is_needed(worker); });
     recovery_.examine(now, sealer_.has_found_room());
     serve_requests(now);
     if (!context_.log.writing()) write(now);

@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kEtcdSilence = 1500ms;
 /// Longer than it takes to notice a death, so that a stall is only reported when nobody has died.
 constexpr Duration kStall = kDeadAfter + 1s;
-constexpr Duration kSlowCheckpoint = 30s;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
 
 }  // namespace
@@ -21,6 +20,8 @@ Status Leader::status(Instant now) const {
   Status status{.phase = phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
+                .caught_up = !doubt_ && notary_.has_witnesses() &&
+                             publisher_.tick() >= std::min(context_.must_reach(), context_.last_tick()),
                 .at_rest = context_.begun() && publisher_.tick() == context_.rest_tick() && held,
                 .last_tick = context_.last_tick(),
                 .period = context_.options.period};
@@ -78,7 +79,10 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     return {recovering, fmt::format("replaying from tick {} to tick {}", schedule.generation_first_tick(),
                                     context_.books().replay_through)};
   }
-  return {running, checkpoints_.age(now) > kSlowCheckpoint ? "the last checkpoint is not reaching the stores" : ""};
+  std::string trouble = checkpoints_.trouble(now);
+  if (trouble.empty()) return {running, context_.sidelines.describe()};
+  return {publisher_.tick() == context_.rest_tick() && schedule.horizon() >= seal_limit() ? halted : running,
+          std::move(trouble)};
 }
 
 /// Blames the worker that is furthest behind.

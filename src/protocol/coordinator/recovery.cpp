@@ -114,7 +114,7 @@ std::string Recovery::find_cause(bool outgrown) const {
   }
 
   // At rest on a saved tick, a new generation replays nothing. It is how tiles move when no tick can run.
-  if (context_.state().saved_tick() != context_.rest_tick()) return {};
+  if (context_.state().saved_tick() != context_.rest_tick()) return find_unsavable();
   if (outgrown || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
   const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest) return {};
@@ -122,6 +122,17 @@ std::string Recovery::find_cause(bool outgrown) const {
   const auto asks_to_leave = [](const Seat& seat) { return seat.leaving && seat.capacity_bytes > 0; };
   return std::ranges::any_of(seats, asks_to_leave) && size_up(Leavers::excused).fullness <= 1 ? "a worker is leaving"
                                                                                               : "";
+}
+
+/// While ticks run, a worker that cannot save hands over its tiles. At rest they can only be computed again.
+std::string Recovery::find_unsavable() const {
+  const Schedule& schedule = context_.schedule();
+  const bool stays_at_rest = context_.books().intent != Intent::run || context_.rest_tick() >= context_.last_tick();
+  if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
+  const Roster& roster = *schedule.newest().roster;
+  const auto held = std::ranges::find_if(roster, [&](const Member& one) { return context_.sidelines.holds(one.id); });
+  if (held == roster.end() || size_up(Leavers::excused).fullness > 1) return {};
+  return fmt::format("worker {} cannot reach the stores", raw(held->id));
 }
 
 bool Recovery::from_cold() const {
@@ -135,7 +146,8 @@ Roster Recovery::volunteers(Leavers leavers) const {
   Roster roster;
   for (const auto& [id, heard] : context_.roll.workers()) {
     // One that has never heard a leader may not be able to, and exits at once if it is told to stop.
-    if (heard.beat.term != Term{} && (!heard.beat.leaving || leavers == Leavers::called))
+    if (heard.beat.term == Term{}) continue;
+    if (leavers == Leavers::called || !(heard.beat.leaving || context_.sidelines.holds(id)))
       roster.push_back(heard.beat.member);
   }
   return roster;

@@ -54,6 +54,7 @@ class Recovery {
   enum class Leavers : u8 { excused, called };
 
   std::string find_cause(bool outgrown) const;
+  std::string find_unsavable() const;
   bool muster(Instant now);
   Roster volunteers(Leavers leavers) const;
   const std::optional<Manifest>& starting_point() const;

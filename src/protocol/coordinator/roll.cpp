@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSweepEvery = 50ms;
 constexpr Duration kLately = 3 * kBeatEvery;
+/// After this a standby that hears the worker takes over, or else the worker is soon taken for dead.
+constexpr Duration kLongestHearsay = 5s;
 /// Long enough for a restart; the next checkpoint makes new copies anyway.
 constexpr Duration kGiveUpOnStoreAfter = 20s;
 
@@ -23,7 +25,10 @@ void Roll::pass_time(Instant now) {
 
 void Roll::forgive(Duration frozen) {
   *began_ += frozen;
-  for (auto& [id, heard] : workers_) heard.at += frozen;
+  for (auto& [id, heard] : workers_) {
+    heard.at += frozen;
+    heard.directly_at += frozen;
+  }
   for (auto& [id, heard] : stores_) heard.at += frozen;
   for (auto& [address, heard] : gateways_) heard.at += frozen;
 }
@@ -56,7 +61,8 @@ bool Roll::hear(const WorkerBeat& beat) {
 void Roll::hear(const Report& report) {
   for (const WorkerTick& timing : report.workers) {
     const auto known = workers_.find(timing.worker);
-    if (known != workers_.end() && known->second.beat.generation == report.generation) known->second.at = now_;
+    if (known == workers_.end() || known->second.beat.generation != report.generation) continue;
+    if (now_ - known->second.directly_at < kLongestHearsay) known->second.at = now_;
   }
 }
 

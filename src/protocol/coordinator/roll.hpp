@@ -19,6 +19,8 @@ class Roll {
     Instant beat_at;
     /// Its last sign of life, of any kind.
     Instant at = beat_at;
+    /// Like `beat_at`, but time in which this process was frozen does not count.
+    Instant directly_at = beat_at;
   };
 
   /// Call before anything else at each event. Time in which this process was itself frozen is nobody's silence.
@@ -26,7 +28,7 @@ class Roll {
 
   /// Returns false for a beat from a process that another with its id has replaced.
   bool hear(const WorkerBeat& beat);
-  /// A worker whose report arrives is alive, even if its own link is stalled.
+  /// A worker whose report arrives is alive, even if its own link is stalled. If that lasts, it cannot be led.
   void hear(const Report& report);
   void hear(const StoreBeat& beat) { stores_[beat.location.id] = {beat, now_}; }
   void hear(const Address& from, const GatewayBeat& beat) { gateways_[from] = {beat, now_}; }

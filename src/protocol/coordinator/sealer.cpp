@@ -121,7 +121,7 @@ std::vector<Member> Sealer::joiners() const {
     const WorkerBeat& beat = heard.beat;
     const bool follows = beat.term == context_.log.term() && beat.generation == context_.schedule().generation();
     const auto has_id = [id = id](const Layout& layout) { return find_member(*layout.roster, id) != nullptr; };
-    if (follows && !beat.leaving && beat.phase == WorkerBeat::Phase::idle &&
+    if (follows && !beat.leaving && !context_.sidelines.holds(id) && beat.phase == WorkerBeat::Phase::idle &&
         std::ranges::none_of(context_.schedule().layouts(), has_id)) {
       members.push_back(beat.member);
     }
@@ -131,7 +131,10 @@ std::vector<Member> Sealer::joiners() const {
 
 std::vector<Seat> Sealer::seat(const Roster& roster) const {
   std::vector<Seat> seats = seats_of(roster, context_.roll);
-  for (Seat& seat : seats) seat.slice_bytes = budgets_.of(seat.worker);
+  for (Seat& seat : seats) {
+    seat.slice_bytes = budgets_.of(seat.worker);
+    seat.leaving |= context_.sidelines.holds(seat.worker);
+  }
   return seats;
 }
 

@@ -67,6 +67,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
     leader_ = feed.leader;
     status_ = std::move(feed.status);
     announced_ = std::max(announced_, status_.tick);
+    caught_up_ |= status_.caught_up;
     if (status_.at_rest) timings_.note_rest();
     last_fed_ = now;
     out_of_touch_ = false;
@@ -221,7 +222,7 @@ Overview Gateway::overview() const {
                     .term = term_,
                     .generation = schedule.generation(),
                     .epoch = current_epoch(),
-                    .tick = std::max(ticks_.highest(), announced_),
+                    .tick = caught_up_ ? std::max(ticks_.highest(), announced_) : kNoTick,
                     .saved_tick = state_.books().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
                     .cells = (highest ? highest->tally : state_.books().last_tally).cells,

@@ -71,6 +71,8 @@ class Gateway : public Machine {
   RunState state_;
   Status status_;
   Tick announced_ = kNoTick;  ///< the highest tick in any status
+  /// Until then, an earlier process of this gateway may have published ticks that this one has not heard of.
+  bool caught_up_ = false;
   TickLog ticks_;
   EpochLog epochs_;
   MoveLog moves_;

@@ -14,7 +14,7 @@ struct Overview {
   Term term{};
   Generation generation{};
   Epoch epoch{};
-  /// The highest tick of any generation, so it never goes back.
+  /// The highest tick of any generation, so it never goes back. None while that is not known.
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
   Tick horizon = kNoTick;

@@ -11,6 +11,7 @@ constexpr u64 kChunkBytes = 4 * MiB;
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
 constexpr std::size_t kPiecesPerChunk = 4;
+constexpr Duration kLongestSilence = 5s;
 
 /// One copy then costs no network, and a reload is likely to find it at home.
 const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
@@ -64,7 +65,8 @@ void Saver::start(const CheckpointOrder& order, const Ranges& ranges) {
   queued_.clear();
   spread_ = order.spread;
   next_release_.reset();
-  stored_ = false;
+  stored_ = stuck_ = false;
+  unanswered_since_.reset();
 }
 
 Instant Saver::release_chunks(Instant now) {
@@ -88,8 +90,15 @@ Instant Saver::release_chunks(Instant now) {
   return queued_.empty() ? kNever : *next_release_;
 }
 
+void Saver::handle(Instant now, const ChunkAck& ack) {
+  uploader_.handle(now, ack);
+  unanswered_since_.reset();
+}
+
 Instant Saver::advance(Instant now, bool yield) {
   const Instant next_release = release_chunks(now);
+  if (!unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
+  stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
   if (!stored_ && part_.order != LogIndex{} && left_.empty() && queued_.empty() && uploader_.all_count()) {
     stored_ = true;
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));

@@ -15,12 +15,14 @@ class Saver {
   /// If a checkpoint of `tick` is ordered and not all copied yet, copies one more chunk and returns true.
   bool copy_some(Shard& shard, Tick tick, const Ranges& ranges);
 
-  void handle(Instant now, const ChunkAck& ack) { uploader_.handle(now, ack); }
+  void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
   Instant advance(Instant now, bool yield);
   /// Tells the leader again, if the part is stored.
   void resend();
   bool uploading() const { return !queued_.empty() || uploader_.busy(); }
+  /// The order, if its stores have long been silent.
+  LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 
  private:
   struct Queued {
@@ -45,6 +47,9 @@ class Saver {
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;
   bool stored_ = false;
+  /// Since when it has been owed an answer, and has had none.
+  std::optional<Instant> unanswered_since_;
+  bool stuck_ = false;
 };
 
 /// The tiles in the ranges, as at most about `limit` pieces.

@@ -287,6 +287,7 @@ void Stint::describe(WorkerBeat& beat) const {
   beat.whole_tick = whole_tick_;
   beat.missed_bulletin |= short_of_runway();
   beat.uploading = saver_.uploading();
+  beat.stuck_order = saver_.stuck_order();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
     beat.chunk_lost = !loading->fetcher->lost().empty();

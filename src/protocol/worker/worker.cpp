@@ -175,10 +175,11 @@ class Worker final : public Machine {
       add_input(*context_.kernel, input.json, input.tick);
       ++inputs_added_;
     }
-    if (stint_) return stint_->schedule_changed();
-
     const auto first =
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
+    // One that has handed over without asking to is a spare again. One that is leaving still has chunks to deliver.
+    if (first == schedule.layouts().end() && !leaving_) stint_.reset();
+    if (stint_) return stint_->schedule_changed();
     if (first != schedule.layouts().end() && alarm_.empty()) {
       effects_.info("stint_begun",
                     fmt::format("generation {}, tick {}", raw(schedule.generation()), first->first_tick));

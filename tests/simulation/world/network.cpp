@@ -65,6 +65,7 @@ void Network::close(Endpoint& endpoint, bool reset) {
 }
 
 void Network::send(const std::shared_ptr<Endpoint>& from, Send send) {
+  if (swallows && swallows(*from, send)) return;
   std::shared_ptr<Link>& link = from->links[{send.to, send.lane}];
   if (!link) link = std::make_shared<Link>(Link{from, from->address, from->node, send.to, send.lane});
   EncodedMessage encoded = encode_message(std::move(send.message));

@@ -64,6 +64,9 @@ class Network {
   void break_links(Endpoint& from, u64 one_in);
   void stall_links(Endpoint& from, u64 one_in, Duration length);
 
+  /// What it picks out is lost, and its sender is not told.
+  std::function<bool(const Endpoint& from, const Send&)> swallows;
+
  private:
   Duration arrival_time(NodeId from, NodeId to, u64 bytes);
   void pump_at(Duration when, const std::shared_ptr<Link>& link);

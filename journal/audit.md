@@ -1,0 +1,37 @@
+# What an audit from outside found
+
+Somebody who had the documents and the program, but not the source, listed the promises, failed real processes under load,
+and checked what clients saw (`tests/faults/`). The simulator was passing thousands of seeds at the time. Each finding lay
+where it does not look.
+
+| found | why we had missed it | mended by |
+| --- | --- | --- |
+| One old disk of etcd's, with a lagging member, lost a saved tick and inputs for good | The simulator has one etcd, with no members and no supervisor | [comparing the disks](etcd-membership.md) |
+| Restarting one etcd machine and losing another just after left no quorum | The same | keeping the vote |
+| `tick` in `/v1/status` went from 29 to 28 after a crash of everything | The checker looked at the stream and at queries, but not at the status | null until the run has passed all that may have been published |
+| A clock set back by more than a day stopped every new link | We thought of clocks in the protocol, which uses none, and not in TLS | certificates without dates that matter |
+| With one worker cut from only the leader, or only the stores, ticks ran on and nothing was saved for 90 s | Every simulated cut healed within 6 s, and progress was demanded only afterwards | below |
+
+## A worker that ticks but cannot save
+
+Two features made this possible. Reports go by a second way, and a worker whose report arrives counts as alive. So it ticked
+on, while its part of each checkpoint never came, and a checkpoint was retried on the same workers for ever. The reason in the
+status went by the age of the current try, so it came and went.
+
+| option | |
+| --- | --- |
+| halt | Safe, but one bad link stops a run that has good workers to spare |
+| relay chunks and beats through another worker | No tiles move, but it is a second path for every message, and bulk bytes cross another worker's link twice |
+| take it for dead | Simple, but it costs a rollback, and one that the leader still hears would be called on again at once |
+| have it hand over its tiles, like a drain | No rollback, but only while ticks run |
+
+We take the last where the leader hears the worker, and the third where it does not: a report now stands for a beat for 5 s
+only. Before that is a death, a standby that hears more takes over, which costs nothing. At rest no tiles can move, so there the
+run goes back to its saved tick without the worker. A worker is blamed only once all the others have stored their parts, and
+only if at most half are stuck, for otherwise the stores are the likelier fault.
+
+Nothing tells the leader that the link has healed, so the worker is simply tried again, after 20 s and then at doubling
+intervals. The simulator now bars a worker for good, and demands that the run finishes. These waits are judgement, not
+measurement.
+
+Left open: a worker that cannot *load* from the stores after a rollback halts the run, by name, until its link is mended or it is stopped.
