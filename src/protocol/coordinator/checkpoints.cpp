@@ -42,7 +42,9 @@ std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 r
 void Checkpoints::restart(Instant now) {
   current_.reset();
   blame_.clear();
-  if (context_.schedule().generation() == Generation{1}) ordered_at_ = now;
+  // The replay comes first, but faults that recur must not keep the run from ever saving.
+  const Duration every = context_.options.checkpoint_every;
+  due_at_ = now + (context_.schedule().generation() == Generation{1} ? every : every / 2);
 }
 
 void Checkpoints::observe(const TickRecord& record) {
@@ -78,7 +80,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
   } else if (const std::string_view why = hopeless(now); !why.empty()) {
     context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
     blame(stuck_writers());
-    request(current_->order.tick);
+    due_at_ = now;
     current_.reset();
     ++failures_;
   }
@@ -159,7 +161,7 @@ void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry
   const Tick saved = context_.state().saved_tick();
   const Duration every = context_.options.checkpoint_every;
   const bool awaited = rest_tick || requested_ > saved;
-  const bool due = awaited || (every > Duration{} && now - ordered_at_ >= every);
+  const bool due = awaited || (every > Duration{} && now >= due_at_);
   if (!due || current_ || tick <= saved || find_change<Manifest>(entry.books) != nullptr) return;
   std::vector<Copyset> copysets = choose_copysets(context_.roll, context_.books(), failures_);
   if (copysets.empty()) return;
@@ -168,6 +170,7 @@ void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry
       {successor(context_.state().position().index), tick, std::move(copysets), awaited ? Duration{} : every * 3 / 4}};
   if (publisher_.tick() == tick) note_published(publisher_.tally());
   ordered_at_ = now;
+  due_at_ = now + every;
   entry.schedule.emplace_back(current_->order);
 }
 

@@ -10,8 +10,9 @@ std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 r
 /// Orders checkpoints, one at a time, and saves a tick when every part counts and adds up to what was published.
 class Checkpoints {
  public:
+  /// A new leader cannot finish the checkpoint of the one before, so its first is due at once.
   Checkpoints(const LeaderContext& context, Sidelines& sidelines, const Publisher& publisher, Instant now)
-      : context_(context), sidelines_(sidelines), publisher_(publisher), ordered_at_(now) {}
+      : context_(context), sidelines_(sidelines), publisher_(publisher), due_at_(now) {}
 
   void restart(Instant now);
   void observe(const TickRecord& record);
@@ -53,6 +54,7 @@ class Checkpoints {
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
+  Instant due_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
   /// Of the last failure, if it was a worker's.
