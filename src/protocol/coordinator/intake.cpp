@@ -92,9 +92,7 @@ std::optional<CommandReply> Intake::refusal(const Command::AddInput& input, Tick
   if (logged_bytes_ + input.json.size() > kMostInputLogBytes)
     return CommandReply{.outcome = Outcome::conflict, .detail = "the run's input log is full"};
 
-  u64 capacity_bytes = 0;
-  for (const auto& [id, heard] : context_.roll.workers()) capacity_bytes += heard.beat.capacity_bytes;
-  const u64 most_tiles = capacity_bytes / tile_bytes(kernel_->schema());
+  const u64 most_tiles = context_.roll.capacity_bytes() / tile_bytes(kernel_->schema());
   const auto excess =
       first_excess(*trial, *kernel_, tick, std::min(context_.last_tick(), tick + kForesightTicks), most_tiles);
   if (!excess) return std::nullopt;

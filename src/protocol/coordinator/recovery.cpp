@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "protocol/coordinator/reserve.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -13,12 +15,6 @@ constexpr Duration kSettle = 100ms;
 constexpr Duration kLastCall = 10s;
 /// A cut is never perfectly even.
 constexpr double kUsableShare = 0.95;
-
-u64 sum_of(std::span<const Piece> pieces, u64 Piece::*amount) {
-  u64 sum = 0;
-  for (const Piece& piece : pieces) sum += piece.*amount;
-  return sum;
-}
 
 /// The worker that wrote a chunk has a copy on its own machine.
 std::vector<OwnedPiece> with_writers(std::span<const Piece> pieces, const std::optional<Manifest>& saved) {
@@ -181,7 +177,7 @@ std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, T
     std::erase_if(coming, [&](const Piece& piece) { return overlaps(overflowed, piece.range); });
     coming = overlay(coming, overflow_->tiles);
   }
-  const double cost_per_byte = double(sum_of(held, &Piece::cost_ns) + 1) / double(sum_of(held, &Piece::bytes) + 1);
+  const double cost_per_byte = double(total_of(held).cost_ns + 1) / double(total_of(held).bytes + 1);
   for (Piece& piece : coming) piece.cost_ns = u64(double(piece.bytes) * cost_per_byte);
   return overlay(held, coming);
 }
@@ -202,7 +198,12 @@ Recovery::Prospect Recovery::size_up(Leavers leavers) const {
   }
   const u64 capacity_bytes = capacity_of(next.seats);
   next.load = load_to_cut(saved, next.first_tick, capacity_bytes);
-  next.fullness = double(sum_of(next.load, &Piece::bytes) + 1) / (kUsableShare * double(capacity_bytes + 1));
+  next.fullness = double(total_of(next.load).bytes + 1) / (kUsableShare * double(capacity_bytes + 1));
+
+  const std::size_t worth =
+      workers_worth_using(context_.options, total_of(next.load), capacity_bytes / std::max<u64>(next.seats.size(), 1));
+  next.roster = call_up(next.roster, {}, worth);
+  std::erase_if(next.seats, [&](const Seat& seat) { return find_member(next.roster, seat.worker) == nullptr; });
   return next;
 }
 

@@ -76,6 +76,12 @@ bool Roll::is_dead(const Member& member) const {
   return beat_of(member) == nullptr && (workers_.contains(member.id) || now_ - *began_ > kDeadAfter);
 }
 
+u64 Roll::capacity_bytes() const {
+  u64 bytes = 0;
+  for (const auto& [id, heard] : workers_) bytes += heard.beat.capacity_bytes;
+  return bytes;
+}
+
 bool Roll::is_usable(const StoreLocation& store) const {
   const auto known = stores_.find(store.id);
   return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty();

@@ -45,6 +45,8 @@ class Roll {
   bool ever_heard(const Member& member) const {
     return beat_of(member) != nullptr || gone_.contains(member.incarnation);
   }
+  /// Of all the living workers.
+  u64 capacity_bytes() const;
   Instant last_arrival() const { return last_arrival_; }
 
   /// Alive, at this address, and able to write.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/coordinator/reserve.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -54,6 +56,9 @@ void Sealer::observe(ProfileReport report) {
   if (survey.profiles.size() == schedule.layout_at(report.tick).roster->size()) {
     std::ranges::sort(survey.profiles, {}, &Profile::worker);
     balancer_.observe(survey);
+    std::vector<Piece> loads;
+    for (const Profile& profile : survey.profiles) loads.push_back(total_of(profile.pieces));
+    surveyed_load_ = total_of(loads);
     surveyed_ = report.tick;
   }
   surveys_.erase(surveys_.begin(), surveys_.upper_bound(std::max(surveyed_, report.tick - 2 * kMostLead)));
@@ -92,11 +97,10 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   }
 
   Layout layout = schedule.newest();
-  std::vector<Member> joining = joiners();
   while (horizon < wanted) {
     // The tick after the last is sealed only so that the last may run.
     if (horizon == context_.last_tick()) return horizon + 1;
-    std::optional<Cutover> cutover = plan(layout, horizon + 1, std::exchange(joining, {}));
+    std::optional<Cutover> cutover = plan(layout, horizon + 1);
     if (workers_needed_ > 0) break;
     ++horizon;
     if (!cutover) continue;
@@ -114,19 +118,26 @@ bool Sealer::cutover_prepared() const {
   });
 }
 
-/// Spare workers that have shown that they can hear the leader.
-std::vector<Member> Sealer::joiners() const {
+/// As many as the grid is worth of the spare workers that have shown that they can hear the leader.
+std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Seat> seats,
+                                    std::span<const Piece> ignitions) const {
+  const std::size_t staying = std::ranges::count(seats, false, &Seat::leaving);
+  const Piece load = total_of(std::array{surveyed_load_, total_of(ignitions)});
+  const std::size_t worth = workers_worth_using(context_.options, load, capacity_of(seats) / std::max<u64>(staying, 1));
+  const bool short_of_room = crowded_ || workers_needed_ > 0;
+  if (worth <= staying && !short_of_room) return {};
+
   std::vector<Member> members;
   for (const auto& [id, heard] : context_.roll.workers()) {
     const WorkerBeat& beat = heard.beat;
     const bool follows = beat.term == context_.log.term() && beat.generation == context_.schedule().generation();
-    const auto has_id = [id = id](const Layout& layout) { return find_member(*layout.roster, id) != nullptr; };
+    const auto has_id = [id = id](const Layout& each) { return find_member(*each.roster, id) != nullptr; };
     if (follows && !beat.leaving && !context_.sidelines.holds(id) && beat.phase == WorkerBeat::Phase::idle &&
-        std::ranges::none_of(context_.schedule().layouts(), has_id)) {
+        !has_id(layout) && std::ranges::none_of(context_.schedule().layouts(), has_id)) {
       members.push_back(beat.member);
     }
   }
-  return members;
+  return short_of_room ? members : call_up(members, *layout.roster, worth - staying);
 }
 
 std::vector<Seat> Sealer::seat(const Roster& roster) const {
@@ -146,10 +157,11 @@ bool Sealer::is_crowded(Situation situation) const {
   return balancer_.workers_needed(situation) > 0;
 }
 
-std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::vector<Member> joining) {
-  Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = std::move(joining)};
-  std::vector<Seat> seats = seat(cutover.joining.empty() ? *layout.roster : *layout.after(cutover).roster);
-  const std::vector<Piece> ignitions = ignitions_in(kernel_, tick, capacity_of(seats));
+std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick) {
+  std::vector<Seat> seats = seat(*layout.roster);
+  const std::vector<Piece> ignitions = ignitions_in(kernel_, tick, context_.roll.capacity_bytes());
+  Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = joiners(layout, seats, ignitions)};
+  if (!cutover.joining.empty()) seats = seat(*layout.after(cutover).roster);
   const Situation situation{.tick = tick,
                             .table = layout.table,
                             .seats = seats,

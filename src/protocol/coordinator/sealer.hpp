@@ -29,10 +29,11 @@ class Sealer {
  private:
   Tick lead() const;
   bool cutover_prepared() const;
-  std::vector<Member> joiners() const;
+  std::vector<Member> joiners(const Layout& layout, std::span<const Seat> seats,
+                              std::span<const Piece> ignitions) const;
   std::vector<Seat> seat(const Roster& roster) const;
   bool is_crowded(Situation situation) const;
-  std::optional<Cutover> plan(const Layout& layout, Tick tick, std::vector<Member> joining);
+  std::optional<Cutover> plan(const Layout& layout, Tick tick);
 
   const LeaderContext& context_;
   const Publisher& publisher_;
@@ -42,6 +43,7 @@ class Sealer {
   std::map<Tick, Survey> surveys_;
   /// A survey from before a generation's first tick is not used: the next would take that tick's ignitions for growth.
   Tick surveyed_;
+  Piece surveyed_load_;
   Instant next_repartition_;
   u32 workers_needed_ = 0;
   bool room_found_ = false;

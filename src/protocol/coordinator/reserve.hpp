@@ -1,0 +1,19 @@
+// A small grid spread over hundreds of workers makes each the neighbour of nearly all, and their frames then cost far
+// more than their work. So a large paced cluster keeps workers in reserve, and calls them up as the grid grows.
+// See journal/reserve.md.
+#pragma once
+
+#include "protocol/coordinator/seating.hpp"
+
+namespace tickgrid {
+
+/// How many workers, each with this capacity, a load is worth. A cost of 0 is unknown.
+std::size_t workers_worth_using(const CoordinatorOptions& options, Piece load, u64 capacity_bytes);
+
+/// So many of the candidates, by ascending id, that with `serving` they are spread as evenly as can be over machines.
+Roster call_up(const Roster& candidates, const Roster& serving, std::size_t count);
+
+/// The pieces' costs and bytes, added up.
+Piece total_of(std::span<const Piece> pieces);
+
+}  // namespace tickgrid
