@@ -30,13 +30,17 @@ that publishes nothing and leaves the stores' chunks alone.
 | change | verdict |
 | --- | --- |
 | An answer from the tick just loaded may name the epoch that follows it. | **The test was right.** A client was told an epoch that had not begun at that tick. The manifest now keeps the tick's epoch, and the checker is as it was. |
-| etcd goes back only past entries that a majority of the stores has witnessed. | The original demanded more than can be had without the stores' disks on the path of every seal. But **strictness was lost**: an input acknowledged without witnesses would only have made the storm skip the fault. A checker now demands the witnesses at each acknowledgement, and a planted bug shows that it can fail. The gap itself is in `docs/promises.md`. |
+| etcd goes back only past entries that a majority of the stores has witnessed. | **The test was right**, and has since been restored (below). Strictness was lost in a second way too: an input acknowledged without witnesses would only have made the storm skip the fault. A checker now demands the witnesses at each acknowledgement, and a planted bug shows that it can fail. |
 | Once etcd has gone back, no store's disk is harmed, and stores may remove what the shortened log lists. | Sound. The witnesses are then the only evidence, and the removals were ordered by the true log. |
 | No more than a minority of the stores is destroyed. | Sound: the brief asks for a halt without a quorum, and the simulator demanded progress. |
 | A store and a whole checkpoint are never both destroyed. | Sound. Waiting for a store that may have the last copy is right. |
 | A folder is synced when a store starts. | Sound: `src/io/disk/folder.cpp` does so. |
 | An archive's last copy is spared only among the stores that the log names. | Sound. The checker had the mirror of that mistake, counting copies on any store towards a quorum; it now counts the named ones. |
 | Scarce memory went from 0.4-4 MiB to 0.3-1.5, grids grew, clocks may be suspended, and a worker may be stopped before the first tick. | All stricter. |
+
+*Rely only on log entries that a majority of the stores has witnessed* then mended the system, and undid three of these
+narrowings: etcd goes back anywhere, and stores and checkpoints are destroyed as at first. By their diffs, that commit and the
+next are **stricter**. Their one concession is sound: a run that has halted for want of stores, and says so, is given empty ones.
 
 **What no narrowing had touched, and was missing:** no fault lasted over 6 s, but a leader gives up on a store after 20.
 Keeping all the stores of one chunk away for 30 s failed 10 seeds of 1,472: see [lost-stores.md](lost-stores.md).
