@@ -15,7 +15,7 @@ back in every seed, 10 of 2,000 failed:
 | 4 | A query was answered from a tick older than one already seen. | In the one that we traced, the lost entries had sealed ticks that were published, so queries did not wait for their replay. |
 | 1 | A tick was published with two tallies. | Tick 61 was sealed by a lost entry, and published. The next leader bound a new input to it. |
 | 4 | An acknowledged input was "not in the log". | The checker's mistake, in the three that we traced. The run halted, lost power, rightly went on, and was judged by the log from before. |
-| 1 | No halt. | The simulation of a finished run ended before any coordinator had started. |
+| 1 | No halt. | The simulation of a finished run ended before any coordinator led. |
 
 We had guessed that the differing tick came from a lost input. It came from a new one, so witnessing inputs alone would not
 have mended it.
