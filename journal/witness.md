@@ -52,7 +52,13 @@ What waits for a store's fsync: a generation's first tick, while the workers loa
 tick, which is half a second away in a paced run, but only about 80 ms in an unpaced one.
 
 The wider fault found one more bug, in 2 of 4,000 seeds. etcd forgot *terms* but no entries, and the workers and gateways
-that survived ignored the next leader for ever. A leader that hears of a higher term now claims again, above it.
+that survived ignored the next leader for ever. A leader that hears of a higher term now claims again, above it. One seed
+in 20,000 found another: etcd went back to an empty log, which lists no store to wait for, and the leader began the run
+anew. It now hears two stores first, whatever its log says.
+
+To see that fsyncs are off the tick's path, we gave 100 calm seeds, paced and unpaced and without inputs, disks that take
+500 ms over every request. No paced tick was late, and a probe in the leader never found a running generation held at its
+ceiling. The unpaced runs still took 26% longer in the mean, mostly outside the ten that we looked at; we do not know why.
 
 ## Stores that are gone for good
 

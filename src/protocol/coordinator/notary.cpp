@@ -25,6 +25,8 @@ std::size_t count_witnesses(const LeaderContext& context, LogIndex index) {
 
 bool Notary::trusts_log() {
   if (trusted_) return true;
+  // The log may have gone back to before it listed any store.
+  if (context_.roll.stores().size() < kQuorum) return false;
   const std::size_t all = context_.books().stores.size();
   const std::size_t heard = count_witnesses(context_, LogIndex{});
   const std::size_t gone =
