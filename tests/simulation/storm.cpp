@@ -217,17 +217,19 @@ void Storm::turn_etcd_back() {
     world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
     if (random_.one_in(2)) lose_all_power();
     world_.etcd.turn_back(contents);
-    referee_.turn_back(log, is_witnessed_beyond(log.state().position().index));
+    referee_.turn_back(log, witnessed_beyond(log.state().position().index));
   });
 }
 
-bool Storm::is_witnessed_beyond(LogIndex index) {
-  const auto witnesses = std::ranges::count_if(cluster_.posts_of(Role::store), [&](const Post* store) {
+std::vector<LogPosition> Storm::witnessed_beyond(LogIndex index) {
+  std::vector<LogPosition> positions;
+  for (const Post* store : cluster_.posts_of(Role::store)) {
     const auto file = store->drive->durable().find(std::string(kWitnessFile));
-    return file != store->drive->durable().end() &&
-           parse_witness_file(file->second.span()).value_or(LogPosition{}).index > index;
-  });
-  return 2 * witnesses > plan_.stores;
+    if (file == store->drive->durable().end()) continue;
+    const LogPosition position = parse_witness_file(file->second.span()).value_or(LogPosition{});
+    if (position.index > index) positions.push_back(position);
+  }
+  return positions;
 }
 
 // ---- Disks ----

@@ -43,14 +43,15 @@ void Referee::see_called_saved(Tick tick) {
 }
 
 void Referee::conclude() const {
-  demand(!must_halt_ || alarmed_, "amnesia", "etcd lost a witnessed entry, and the run never said so");
+  demand(2 * missed_.size() <= plan_.stores || alarmed_, "amnesia",
+         "etcd lost a witnessed entry, and the run never said so");
   // A run that has halted was right by the log that it lost. One that has gone on must be right by the log that it has.
   const std::vector<Input>& inputs = state().schedule().inputs();
   truth_.check(alarmed_ && forgot_->size() > inputs.size() ? *forgot_ : inputs);
 }
 
-void Referee::turn_back(LogChecker older, bool witnessed) {
-  must_halt_ = witnessed;
+void Referee::turn_back(LogChecker older, std::vector<LogPosition> witnessed) {
+  missed_ = std::move(witnessed);
   forgot_.emplace(state().witnessed_inputs().begin(), state().witnessed_inputs().end());
   log_ = std::move(older);
   copies_.log_is_true = false;
@@ -64,6 +65,7 @@ void Referee::see_send(const Send& send) {
 }
 
 void Referee::see_entry(const Entry& entry) {
+  std::erase(missed_, state().position());
   if (world_.timeline.traces(Timeline::Detail::notes)) world_.timeline.trace("etcd", "{}", describe(entry));
   for (const BookChange& change : entry.books) {
     std::visit(Overloaded{[&](const Records& published) {

@@ -27,7 +27,7 @@ class Referee {
   LogChecker remember() const { return log_; }
   /// From here on the log is no measure of anything, and an alarm has cause. If a majority of the stores has
   /// `witnessed` what is lost, one is owed. Otherwise the run may instead go on, and keep every promise to its clients.
-  void turn_back(LogChecker older, bool witnessed);
+  void turn_back(LogChecker older, std::vector<LogPosition> witnessed);
 
   TruthChecker& truth() { return truth_; }
   CopiesChecker& copies() { return copies_; }
@@ -51,7 +51,8 @@ class Referee {
   CopiesChecker copies_;
   /// The witnessed inputs that etcd held when it went back.
   std::optional<std::vector<Input>> forgot_;
-  bool must_halt_ = false;
+  /// For each store, the lost position that it has witnessed. A repeated write may bring the very same entry back.
+  std::vector<LogPosition> missed_;
   bool alarmed_ = false;
   Tick horizon_ = kNoTick;
   Tick highest_published_ = kNoTick;
