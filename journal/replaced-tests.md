@@ -45,7 +45,7 @@ next are **stricter**. Their one concession is sound: a run that has halted for 
 **What no narrowing had touched, and was missing:** no fault lasted over 6 s, but a leader gives up on a store after 20.
 Keeping all the stores of one chunk away for 30 s failed 10 seeds of 1,472: see [lost-stores.md](lost-stores.md).
 
-## Changed during this check, and so in need of another's
+## Changed during this check
 
 - Seed 869 failed for progress while publishing a new tick every four seconds. The largest grids, added later, had kept the
   simulated step time of the small ones, and outlasted the limit of 600 s. Their steps are now four times as quick. No limit
@@ -56,3 +56,7 @@ Keeping all the stores of one chunk away for 30 s failed 10 seeds of 1,472: see 
 - Seed 200074, one of 8,000 fresh ones, failed because etcd had gone back and the run "never said so". The run had finished,
   so the simulation ended with the storm, while the only coordinator was still down. The alarm is now given the same 60 s
   as all other progress, and in that seed it comes.
+
+A third reader checked the first and the last of these from their diffs, and found both sound. In seed 869 the modelled stepping alone
+took longer than the limit, so no system could have passed; the price is that ticks of several seconds are now rarely simulated. In seed
+200074 the alarm is still demanded. The second was later overtaken by the rewrite in [etcd-membership.md](etcd-membership.md).
