@@ -127,9 +127,8 @@ void Departures::resend_to(const Address& peer) {
   }
 }
 
-void Departures::handle(const Plea& plea) {
+void Departures::handle(Instant now, const Plea& plea) {
   const auto sent = kept_.find({plea.receiver, plea.tick});
-  const Instant now = context_.options.stopwatch();
   if (sent == kept_.end() || now < sent->second.overdue_at) return;
   sent->second.overdue_at = now + kOverdueAfter;
   for (Frame frame : sent->second.frames) {

@@ -72,7 +72,7 @@ class Departures final : public Carrier {
   Counts finish();
 
   void resend_to(const Address& peer);
-  void handle(const Plea& plea);
+  void handle(Instant now, const Plea& plea);
   /// A frame of `tick` from a worker proves that it has all those of the ticks before.
   void heard_from(WorkerId worker, Tick tick);
   void forget_through(Tick tick);

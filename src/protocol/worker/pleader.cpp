@@ -14,7 +14,9 @@ constexpr Duration kPleadEvery = 20ms;
 constexpr std::size_t kRelaysAtOnce = 2;
 /// After so many attempts the sender is probably waiting itself, and pleas become rarer.
 constexpr u32 kEagerAttempts = 8;
-constexpr Duration kPleadRarelyEvery = 100ms;
+constexpr Duration kLongestBetweenPleas = 1s;
+/// When many are missing, the fault is not one link's, and pleas to them all would only add to it.
+constexpr std::size_t kMostSendersAtOnce = 16;
 
 }  // namespace
 
@@ -32,7 +34,8 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arriva
   const std::vector<WorkerId> missing = arrivals.missing(neighbours);
   for (const WorkerId id : missing) doubtful_.insert(find_member(roster, id)->machine);
 
-  for (const WorkerId id : missing) {
+  for (std::size_t n = 0; n < std::min(missing.size(), kMostSendersAtOnce); ++n) {
+    const WorkerId id = missing[(attempts_ * kMostSendersAtOnce + n) % missing.size()];
     const Member& sender = *find_member(roster, id);
     if (sender.machine == context_->options.self.machine) continue;
     const std::vector<const Member*> relays = relays_to(sender, neighbours);
@@ -48,7 +51,8 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arriva
                                                neighbours.senders.size(),
                                                fmt::join(missing | std::views::transform(raw<WorkerId>), " ")));
   }
-  return next_ = now + (attempts_ < kEagerAttempts ? kPleadEvery : kPleadRarelyEvery);
+  const Duration pause = kPleadEvery * (1 + std::max(attempts_, kEagerAttempts) - kEagerAttempts);
+  return next_ = now + std::min(pause, kLongestBetweenPleas);
 }
 
 /// One worker on each machine whose frames came in good time; if possible only those that have links to both ends

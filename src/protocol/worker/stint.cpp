@@ -60,7 +60,7 @@ void Stint::handle(Instant now, const Address& from, Message message) {
   std::visit(Overloaded{
                  [&](Frame& frame) { receive(std::move(frame), from); },
                  [&](Receipt& receipt) { departures_.handle(receipt); },
-                 [&](Plea& plea) { departures_.handle(plea); },
+                 [&](Plea& plea) { departures_.handle(now, plea); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
                  [&](Query& query) { desk_.add(from, query); },
                  [&](ChunkAck& ack) { saver_.handle(now, ack); },
