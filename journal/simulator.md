@@ -63,6 +63,8 @@ with the leader's checks taken out too, where what is left of `alarm` is the wor
 | Frames are not sent again after a broken link. | progress 4 |  |
 | A worker answers a query that comes late from the tick that it holds. | whole-answer 186, in-order 2 |  |
 | An input is acknowledged before the stores have witnessed it. | inputs 327 |  |
+| A new gateway's status names the highest tick that it happens to know of. | in-order 26 |  |
+| A worker that cannot reach the stores keeps its tiles. | progress 8 |  |
 
 This found a gap in the product's defences. In its first run, the dropped frame gave **wrong ticks with no alarm** in 9
 seeds. The ledger counts messages, so a frame of nothing but shipped tiles could vanish unseen. Reports now carry the

@@ -20,7 +20,7 @@ def endless(tmp_path):
 
 
 def assert_right_so_far(cluster, scenario, check=assert_published):
-    last = cluster.gateway.status()["tick"] + 10
+    last = cluster.await_tick(0)["tick"] + 10
     check(cluster.stream(last), golden.reference(scenario, "--ticks", last + 1))
 
 
