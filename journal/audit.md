@@ -28,7 +28,8 @@ status went by the age of the current try, so it came and went.
 We take the last where the leader hears the worker, and the third where it does not: a report now stands for a beat for 5 s
 only. Before that is a death, a standby that hears more takes over, which costs nothing. At rest no tiles can move, so there the
 run goes back to its saved tick without the worker. A worker is blamed only once all the others have stored their parts, and
-only if at most half are stuck, for otherwise the stores are the likelier fault.
+only if at most half are stuck, for otherwise the stores are the likelier fault. That half must count spares: with one worker
+in the roster and two idle, 3 seeds of 6,000 never saved.
 
 Nothing tells the leader that the link has healed, so the worker is simply tried again, after 20 s and then at doubling
 intervals. The simulator now bars a worker for good, and demands that the run finishes. These waits are judgement, not

@@ -101,8 +101,8 @@ Roster Checkpoints::stuck_writers() const {
 void Checkpoints::blame(const Roster& stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most cannot, the fault is more likely the stores'.
-  if (2 * stuck.size() > current_->writers->size()) return;
+  // If most of all the workers cannot, spares included, the fault is more likely the stores'.
+  if (2 * stuck.size() > context_.roll.workers().size()) return;
   for (const Member& worker : stuck) {
     context_.effects.warn("worker_sidelined", fmt::format("worker {} cannot reach the stores", raw(worker.id)));
     sidelines_.add(worker);

@@ -85,7 +85,8 @@ std::optional<Tick> Recovery::barrier() const {
 }
 
 void Recovery::examine(Instant now, bool outgrown) {
-  std::string cause = find_cause(outgrown);
+  outgrown_ = outgrown;
+  std::string cause = find_cause();
   if (cause.empty()) obstacle_ = {};
   if (!cause.empty() && cause_.empty()) {
     cause_since_ = now;
@@ -94,7 +95,7 @@ void Recovery::examine(Instant now, bool outgrown) {
   cause_ = std::move(cause);
 }
 
-std::string Recovery::find_cause(bool outgrown) const {
+std::string Recovery::find_cause() const {
   if (!context_.begun()) return "the run has not begun";
   const Schedule& schedule = context_.schedule();
   const Roster* checked = nullptr;
@@ -111,7 +112,7 @@ std::string Recovery::find_cause(bool outgrown) const {
 
   // At rest on a saved tick, a new generation replays nothing. It is how tiles move when no tick can run.
   if (context_.state().saved_tick() != context_.rest_tick()) return find_unsavable();
-  if (outgrown || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
+  if (outgrown_ || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
   const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest) return {};
   const std::vector<Seat> seats = seats_of(*schedule.newest().roster, context_.roll);
@@ -200,6 +201,8 @@ Recovery::Prospect Recovery::size_up(Leavers leavers) const {
   next.load = load_to_cut(saved, next.first_tick, capacity_bytes);
   next.fullness = double(total_of(next.load).bytes + 1) / (kUsableShare * double(capacity_bytes + 1));
 
+  // A generation that is started for want of memory keeps nobody in reserve.
+  if (outgrown_ || overflow_) return next;
   const std::size_t worth =
       workers_worth_using(context_.options, total_of(next.load), capacity_bytes / std::max<u64>(next.seats.size(), 1));
   next.roster = call_up(next.roster, {}, worth);

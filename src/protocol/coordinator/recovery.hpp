@@ -53,7 +53,7 @@ class Recovery {
   };
   enum class Leavers : u8 { excused, called };
 
-  std::string find_cause(bool outgrown) const;
+  std::string find_cause() const;
   std::string find_unsavable() const;
   bool muster(Instant now);
   Roster volunteers(Leavers leavers) const;
@@ -69,6 +69,7 @@ class Recovery {
   Instant next_attempt_ = Instant::min();
   Obstacle obstacle_;
   bool chunk_lost_ = false;
+  bool outgrown_ = false;
   std::optional<Overflow> overflow_;
   /// How many more generations have overflowed, in whichever tick, since one first did from the same saved tick.
   u32 attempts_ = 0;
