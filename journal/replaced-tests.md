@@ -60,3 +60,10 @@ Keeping all the stores of one chunk away for 30 s failed 10 seeds of 1,472: see 
 A third reader checked the first and the last of these from their diffs, and found both sound. In seed 869 the modelled stepping alone
 took longer than the limit, so no system could have passed; the price is that ticks of several seconds are now rarely simulated. In seed
 200074 the alarm is still demanded. The second was later overtaken by the rewrite in [etcd-membership.md](etcd-membership.md).
+
+## Changed while mending what the audit found, and so in need of another's check
+
+- `test_a_member_that_dies_comes_back_as_somebody_new` allowed a new identity after a kill. It now demands the old one, and a
+  new test demands a new one for a member whose data is damaged.
+- `assert_right_so_far` in `test_machines.py` failed twice by adding 10 to the status's `tick`, which is now null while a new
+  gateway cannot know it. It waits for a tick instead, and then compares at least as many ticks with the reference.
