@@ -10,6 +10,8 @@ where it does not look.
 | Restarting one etcd machine and losing another just after left no quorum | The same | keeping the vote |
 | `tick` in `/v1/status` went from 29 to 28 after a crash of everything | The checker looked at the stream and at queries, but not at the status | null until the run has passed all that may have been published |
 | A clock set back by more than a day stopped every new link | We thought of clocks in the protocol, which uses none, and not in TLS | certificates without dates that matter |
+| Just after a takeover a small input was refused with 400, as too large for 0 cells | The simulated client took any refusal for an answer | a new leader binds no input until it has heard every worker |
+| During a halt, the reason now and then blamed a worker that heard the leader well | It had merely not yet told of the newest entry, and no checker judges reasons | only an entry older than 2.5 s counts |
 | With one worker cut from only the leader, or only the stores, ticks ran on and nothing was saved for 90 s | Every simulated cut healed within 6 s, and progress was demanded only afterwards | below |
 
 ## A worker that ticks but cannot save

@@ -62,6 +62,7 @@ def machines(tmp_path):
 
         def init(scenario, count, **options):
             made = Machines(scenario, count, folder, **options)
+            stack.callback(made.forget_disks)
             stack.callback(clear_away, folder)
             stack.callback(eventually, "the roles to go with their nodes", lambda: not processes_in(folder))
             stack.callback(made.kill)

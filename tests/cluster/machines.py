@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 from cluster import PATIENCE_S, Cluster, flags, tickgrid
 from harness.gateway import Gateway
@@ -23,6 +24,7 @@ class Machines:
 
     def __init__(self, scenario, count, folder, **options):
         self.folder, self.cluster, self.nodes = folder, folder / "cluster", {}
+        self.count = count
         names = ",".join(map(machine_name, range(count)))
         options = {"machines": names, "base_port": BASE_PORT, "workers_per_machine": 1} | options
         result = tickgrid("init", scenario, "--dir", self.cluster, *flags(**options))
@@ -67,6 +69,12 @@ class Machines:
     def await_exit(self, *numbers):
         for number in numbers or list(self.nodes):
             assert self.nodes.pop(number).wait(PATIENCE_S) == 0, self.said(number)
+
+    def forget_disks(self, *numbers):
+        """As a reboot does."""
+        for number in numbers or range(self.count):
+            for memory in Path("/dev/shm").glob(f"tickgrid-*-{machine_name(number)}"):
+                memory.unlink()
 
     def kill(self, *numbers):
         for number in numbers or list(self.nodes):

@@ -185,13 +185,28 @@ def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(machines, endless):
     cluster.await_tick(cluster.await_tick(0)["tick"] + 100, "saved_tick")
 
 
+def test_after_a_power_cut_the_logs_are_compared_and_the_run_resumes(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    start_with_stamps(cluster)
+    crash(cluster)
+    restore = back_up_etcd(cluster, 1)
+    cluster.start(0, 1, 2)
+    saved = cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 100, "saved_tick")["saved_tick"]
+    crash(cluster)
+    restore()
+    cluster.forget_disks()
+    cluster.start(0, 1, 2)
+    assert cluster.await_tick(0, "saved_tick")["saved_tick"] >= saved
+    cluster.await_tick(saved + 20, "saved_tick")
+    assert_right_so_far(cluster, endless)
+
+
 def test_the_operator_can_vouch_for_a_disk(machines, endless):
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     start_with_stamps(cluster)
     crash(cluster)
-    (cluster.data(0) / "etcd" / "stamp").write_text("1")  # as unknown as after a reboot
-    cluster.start(0, trust_etcd_disk=True)
-    cluster.start(1)
+    cluster.forget_disks()
+    cluster.start(0, 1, trust_etcd_disk=True)
     cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 20, "saved_tick")
 
 

@@ -150,6 +150,10 @@ void Client::send_input() {
       referee_.see_acknowledged({done->tick, sent.key, sent.json});
     } else if (std::get<Refusal>(result).kind == Refusal::Kind::unavailable) {
       return;
+    } else {
+      const Refusal& refusal = std::get<Refusal>(result);
+      demand(refusal.kind != Refusal::Kind::invalid || plan_.scarce_memory_bytes > 0, "inputs",
+             "a good input is refused: {}", refusal.detail);
     }
     if (input_ && input_->key == sent.key) input_.reset();
   });

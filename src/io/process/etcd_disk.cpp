@@ -9,7 +9,6 @@
 #include <fstream>
 #include <set>
 
-#include "base/hash.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid {
@@ -134,7 +133,7 @@ void EtcdDisk::copy_data_aside() const {
 }
 
 StampMemory::StampMemory(std::string_view member) {
-  UniqueFd memory(::shm_open(fmt::format("/tickgrid-{:016x}", hash_text(member)).c_str(), O_RDWR | O_CREAT, 0600));
+  UniqueFd memory(::shm_open(fmt::format("/tickgrid-{}", member).c_str(), O_RDWR | O_CREAT, 0600));
   struct stat status {};
   if (::fstat(memory.get(), &status) == 0 && status.st_uid == ::geteuid()) memory_ = std::move(memory);
 }

@@ -38,7 +38,7 @@ class EtcdJob final : public Job {
       : options_(std::move(options)),
         seat_(options_.seats[options_.own_seat]),
         disk_(options_.folder),
-        memory_(options_.remembers_disk ? StampMemory(options_.cluster + seat_.name) : StampMemory()),
+        memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         cleared_(options_.trusts_disk || memory_.vouches_for(disk_.stamp_ms())),
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 

@@ -37,6 +37,10 @@ struct LeaderContext {
     return beat != nullptr && beat->generation == schedule().generation() ? beat : nullptr;
   }
 
+  bool hears_whole_roster() const {
+    return std::ranges::all_of(*schedule().newest().roster, [&](const Member& one) { return roll.beat_of(one); });
+  }
+
   /// Whether the process still has ticks to step, or frames or reports that may be needed.
   bool is_needed(const Member& worker) const {
     return std::ranges::any_of(schedule().layouts(), [&](const Layout& layout) {

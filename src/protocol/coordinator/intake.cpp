@@ -66,6 +66,8 @@ Tick Intake::next_tick() const {
 }
 
 void Intake::propose(Entry& entry) {
+  // Until then a new leader does not know how much room there is.
+  if (!context_.hears_whole_roster()) return;
   const Tick tick = next_tick();
   if (refused_.size() > kMostWaiting) refused_.clear();
   for (const auto& [key, waiting] : std::exchange(waiting_, {})) {

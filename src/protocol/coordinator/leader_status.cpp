@@ -72,7 +72,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (publisher_.tick() < context_.rest_tick() || schedule.awaits_commit()) {
     const bool overdue =
         now - publisher_.published_at() > kStall + 2 * (context_.options.period + publisher_.interval());
-    if (std::string stall = overdue ? describe_stall() : ""; !stall.empty()) return {halted, std::move(stall)};
+    if (std::string stall = overdue ? describe_stall(now) : ""; !stall.empty()) return {halted, std::move(stall)};
   }
   if (cold) return {starting, saved == kNoTick ? "" : fmt::format("loading tick {}", saved)};
   if (publisher_.tick() < context_.books().replay_through) {
@@ -86,11 +86,16 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
 }
 
 /// Blames the worker that is furthest behind.
-std::string Leader::describe_stall() const {
+std::string Leader::describe_stall(Instant now) const {
+  // A recent entry may be on its way, and so may the beat that tells of it.
+  const auto lacks_old_entry = [&](const WorkerBeat& beat) {
+    const auto lacking = context_.log.links_after(beat.position.index);
+    return !lacking.empty() && lacking.front().committed_at < now - kDeadAfter;
+  };
   const WorkerBeat* last = nullptr;
   for (const Member& member : *context_.schedule().layout_at(publisher_.tick() + 1).roster) {
     const WorkerBeat* beat = context_.current_beat(member);
-    if (beat == nullptr || beat->position.index < context_.state().position().index) {
+    if (beat == nullptr || lacks_old_entry(*beat)) {
       return fmt::format("worker {} does not hear the leader", raw(member.id));
     }
     const auto progress = [](const WorkerBeat* one) { return std::pair(one->whole_tick, !one->awaited.empty()); };

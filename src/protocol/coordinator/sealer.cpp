@@ -82,11 +82,7 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   const Schedule& schedule = context_.schedule();
   Tick horizon = schedule.horizon();
   const Tick wanted = std::min(limit, publisher_.tick() + 1 + lead());
-  const auto unheard = [&](const Member& member) { return context_.roll.beat_of(member) == nullptr; };
-  if (horizon >= wanted || std::ranges::any_of(*schedule.newest().roster, unheard)) return horizon;
-  // If ticks beyond the horizon have been published, any worker's answer to a new leader shows it.
-  const auto follows = [&](const Member& member) { return context_.roll.beat_of(member)->term == context_.log.term(); };
-  if (std::ranges::none_of(*schedule.newest().roster, follows)) return horizon;
+  if (horizon >= wanted || !context_.hears_whole_roster()) return horizon;
   if (schedule.awaits_commit()) {
     if (!cutover_prepared()) return horizon;
     context_.effects.debug("cutover_committing", fmt::format("epoch {}", raw(schedule.newest().epoch)));
