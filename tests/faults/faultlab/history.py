@@ -1,0 +1,83 @@
+"""A recorded history, and the truth that it is held against."""
+
+import json
+import tempfile
+import tomllib
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from .hotspot import Hotspot
+from .program import json_lines, tickgrid
+
+
+def grouped(entries, key):
+    groups = defaultdict(list)
+    for entry in entries:
+        groups[key(entry)].append(entry)
+    return groups
+
+
+class History:
+    def __init__(self, entries):
+        self.entries = entries
+
+    @classmethod
+    def read(cls, path):
+        return cls(json_lines(path.read_text()))
+
+    def answered(self, *kinds):
+        return [entry for entry in self.entries if entry["kind"] in kinds and entry["code"] == 200]
+
+    def answers(self, *kinds):
+        return [entry["answer"] for entry in self.answered(*kinds)]
+
+    def input_log(self):
+        """The lines of the final log, or of the longest one seen if the record was never closed."""
+        return max(self.answers("final_input_log") or self.answers("input_log"), key=len, default=[])
+
+    def last_tick(self):
+        return max((answer["tick"] for answer in self.answers("tick", "window")), default=0)
+
+    def longest_wait_s(self, begin_s=0, end_s=float("inf")):
+        """The longest wait for a tick that no client had seen, of those that ended between two moments."""
+        highest, arrivals = -1, []
+        for entry in self.answered("tick"):
+            if entry["answer"]["tick"] > highest:
+                highest = entry["answer"]["tick"]
+                arrivals.append(entry["got_s"])
+        return max((b - a for a, b in zip(arrivals, arrivals[1:]) if begin_s <= b <= end_s), default=0)
+
+    def summary(self):
+        counts = {kind: len(self.answered(kind)) for kind in ("tick", "window", "input", "status", "table")}
+        records = self.answers("tick")
+        return counts | {
+            "last_tick": self.last_tick(),
+            "epochs": len({record["epoch"] for record in records}),
+            "generations": len({record["generation"] for record in records}),
+            "replays": sum(record["replay"] for record in records),
+        }
+
+
+@dataclass
+class Truth:
+    """What one machine computes from the scenario and the history's input log."""
+
+    digests: list  # by tick, from `tickgrid reference`
+    totals: list  # by tick; for hotspot, from our own implementation
+    windows: dict = field(default_factory=dict)  # (tick, *window): (cells, checksum), for hotspot only
+
+    @classmethod
+    def compute(cls, scenario, history):
+        ticks = history.last_tick() + 1
+        with tempfile.NamedTemporaryFile("w") as log:
+            print(*history.input_log(), sep="\n", file=log, flush=True)
+            reference = json_lines(tickgrid("reference", scenario, "--ticks", ticks, "--inputs", log.name).stdout)
+        truth = cls([record["digest"] for record in reference], [record["totals"] for record in reference])
+        if tomllib.loads(scenario.read_text())["model"] == "hotspot":
+            model = Hotspot(scenario.read_text(), map(json.loads, history.input_log()))
+            asked = grouped(history.answered("window"), lambda entry: entry["answer"]["tick"])
+            for tick in range(ticks):
+                truth.totals[tick] = model.step()
+                for window in {tuple(entry["window"]) for entry in asked[tick]}:
+                    truth.windows[tick, *window] = model.window(*window)
+        return truth

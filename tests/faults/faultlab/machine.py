@@ -1,0 +1,135 @@
+"""A machine: a network namespace, a disk, and `tickgrid node`, which starts again whatever dies under it."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .network import Namespace, send
+from .program import TICKGRID
+
+LIMIT_S = 90  # for anything that must happen at all; no test asserts speed
+
+
+def wait_until(what, condition, explain=str):
+    deadline_s = time.monotonic() + LIMIT_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s, f"waited {LIMIT_S} s in vain until {what}. {explain()}"
+        time.sleep(0.1)
+    return result
+
+
+def read_proc(pid, name):
+    try:
+        return Path(f"/proc/{pid}/{name}").read_text()
+    except OSError:
+        return ""
+
+
+def role_of(pid):
+    program, *arguments = read_proc(pid, "cmdline").split("\0")
+    return "etcd" if program.endswith("etcd") else "".join(arguments[:1])
+
+
+def is_stopped(pid):
+    return "State:\tT" in read_proc(pid, "status")
+
+
+class Machine:
+    def __init__(self, number, roles, folder):
+        self.roles = roles
+        self.name = f"m{number}-{'-'.join(roles)}"
+        self.network = Namespace(number)
+        self.address = self.network.address
+        self.cluster = folder / "cluster"
+        self.disk = folder / self.name
+        self.memory = folder / f"{self.name}.shm"  # its own /dev/shm, which only a reboot clears
+        self.node = None
+        self.dropped = set()  # addresses from which nothing arrives
+
+    def __repr__(self):
+        return self.name
+
+    def start(self, **environment):
+        self.memory.mkdir(exist_ok=True)
+        command = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"', self.memory]
+        command += [TICKGRID, "node", self.cluster, "--name", self.address, "--data", self.disk, "--stay"]
+        with self.network.entered(), open(f"{self.disk}.log", "a") as log:
+            self.node = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | environment)
+
+    def crash(self):
+        self.network.kill_all()
+        if self.node:
+            self.node.wait()
+
+    def power_off(self):
+        """Unlike a real power cut, this keeps what was written and not synced."""
+        self.crash()
+        shutil.rmtree(self.memory)
+
+    def restart(self, **environment):
+        self.crash()
+        self.start(**environment)
+
+    def pids(self, role):
+        return [pid for pid in self.network.pids() if role_of(pid) == role]
+
+    def pid(self, role):
+        return wait_until(f"{self} runs its {role}", lambda: self.pids(role))[0]
+
+    def kill(self, role):
+        send([self.pid(role)], signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def paused(self, role=None):
+        pids = self.pids(role) if role else self.network.pids()
+        send(pids, signal.SIGSTOP)
+        yield
+        send(pids, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def down(self):
+        self.crash()
+        yield
+        self.start()
+
+    def drop_from(self, addresses):
+        self.dropped = set(addresses)
+        self.network.filter([f"ip saddr {address} drop" for address in self.dropped])
+
+    def copy_disk(self, label):
+        with self.paused():
+            time.sleep(0.05)  # signals take a moment
+            return shutil.copytree(self.disk, f"{self.disk}.{label}", ignore=shutil.ignore_patterns("logs", "*.tmp"))
+
+    def replace_disk(self, copy=None):
+        """While it is down: puts a copy, or nothing, in place of its disk. The logs are kept beside it."""
+        shutil.move(self.disk / "logs", f"{self.disk}.logs-until-{time.monotonic():.1f}")
+        shutil.rmtree(self.disk)
+        if copy:
+            shutil.copytree(copy, self.disk)
+
+    def logged(self, role):
+        return "".join(path.read_text() for path in self.disk.glob(f"logs/{role}-*.log"))
+
+
+def crash_together(machines):
+    """All freeze before the first dies, so that none can react to another's death."""
+    send([pid for machine in machines for pid in machine.network.pids()], signal.SIGSTOP)
+    for machine in machines:
+        machine.crash()
+
+
+@contextlib.contextmanager
+def cut(side, other_side, one_way=False):
+    """Drops what `side` sends to `other_side`, and unless one_way, the reverse. Clients still reach everybody."""
+    before = {machine: machine.dropped for machine in (*side, *other_side)}
+    for senders, receivers in [(side, other_side)] + ([] if one_way else [(other_side, side)]):
+        for receiver in receivers:
+            receiver.drop_from(receiver.dropped | {sender.address for sender in senders})
+    yield
+    for machine, dropped in before.items():
+        machine.drop_from(dropped)

@@ -1,0 +1,81 @@
+"""Partitions, one-way cuts and reset connections."""
+
+import contextlib
+import time
+
+from faultlab.machine import cut
+from faultlab.trial import FIVE_TOGETHER, TOGETHER, in_each_mode, under_load
+
+
+@in_each_mode
+def test_a_role_is_deaf_or_mute(tmp_path, mode):
+    with under_load(tmp_path, mode) as trial:
+        for role in ("coordinator", "worker", "store", "etcd"):
+            for defect in ("deaf", "mute"):
+                machine = trial.leader() if role == "coordinator" else trial.having(role)[0]
+                sides = [machine], trial.all_but(machine)
+                with trial.fault(f"{machine} is {defect}", may_roll_back=role == "worker"):
+                    with cut(*(sides if defect == "mute" else sides[::-1]), one_way=True):
+                        trial.goes_on()
+
+
+@in_each_mode
+def test_some_links_fail_while_the_rest_work(tmp_path, mode):
+    """It may go on or halt with a reason, but may not claim to be running while it stands still."""
+
+    def goes_on_or_halts():
+        time.sleep(3)
+        mark = trial.wait_for("it answers")["tick"] + 15
+        trial.wait_for("it goes on or halts", lambda status: status["state"] == "halted" or status["saved_tick"] > mark)
+
+    with under_load(tmp_path, mode) as trial:
+        workers, stores = trial.having("worker"), trial.having("store")
+        with trial.fault("one worker's packets miss the others", may_roll_back=True):
+            with cut(workers[:1], workers[1:], one_way=True):
+                goes_on_or_halts()
+        with trial.fault("a worker cannot reach the leader", may_roll_back=True), cut(workers[:1], [trial.leader()]):
+            goes_on_or_halts()
+        with trial.fault("the leader cannot reach etcd"), cut([trial.leader()], trial.having("etcd")):
+            trial.goes_on()
+        with trial.fault("the coordinators cannot reach each other"), cut([trial.leader()], [trial.standby()]):
+            trial.goes_on()
+        with trial.fault("the leader reaches only etcd"):
+            leader = trial.leader()
+            with cut([leader], trial.all_but(leader, *trial.having("etcd"))):
+                goes_on_or_halts()
+        with trial.fault("a worker cannot reach the stores", may_roll_back=True), cut(workers[:1], stores):
+            goes_on_or_halts()
+        with trial.fault("a gateway cannot reach a worker"), cut(workers[:1], trial.having("gateway")[1:]):
+            trial.goes_on()
+
+
+@in_each_mode
+def test_the_cluster_splits(tmp_path, mode):
+    with under_load(tmp_path, mode, FIVE_TOGETHER) as trial:
+        first, last = trial.having("gateway")
+        with trial.fault("the leader and a gateway are on the side without any quorum", may_roll_back=True):
+            with trial.isolated(trial.leader(), last):
+                trial.goes_on()
+        with trial.fault("etcd's quorum is on one side, and the stores' on the other", may_roll_back=True):
+            with trial.isolated(first, trial.leader()):
+                trial.halts("stores")
+        with trial.fault("both coordinators are on one side, and both gateways on the other", may_roll_back=True):
+            with trial.isolated(first, last):
+                trial.halts("leader")
+                time.sleep(3)
+        with trial.fault("every machine is alone", may_roll_back=True), contextlib.ExitStack() as cuts:
+            for machine in trial.machines:
+                cuts.enter_context(trial.isolated(machine))
+            trial.halts("leader")
+
+
+@in_each_mode
+def test_reset_connections_cause_no_rollback(tmp_path, mode):
+    with under_load(tmp_path, mode, TOGETHER) as trial:
+        for machine in trial.machines:
+            with trial.fault(f"{machine} resets every connection, three times"):
+                for _ in range(3):
+                    machine.network.filter(["meta l4proto tcp tcp flags & rst == 0 reject with tcp reset"])
+                    time.sleep(0.2)
+                    machine.network.filter([])
+                    time.sleep(1)
