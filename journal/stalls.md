@@ -45,3 +45,7 @@ life for every worker in it: one machine's link to the leader stalled for 2.5 s,
 
 A stall between the leader and a gateway, or a gateway and its client, has no detour. A machine that is itself slow for a
 moment (123 ms for a step that takes others 22) cannot be gone round without computing its tiles twice.
+
+Pleas were at first unbounded. In the simulator, forty slow workers that all waited for each other drowned healthy ones in them,
+until those were taken for dead. A worker now pleads to at most 16 senders at a time, and more rarely the longer it waits. The
+figures above are from before that.
