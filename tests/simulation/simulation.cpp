@@ -77,7 +77,7 @@ bool Simulation::is_halted_for_lost_stores() {
   // Nobody can know that a lost store did not have the last copy of a saved chunk.
   const bool has_cause = !enough_left || (referee_.checkpoint_destroyed && left < known.size());
   const gateway::Gateway* gateway = cluster_.posts_of(Role::gateway).front()->gateway;
-  return has_cause && gateway != nullptr && !gateway->overview().status.reason.empty();
+  return has_cause && gateway != nullptr && gateway->overview().status.reason.find("store") != std::string::npos;
 }
 
 bool Simulation::is_halted_for_memory() {
