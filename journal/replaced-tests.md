@@ -61,9 +61,36 @@ A third reader checked the first and the last of these from their diffs, and fou
 took longer than the limit, so no system could have passed; the price is that ticks of several seconds are now rarely simulated. In seed
 200074 the alarm is still demanded. The second was later overtaken by the rewrite in [etcd-membership.md](etcd-membership.md).
 
-## Changed while mending what the audit found, and so in need of another's check
+## Changed while mending what the audit found
 
-- `test_a_member_that_dies_comes_back_as_somebody_new` allowed a new identity after a kill. It now demands the old one, and a
-  new test demands a new one for a member whose data is damaged.
-- `assert_right_so_far` in `test_machines.py` failed twice by adding 10 to the status's `tick`, which is now null while a new
-  gateway cannot know it. It waits for a tick instead, and then compares at least as many ticks with the reference.
+This section and the next two were checked by a reader who wrote none of the changes.
+
+| change | verdict |
+| --- | --- |
+| `test_a_member_that_dies_...` allowed a new identity after a kill, and now demands the old one. A new test demands a new one after damage. | **Stricter.** The original accepted the wiping of a good disk, by which one restart and one lost machine ended a quorum. Both still demand that no write is lost. |
+| `assert_right_so_far` waits until the status has a `tick`. | Sound. It is null while a new gateway cannot know it; the wait is bounded, and the comparison is the same. |
+| Of an old disk and a lagging one, only the old must now say that it waits. | Sound: the lagging machine knows its own disk. The saved tick is still demanded, and `tests/faults/` has the case in which both have rebooted. |
+
+## The simulator, once etcd could go back anywhere
+
+| change | verdict |
+| --- | --- |
+| `amnesia` demands a halt only if a majority of the stores had witnessed a lost entry. | **Stricter.** Those were the only cases that it ran before. In the others a run that goes on must keep every promise, and `replay` and `saved` have lost their exemptions. |
+| No halt is owed if a repeated write brings the lost entry back. | Sound. Index and hash must both match, so nothing is lost, and a later witnessed entry is still owed its halt. With the leader's check taken out, 136 of 300 `--amnesia` seeds fail, 43 of them by this checker. |
+| After an alarm, the reference takes the witnessed inputs from before, or the log's if it has as many. | Sound. The original failed runs that halted and then rightly went on. One list must still explain every tick and answer, and hold every input that was acknowledged or listed. |
+| A simulated operator replaces lost stores. | Sound, since it acts once, after 30 s without progress, and only in the documented cases. But it was **too lax** in taking any reason in the status. The reason must now name the stores; 2,000 seeds pass, and 2,000 with `--amnesia`. |
+| A barred worker, workers in reserve, a status that never goes back, and no good input refused. | All stricter. The barring keeps three workers in the cluster, so it does not test a run that cannot do without the barred one. |
+
+One looseness remains: once etcd has gone back, an alarm of any kind is accepted, and ends the demand for progress.
+
+## The black-box suite
+
+The first versions were never committed. These verdicts rest on the present tests, the reports of earlier runs and their author's account.
+
+| change | verdict |
+| --- | --- |
+| With every copy of a chunk destroyed, it demands right ticks from an older checkpoint, not a halt. | Sound. No system can resume from that tick, and what can be recomputed should be. The waived check also held that no tick is saved before it is published, which this one test need not have given up. |
+| Clock jumps come from `unreliable.c`, not libfaketime. | Sound. The jumps are the same, the test shows that they took effect, and it still found the certificates' fault. The hang was not reproduced, but its explanation fits: Asio arms a timer that is due with an absolute monotonic time, which no real jump moves. |
+| Each doctored history is judged by its own truth. | Sound: that is how a real history is judged. |
+| `test_the_cluster_splits` demanded progress on two of four stores. It now has five. | **The original was wrong**: half is no majority, and the brief asks for a halt. It did pass before the stores had to witness the log, which is a price recorded in [witness.md](witness.md). It still demands progress where there are quorums, and now a halt where they are on opposite sides. But **the even split was dropped**. Tried by hand in both modes, it halts, names the stores, and goes on when healed. |
+| Wildfire's inputs and windows follow the example's first ignition. | Sound. The example had shrunk, so the old place was off the map and 400 was the right answer. No check changed, and an answered input is still demanded. |
