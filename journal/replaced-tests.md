@@ -92,5 +92,5 @@ The first versions were never committed. These verdicts rest on the present test
 | With every copy of a chunk destroyed, it demands right ticks from an older checkpoint, not a halt. | Sound. No system can resume from that tick, and what can be recomputed should be. The waived check also held that no tick is saved before it is published, which this one test need not have given up. |
 | Clock jumps come from `unreliable.c`, not libfaketime. | Sound. The jumps are the same, the test shows that they took effect, and it still found the certificates' fault. The hang was not reproduced, but its explanation fits: Asio arms a timer that is due with an absolute monotonic time, which no real jump moves. |
 | Each doctored history is judged by its own truth. | Sound: that is how a real history is judged. |
-| `test_the_cluster_splits` demanded progress on two of four stores. It now has five. | **The original was wrong**: half is no majority, and the brief asks for a halt. It did pass before the stores had to witness the log, which is a price recorded in [witness.md](witness.md). It still demands progress where there are quorums, and now a halt where they are on opposite sides. But **the even split was dropped**. Tried by hand in both modes, it halts, names the stores, and goes on when healed. |
+| `test_the_cluster_splits` demanded progress on two of four stores. It now has five. | **The original was wrong**: half is no majority, and the brief asks for a halt. It did pass before the stores had to witness the log, which is a price recorded in [witness.md](witness.md). It still demands progress where there are quorums, and now a halt where they are on opposite sides. The even split had been dropped with it, and is back as `test_an_even_split_halts`. |
 | Wildfire's inputs and windows follow the example's first ignition. | Sound. The example had shrunk, so the old place was off the map and 400 was the right answer. No check changed, and an answered input is still demanded. |

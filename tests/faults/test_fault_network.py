@@ -70,6 +70,14 @@ def test_the_cluster_splits(tmp_path, mode):
 
 
 @in_each_mode
+def test_an_even_split_halts(tmp_path, mode):
+    with under_load(tmp_path, mode, TOGETHER) as trial:
+        with trial.fault("each side has two of the four stores", may_roll_back=True):
+            with trial.isolated(trial.leader(), trial.having("gateway")[1]):
+                trial.halts("stores")
+
+
+@in_each_mode
 def test_reset_connections_cause_no_rollback(tmp_path, mode):
     with under_load(tmp_path, mode, TOGETHER) as trial:
         for machine in trial.machines:

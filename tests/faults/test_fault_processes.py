@@ -127,3 +127,12 @@ def test_everything_is_killed_and_one_machine_stays_away(tmp_path, mode):
                 machine.replace_disk()
                 machine.start()
                 trial.wait_for_etcd()
+
+
+@in_each_mode
+def test_leaders_come_and_go_while_inputs_arrive(tmp_path, mode):
+    """A leader that is killed is back at once, so inputs often meet one that has heard from no worker yet."""
+    with under_load(tmp_path, mode) as trial:
+        for turn in range(20):
+            with trial.fault(f"leader {turn} is killed, and back at once"):
+                trial.leader().kill("coordinator")
