@@ -175,6 +175,10 @@ void Leader::draft(Instant now, Entry& entry) {
     close_generation();
   } else {
     custodian_.propose(entry);
+    // What was a majority of the stores may be none once another is listed.
+    if (find_change<StoreLocation>(entry.books) != nullptr) {
+      std::erase_if(entry.books, [](const BookChange& change) { return std::holds_alternative<Witnessed>(change); });
+    }
     if (context_.begun()) draft_ticks(now, entry);
   }
   if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);

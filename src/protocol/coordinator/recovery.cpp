@@ -159,7 +159,7 @@ bool Recovery::muster(Instant now) {
     obstacle_ = {fmt::format("{} of {} workers are here", present, context_.options.expected_workers), !from_cold()};
     return false;
   }
-  const auto heard_since = [&](const auto& worker) { return worker.second.at >= cause_since_ || !context_.begun(); };
+  const auto heard_since = [&](const auto& worker) { return worker.second.at >= cause_since_; };
   return now - roll.last_arrival() >= kSettle && std::ranges::all_of(roll.workers(), heard_since);
 }
 
