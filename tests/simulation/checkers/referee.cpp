@@ -92,7 +92,9 @@ void Referee::see_entry(const Entry& entry) {
   }
   const bool restarts = std::ranges::any_of(
       entry.schedule, [](const ScheduleChange& change) { return std::holds_alternative<Restart>(change); });
-  demand(!restarts || state().saved_tick() >= called_saved_ || checkpoint_destroyed, "saved",
+  // An etcd that has gone back may apply a dead leader's delayed write once more. Nobody resumes by that.
+  const bool is_echo = !positions_seen_.insert(state().position().hash).second;
+  demand(!restarts || is_echo || state().saved_tick() >= called_saved_ || checkpoint_destroyed, "saved",
          "the run resumes from tick {}, though tick {} was called saved", state().saved_tick(), called_saved_);
   // A new generation that starts where the old one rests undoes nothing.
   const Schedule& schedule = state().schedule();

@@ -58,6 +58,7 @@ class Referee {
   Tick highest_published_ = kNoTick;
   std::map<Generation, Tick> highest_by_generation_;
   std::map<Epoch, Generation> generation_by_epoch_;
+  std::set<u64> positions_seen_;
   Tick called_saved_ = kNoTick;
   Duration published_at_{};
   /// By key: the entry that logged each input, and how many stores the log had then.
