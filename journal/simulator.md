@@ -89,3 +89,33 @@ counts traffic, not the leader's processor.
 etcd's load and a typical worker's hardly grow. What reaches the leader grows in step with the workers, since beats and
 profiles go to it directly and not up the tree: 16,500 messages a second at 2,000. That is the first thing to move if
 the leader falls behind.
+
+## 100,000 seeds
+
+`simulate --seeds 100000 --first 100001` failed 7 at 0af52e2, after several sweeps of 10,000 had passed.
+
+- Five were one needless rollback: a new leader's first generation took a worker that the old leader had just dismissed. We had
+  waived "heard since the trouble began" for a run that had not begun.
+- One acknowledged an input on the word of two stores of three, in the very entry that listed a fourth.
+- One was the checker's: after etcd went back, a dead leader's delayed write applied again, and was taken for the run resuming.
+
+With those mended, the same seeds all passed at 5f3a34d. How many of them reached each step:
+
+| step | seeds | step | seeds | step | seeds |
+| --- | --- | --- | --- | --- | --- |
+| `alarm` | 22 | `copy_left_to_repair` | 14,890 | `dismissed` | 61,604 |
+| `overflow` | 929 | `chunk_damaged` | 14,953 | `archived` | 63,173 |
+| `halted_for_memory` | 1,288 | `deposed` | 15,914 | `input_bound` | 65,709 |
+| `witness_damaged` | 2,690 | `disk_recovered` | 16,792 | `generation_over` | 70,585 |
+| `outlived_amnesia` | 2,982 | `checkpoint_abandoned` | 16,941 | `tiles_shipped` | 84,029 |
+| `worker_sidelined` | 3,314 | `disk_trouble` | 18,552 | `cutover_sealed` | 88,485 |
+| `upload_abandoned` | 3,417 | `leaving` | 22,630 | `saved` | 98,124 |
+| `halted_for_lost_stores` | 3,422 | `bulletin_missed` | 23,914 | `saving` | 98,183 |
+| `rehoming` | 3,497 | `cutover_committing` | 28,427 | `part_stored` | 98,619 |
+| `halted_for_amnesia` | 5,208 | `cutover_prepared` | 28,673 | `snapshot_begun` | 98,651 |
+| `stale_leader_ignored` | 6,285 | `message_held` | 31,313 | `generation_begun` | 99,907 |
+| `upload_resent` | 9,705 | `chunk_repaired` | 34,426 | `stint_begun` | 99,921 |
+| `frames_detoured` | 10,709 | `frames_overdue` | 35,150 | `claiming` | 100,000 |
+| `fetch_redirected` | 11,757 | `frames_resent` | 47,231 | `leading` | 100,000 |
+| `log_in_doubt` | 13,100 | `slow_tick` | 52,956 |  |  |
+| `out_of_touch` | 14,073 | `loaded` | 54,393 |  |  |
