@@ -94,3 +94,10 @@ The first versions were never committed. These verdicts rest on the present test
 | Each doctored history is judged by its own truth. | Sound: that is how a real history is judged. |
 | `test_the_cluster_splits` demanded progress on two of four stores. It now has five. | **The original was wrong**: half is no majority, and the brief asks for a halt. It did pass before the stores had to witness the log, which is a price recorded in [witness.md](witness.md). It still demands progress where there are quorums, and now a halt where they are on opposite sides. The even split had been dropped with it, and is back as `test_an_even_split_halts`. |
 | Wildfire's inputs and windows follow the example's first ignition. | Sound. The example had shrunk, so the old place was off the map and 400 was the right answer. No check changed, and an answered input is still demanded. |
+
+## After the sweep of 100,000 seeds
+
+The `saved` checker no longer takes an entry that etcd applies a second time, after going back, for the run resuming (seed 161843). A
+second reader confirmed that nobody resumes in that seed, and that with `amnesia-unnoticed` planted, both versions fail the same 3,844 of 8,500
+seeds. One gap is left, found by reading: a *living* leader that repeated a restart byte for byte, and acted on it, would escape this
+one check, though not `amnesia`, `replay` or `in-order`.
