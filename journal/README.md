@@ -39,3 +39,21 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md)
+
+## Targets missed so far
+
+[docs/performance.md](../docs/performance.md) has the runs.
+
+| target | figure | what we would do next |
+| --- | --- | --- |
+| unpaced, within 1.2x of the limit on valleys-120m and flash-100m, and 1.5x on light-120m | 1.56x, 1.49x, 1.84x | Profile it: no work has gone into this yet. Candidates are shared memory within a machine, and stepping tiles whose mail is complete while other frames are on their way |
+| finish before the MPI peer when both save | 1.14x to 1.36x its time | the same |
+| the busiest worker within 1.15x of the mean in 95% of ticks | 1.40x | The cores' own speeds jump by more than that; only sharing work within a tick could hide it |
+| no gap over 200 ms with a forced move every 3 s | one, of 230 ms | repeat it with the trace kept |
+| lag within 200 ms while scaling from 24 workers to 12 | 201 ms | nothing: twelve barely carry the peak |
+| the saved tick at most 15 s old, on flash-100m behind 500 Mbit/s links | 16.6 s | send two copies first, and let the stores make the third |
+| memory as a hard limit | Mail for empty land is not weighed: a model in which every cell throws an ember reached twice the limit | count it in the profiles |
+| valleys-2b: gap p99 within 150 ms, and none over 200 | 188 ms; 34 over, the worst 460 | measure [the reserve](reserve.md); fewer neighbours at the peak |
+| unpaced at 400 workers, 70% of the rate at 36 | 64% | fewer neighbours; one connection for each pair of machines |
+| the control plane as 2,000 real processes | only simulated | run it; send beats and profiles up the tree |
+| wildfire at 100 million cells, no gap over 200 ms | two, the worst 205 ms | trace them |

@@ -16,6 +16,8 @@ forced down with `TICKGRID_SIMD` to test that all three agree.
 model's, not the runtime's**: the same change would speed up the yardsticks. Ratios against them should be read with that
 in mind; light-120m, with one round, shows the runtime's own cost best.
 
+That was on an Intel Xeon. On the AMD EPYC of the benchmarks the gain is gone: 7.08 s against 7.16.
+
 ## What we declined
 
 Consecutive rounds collapse. `v ^= v >> 16` is its own inverse, so the last step of one round cancels the first of the
