@@ -73,6 +73,7 @@ class Up {
   }
 
   int interrupt(int signal) {
+    refresh();  // a short run can start and finish between two polls
     if (!status_.finished() && status_.state == "running") {
       display_.notify("saving before it stops");
       gateway_.post("/v1/save", kPartingSavePatience);
