@@ -65,6 +65,21 @@ def test_a_cluster_that_is_stopped_saves_and_resumes(machines, endless, how):
     assert_right_so_far(cluster, endless)
 
 
+def test_a_stopped_cluster_resumes_though_its_workers_come_last(machines, endless):
+    heads = ",".join(map(machine_name, range(3)))
+    cluster = machines(endless, 6, tick_ms=20, no_workers=heads, no_store=heads)
+    cluster.start(*range(6))
+    cluster.await_tick(5)
+    stopped = int(cluster.order("stop").split()[-1])
+    cluster.await_exit()
+    (cluster.folder / "node-0.log").unlink()
+    cluster.start(0, 1, 2)
+    eventually("a head to see the run", lambda: f"saved {stopped} " in cluster.said(0))
+    cluster.start(3, 4, 5)
+    cluster.await_tick(stopped + 10)
+    assert "this machine stops" not in cluster.said(0)
+
+
 @pytest.mark.sanitized
 def test_pause_save_status_and_verify(machines, endless):
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0)

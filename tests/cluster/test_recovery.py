@@ -6,7 +6,9 @@ import signal
 import pytest
 
 from cluster import CUTOVERS, TINY, VALLEYS_8M, assert_complete, assert_published, assert_undisturbed, eventually
+from harness import golden
 from harness.local import victim
+from hotspot import steady_fire
 
 BUSY = {"tick_ms": 40, "repartition_every": 0.5, "checkpoint_every": 1}
 
@@ -78,6 +80,17 @@ def test_a_run_resumes_after_up_alone_is_ended(up, reference, how):
     eventually("its processes to end", lambda: not cluster.survivors())
     cluster = up(TINY, 3, tick_ms=0, stay=True)
     assert_complete(cluster.stream(199), reference(TINY))
+
+
+@pytest.mark.parametrize("workers_after", [1, 3])
+def test_a_run_resumes_after_the_operator_has_stopped_it(up, tmp_path, workers_after):
+    scenario = steady_fire(ticks=1_000_000).write(tmp_path)
+    cluster = up(scenario, 3, tick_ms=20)
+    cluster.await_tick(5)
+    cluster.gateway.post("/v1/stop")
+    last = cluster.finish()[-1]["tick"]
+    records = up(scenario, workers_after, tick_ms=0, ticks=last + 21).finish()
+    assert_undisturbed(records, golden.reference(scenario, "--ticks", last + 21)[last + 1 :])
 
 
 def test_a_finished_run_stays_finished(up, reference):

@@ -22,7 +22,7 @@ Status Leader::status(Instant now) const {
                 .tick = publisher_.tick(),
                 .caught_up = !doubt_ && notary_.has_witnesses() &&
                              publisher_.tick() >= std::min(context_.must_reach(), context_.last_tick()),
-                .at_rest = context_.begun() && publisher_.tick() == context_.rest_tick() && held,
+                .at_rest = !recovery_.may_be_cold() && publisher_.tick() == context_.rest_tick() && held,
                 .last_tick = context_.last_tick(),
                 .period = context_.options.period};
   for (const auto& [id, heard] : context_.roll.workers()) {
@@ -48,13 +48,13 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   const Schedule& schedule = context_.schedule();
   const Tick saved = context_.books().witnessed.saved_tick;
   const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
-                                              : recovery_.from_cold();
+                                              : recovery_.may_be_cold();
 
   if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) {
     return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
                                 raw(doubt_->position.index))};
   }
-  if (alarmed() && !recovery_.from_cold()) return {halted, alarm_};
+  if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
   if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
   if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
@@ -63,6 +63,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     if (obstacle.lasting) return {halted, obstacle.reason};
     return {cold ? starting : recovering, cold ? obstacle.reason : recovery_.cause()};
   }
+  if (recovery_.may_be_cold()) return {starting, "no worker has been heard yet"};
   if (saved == context_.rest_tick()) {
     if (sealer_.workers_needed() > 0)
       return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};

@@ -132,11 +132,14 @@ std::string Recovery::find_unsavable() const {
   return fmt::format("worker {} cannot reach the stores", raw(held->id));
 }
 
+bool Recovery::may_be_cold() const {
+  const auto ever_heard = [&](const Member& member) { return context_.roll.ever_heard(member); };
+  return !context_.begun() || std::ranges::none_of(*context_.schedule().newest().roster, ever_heard);
+}
+
 bool Recovery::from_cold() const {
-  if (!context_.begun()) return true;
-  return std::ranges::all_of(*context_.schedule().newest().roster, [&](const Member& member) {
-    return context_.roll.is_dead(member) && !context_.roll.ever_heard(member);
-  });
+  const auto is_dead = [&](const Member& member) { return context_.roll.is_dead(member); };
+  return !context_.begun() || (may_be_cold() && std::ranges::all_of(*context_.schedule().newest().roster, is_dead));
 }
 
 Roster Recovery::volunteers(Leavers leavers) const {
@@ -152,6 +155,8 @@ Roster Recovery::volunteers(Leavers leavers) const {
 
 /// Whether there are workers for the next generation, and each has been heard since the trouble began.
 bool Recovery::muster(Instant now) {
+  // Only a start from cold lifts a stop or an alarm, so it must be known whether this is one.
+  if (may_be_cold() && !from_cold()) return false;
   const Roll& roll = context_.roll;
   const std::size_t present = volunteers(Leavers::called).size();
   const u32 expected = from_cold() && now - roll.last_arrival() < kLastCall ? context_.options.expected_workers : 1;

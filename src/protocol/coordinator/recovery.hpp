@@ -24,7 +24,10 @@ class Recovery {
   /// Empty while the generation is sound.
   const std::string& cause() const { return cause_; }
   const Obstacle& obstacle() const { return obstacle_; }
-  /// Whether every process of the last generation is from before this one's time: the whole cluster is starting.
+  /// Whether this process has heard none of the last generation's workers. Then what the log says of the run, such as
+  /// that it is stopped, may be about to be overruled.
+  bool may_be_cold() const;
+  /// Whether they have had time to be heard, too: the whole cluster is starting.
   bool from_cold() const;
 
   /// Adds a Restart to the entry, if one is called for and can be made. Returns whether it has.
