@@ -13,7 +13,8 @@ namespace {
 
 constexpr Duration kPollEvery = 100ms;
 constexpr Duration kStatusPatience = 500ms;
-constexpr Duration kPartingSavePatience = 3s;
+/// For each request after an interrupt, when there is no next poll to make up for a slow answer.
+constexpr Duration kPartingPatience = 3s;
 /// For outside clients, to receive the end of the tick stream.
 constexpr Duration kLinger = 300ms;
 
@@ -52,8 +53,8 @@ class Up {
   }
 
  private:
-  bool refresh() {
-    auto status = gateway_.status(kStatusPatience);
+  bool refresh(Duration patience = kStatusPatience) {
+    auto status = gateway_.status(patience);
     if (status) status_ = std::move(*status);
     status_.last_tick = last_tick_;
     display_.show(status_);
@@ -72,12 +73,12 @@ class Up {
     return 0;
   }
 
+  /// A short run can start and finish between two polls, so it looks afresh.
   int interrupt(int signal) {
-    refresh();  // a short run can start and finish between two polls
-    if (!status_.finished() && status_.state == "running") {
+    if (refresh(kPartingPatience) && !status_.finished() && status_.state == "running") {
       display_.notify("saving before it stops");
-      gateway_.post("/v1/save", kPartingSavePatience);
-      refresh();
+      gateway_.post("/v1/save", kPartingPatience);
+      refresh(kPartingPatience);
     }
     if (status_.finished()) return 0;
     say_how_to_resume();

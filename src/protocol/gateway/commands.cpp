@@ -15,6 +15,13 @@ Refusal::Kind kind_of(CommandReply::Outcome outcome) {
   return outcome == CommandReply::Outcome::conflict ? Refusal::Kind::conflict : Refusal::Kind::invalid;
 }
 
+bool shows(const RunState& log, const Command::Action& action, Done done) {
+  if (const auto* input = std::get_if<Command::AddInput>(&action)) {
+    return std::ranges::count(log.witnessed_inputs(), input->key, &Input::key) > 0;
+  }
+  return !std::holds_alternative<Command::Save>(action) || log.books().witnessed.saved_tick >= done.tick;
+}
+
 }  // namespace
 
 void Commands::ask(Instant now, RequestId request, Command::Action action, Answers& answers) {
@@ -46,23 +53,20 @@ void Commands::send_again(Instant when) {
   for (auto& [number, pending] : pending_) pending.next_send = std::min(pending.next_send, when);
 }
 
-std::optional<Result> Commands::result_of(const Pending& pending, Instant now, std::span<const Input> inputs) {
-  const auto* input = std::get_if<Command::AddInput>(&pending.action);
-  if (pending.done && (!input || std::ranges::count(inputs, input->key, &Input::key) > 0)) {
-    return *pending.done;
-  }
+std::optional<Result> Commands::result_of(const Pending& pending, Instant now, const RunState& log) {
+  if (pending.done && shows(log, pending.action, *pending.done)) return *pending.done;
   if (now < pending.deadline) return std::nullopt;
-  const char* advice = input ? "a retry with the same Idempotency-Key is safe" : "see /v1/status before a retry";
+  const bool is_input = std::holds_alternative<Command::AddInput>(pending.action);
+  const char* advice = is_input ? "a retry with the same Idempotency-Key is safe" : "see /v1/status before a retry";
   return Refusal{Refusal::Kind::unavailable,
                  fmt::format("{}; the outcome is unknown, and {}", pending.obstacle, advice)};
 }
 
-Instant Commands::advance(Instant now, const Address& leader, std::span<const Input> inputs, Effects& effects,
-                          Answers& answers) {
+Instant Commands::advance(Instant now, const Address& leader, const RunState& log, Effects& effects, Answers& answers) {
   Instant next = kNever;
   for (auto at = pending_.begin(); at != pending_.end();) {
     auto& [number, pending] = *at;
-    if (auto result = result_of(pending, now, inputs)) {
+    if (auto result = result_of(pending, now, log)) {
       if (pending.request) answers.push_back({{*pending.request}, *std::move(result)});
       at = pending_.erase(at);
       continue;

@@ -21,9 +21,8 @@ class Commands {
   /// The leader has changed, or the link to it has broken.
   void send_again(Instant when);
 
-  /// An input is acknowledged only once it is in `schedule`, so that this gateway's input log has it.
-  Instant advance(Instant now, const Address& leader, std::span<const Input> inputs, Effects& effects,
-                  Answers& answers);
+  /// An input or a save is acknowledged only once it is in `log`, so that this gateway's next answer shows it.
+  Instant advance(Instant now, const Address& leader, const RunState& log, Effects& effects, Answers& answers);
 
  private:
   struct Pending {
@@ -35,7 +34,7 @@ class Commands {
     std::string obstacle = "no leader has answered";
   };
 
-  static std::optional<Result> result_of(const Pending& pending, Instant now, std::span<const Input> inputs);
+  static std::optional<Result> result_of(const Pending& pending, Instant now, const RunState& log);
 
   std::map<u64, Pending> pending_;
   u64 next_number_;

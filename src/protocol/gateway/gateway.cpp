@@ -143,8 +143,7 @@ Instant Gateway::advance(Instant now) {
   if (out_of_touch_ || !alarm_.empty()) queries_.refuse_all(trouble(), answers_);
   // Before the first whole feed the status is not the leader's, and its last tick of 0 would be taken at its word.
   const Instant queries = leader_ ? queries_.advance(now, {state_, status_, ticks_}, effects_, answers_) : kNever;
-  return std::min({next_beat_, queries,
-                   commands_.advance(now, leader_address_, state_.witnessed_inputs(), effects_, answers_),
+  return std::min({next_beat_, queries, commands_.advance(now, leader_address_, state_, effects_, answers_),
                    archives_.advance(now, state_.books(), effects_, answers_)});
 }
 
