@@ -48,9 +48,11 @@ std::string explain(const TickTiming& slow, const TickTiming& before, Duration p
   const Duration on_the_way = overdue - last.finished;
   if (on_the_way > std::max(last.began, stepping)) {
     const bool at_leader = period == 0ms || slow.lateness - last.finished > on_the_way / 2;
-    return fmt::format("all workers had finished {:.0f} ms earlier; {}", in_ms(on_the_way),
-                       at_leader ? "the leader was waiting for their reports, or was not being run"
-                                 : "the gateway was waiting for the leader's record");
+    const std::string wait =
+        at_leader ? fmt::format("the leader was not being run, or was waiting for their reports; worker {}'s came last",
+                                raw(slow.workers.back().worker))
+                  : "the gateway was waiting for the leader's record";
+    return fmt::format("all workers had finished {:.0f} ms earlier; {}", in_ms(on_the_way), wait);
   }
   if (last.began > stepping) {
     return fmt::format("all were waiting for worker {}, which began {:.0f} ms late, {}", raw(last.worker),

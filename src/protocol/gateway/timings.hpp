@@ -14,7 +14,7 @@ struct TickTiming {
   Instant arrived;
   Duration gap{};
   Duration lateness{};
-  std::vector<WorkerTick> workers;
+  std::vector<WorkerTick> workers;  ///< in the order in which their reports came
 };
 
 /// Consecutive ticks. They are shared, so that they can be handed to other threads for nothing.
