@@ -93,6 +93,14 @@ const Layout& Schedule::layout_at(Tick tick) const {
   return *std::prev(later);
 }
 
+std::vector<const Roster*> Schedule::rosters() const {
+  std::vector<const Roster*> distinct;
+  for (const Layout& layout : layouts_) {
+    if (distinct.empty() || distinct.back() != layout.roster.get()) distinct.push_back(layout.roster.get());
+  }
+  return distinct;
+}
+
 bool Schedule::awaits_commit() const {
   return !cutovers_.empty() && cutovers_.back().pauses && cutovers_.back().first_tick == horizon();
 }

@@ -109,6 +109,8 @@ class Schedule {
   const std::deque<Layout>& layouts() const { return layouts_; }
   const Layout& newest() const { return layouts_.back(); }
   const Layout& layout_at(Tick tick) const;
+  /// Those of the layouts, oldest first. Most epochs share theirs with the one before, and it is listed once.
+  std::vector<const Roster*> rosters() const;
   /// Whether the horizon is held at the first tick of a cutover that pauses.
   bool awaits_commit() const;
 

@@ -58,10 +58,9 @@ void Herald::announce(Instant now) {
   for (const Member* member : top_of_tree(roster)) context_.effects.send(member->address, Lane::control, bulletin);
   // Those that are about to leave have ticks to step, but no place in the newest tree.
   std::set<Address> leavers;
-  const Roster* checked = &roster;
-  for (const Layout& layout : schedule.layouts()) {
-    if (std::exchange(checked, layout.roster.get()) == layout.roster.get()) continue;
-    for (const Member& member : *layout.roster) {
+  for (const Roster* earlier : schedule.rosters()) {
+    if (earlier == &roster) break;
+    for (const Member& member : *earlier) {
       if (find_member(roster, member.id) == nullptr) leavers.insert(member.address);
     }
   }

@@ -163,7 +163,6 @@ void Leader::write(Instant now) {
 
 void Leader::draft(Instant now, Entry& entry) {
   publisher_.record(entry);
-  notary_.propose(entry);
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
   } catch (const Violation& violation) {
@@ -175,12 +174,9 @@ void Leader::draft(Instant now, Entry& entry) {
     close_generation();
   } else {
     custodian_.propose(entry);
-    // What was a majority of the stores may be none once another is listed.
-    if (find_change<StoreLocation>(entry.books) != nullptr) {
-      std::erase_if(entry.books, [](const BookChange& change) { return std::holds_alternative<Witnessed>(change); });
-    }
     if (context_.begun()) draft_ticks(now, entry);
   }
+  notary_.propose(entry);
   if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);
   if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
 }

@@ -82,6 +82,8 @@ Witnessed Notary::witnessed() const {
 }
 
 void Notary::propose(Entry& entry) const {
+  // What was a majority of the stores may be none once another is listed.
+  if (find_change<StoreLocation>(entry.books) != nullptr) return;
   if (const Witnessed facts = witnessed(); facts != context_.books().witnessed) entry.books.emplace_back(facts);
 }
 

@@ -20,7 +20,7 @@ class Notary {
 
   void hear(const StoreBeat& beat);
   void committed(const Entry& entry);
-  /// Adds to the entry what has been witnessed since the last.
+  /// Adds what has been witnessed since the last entry to one that has its changes of stores already.
   void propose(Entry& entry) const;
   /// Keeps the ceiling a few seconds beyond the new horizon, and no further than `limit`.
   void move_ceiling(Tick horizon, Tick limit, Duration tick, Entry& entry) const;

@@ -98,10 +98,8 @@ void Recovery::examine(Instant now, bool outgrown) {
 std::string Recovery::find_cause() const {
   if (!context_.begun()) return "the run has not begun";
   const Schedule& schedule = context_.schedule();
-  const Roster* checked = nullptr;
-  for (const Layout& layout : schedule.layouts()) {
-    if (std::exchange(checked, layout.roster.get()) == layout.roster.get()) continue;
-    for (const Member& member : *layout.roster) {
+  for (const Roster* roster : schedule.rosters()) {
+    for (const Member& member : *roster) {
       if (context_.roll.is_dead(member)) return fmt::format("worker {} is gone", raw(member.id));
     }
   }
