@@ -93,14 +93,14 @@ void put(std::FILE* stream, const std::string& text) {
   std::fflush(stream);
 }
 
-}  // namespace
-
 std::string summary_line(const RunStatus& status) {
   return fmt::format(
       "tick {} of {}  cells {}  workers {}  tick time {:.1f} ms  balance {:.2f}x  epoch {}  saved {}  {}",
       tick_text(status.tick), tick_text(status.last_tick), count_text(status.cells()), status.workers.size(),
       status.tick_ms(), status.balance(), status.epoch, tick_text(status.saved_tick), state_text(status));
 }
+
+}  // namespace
 
 std::string status_table(const RunStatus& status) {
   std::string table = fmt::format(

@@ -9,10 +9,7 @@
 
 namespace tickgrid {
 
-/// One line, such as "running  tick 412/599  7.87M cells  ...".
-std::string summary_line(const RunStatus& status);
-
-/// The summary, and a row for each worker.
+/// The run's figures, and a row for each worker.
 std::string status_table(const RunStatus& status);
 
 /// Whether a person is watching the stream, on a terminal that can move its cursor.

@@ -60,7 +60,7 @@ class Node {
     roles_.drain_workers();
     const Instant began = std::chrono::steady_clock::now();
     const auto waited = [&] { return std::chrono::steady_clock::now() - began; };
-    const auto grace = std::chrono::round<Duration>(std::chrono::duration<double>(node_.grace_s));
+    const Duration grace = from_seconds(node_.grace_s);
     Duration last_answer{};
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
       const bool answered = refresh();

@@ -8,11 +8,8 @@
 #include "io/process/resources.hpp"
 
 namespace tickgrid {
-namespace {
 
 Duration from_seconds(double seconds) { return std::chrono::round<Duration>(std::chrono::duration<double>(seconds)); }
-
-}  // namespace
 
 std::vector<std::string> RunOptions::arguments() const {
   std::vector<std::string> words{fmt::format("--tick-ms={}", tick_ms), "--cutover=" + name_of(cutover),

@@ -26,6 +26,8 @@ struct RunOptions {
   CoordinatorOptions for_coordinator(const Scenario& scenario) const;
 };
 
+Duration from_seconds(double seconds);
+
 const std::map<std::string, CutoverMode>& cutover_modes();
 std::string name_of(CutoverMode mode);
 

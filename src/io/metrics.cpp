@@ -5,11 +5,6 @@
 #include <algorithm>
 
 namespace tickgrid {
-namespace {
-
-double in_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
-}  // namespace
 
 void Histogram::observe(Duration duration) {
   ++counts_[std::ranges::lower_bound(kBoundsSeconds, in_seconds(duration)) - kBoundsSeconds.begin()];

@@ -9,6 +9,8 @@
 
 namespace tickgrid {
 
+constexpr double in_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 /// Durations, in fixed buckets that are close together around a tick's budget.
 class Histogram {
  public:

@@ -59,7 +59,9 @@ double open_descriptors() {
   return static_cast<double>(std::distance(std::filesystem::directory_iterator("/proc/self/fd", ignored), {}));
 }
 
-double in_seconds(timeval time) { return static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_usec); }
+Duration duration_of(timeval time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
+}
 
 }  // namespace
 
@@ -109,7 +111,7 @@ void add_process_metrics(MetricsPage& page) {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   page.counter("process_cpu_seconds_total", "User and system time.",
-               in_seconds(usage.ru_utime) + in_seconds(usage.ru_stime));
+               in_seconds(duration_of(usage.ru_utime) + duration_of(usage.ru_stime)));
   page.counter("process_page_faults_total", "Minor and major page faults.",
                static_cast<double>(usage.ru_minflt + usage.ru_majflt));
   page.gauge("process_resident_memory_bytes", "Resident size.", static_cast<double>(resident_bytes()));
@@ -118,7 +120,7 @@ void add_process_metrics(MetricsPage& page) {
   page.gauge("process_open_fds", "Open descriptors.", open_descriptors());
   page.gauge("process_max_fds", "The limit on open descriptors.", static_cast<double>(descriptor_limit().rlim_cur));
   page.gauge("process_start_time_seconds", "When the process started, since the Unix epoch.",
-             std::chrono::duration<double>(started.time_since_epoch()).count());
+             in_seconds(started.time_since_epoch()));
   page.gauge("tickgrid_build_info", "Always 1.", 1, label("build", build_id()));
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "io/disk/descriptor.hpp"
+#include "io/unique_fd.hpp"
 
 namespace tickgrid {
 
@@ -28,7 +28,7 @@ class Folder {
   std::filesystem::path path_of(const std::string& file) const;
 
   std::filesystem::path path_;
-  Descriptor folder_;
+  UniqueFd folder_;
   std::atomic<u64> next_temporary_ = 0;
 };
 

@@ -5,8 +5,6 @@
 namespace tickgrid::http {
 namespace {
 
-double in_seconds(Duration duration) { return in_ms(duration) / 1000; }
-
 void add_run(MetricsPage& page, const gateway::Overview& run) {
   using enum RunPhase;
   for (const RunPhase phase : {starting, running, recovering, halted, finished}) {

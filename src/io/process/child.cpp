@@ -82,8 +82,8 @@ std::optional<Exit> Child::wait(Duration patience) const {
   if (::poll(&ended, 1, int(in_ms(patience))) != 1) return std::nullopt;
   siginfo_t info{};
   ::waitid(P_PID, pid_, &info, WEXITED | WNOWAIT);
-  if (info.si_code != CLD_EXITED) return Exit{false, fmt::format("was killed by signal {}", info.si_status)};
-  return Exit{info.si_status == 0, fmt::format("exited with status {}", info.si_status)};
+  if (info.si_code != CLD_EXITED) return Exit{std::nullopt, fmt::format("was killed by signal {}", info.si_status)};
+  return Exit{info.si_status, fmt::format("exited with status {}", info.si_status)};
 }
 
 }  // namespace tickgrid

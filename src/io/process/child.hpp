@@ -22,8 +22,8 @@ struct Invocation {
 };
 
 struct Exit {
-  bool success = false;
-  std::string description;  ///< such as "was killed by signal 9"
+  std::optional<int> status;  ///< nothing if a signal ended it
+  std::string description;    ///< such as "was killed by signal 9"
 };
 
 /// A process that cannot outlive this object, nor the thread that made it: the kernel kills it if that thread ends,

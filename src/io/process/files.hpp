@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/bytes.hpp"
-#include "io/process/descriptor.hpp"
+#include "io/unique_fd.hpp"
 
 namespace tickgrid {
 

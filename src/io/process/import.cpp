@@ -1,6 +1,5 @@
 #include "io/process/import.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 
@@ -47,8 +46,7 @@ u64 fingerprint_of(const Import& import, const Path& folder) {
 std::optional<ImportFiles> find_import(const Path& stem) {
   std::optional<std::string> index = read_file(with_suffix(stem, "index"));
   if (!index) return std::nullopt;
-  const UniqueFd pages(::open(with_suffix(stem, "pages").c_str(), O_RDONLY | O_CLOEXEC));
-  return ImportFiles{stem, std::move(*index), map_file(pages)};
+  return ImportFiles{stem, std::move(*index), map_file(open_to_read(with_suffix(stem, "pages")))};
 }
 
 void keep_import(const ImportFiles& files, const Path& stem) {

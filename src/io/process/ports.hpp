@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "io/address.hpp"
-#include "io/process/descriptor.hpp"
+#include "io/unique_fd.hpp"
 
 namespace tickgrid {
 

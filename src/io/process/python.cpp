@@ -30,9 +30,9 @@ void Python::finish(const std::string& prefix) {
   std::optional<Exit> exit;
   while (!exit) exit = child_.wait(std::chrono::minutes(1));
   std::string printed(map_file(printed_).text());
-  if (exit->success) return fmt::print(stderr, "{}", printed);
+  if (exit->status == 0) return fmt::print(stderr, "{}", printed);
   if (printed.ends_with('\n')) printed.pop_back();
-  if (exit->description == "exited with status 2") throw UserError(prefix + printed.substr(printed.rfind('\n') + 1));
+  if (exit->status == 2) throw UserError(prefix + printed.substr(printed.rfind('\n') + 1));
   throw UserError(fmt::format("Python {}:\n{}", exit->description, printed));
 }
 
