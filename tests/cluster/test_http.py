@@ -16,7 +16,7 @@ import pytest
 
 from cluster import PATIENCE_S, TINY, assert_undisturbed, eventually, tickgrid
 from harness.gateway import UNREACHABLE, Gateway
-from harness.local import TICKGRID
+from harness.local import TICKGRID, private_address
 from hotspot import steady_fire
 
 pytestmark = pytest.mark.sanitized
@@ -161,20 +161,20 @@ def test_another_site_cannot_use_a_browser_on_this_machine(burning):
 
 
 def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path):
-    assert tickgrid("init", TINY, "--dir", tmp_path / "cluster", "--machines", "a,b,c").returncode == 0
+    address = private_address()
+    host = address.partition(":")[0]
+    assert tickgrid("init", TINY, "--dir", tmp_path / "cluster", "--machines", f"{host},b,c").returncode == 0
     credentials = next(tmp_path.rglob("read.token")).parent
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
     options = ["--id", "0", "--credentials", credentials, "--coordinators", "127.0.0.1:1"]
-    stranger = Gateway(f"https://127.0.0.1:{port}", str(credentials / "authority.pem"), patience_s=PATIENCE_S)
+    stranger = Gateway(f"https://{address}", str(credentials / "authority.pem"), patience_s=PATIENCE_S)
     reader, operator = (
         replace(stranger, token=(credentials / f"{name}.token").read_text().strip()) for name in ("read", "operator")
     )
-    with subprocess.Popen([TICKGRID, "gateway", TINY, *options, "--http", f"127.0.0.1:{port}"]) as process:
+    with subprocess.Popen([TICKGRID, "gateway", TINY, *options, "--http", address]) as process:
         try:
             assert stranger.get("/").headers.get_content_type() == "text/html"
             with suppress(*UNREACHABLE):
-                assert Gateway(f"http://127.0.0.1:{port}").request("GET", "/v1/status").status != 200
+                assert Gateway(f"http://{address}").request("GET", "/v1/status").status != 200
             for client in (stranger, replace(stranger, token=reader.token[:-1])):
                 assert client.request("GET", "/v1/status").status == 401
             assert reader.status()["state"] == "starting"

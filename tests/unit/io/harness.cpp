@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/hash.hpp"
+#include "io/process/ports.hpp"
 #include "io/sockets.hpp"
 
 namespace tickgrid {
@@ -92,8 +93,8 @@ std::string Stranger::listen() const {
 }
 
 Address free_address() {
-  asio::io_context context;
-  return join_address(Listener(context, "127.0.0.1:0").bound());
+  static PortBook ports;
+  return ports.reserve_any();
 }
 
 Bytes patterned(std::size_t size, u64 seed) {

@@ -84,7 +84,7 @@ class Stranger {
   int socket_;
 };
 
-/// On loopback, where nobody listens just now.
+/// On loopback, where nobody listens, and which no test that runs beside this one will take.
 Address free_address();
 
 /// Bytes that depend on their place and on the seed.

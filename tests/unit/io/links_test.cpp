@@ -73,7 +73,7 @@ TEST_P(LinksTest, AHostMayBeNamed) {
 
 TEST_P(LinksTest, AnIdleLinkBreaksWithItsPeerAndIsMadeAgain) {
   Puppet sender(options());
-  std::optional<Puppet> receiver(std::in_place, options());
+  std::optional<Puppet> receiver(std::in_place, options(free_address()));
   const Address address = receiver->address();
   expect_link_works(sender, *receiver);
   receiver.reset();
