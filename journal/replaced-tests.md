@@ -81,7 +81,8 @@ This section and the next two were checked by a reader who wrote none of the cha
 | A simulated operator replaces lost stores. | Sound, since it acts once, after 30 s without progress, and only in the documented cases. But it was **too lax** in taking any reason in the status. The reason must now name the stores; 2,000 seeds pass, and 2,000 with `--amnesia`. |
 | A barred worker, workers in reserve, a status that never goes back, and no good input refused. | All stricter. The barring keeps three workers in the cluster, so it does not test a run that cannot do without the barred one. |
 
-One looseness remains: once etcd has gone back, an alarm of any kind is accepted, and ends the demand for progress.
+One looseness remained: once etcd had gone back, an alarm of any kind was accepted. It must now say that etcd has lost an entry, or that
+the log has forked.
 
 ## The black-box suite
 
@@ -99,5 +100,5 @@ The first versions were never committed. These verdicts rest on the present test
 
 The `saved` checker no longer takes an entry that etcd applies a second time, after going back, for the run resuming (seed 161843). A
 second reader confirmed that nobody resumes in that seed, and that with `amnesia-unnoticed` planted, both versions fail the same 3,844 of 8,500
-seeds. One gap is left, found by reading: a *living* leader that repeated a restart byte for byte, and acted on it, would escape this
-one check, though not `amnesia`, `replay` or `in-order`.
+seeds. One gap was found by reading: a *living* leader that repeated a restart byte for byte, and acted on it, would have escaped this
+one check. The writer must now be dead.

@@ -12,8 +12,8 @@ Referee::Referee(World& world, Cluster& cluster, const Plan& plan)
       truth_(plan.scenario),
       copies_(cluster, log_.state()) {
   world.on_send = [this](Process&, const Send& send) { see_send(send); };
-  world.etcd.on_commit = [this](const Transaction& transaction) {
-    if (const auto entry = log_.commit(transaction)) see_entry(*entry);
+  world.etcd.on_commit = [this](const Endpoint& writer, const Transaction& transaction) {
+    if (const auto entry = log_.commit(transaction)) see_entry(*entry, writer.open);
   };
 }
 
@@ -64,7 +64,7 @@ void Referee::see_send(const Send& send) {
     see_alarm(feed->status.reason);
 }
 
-void Referee::see_entry(const Entry& entry) {
+void Referee::see_entry(const Entry& entry, bool writer_lives) {
   std::erase(missed_, state().position());
   if (world_.timeline.traces(Timeline::Detail::notes)) world_.timeline.trace("etcd", "{}", describe(entry));
   for (const BookChange& change : entry.books) {
@@ -83,7 +83,10 @@ void Referee::see_entry(const Entry& entry) {
                             demand(fate == Previous::released || checkpoint_destroyed, "saved",
                                    "a saved tick is given up though each of its chunks has a copy");
                           },
-                          [&](const Alarm& alarm) { see_alarm(alarm.reason); }, [](const auto&) {}},
+                          [&](const Alarm& alarm) {
+                            if (!alarm.reason.empty()) see_alarm(alarm.reason);
+                          },
+                          [](const auto&) {}},
                change);
   }
   for (const ScheduleChange& change : entry.schedule) {
@@ -93,7 +96,7 @@ void Referee::see_entry(const Entry& entry) {
   const bool restarts = std::ranges::any_of(
       entry.schedule, [](const ScheduleChange& change) { return std::holds_alternative<Restart>(change); });
   // An etcd that has gone back may apply a dead leader's delayed write once more. Nobody resumes by that.
-  const bool is_echo = !positions_seen_.insert(state().position().hash).second;
+  const bool is_echo = !positions_seen_.insert(state().position().hash).second && !writer_lives;
   demand(!restarts || is_echo || state().saved_tick() >= called_saved_ || checkpoint_destroyed, "saved",
          "the run resumes from tick {}, though tick {} was called saved", state().saved_tick(), called_saved_);
   // A new generation that starts where the old one rests undoes nothing.
@@ -122,7 +125,8 @@ void Referee::see_published(const Published& published) {
 }
 
 void Referee::see_alarm(std::string_view text) {
-  demand(forgot_.has_value(), "alarm", "{}", text);
+  const auto says = [&](std::string_view words) { return text.find(words) != std::string_view::npos; };
+  demand(forgot_ && (says("etcd has lost") || says("the log fork")), "alarm", "{}", text);
   alarmed_ = true;
 }
 

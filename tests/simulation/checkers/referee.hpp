@@ -25,8 +25,9 @@ class Referee {
   const RunState& state() const { return log_.state(); }
   /// For etcd to go back to.
   LogChecker remember() const { return log_; }
-  /// From here on the log is no measure of anything, and an alarm has cause. If a majority of the stores has
-  /// `witnessed` what is lost, one is owed. Otherwise the run may instead go on, and keep every promise to its clients.
+  /// From here on the log is no measure of anything, and an alarm that says so has cause. If a majority of the stores
+  /// has `witnessed` what is lost, one is owed. Otherwise the run may instead go on, and keep every promise to its
+  /// clients.
   void turn_back(LogChecker older, std::vector<LogPosition> witnessed);
 
   TruthChecker& truth() { return truth_; }
@@ -40,7 +41,7 @@ class Referee {
 
  private:
   void see_send(const Send& send);
-  void see_entry(const Entry& entry);
+  void see_entry(const Entry& entry, bool writer_lives);
   void see_published(const Published& published);
   void see_alarm(std::string_view text);
 

@@ -2,7 +2,8 @@
 
 namespace tickgrid::sim {
 
-void Etcd::submit(NodeId from, Transaction transaction, std::function<void(TransactionResult)> done) {
+void Etcd::submit(std::shared_ptr<const Endpoint> writer, Transaction transaction,
+                  std::function<void(TransactionResult)> done) {
   timeline_.after(random_.scale(200us, slowest_answer / 2), [=, this] {
     const auto answer = [&](Duration delay, TransactionResult result) {
       timeline_.after(delay, [done, result = std::move(result)] { done(result); });
@@ -10,26 +11,26 @@ void Etcd::submit(NodeId from, Transaction transaction, std::function<void(Trans
     const auto leave_in_doubt = [&] { answer(random_.between(100ms, 600ms), {transaction.id}); };
     const auto apply_late = [&] {
       timeline_.after(random_.scale(10ms, 4s), [=, this] {
-        if (outages == 0) apply(transaction);
+        if (outages == 0) apply(*writer, transaction);
       });
     };
     const auto moody = [&] { return moods > 0 && random_.one_in(6); };
 
-    if (network_.is_cut(from, kNode)) return leave_in_doubt();
+    if (network_.is_cut(writer->node, kNode)) return leave_in_doubt();
     if (outages > 0 || moody()) {
       if (random_.one_in(2)) apply_late();
       return leave_in_doubt();
     }
-    TransactionResult result = apply(transaction);
-    if (network_.is_cut(kNode, from) || moody()) return leave_in_doubt();
+    TransactionResult result = apply(*writer, transaction);
+    if (network_.is_cut(kNode, writer->node) || moody()) return leave_in_doubt();
     // The host tried a second member, and either attempt may be the one that is answered.
-    if (moody()) result = apply(transaction);
+    if (moody()) result = apply(*writer, transaction);
     if (moody()) apply_late();
     answer(random_.scale(200us, slowest_answer / 2), std::move(result));
   });
 }
 
-TransactionResult Etcd::apply(const Transaction& transaction) {
+TransactionResult Etcd::apply(const Endpoint& writer, const Transaction& transaction) {
   const auto head = [this] {
     const auto found = contents_.find("head");
     return found == contents_.end() ? std::nullopt : std::optional(found->second);
@@ -43,7 +44,7 @@ TransactionResult Etcd::apply(const Transaction& transaction) {
       written_.bytes += key.size() + value.size();
     }
     ++written_.messages;
-    on_commit(transaction);
+    on_commit(writer, transaction);
   }
   return {transaction.id, holds ? TransactionResult::Outcome::applied : TransactionResult::Outcome::refused, head(),
           transaction.read_all ? contents_ : Contents{}};

@@ -15,7 +15,8 @@ class Etcd {
   Etcd(Timeline& timeline, Random& random, const Network& network)
       : timeline_(timeline), random_(random), network_(network) {}
 
-  void submit(NodeId from, Transaction transaction, std::function<void(TransactionResult)> done);
+  void submit(std::shared_ptr<const Endpoint> writer, Transaction transaction,
+              std::function<void(TransactionResult)> done);
 
   const Contents& contents() const { return contents_; }
   /// What a member that comes back with an old disk can do.
@@ -28,10 +29,10 @@ class Etcd {
   /// While above 0, answers are lost, and transactions apply late or twice.
   int moods = 0;
   Duration slowest_answer = 4ms;
-  std::function<void(const Transaction&)> on_commit = [](const Transaction&) {};
+  std::function<void(const Endpoint& writer, const Transaction&)> on_commit = [](const auto&...) {};
 
  private:
-  TransactionResult apply(const Transaction& transaction);
+  TransactionResult apply(const Endpoint& writer, const Transaction& transaction);
 
   Timeline& timeline_;
   Random& random_;

@@ -97,7 +97,7 @@ void Process::carry_out(Effects effects) {
     world_.on_send(*this, send);
     world_.network.send(life, std::move(send));
   }
-  for (Transaction& transaction : effects.transactions) world_.etcd.submit(node_, std::move(transaction), reply);
+  for (Transaction& transaction : effects.transactions) world_.etcd.submit(life, std::move(transaction), reply);
   for (DiskRequest& request : effects.disk_requests) drive_->submit(std::move(request), reply);
   if (effects.exit) end(true, true);
 }
