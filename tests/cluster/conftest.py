@@ -10,7 +10,7 @@ import pytest
 
 pytest.register_assert_rewrite("cluster")
 
-from cluster import Cluster, eventually, processes_in  # noqa: E402
+from cluster import Cluster, processes_in  # noqa: E402
 from harness import golden  # noqa: E402
 from machines import Machines  # noqa: E402
 
@@ -64,8 +64,7 @@ def machines(tmp_path):
             made = Machines(scenario, count, folder, **options)
             stack.callback(made.forget_disks)
             stack.callback(clear_away, folder)
-            stack.callback(eventually, "the roles to go with their nodes", lambda: not processes_in(folder))
-            stack.callback(made.kill)
+            stack.callback(made.crash)
             return made
 
         yield init

@@ -4,7 +4,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, flags, tickgrid
+from cluster import PATIENCE_S, Cluster, eventually, flags, processes_in, tickgrid
 from harness.gateway import Gateway
 from harness.local import TICKGRID
 
@@ -80,3 +80,7 @@ class Machines:
         for number in numbers or list(self.nodes):
             self.nodes[number].kill()
             self.nodes.pop(number).wait()
+
+    def crash(self):
+        self.kill()
+        eventually("the roles to go with their nodes", lambda: not processes_in(self.folder))

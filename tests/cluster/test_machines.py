@@ -127,8 +127,7 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1, 2)
     saved = cluster.await_tick(10, "saved_tick")["saved_tick"]
-    cluster.kill()
-    eventually("all to be gone", lambda: not processes_in(cluster.folder))
+    cluster.crash()
     shutil.rmtree(cluster.data(0))
     (cluster.folder / "node-0.log").unlink()
     cluster.start(0, 1)
@@ -140,89 +139,76 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
     assert_right_so_far(cluster, endless)
 
 
-def crash(cluster):
-    cluster.kill()
-    eventually("all to be gone", lambda: not processes_in(cluster.folder))
-
-
-def back_up_etcd(cluster, number):
-    """Returns what puts the copy back."""
-    folder, copy = cluster.data(number) / "etcd", cluster.folder / f"backup-{number}"
-    shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("*.tmp"))
-    return lambda: (shutil.rmtree(folder), copy.rename(folder))
-
-
-def start_with_stamps(cluster):
+@pytest.fixture
+def crashed(machines, endless):
+    """Three machines that have saved a tick and stamped etcd's disks, and have then all been killed."""
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1, 2)
     cluster.await_tick(10, "saved_tick")
-    for number in range(3):
-        eventually("a stamp", (cluster.data(number) / "etcd" / "stamp").exists)
-        first = (cluster.data(number) / "etcd" / "stamp").read_text()
-        eventually("the next", lambda: (cluster.data(number) / "etcd" / "stamp").read_text() != first)
+    for stamp in (cluster.data(number) / "etcd" / "stamp" for number in range(3)):
+        eventually("a stamp", stamp.exists)
+        first = stamp.read_text()
+        eventually("the next", lambda: stamp.read_text() != first)
+    cluster.crash()
+    return cluster
 
 
-def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(machines, endless):
-    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+def await_saving(cluster, ticks):
+    """Returns the saved tick, once that has gone so much further."""
+    return cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + ticks, "saved_tick")["saved_tick"]
+
+
+def make_etcd_disk_old(cluster, number, running):
+    """Has some machines go on and crash again, and puts back an earlier copy of one's disk. Returns the saved tick."""
+    folder, copy = cluster.data(number) / "etcd", cluster.folder / "backup"
+    shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.start(*running)
+    saved = await_saving(cluster, 100)
+    cluster.crash()
+    shutil.rmtree(folder)
+    copy.rename(folder)
+    return saved
+
+
+def assert_resumes_from(saved, cluster, scenario):
+    assert cluster.await_tick(0, "saved_tick")["saved_tick"] >= saved
+    cluster.await_tick(saved + 20, "saved_tick")
+    assert_right_so_far(cluster, scenario)
+
+
+def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(crashed, endless):
     old, newest, lagging = 0, 1, 2
-    start_with_stamps(cluster)
-    crash(cluster)
-    restore = back_up_etcd(cluster, old)
     # Two are enough while they know their disks.
-    cluster.start(old, newest)
-    saved = cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 100, "saved_tick")["saved_tick"]
-    crash(cluster)
-    restore()
-
-    (cluster.folder / f"node-{old}.log").unlink()
-    cluster.start(old, lagging)
-    eventually("it to wait", lambda: f"or for {machine_name(newest)} to compare" in cluster.said(old))
-    cluster.start(newest)
-    assert cluster.await_tick(0, "saved_tick")["saved_tick"] >= saved
-    cluster.await_tick(saved + 20, "saved_tick")
-    assert_right_so_far(cluster, endless)
+    saved = make_etcd_disk_old(crashed, old, running=[old, newest])
+    (crashed.folder / f"node-{old}.log").unlink()
+    crashed.start(old, lagging)
+    eventually("it to wait", lambda: f"or for {machine_name(newest)} to compare" in crashed.said(old))
+    crashed.start(newest)
+    assert_resumes_from(saved, crashed, endless)
 
 
-def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(machines, endless):
-    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
-    start_with_stamps(cluster)
-    crash(cluster)
-    restore = back_up_etcd(cluster, 2)
-    cluster.start(0, 1, 2)
-    cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 100, "saved_tick")
-    crash(cluster)
-    restore()
-    cluster.start(0, 1)
-    cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 20, "saved_tick")
-    cluster.start(2)
-    eventually("a copy", (cluster.data(2) / "etcd" / "set-aside-1" / "wal").exists)
-    cluster.await_workers(3)
-    cluster.kill(1)
-    cluster.await_tick(cluster.await_tick(0)["tick"] + 100, "saved_tick")
+def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(crashed):
+    make_etcd_disk_old(crashed, 2, running=[0, 1, 2])
+    crashed.start(0, 1)
+    await_saving(crashed, 20)
+    crashed.start(2)
+    eventually("a copy", (crashed.data(2) / "etcd" / "set-aside-1" / "wal").exists)
+    crashed.await_workers(3)
+    crashed.kill(1)
+    crashed.await_tick(crashed.await_tick(0)["tick"] + 100, "saved_tick")
 
 
-def test_after_a_power_cut_the_logs_are_compared_and_the_run_resumes(machines, endless):
-    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
-    start_with_stamps(cluster)
-    crash(cluster)
-    restore = back_up_etcd(cluster, 1)
-    cluster.start(0, 1, 2)
-    saved = cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 100, "saved_tick")["saved_tick"]
-    crash(cluster)
-    restore()
-    cluster.forget_disks()
-    cluster.start(0, 1, 2)
-    assert cluster.await_tick(0, "saved_tick")["saved_tick"] >= saved
-    cluster.await_tick(saved + 20, "saved_tick")
-    assert_right_so_far(cluster, endless)
+def test_after_a_power_cut_the_logs_are_compared_and_the_run_resumes(crashed, endless):
+    saved = make_etcd_disk_old(crashed, 1, running=[0, 1, 2])
+    crashed.forget_disks()
+    crashed.start(0, 1, 2)
+    assert_resumes_from(saved, crashed, endless)
 
 
-def test_the_operator_can_vouch_for_a_disk(machines, endless):
-    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
-    start_with_stamps(cluster)
-    crash(cluster)
-    cluster.forget_disks()
-    cluster.start(0, 1, trust_etcd_disk=True)
-    cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + 20, "saved_tick")
+def test_the_operator_can_vouch_for_a_disk(crashed):
+    crashed.forget_disks()
+    crashed.start(0, 1, trust_etcd_disk=True)
+    await_saving(crashed, 20)
 
 
 def test_certificates_hold_whatever_the_clock_says(machines, endless):

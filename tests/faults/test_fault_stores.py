@@ -31,6 +31,13 @@ def wait_for_copies(stores, contents):
     wait_until("every chunk has three good copies", lambda: not lacking(), lambda: f"These have not: {lacking()}")
 
 
+def empty_in_turn(stores, contents):
+    for store in stores:
+        with store.down():
+            store.replace_disk()
+        wait_for_copies(stores, contents)
+
+
 @in_each_mode
 def test_it_halts_without_a_majority_of_stores(tmp_path, mode):
     with under_load(tmp_path, mode) as trial:
@@ -62,10 +69,7 @@ def test_the_saved_tick_outlives_every_disk_that_held_it(tmp_path):
         stores = trial.having("store")
         with trial.fault("each store in turn loses its disk", may_roll_back=True):
             contents = rest_and_save(trial)
-            for store in stores:
-                with store.down():
-                    store.replace_disk()
-                wait_for_copies(stores, contents)
+            empty_in_turn(stores, contents)
             with stores[0].down():
                 wait_for_copies(stores[1:], contents)
                 trial.having("worker")[0].kill("worker")
@@ -84,11 +88,7 @@ def test_old_ticks_and_inputs_outlive_their_disks(tmp_path, mode):
             "there is an archive", lambda: any(name.startswith("archive") for name in chunks.saved_files(stores))
         )
         with trial.fault("each store in turn loses its disk, and then all is killed", may_roll_back=True):
-            contents = rest_and_save(trial)
-            for store in stores:
-                with store.down():
-                    store.replace_disk()
-                wait_for_copies(stores, contents)
+            empty_in_turn(stores, rest_and_save(trial))
             trial.restart_everything()
             trial.command("resume")
 
