@@ -11,7 +11,7 @@ from faultlab.hotspot import Hotspot
 from faultlab.machine import LIMIT_S, wait_until
 from faultlab.program import HOTSPOT, TICKGRID, json_lines, tickgrid
 from faultlab.recorder import Gateway
-from faultlab.trial import in_each_mode, recording, skip_unless_possible
+from faultlab.trial import in_each_mode, recording, skip_without_rights
 
 
 def saved_tick(gateway):
@@ -32,7 +32,7 @@ def test_up_resumes_on_any_number_of_workers(tmp_path, mode):
         network.send(machine.pids(), signal.SIGSTOP)
         machine.kill_all()
 
-    skip_unless_possible(HOTSPOT)
+    skip_without_rights()
     with network.hub():
         machine = network.Namespace(0)
         gateway, mark = Gateway(f"http://{machine.address}:8700"), 0

@@ -185,17 +185,15 @@ def recording(folder, scenario, urls, *access, waived=()):
     assert not breaches, checker.describe(breaches)
 
 
-def skip_unless_possible(scenario):
+def skip_without_rights():
     if not network.has_rights():
         pytest.skip("the fault tests need root, iproute2 and nftables, to give each machine a network namespace")
-    if not scenario.exists():
-        pytest.skip(f"there is no {scenario}")
 
 
 @contextlib.contextmanager
 def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50, waived=()):
     """Yields a running Trial. If it fails, the history, the logs and the disks stay in `folder`."""
-    skip_unless_possible(scenario)
+    skip_without_rights()
     with network.hub():
         trial = Trial(folder, scenario, layout)
         try:
