@@ -27,6 +27,34 @@ None of the alternatives was built, so there are no numbers to compare.
 - **One certificate for all machines**, so that one folder serves them all and a newcomer needs no signing. The price: one
   machine cannot be revoked alone.
 
+## Learning by polls
+
+`up` and `node` decide when to end from a status that they poll. We had assumed that a status is true of *this* launch, and is
+at most one poll old. Three races followed from that; the first failed a test on a fast machine, and reading for its kin found the others.
+
+- A short unpaced run began and ended between two polls, and SIGTERM was answered as an interruption. `up` now looks again.
+- The leader's reply to `save` could reach the gateway before the entry that it spoke of. The gateway now holds the reply until
+  its own log has the tick, as it already did for inputs.
+- After `stop`, a new leader reported the old stop until it had heard the workers. With the layout that
+  [operating.md](../docs/operating.md) recommends, heads that were started first saw it and exited again. And `up` with fewer
+  workers than before began a generation before it knew that the start was from cold, so the stop was never lifted.
+  Having `node` heed only a stop that it saw come about would have missed one within its first poll. Instead, a leader that has
+  heard none of the old workers claims no rest, and waits up to 2.5 s to learn whether they are all gone.
+
+## What an idle cluster costs
+
+A finished `up --stay` of `tiny`, over 10 s on a busy machine, in cores. Nearly all is etcd's: the other roles together took 0.012.
+
+| etcd's three members | |
+| --- | --- |
+| as they are, with a leader's touch every 200 ms and a standby's poll every 125 | 0.117, 0.113, 0.121, 0.113 |
+| with both coordinators frozen, so no transaction at all | 0.055 |
+| `GOMAXPROCS=2` in place of 4 | 0.107, 0.112, 0.103 |
+| `GOMAXPROCS=1` | 0.082, 0.090, 0.086 |
+
+We changed nothing. Half is Raft's own heartbeats and half is ours, and both are what makes a takeover quick. One thread would save
+0.03 of a core, but a new leader's read of the whole log would then share it with the heartbeats.
+
 ## What Slurm taught
 
 Tried against Slurm 22.05 with four nodes on one machine's loopback (`tests/cluster/test_slurm.py`).
