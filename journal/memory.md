@@ -14,6 +14,36 @@ worker's peak resident size from `/proc`. `tests/cluster/test_memory.py` keeps t
 **A wrong guess.** We expected a whole move in `pause` mode to break the limit, since the target holds the frames and the
 tiles at once. It did not: the room kept for a checkpoint's copy was enough in the runs that we made.
 
-**Left open.** With every cell throwing an ember up to 30,000 cells, one worker of eight reached 188 MiB with a limit of 96.
-We take it that it owned most of the empty land on which they fell. Shedding tiles would not help it. The mend is to survey
-incoming mail by range, so that the balancer cuts empty land too.
+## Mail that lands on empty land
+
+With every cell throwing an ember up to 30,000 cells, one worker of eight reached 188 MiB with a limit of 96. A worker's room
+assumed that it receives about as much as it sends. But the ranges at the ends of the curve hold most of the empty land, and
+the balancer saw only tiles. Shedding tiles could not help.
+
+It took a guard and a weight. **The guard:** a worker keeps no more of a tick's mail, in or out, than it has room for. Of the rest
+it notes only where it was going, and reports an overflow with that. **The weight:** mail beyond what a block's tiles bring room
+for counts as tiles that cost nothing, in profiles and in checkpoints' manifests, so the balancer cuts empty land too. While a worker's
+mail is under a 64th of its room, none of this is looked at.
+
+| version | a fire that grows, with a reach of 5,000; 8 workers of 96 MiB | 7 million cells at once, with a reach of 30,000; 16 workers |
+| --- | --- | --- |
+| before | finishes; 100 MiB | finishes; 99 MiB |
+| every tile brings room to receive as much as it sends, and mail on empty land is weighed as well | halts, asking for 10 workers; 57 MiB | 7 generations, then halts; 64 MiB |
+| **a tile brings room to receive a quarter of its bytes at most**, and overflows are remembered for each tick | finishes with no rollback; 64 MiB | finishes in generation 4; 77 MiB |
+
+The first mend counted far mail twice. It also went round in circles: tick 1's overflow made the leader forget tick 0's, though
+it had to start from tick 0 again. We did not weigh *all* mail where it lands, since embers would then make every piece's bytes
+jitter, and the forecast tells a slow worker by the pieces whose bytes have not changed.
+
+## Why unpaced runs still rolled back
+
+Four workers of 64 MiB, ticks of a few milliseconds, 40 runs each, on a busy machine:
+
+| version | runs with an overflow | runs that halted, went on and halted again |
+| --- | --- | --- |
+| short steps once half full | 8 | 4 |
+| and frequent surveys then, and both until a generation's second survey | 7 | 12 |
+| **the same from a quarter full**, and a tenth to spare before going on without newcomers | 0 | 0 |
+
+We guessed that the surveys were too old. The moves of a bad run showed otherwise: none between ticks 72 and 108. Up to 64 ticks are
+sealed at once, and trends are followed for 32, so the grid could go from under half full, by the forecast, to overfull within one seal.

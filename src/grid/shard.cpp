@@ -56,8 +56,15 @@ void Shard::load(const Bytes& snapshot, std::span<const Range> ranges) {
 }
 
 Snapshot Shard::snapshot(Range range, u64 bytes) {
-  const auto& blocks = tiles_.blocks();
   u64 size = 0;
+  for (const Parcel& parcel : inbox_.within(range)) {
+    size += parcel.items.size();
+    if (size < bytes) continue;
+    range.end = std::min(range.end, parcel.block + kBlockTiles);
+    break;
+  }
+  const auto& blocks = tiles_.blocks();
+  size = 0;
   for (auto at = blocks.lower_bound(block_of(range.from)); at != blocks.end() && at->first < range.end; ++at) {
     size += sizeof(ParcelHeader) +
             std::popcount(at->second.present & tiles_within(at->first, {&range, 1})) * tiles_.bytes_each();
@@ -204,8 +211,8 @@ void Shard::step_next_tile(Progress& progress) {
 
 bool Shard::find_room(TileKey key) {
   made_.push_back(key);
-  overflowed_ |= tiles_.bytes() + tiles_.bytes_each() > most_tile_bytes_;
-  return !overflowed_;
+  outcome_.overflowed |= tiles_.bytes() + tiles_.bytes_each() > most_tile_bytes_;
+  return !outcome_.overflowed;
 }
 
 void Shard::charge(TileRecord& tile, Instant stepped) {
@@ -238,10 +245,6 @@ TickOutcome Shard::finish(Carrier& carrier) {
   TickOutcome outcome = std::move(outcome_);
   outcome.tally += tiles_.sum();
   outcome.tally.sent = outbox_.close_tick();
-  if (overflowed_) {
-    outcome.overflow = made_;
-    std::ranges::sort(outcome.overflow);
-  }
   return outcome;
 }
 

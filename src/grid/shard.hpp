@@ -25,8 +25,8 @@ struct TickPlan {
 
 struct TickOutcome {
   Tally tally;
-  /// If not empty, the tick did not fit, and the shard is spoilt. These are all the tiles that the tick would make.
-  std::vector<TileKey> overflow;
+  /// Some tile could not be made for want of room, so the shard is spoilt.
+  bool overflowed = false;
 };
 
 /// The state of a range between two ticks, as parcels.
@@ -49,11 +49,14 @@ class Shard {
   void accept(const Bytes& parcels);
   /// Takes in what a snapshot holds for these ranges. Its parcels may have been made sparse.
   void load(const Bytes& snapshot, std::span<const Range> ranges);
-  /// The start of the range: about `bytes` of it, or all if that is less.
+  /// The start of the range: up to about `bytes` of tiles, and as much mail.
   Snapshot snapshot(Range range, u64 bytes);
 
+  const ParcelFormat& format() const { return format_; }
   const Tiles& tiles() const { return tiles_; }
   PageCache& pages() { return pages_; }
+  /// Whole blocks' worth.
+  std::span<const Parcel> mail(Range range) { return inbox_.within(range); }
   u64 mail_bytes() const { return inbox_.bytes(); }
   TileTimer& timer() { return timer_; }
 
@@ -64,6 +67,8 @@ class Shard {
   void limit_tiles(u64 bytes) { most_tile_bytes_ = bytes; }
   /// Steps at least one tile, and more until the deadline. Returns the outcome once all is handed to the carrier.
   std::optional<TickOutcome> step_until(Instant deadline, Carrier& carrier);
+  /// The tiles that the latest tick made, or would have made.
+  std::span<const TileKey> made() const { return made_; }
   /// Whether step_until() stopped for want of a page.
   bool starved() const { return starved_; }
 
@@ -109,7 +114,6 @@ class Shard {
   TickOutcome outcome_;  ///< so far, and without the tiles that are still here
   std::vector<TileKey> made_;
   u64 most_tile_bytes_ = UINT64_MAX;
-  bool overflowed_ = false;
   bool starved_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "partition/load.hpp"
 
 #include <algorithm>
+#include <array>
 #include <queue>
 #include <utility>
 
@@ -46,6 +47,14 @@ class RunningTotals {
   std::vector<Totals> before_;
 };
 
+/// Takes the part of the piece below `end` off it.
+Piece split_off(Piece& piece, TileKey end) {
+  const double share = double(end - piece.range.from) / double(piece.range.width());
+  const Piece part{{piece.range.from, end}, u64(double(piece.cost_ns) * share), u64(double(piece.bytes) * share)};
+  piece = {{end, piece.range.end}, piece.cost_ns - part.cost_ns, piece.bytes - part.bytes};
+  return part;
+}
+
 }  // namespace
 
 // The heaviest group is split at its coarsest seam, again and again. So pieces are compact on the map, hide no more
@@ -82,6 +91,57 @@ std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Rang
   }
   std::ranges::sort(summary, {}, &Piece::range);
   return summary;
+}
+
+Piece total_of(std::span<const Piece> pieces) {
+  Piece total;
+  for (const Piece& piece : pieces) {
+    total.cost_ns += piece.cost_ns;
+    total.bytes += piece.bytes;
+  }
+  return total;
+}
+
+std::vector<Piece> overlay(std::span<const Piece> a, std::span<const Piece> b) {
+  std::array<std::vector<Piece>, 2> left{{{a.rbegin(), a.rend()}, {b.rbegin(), b.rend()}}};
+  std::vector<Piece> sum;
+  while (!left[0].empty() && !left[1].empty()) {
+    if (left[1].back().range.from < left[0].back().range.from) std::swap(left[0], left[1]);
+    Piece& first = left[0].back();
+    Piece& second = left[1].back();
+    if (first.range.from < second.range.from) {
+      sum.push_back(split_off(first, std::min(first.range.end, second.range.from)));
+    } else {
+      const TileKey end = std::min(first.range.end, second.range.end);
+      const Piece one = split_off(first, end);
+      const Piece other = split_off(second, end);
+      sum.push_back({one.range, one.cost_ns + other.cost_ns, one.bytes + other.bytes});
+    }
+    for (auto& pieces : left) {
+      if (pieces.back().range.empty()) pieces.pop_back();
+    }
+  }
+  for (const auto& pieces : left) sum.insert(sum.end(), pieces.rbegin(), pieces.rend());
+  return sum;
+}
+
+std::vector<Piece> confine(std::span<const Piece> pieces, std::span<const Range> ranges) {
+  std::vector<Piece> parts;
+  for (const Piece& piece : pieces) {
+    const std::size_t first = parts.size();
+    u64 width = 0;
+    for (auto at = std::ranges::upper_bound(ranges, piece.range.from, {}, &Range::end);
+         at != ranges.end() && at->overlaps(piece.range); ++at) {
+      parts.push_back({{std::max(at->from, piece.range.from), std::min(at->end, piece.range.end)}});
+      width += parts.back().range.width();
+    }
+    Piece whole{{0, width}, piece.cost_ns, piece.bytes};
+    for (Piece& part : std::span(parts).subspan(first)) {
+      const Piece share = split_off(whole, whole.range.from + part.range.width());
+      part = {part.range, share.cost_ns, share.bytes};
+    }
+  }
+  return parts;
 }
 
 }  // namespace tickgrid

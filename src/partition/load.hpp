@@ -8,7 +8,8 @@
 
 namespace tickgrid {
 
-/// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last.
+/// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last. Land
+/// that receives much mail counts as tiles that cost nothing.
 struct Piece {
   Range range;
   u64 cost_ns = 0;  ///< to step them once, at their worker's usual speed; 0 for sleeping tiles
@@ -20,6 +21,15 @@ inline constexpr std::size_t kProfilePieces = 64;
 /// Merges pieces (ascending and disjoint, typically one for each tile) into about `limit`, keeping the most detail
 /// where cost and bytes are. No merged piece spans two of `ranges`, so there may be one more for each of those.
 std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Range> ranges, std::size_t limit);
+
+/// The pieces' costs and bytes, added up.
+Piece total_of(std::span<const Piece> pieces);
+
+/// The sum of two loads, each ascending and disjoint. Where pieces overlap, they are taken to be even inside.
+std::vector<Piece> overlay(std::span<const Piece> a, std::span<const Piece> b);
+
+/// Squeezes each piece into those of its keys that lie in the ranges.
+std::vector<Piece> confine(std::span<const Piece> pieces, std::span<const Range> ranges);
 
 /// One worker's load in one tick.
 struct Profile {

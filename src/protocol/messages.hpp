@@ -150,8 +150,8 @@ struct WorkerBeat {
   /// While loading: whether it needs a fresh LoadOrder, and whether all stores of some chunk deny having it.
   bool needs_load_order = false;
   bool chunk_lost = false;
-  /// If not empty, it has no room to step the tick after `whole_tick`, which would create these tiles.
-  std::vector<Piece> overflow;
+  /// It has no room for the tick after `whole_tick`, which would add this load.
+  std::optional<std::vector<Piece>> overflow;
 };
 
 struct LoadOrder {

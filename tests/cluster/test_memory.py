@@ -1,22 +1,23 @@
 """Runs that press on --worker-memory in ways other than plain growth, which test_elastic.py has."""
 
 import os
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import CUTOVERS, assert_undisturbed
+from cluster import CUTOVERS, assert_complete, assert_undisturbed
 from harness.usage import MIB, status_bytes
 from hotspot import Hotspot, spot
 
 CENTRE = 1 << 20
 
 
-def disc(folder, radius, ticks, ember_rate=1000):
+def disc(folder, radius, ticks, ember_rate=1000, ember_reach=200):
     """All alight from tick 0. A radius of 1,000 is 26 MiB of tiles."""
     keys = [(tick, CENTRE, CENTRE, radius, 0) for tick in (0, ticks)]
-    return Hotspot([spot(*keys)], ticks, ember_rate=ember_rate, ember_reach=200).write(folder)
+    return Hotspot([spot(*keys)], ticks, ember_rate=ember_rate, ember_reach=ember_reach).write(folder)
 
 
 def await_end(cluster):
@@ -55,6 +56,19 @@ def test_every_cell_throws_an_ember_from_the_first_tick(up, tmp_path):
     cluster = up(disc(tmp_path, 2200, 30, 65536), 2, tick_ms=0, worker_memory="224MiB", checkpoint_every=0.1, stay=True)
     await_end(cluster)
     assert_within(cluster, 224)
+
+
+def test_embers_that_fall_on_empty_land_are_weighed(up, reference, tmp_path):
+    scenario = disc(tmp_path, 1100, ticks=20, ember_rate=65536, ember_reach=30_000)
+    cluster = up(scenario, 8, tick_ms=0, worker_memory="64MiB", checkpoint_every=0.1, stay=True)
+    while (status := await_end(cluster))["state"] != "finished":
+        assert_within(cluster, 64)
+        needed = int(re.search(r"needs (\d+) workers", status["reason"])[1])
+        assert needed <= 20
+        cluster.scale(needed)
+        cluster.await_status("the newcomers to count", lambda now: now["reason"] != status["reason"])
+    assert_within(cluster, 64)
+    assert_complete(cluster.stream(19), reference(scenario))
 
 
 @pytest.mark.parametrize("cutover", CUTOVERS)

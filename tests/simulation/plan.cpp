@@ -39,8 +39,12 @@ std::string draw_keys(Random& random, const Box& land, Tick first_tick, Tick tic
   return "[" + keys + "]";
 }
 
-std::string draw_hotspot(Random& random, const Box& land, Tick ticks) {
-  const int rate = random.pick({0, 100, 1600, 6000});
+std::string draw_hotspot(Random& random, const Plan& plan) {
+  const Box& land = plan.land;
+  const Tick ticks = plan.run.ticks;
+  // Where memory is scarce, some fires have more mail than tiles.
+  const int most_rate = plan.scarce_memory_bytes > 0 && land.width <= 400 ? 65536 : 6000;
+  const int rate = random.pick({0, 100, 1600, most_rate});
   std::string settings = fmt::format("ember_rate = {}\nember_reach = {}\n", rate, random.pick({0, 20, 90, 600}));
   for (int spot = random.between(1, 4); spot > 0; --spot) {
     const Tick first_tick = random.one_in(3) ? random.between(Tick{0}, ticks) : 0;
@@ -72,7 +76,7 @@ void draw_scenario(Random& random, Plan& plan) {
                                              random.pick({10, 70, 300}));
     plan.scenario = make_scenario("burrows", seed, ticks, settings);
   } else {
-    plan.scenario = make_scenario("hotspot", seed, ticks, draw_hotspot(random, plan.land, ticks));
+    plan.scenario = make_scenario("hotspot", seed, ticks, draw_hotspot(random, plan));
   }
 }
 

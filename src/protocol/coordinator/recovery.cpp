@@ -35,6 +35,7 @@ void Recovery::restart() {
   obstacle_ = {};
   chunk_lost_ = false;
   if (overflow_) overflow_->cut_for = context_.schedule().generation_first_tick() >= overflow_->tick;
+  added_loads_.erase(added_loads_.begin(), added_loads_.lower_bound(context_.schedule().generation_first_tick()));
 }
 
 void Recovery::hear(const WorkerBeat& beat) {
@@ -42,7 +43,7 @@ void Recovery::hear(const WorkerBeat& beat) {
   if (beat.generation != generation || !context_.is_needed(beat.member)) return;
   if (beat.needs_load_order) send_load_order(beat.member);
   chunk_lost_ |= beat.chunk_lost;
-  if (beat.overflow.empty()) return;
+  if (!beat.overflow) return;
 
   const Tick tick = beat.whole_tick.value_or(kNoTick) + 1;
   if (overflow_ && overflow_->generation != generation) {
@@ -53,13 +54,11 @@ void Recovery::hear(const WorkerBeat& beat) {
     overflow_ = Overflow{tick};
   overflow_->generation = generation;
   overflow_->first_tick = context_.schedule().generation_first_tick();
-  if (tick != overflow_->tick) return;
-  const Range news{beat.overflow.front().range.from, beat.overflow.back().range.end};
-  std::erase_if(overflow_->tiles, [&](const Piece& known) {
-    return known.range.overlaps(news) &&
-           std::ranges::any_of(beat.overflow, [&](const Piece& piece) { return piece.range.overlaps(known.range); });
+  std::vector<Piece>& added = added_loads_[tick];
+  std::erase_if(added, [&](const Piece& known) {
+    return std::ranges::any_of(*beat.overflow, [&](const Piece& piece) { return piece.range.overlaps(known.range); });
   });
-  overflow_->tiles = overlay(overflow_->tiles, beat.overflow);
+  added = overlay(added, *beat.overflow);
 }
 
 void Recovery::send_load_order(const Member& member) const {
@@ -174,12 +173,12 @@ std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, T
   }
   if (first_tick > context_.last_tick()) return held;
   std::vector<Piece> coming = ignitions_in(kernel_, first_tick, capacity_bytes);
-  if (overflow_ && overflow_->tick == first_tick) {
+  if (const auto added = added_loads_.find(first_tick); added != added_loads_.end()) {
     // What overflowed includes the tiles that ignite there.
     Ranges overflowed;
-    for (const Piece& piece : overflow_->tiles) overflowed.push_back(piece.range);
+    for (const Piece& piece : added->second) overflowed.push_back(piece.range);
     std::erase_if(coming, [&](const Piece& piece) { return overlaps(overflowed, piece.range); });
-    coming = overlay(coming, overflow_->tiles);
+    coming = overlay(coming, added->second);
   }
   const double cost_per_byte = double(total_of(held).cost_ns + 1) / double(total_of(held).bytes + 1);
   for (Piece& piece : coming) piece.cost_ns = u64(double(piece.bytes) * cost_per_byte);

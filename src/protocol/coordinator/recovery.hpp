@@ -39,7 +39,6 @@ class Recovery {
  private:
   struct Overflow {
     Tick tick = 0;
-    std::vector<Piece> tiles;
     /// The generation in which it was last seen, and where that started.
     Generation generation{};
     Tick first_tick = 0;
@@ -74,6 +73,8 @@ class Recovery {
   bool chunk_lost_ = false;
   bool outgrown_ = false;
   std::optional<Overflow> overflow_;
+  /// What the ticks that overflowed would add. One may be started from again after a later one has overflowed too.
+  std::map<Tick, std::vector<Piece>> added_loads_;
   /// How many more generations have overflowed, in whichever tick, since one first did from the same saved tick.
   u32 attempts_ = 0;
 };

@@ -29,13 +29,4 @@ Roster call_up(const Roster& candidates, const Roster& serving, std::size_t coun
   return called;
 }
 
-Piece total_of(std::span<const Piece> pieces) {
-  Piece total;
-  for (const Piece& piece : pieces) {
-    total.cost_ns += piece.cost_ns;
-    total.bytes += piece.bytes;
-  }
-  return total;
-}
-
 }  // namespace tickgrid

@@ -13,7 +13,4 @@ std::size_t workers_worth_using(const CoordinatorOptions& options, Piece load, u
 /// So many of the candidates, by ascending id, that with `serving` they are spread as evenly as can be over machines.
 Roster call_up(const Roster& candidates, const Roster& serving, std::size_t count);
 
-/// The pieces' costs and bytes, added up.
-Piece total_of(std::span<const Piece> pieces);
-
 }  // namespace tickgrid

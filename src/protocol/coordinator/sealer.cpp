@@ -35,6 +35,7 @@ void Sealer::restart() {
   balancer_ = Balancer(kernel_.schema().reach);
   surveys_.clear();
   surveyed_ = context_.schedule().generation_first_tick();
+  surveys_seen_ = 0;
   workers_needed_ = 0;
 }
 
@@ -60,14 +61,18 @@ void Sealer::observe(ProfileReport report) {
     for (const Profile& profile : survey.profiles) loads.push_back(total_of(profile.pieces));
     surveyed_load_ = total_of(loads);
     surveyed_ = report.tick;
+    ++surveys_seen_;
   }
   surveys_.erase(surveys_.begin(), surveys_.upper_bound(std::max(surveyed_, report.tick - 2 * kMostLead)));
 }
 
+/// An overflow that is sealed before it is foreseen costs a rollback. So an unpaced run takes short steps, and looks
+/// often, while memory is filling or it has not yet seen how fast the grid grows.
+bool Sealer::is_wary() const { return context_.options.period == Duration{} && (filling_ || surveys_seen_ < 2); }
+
 Tick Sealer::lead() const {
   const Duration period = context_.options.period;
-  // An overflow that is sealed before it is foreseen costs a rollback.
-  if (period == Duration{} && crowded_) return kLeastLead;
+  if (is_wary()) return kLeastLead;
   const Tick ticks = period > Duration{} ? ticks_in(kPacedLead, period) : ticks_in(kUnpacedLead, publisher_.interval());
   return std::clamp(ticks, kLeastLead, kMostLead);
 }
@@ -75,6 +80,7 @@ Tick Sealer::lead() const {
 Tick Sealer::survey_every() const {
   // A power of two, so that workers which have not all heard of a change still meet on most surveys.
   const u64 least = context_.roll.workers().size() > kFewWorkers ? 4 : 2;
+  if (is_wary()) return Tick(least);
   return Tick(std::clamp<u64>(std::bit_ceil(u64(ticks_in(kSurveyEvery, publisher_.interval()))), least, 16));
 }
 
@@ -145,11 +151,10 @@ std::vector<Seat> Sealer::seat(const Roster& roster) const {
   return seats;
 }
 
-/// Whether the grid would no longer fit in half the workers' memory.
-bool Sealer::is_crowded(Situation situation) const {
-  std::vector<Seat> halves(situation.seats.begin(), situation.seats.end());
-  for (Seat& seat : halves) seat.capacity_bytes /= 2;
-  situation.seats = halves;
+bool Sealer::outgrows(double share_of_memory, Situation situation) const {
+  std::vector<Seat> smaller(situation.seats.begin(), situation.seats.end());
+  for (Seat& seat : smaller) seat.capacity_bytes = u64(share_of_memory * double(seat.capacity_bytes));
+  situation.seats = smaller;
   return balancer_.workers_needed(situation) > 0;
 }
 
@@ -171,8 +176,10 @@ std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick) {
     for (Seat& seat : seats) seat.leaving = false;
     needed = balancer_.workers_needed(situation);
   }
-  room_found_ = needed == 0;
-  crowded_ = is_crowded(situation);
+  // Forecasts waver, so without newcomers it takes a margin to go on.
+  room_found_ = needed == 0 && !(cutover.joining.empty() && outgrows(0.9, situation));
+  crowded_ = outgrows(0.5, situation);
+  filling_ = outgrows(0.25, situation);
   if (needed > 0) workers_needed_ = needed;
   if (workers_needed_ > 0) return std::nullopt;
 

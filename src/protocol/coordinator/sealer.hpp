@@ -32,7 +32,8 @@ class Sealer {
   std::vector<Member> joiners(const Layout& layout, std::span<const Seat> seats,
                               std::span<const Piece> ignitions) const;
   std::vector<Seat> seat(const Roster& roster) const;
-  bool is_crowded(Situation situation) const;
+  bool is_wary() const;
+  bool outgrows(double share_of_memory, Situation situation) const;
   std::optional<Cutover> plan(const Layout& layout, Tick tick);
 
   const LeaderContext& context_;
@@ -47,7 +48,9 @@ class Sealer {
   Instant next_repartition_;
   u32 workers_needed_ = 0;
   bool room_found_ = false;
+  u64 surveys_seen_ = 0;  ///< in this generation
   bool crowded_ = false;
+  bool filling_ = false;
 };
 
 }  // namespace tickgrid

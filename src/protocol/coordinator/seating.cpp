@@ -11,14 +11,6 @@ namespace {
 /// Counting this many tiles is quick, and tells an operator how many workers a large ignition needs.
 constexpr u64 kTilesAlwaysCounted = 1'000'000;
 
-/// Takes the part of the piece below `end` off it.
-Piece split_off(Piece& piece, TileKey end) {
-  const double share = double(end - piece.range.from) / double(piece.range.width());
-  const Piece part{{piece.range.from, end}, u64(double(piece.cost_ns) * share), u64(double(piece.bytes) * share)};
-  piece = {{end, piece.range.end}, piece.cost_ns - part.cost_ns, piece.bytes - part.bytes};
-  return part;
-}
-
 }  // namespace
 
 std::vector<Seat> seats_of(const Roster& roster, const Roll& roll) {
@@ -54,29 +46,6 @@ std::vector<Piece> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes) {
     pieces.push_back({{key, key + 1}, 0, bytes_each});
   }
   return pieces;
-}
-
-std::vector<Piece> overlay(std::span<const Piece> a, std::span<const Piece> b) {
-  std::array<std::vector<Piece>, 2> left{{{a.rbegin(), a.rend()}, {b.rbegin(), b.rend()}}};
-  std::vector<Piece> sum;
-  while (!left[0].empty() && !left[1].empty()) {
-    if (left[1].back().range.from < left[0].back().range.from) std::swap(left[0], left[1]);
-    Piece& first = left[0].back();
-    Piece& second = left[1].back();
-    if (first.range.from < second.range.from) {
-      sum.push_back(split_off(first, std::min(first.range.end, second.range.from)));
-    } else {
-      const TileKey end = std::min(first.range.end, second.range.end);
-      const Piece one = split_off(first, end);
-      const Piece other = split_off(second, end);
-      sum.push_back({one.range, one.cost_ns + other.cost_ns, one.bytes + other.bytes});
-    }
-    for (auto& pieces : left) {
-      if (pieces.back().range.empty()) pieces.pop_back();
-    }
-  }
-  for (const auto& pieces : left) sum.insert(sum.end(), pieces.rbegin(), pieces.rend());
-  return sum;
 }
 
 }  // namespace tickgrid

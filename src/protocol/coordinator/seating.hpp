@@ -16,7 +16,4 @@ std::string describe_shortage(u32 workers_needed, std::size_t workers);
 /// A piece of unknown cost for each tile that ignites in the tick. Far beyond `capacity_bytes`, the search gives up.
 std::vector<Piece> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes);
 
-/// The sum of two loads, each ascending and disjoint. Where pieces overlap, they are taken to be even inside.
-std::vector<Piece> overlay(std::span<const Piece> a, std::span<const Piece> b);
-
 }  // namespace tickgrid

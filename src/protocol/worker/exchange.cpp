@@ -1,6 +1,7 @@
 #include "protocol/worker/exchange.hpp"
 
 #include "partition/neighbours.hpp"
+#include "protocol/worker/weighing.hpp"
 
 namespace tickgrid {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr Duration kOverdueAfter = 15ms;
 constexpr u64 kDetourShare = 8;
 constexpr u64 kMostDetourBytes = 16 * MiB;
+constexpr std::size_t kSpiltPieces = 1024;
 
 }  // namespace
 
@@ -33,7 +35,20 @@ void Arrivals::add(Frame frame) {
   if (frame.tick < awaited_tick_) return;
   if (frame.tick == awaited_tick_) last_sender_ = frame.sender;
   auto& frames = ticks_[frame.tick][frame.sender].frames;
-  frames.try_emplace(frame.sequence, std::move(frame));
+  if (frames.contains(frame.sequence)) return;
+  if (!frame.ships_tiles) frame.parcels = admit(frame.tick, std::move(frame.parcels));
+  frames.emplace(frame.sequence, std::move(frame));
+}
+
+Bytes Arrivals::admit(Tick tick, Bytes mail) {
+  Intake& intake = intakes_[tick];
+  intake.mail_bytes += mail.size();
+  if (intake.mail_bytes <= most_mail_bytes_ || mail.size() == 0) return mail;
+  const std::vector<Parcel> parcels = format_.parse(mail.span());
+  // Tiles that come by a detour are not marked as such.
+  if (parcels.front().contents == Contents::tiles) return mail;
+  intake.spilt = summarise(overlay(intake.spilt, mail_by_block(parcels)), {}, kSpiltPieces);
+  return {};
 }
 
 std::vector<WorkerId> Arrivals::missing(const Neighbours& neighbours) const {
@@ -64,6 +79,7 @@ std::vector<Bytes> Arrivals::take(const Neighbours& neighbours) {
       parcels.push_back(std::move(frame.parcels));
     }
   }
+  intakes_.erase(awaited_tick_);
   ticks_.erase(awaited_tick_++);
   return parcels;
 }
@@ -83,6 +99,8 @@ Carrier::Route Departures::route(TileKey key) const {
 void Departures::carry(Sack sack) {
   const WorkerId to{sack.destination};
   if (sack.tile_bytes == 0) counts_.mail_bytes += sack.parcels.size();
+  counts_.spilt |= counts_.mail_bytes > most_mail_bytes_;
+  if (counts_.spilt && sack.tile_bytes == 0) return;
   if (to == context_.id()) return arrivals_.add_own(std::move(sack.parcels));
 
   ensure(std::ranges::binary_search(neighbours_.receivers, to), "a message is for a worker beyond the model's reach");

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "grid/carrier.hpp"
+#include "grid/parcel.hpp"
+#include "partition/load.hpp"
 #include "protocol/worker/context.hpp"
 
 namespace tickgrid {
@@ -25,13 +27,18 @@ struct Neighbours {
 class Arrivals {
  public:
   /// Frames of ticks before this one are repeats.
-  explicit Arrivals(Tick first_tick) : awaited_tick_(first_tick) {}
+  Arrivals(const ParcelFormat& format, Tick first_tick) : format_(format), awaited_tick_(first_tick) {}
+
+  /// From now on, a tick's mail beyond this much is weighed and thrown away.
+  void limit_mail(u64 bytes) { most_mail_bytes_ = bytes; }
 
   void add(Frame frame);
-  void add_own(Bytes parcels) { own_.push_back(std::move(parcels)); }
+  void add_own(Bytes parcels) { own_.push_back(admit(awaited_tick_, std::move(parcels))); }
 
   /// The senders whose frames for the awaited tick are not all here.
   std::vector<WorkerId> missing(const Neighbours& neighbours) const;
+  /// What was thrown away of the awaited tick's mail, by where it was going.
+  std::vector<Piece> spilt() { return intakes_[awaited_tick_].spilt; }
   /// The parcels of the awaited tick, once none is missing. Throws a Violation for a frame that was wrongly addressed.
   std::vector<Bytes> take(const Neighbours& neighbours);
   /// The first of the sender's frames for the awaited tick that is not here.
@@ -45,7 +52,18 @@ class Arrivals {
     bool complete() const { return frames.rbegin()->second.last && frames.size() == frames.rbegin()->first + 1; }
   };
 
+  struct Intake {
+    u64 mail_bytes = 0;
+    std::vector<Piece> spilt;
+  };
+
+  /// Returns the mail, or nothing if it is spilt.
+  Bytes admit(Tick tick, Bytes mail);
+
+  const ParcelFormat& format_;
   Tick awaited_tick_;
+  u64 most_mail_bytes_ = UINT64_MAX;
+  std::map<Tick, Intake> intakes_;
   std::map<Tick, std::map<WorkerId, FromSender>> ticks_;
   std::vector<Bytes> own_;
   WorkerId last_sender_{};
@@ -58,12 +76,15 @@ class Departures final : public Carrier {
     u64 cross_worker = 0;
     u64 moved_bytes = 0;
     u64 mail_bytes = 0;
+    /// Some mail was over the limit and was not sent, so the tick cannot be finished.
+    bool spilt = false;
   };
 
   Departures(const WorkerContext& context, const Neighbours& neighbours, Arrivals& arrivals, Effects& effects)
       : context_(context), neighbours_(neighbours), arrivals_(arrivals), effects_(effects) {}
 
   void begin(Tick tick);
+  void limit_mail(u64 bytes) { most_mail_bytes_ = bytes; }
   Route route(TileKey key) const override;
   void carry(Sack sack) override;
   /// So far in this tick.
@@ -108,6 +129,7 @@ class Departures final : public Carrier {
   Tick finished_tick_ = kNoTick;
   /// Detours may add only a share to what is sent anyway, or a link that is merely slow would get slower.
   u64 detour_bytes_ = 0;
+  u64 most_mail_bytes_ = UINT64_MAX;
   Counts counts_;
   std::map<WorkerId, u32> sequences_;
   std::map<std::pair<WorkerId, Tick>, Sent> kept_;

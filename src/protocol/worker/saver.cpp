@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "grid/sparse.hpp"
+#include "protocol/worker/weighing.hpp"
 
 namespace tickgrid {
 namespace {
@@ -23,17 +24,7 @@ const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self)
 
 }  // namespace
 
-std::vector<Piece> load_of(const Tiles& tiles, std::span<const Range> ranges, std::size_t limit) {
-  std::vector<Piece> pieces;
-  for (const Range range : ranges) {
-    tiles.for_each(range, [&](const TileRecord& tile) {
-      pieces.push_back({{tile.key, tile.key + 1}, tile.asleep != 0 ? 0 : tile.cost_ns, tiles.bytes_each()});
-    });
-  }
-  return summarise(pieces, ranges, limit);
-}
-
-bool Saver::copy_some(Shard& shard, Tick tick, const Ranges& ranges) {
+bool Saver::copy_some(Shard& shard, const Room& room, Tick tick, const Ranges& ranges) {
   const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
   if (order && order->tick == tick && order->id != part_.order) start(*order, ranges);
   if (left_.empty()) return false;
@@ -50,7 +41,7 @@ bool Saver::copy_some(Shard& shard, Tick tick, const Ranges& ranges) {
     for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
     queued_.push_back({ref, bytes});
   }
-  part_.chunks.push_back({ref, snapshot.range, load_of(shard.tiles(), {&snapshot.range, 1}, kPiecesPerChunk)});
+  part_.chunks.push_back({ref, snapshot.range, load_of(shard, room, {&snapshot.range, 1}, kPiecesPerChunk)});
   part_.digest += snapshot.digest;
   part_.pending += snapshot.pending;
   return true;

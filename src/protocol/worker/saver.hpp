@@ -3,6 +3,7 @@
 #include "grid/shard.hpp"
 #include "protocol/store/uploader.hpp"
 #include "protocol/worker/context.hpp"
+#include "protocol/worker/room.hpp"
 
 namespace tickgrid {
 
@@ -13,7 +14,7 @@ class Saver {
       : context_(context), effects_(effects), uploader_(context.options.bulk_sharers) {}
 
   /// If a checkpoint of `tick` is ordered and not all copied yet, copies one more chunk and returns true.
-  bool copy_some(Shard& shard, Tick tick, const Ranges& ranges);
+  bool copy_some(Shard& shard, const Room& room, Tick tick, const Ranges& ranges);
 
   void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
@@ -51,8 +52,5 @@ class Saver {
   std::optional<Instant> unanswered_since_;
   bool stuck_ = false;
 };
-
-/// The tiles in the ranges, as at most about `limit` pieces.
-std::vector<Piece> load_of(const Tiles& tiles, std::span<const Range> ranges, std::size_t limit);
 
 }  // namespace tickgrid

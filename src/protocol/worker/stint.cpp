@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/worker/weighing.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -33,12 +35,13 @@ Stint::Stint(const WorkerContext& context, Room& room, Effects& effects, const L
       tick_(first.first_tick - 1),
       shard_(*context.kernel, context.options.stopwatch, context.page_bytes()),
       page_fetcher_(shard_.pages(), context.options.coordinators, raw(context.id()), effects),
-      arrivals_(first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
+      arrivals_(shard_.format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       departures_(context, neighbours_, arrivals_, effects),
       reporter_(context, effects),
       saver_(context, effects),
       desk_(context, effects, tick_),
       finished_at_(now) {
+  limit_memory();
   if (first.first_tick > context.schedule.generation_first_tick()) {
     // It joins in mid-run, and starts by gathering its first tiles from its neighbours.
     neighbours_.find(context, tick_);
@@ -146,6 +149,7 @@ Instant Stint::advance(Instant now, Loading& loading) {
 
 void Stint::rest() {
   phase_ = Resting{};
+  limit_memory();
   whole_tick_ = tick_;
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
@@ -156,7 +160,7 @@ void Stint::rest() {
 
 Instant Stint::advance(Instant now, Resting& resting) {
   const Instant due = next_tick_due();
-  if (saver_.copy_some(shard_, tick_, neighbours_.owned_next)) {
+  if (saver_.copy_some(shard_, room_, tick_, neighbours_.owned_next)) {
     if (now >= due) timing_.waited_for = Wait::snapshot;
     return now;
   }
@@ -165,7 +169,7 @@ Instant Stint::advance(Instant now, Resting& resting) {
   const Stopwatch& stopwatch = context_.options.stopwatch;
   const Instant began = stopwatch();
   while (resting.overtime < kMostQueryOvertime &&
-         desk_.answer_one(shard_.tiles(), tick_, room_.answer_bytes(shard_.tiles().bytes()))) {
+         desk_.answer_one(shard_.tiles(), tick_, room_.answer_bytes(shard_.tiles().bytes(), shard_.mail_bytes()))) {
     const Duration spent = stopwatch() - began;
     if (spent < kSlice) continue;
     if (now >= due) resting.overtime += spent;
@@ -198,7 +202,7 @@ void Stint::survey() {
   Profile profile{.worker = context_.id(),
                   .speed = shard_.timer().speed(),
                   .busy_ns = u64(shard_.timer().overhead_ns()),
-                  .pieces = load_of(shard_.tiles(), neighbours_.owned_next, kProfilePieces)};
+                  .pieces = load_of(shard_, room_, neighbours_.owned_next, kProfilePieces)};
   for (const Piece& piece : profile.pieces) profile.busy_ns += piece.cost_ns;
   effects_.send(context_.leader, Lane::control,
                 ProfileReport{context_.schedule.generation(), tick_ + 1, std::move(profile)});
@@ -212,25 +216,34 @@ void Stint::begin_tick(Instant now, Instant due) {
   timing_.began = now - due;
   departures_.begin(tick_);
   inherited_digest_ = shard_.tiles().sum().digest;
+  inherited_mail_bytes_ = shard_.mail_bytes();
   shard_.begin({tick_, neighbours_.owned, neighbours_.owned_next});
   phase_ = Stepping{};
 }
 
 Instant Stint::advance(Instant now, Stepping& /*stepping*/) {
   const Instant began = context_.options.stopwatch();
-  shard_.limit_tiles(room_.most_tile_bytes(departures_.counts().mail_bytes));
+  limit_memory();
   const std::optional<TickOutcome> outcome = shard_.step_until(began + kSlice, departures_);
   const Duration spent = context_.options.stopwatch() - began;
   timing_.busy += spent;
   if (!outcome) return shard_.starved() ? kNever : now;
   finished_at_ = now;
   timing_.finished = now + spent - timing_origin_;
-  if (outcome->overflow.empty()) {
-    finish_tick(*outcome);
+  if (outcome->overflowed || departures_.counts().spilt) {
+    overflow({});
   } else {
-    overflow(outcome->overflow);
+    finish_tick(*outcome);
   }
   return now;
+}
+
+void Stint::limit_memory() {
+  const u64 tile_bytes = shard_.tiles().bytes();
+  const u64 sent_bytes = departures_.counts().mail_bytes;
+  shard_.limit_tiles(room_.most_tile_bytes(sent_bytes, inherited_mail_bytes_));
+  departures_.limit_mail(room_.most_sent_bytes(tile_bytes));
+  arrivals_.limit_mail(room_.most_received_bytes(tile_bytes, sent_bytes));
 }
 
 void Stint::finish_tick(const TickOutcome& outcome) {
@@ -260,12 +273,22 @@ void Stint::finish_tick(const TickOutcome& outcome) {
   }
 }
 
-void Stint::overflow(std::span<const TileKey> keys) {
+std::vector<Piece> Stint::added_mail(std::span<const Piece> spilt) {
+  const std::vector<Piece> mail = overlay(mail_by_block(shard_.mail(kAllKeys)), spilt);
+  const double known = std::min(double(inherited_mail_bytes_) / double(total_of(mail).bytes), 1.0);
+  std::vector<Piece> added = surplus_of(mail, shard_.tiles(), room_, neighbours_.owned_next);
+  for (Piece& piece : added) piece.bytes -= u64(known * double(piece.bytes));
+  return added;
+}
+
+void Stint::overflow(std::span<const Piece> mail) {
   std::vector<Piece> tiles;
-  for (const TileKey key : keys) tiles.push_back({{key, key + 1}, 0, shard_.tiles().bytes_each()});
-  effects_.warn("overflow", fmt::format("tick {} makes {} tiles, for which there is no room", tick_, keys.size()));
+  for (const TileKey key : shard_.made()) tiles.push_back({{key, key + 1}, 0, shard_.tiles().bytes_each()});
+  std::ranges::sort(tiles, {}, &Piece::range);
+  effects_.warn("overflow", fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of mail",
+                                        tick_, tiles.size(), departures_.counts().mail_bytes));
   room_.observe_overflow(shard_.tiles().bytes() + departures_.counts().moved_bytes, departures_.counts().mail_bytes);
-  phase_ = Overflowed{summarise(tiles, neighbours_.owned, kProfilePieces)};
+  phase_ = Overflowed{summarise(overlay(tiles, mail), neighbours_.owned, kProfilePieces)};
   news_ = true;
 }
 
@@ -276,9 +299,15 @@ Instant Stint::advance(Instant now, Gathering& gathering) {
   }
   timing_.neighbour = arrivals_.last_sender();
   const Instant began = context_.options.stopwatch();
+  const std::vector<Piece> spilt = arrivals_.spilt();
   for (Bytes& parcels : arrivals_.take(neighbours_)) shard_.accept(std::exchange(parcels, {}));
   timing_.busy += context_.options.stopwatch() - began;
-  rest();
+  if (spilt.empty()) {
+    rest();
+  } else {
+    effects_.warn("mail_spilt", fmt::format("{} bytes for tick {} found no room", total_of(spilt).bytes, tick_ + 1));
+    overflow(added_mail(spilt));
+  }
   return now;
 }
 
@@ -293,7 +322,7 @@ void Stint::describe(WorkerBeat& beat) const {
     beat.chunk_lost = !loading->fetcher->lost().empty();
   }
   if (std::holds_alternative<Gathering>(phase_)) beat.awaited = arrivals_.missing(neighbours_);
-  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->tiles;
+  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
 }
 
 void Stint::add_readings(std::vector<Reading>& readings) const {

@@ -51,7 +51,7 @@ class Stint {
     std::optional<Pleader> pleader;
   };
   struct Overflowed {
-    std::vector<Piece> tiles;
+    std::vector<Piece> load;
   };
   /// It has left the roster.
   struct Retired {};
@@ -73,7 +73,10 @@ class Stint {
   void survey();
   void begin_tick(Instant now, Instant due);
   void finish_tick(const TickOutcome& outcome);
-  void overflow(std::span<const TileKey> keys);
+  void limit_memory();
+  /// What the mail of the tick weighs, beyond that of the tick before.
+  std::vector<Piece> added_mail(std::span<const Piece> spilt);
+  void overflow(std::span<const Piece> mail);
 
   const WorkerContext& context_;
   Room& room_;
@@ -84,6 +87,7 @@ class Stint {
   std::variant<Loading, Resting, Stepping, Gathering, Overflowed, Retired> phase_ = Gathering{};
   std::optional<Tick> whole_tick_;
   u64 inherited_digest_ = 0;
+  u64 inherited_mail_bytes_ = 0;
   bool news_ = false;
 
   Shard shard_;

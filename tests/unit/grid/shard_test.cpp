@@ -183,7 +183,8 @@ TEST_F(OneShard, RefusesATileTwiceOrDamaged) {
 
 TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
   shard.limit_tiles(1);
-  EXPECT_THAT(step({0, all, all}).overflow, testing::ElementsAre(0));
+  EXPECT_TRUE(step({0, all, all}).overflowed);
+  EXPECT_THAT(shard.made(), testing::ElementsAre(0));
   EXPECT_EQ(shard.tiles().bytes(), 0);
 }
 

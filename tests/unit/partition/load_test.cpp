@@ -47,5 +47,12 @@ RC_GTEST_PROP(CoarsestSeam, HasTheMostTrailingZeros, ()) {
   for (TileKey key = least; key <= most; ++key) RC_ASSERT(std::countr_zero(key) <= std::countr_zero(seam));
 }
 
+TEST(Confine, KeepsAllOfAPieceInTheKeysThatAreLeftToIt) {
+  const std::vector<Piece> parts = confine(std::vector<Piece>{{{0, 64}, 0, 300}}, Ranges{{8, 16}, {48, 100}});
+  ASSERT_EQ(parts.size(), 2);
+  EXPECT_TRUE(parts[0].range == (Range{8, 16}) && parts[0].bytes == 100);
+  EXPECT_TRUE(parts[1].range == (Range{48, 64}) && parts[1].bytes == 200);
+}
+
 }  // namespace
 }  // namespace tickgrid
