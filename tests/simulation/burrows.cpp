@@ -8,7 +8,16 @@
 namespace tickgrid::sim {
 namespace {
 
-/// Moles hop from cell to cell, and each leaves a mound that depends on all who came before, in order.
+/// The soil is a pattern of square pages, which repeats.
+constexpr i64 kSoilSide = 256;
+constexpr i64 kSoilsAcross = 6;
+
+PageNumber soil_at(i64 x, i64 y) {
+  return PageNumber(y / kSoilSide % kSoilsAcross * kSoilsAcross + x / kSoilSide % kSoilsAcross);
+}
+
+/// Moles hop from cell to cell, and each leaves a mound that depends on all who came before, in order, and on the
+/// soil, which is imported.
 class Burrows {
  public:
   static constexpr std::string_view name = "burrows";
@@ -27,6 +36,7 @@ class Burrows {
       : corner_(point_in(setup.settings)),
         side_(u32(setup.settings["side"].integer(1, 1 << 20))),
         reach_(u32(setup.settings["reach"].integer(1, 1 << 20))) {
+    setup.import({});
     for (u64 mole = 0; mole < kMoles; ++mole) {
       const u64 chance = hash_pair(setup.seed, mole);
       releases_.push_back({0, {corner_.x + u32(chance) % side_, corner_.y + u32(chance >> 32) % side_}});
@@ -34,6 +44,13 @@ class Burrows {
   }
 
   u32 reach() const { return reach_; }
+  static std::vector<PageNumber> pages(Square square) {
+    std::vector<PageNumber> numbers;
+    for (i64 y = square.y; y < square.y + square.side; y += kSoilSide) {
+      for (i64 x = square.x; x < square.x + square.side; x += kSoilSide) numbers.push_back(soil_at(x, y));
+    }
+    return numbers;
+  }
   void add_input(const Settings& input, Tick tick) { releases_.push_back({tick, point_in(input)}); }
   bool ignites(Square square, Tick tick) const {
     return std::ranges::any_of(releases_, [&](const Release& release) { return release.is_in(square, tick); });
@@ -43,6 +60,7 @@ class Burrows {
     Plane<std::uint16_t>& mound = tile.cells().mound;
     const auto was = tile.before(&Cells::mound);
     u64 mood = hash_pair(morton(tile.origin()), u64(tile.tick()));
+    mood += hash_bytes(tile.pages().page(soil_at(tile.origin().x, tile.origin().y)));
     for (int i = 0; i < kTileSide; ++i) mood += was[-1][i] + was[kTileSide][i] + was[i][-1] + was[i][kTileSide];
 
     const auto visit = [&](int row, int column, u64 memory) {
@@ -95,5 +113,17 @@ class Burrows {
 }  // namespace
 
 ModelEntry burrows() { return model<Burrows>(); }
+
+ImportFiles import_soil() {
+  Buffer records;
+  const auto add = [&](std::string_view record) {
+    records.append_value(u32(record.size()));
+    records.append(std::as_bytes(std::span(record)));
+  };
+  add("{}");
+  add("");
+  for (i64 page = 0; page < kSoilsAcross * kSoilsAcross; ++page) add(std::to_string(hash_pair(page, 0)));
+  return pack_import("soil", records.span());
+}
 
 }  // namespace tickgrid::sim

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "grid/paged_file.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid::sim {
@@ -8,5 +9,7 @@ namespace tickgrid::sim {
 /// messages are of the widest kind. A scenario gives `x`, `y` and `side` of its land and a `reach`; an input, `x` and
 /// `y`.
 ModelEntry burrows();
+/// What it imports, and its workers must fetch.
+ImportFiles import_soil();
 
 }  // namespace tickgrid::sim

@@ -30,8 +30,10 @@ Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
 void Cluster::add_worker(bool ample_memory) {
   const u32 id = workers_added_++;
   const bool ample = ample_memory || plan_.scarce_memory_bytes == 0;
+  const u64 bytes = ample ? kAmpleMemoryBytes : kWorkerReserveBytes + plan_.scarce_memory_bytes;
+  // A sixteenth of the whole goes to imported pages.
   add(Role::worker, id, id / plan_.workers_per_node).memory_bytes =
-      ample ? kAmpleMemoryBytes : kWorkerReserveBytes + plan_.scarce_memory_bytes;
+      bytes + (plan_.scenario.kernel->imported ? bytes / 15 : 0);
 }
 
 void Cluster::replace_lost_stores() {

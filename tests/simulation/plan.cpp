@@ -15,7 +15,9 @@ Scenario make_scenario(std::string_view model, u64 seed, Tick ticks, const std::
   const std::array models{models::hotspot(), models::life(), burrows()};
   const std::string text =
       fmt::format("model = \"{0}\"\nseed = {1}\nticks = {2}\n[{0}]\n{3}", model, seed, ticks, settings);
-  return read_scenario("simulation", text, models, [&](const std::string&) { return pattern; });
+  return read_scenario(
+      "simulation", text, models, [&](const std::string&) { return pattern; },
+      [](const Import&, const std::string&) { return import_soil(); });
 }
 
 Point draw_point(Random& random, const Box& land) {

@@ -27,7 +27,7 @@ void PageFetcher::handle(const PageReply& reply) {
 Instant PageFetcher::advance(Instant now) {
   if (!asked_.empty()) {
     if (now < give_up_at_) return give_up_at_;
-    ++holder_;
+    effects_.debug("pages_overdue", holders_.at(holder_++ % holders_.size()));
     patience_ = std::min(2 * patience_, kMostPatience);
   }
   const std::span wanted = cache_.wanted();
