@@ -102,3 +102,11 @@ The `saved` checker no longer takes an entry that etcd applies a second time, af
 second reader confirmed that nobody resumes in that seed, and that with `amnesia-unnoticed` planted, both versions fail the same 3,844 of 8,500
 seeds. One gap was found by reading: a *living* leader that repeated a restart byte for byte, and acted on it, would have escaped this
 one check. The writer must now be dead.
+
+## Races, found by freezing processes at random
+
+Each process of the cluster tests, pytest's too, was frozen about every 8 s for up to 0.7 s, with the runs' folders in memory.
+
+| change | why |
+| --- | --- |
+| `test_moves_are_explained` has a fire 16 times as large, and no balancing. Its assertions are the same. | It demanded that a drain be timed. A worker leaves before it hears that its last slice has arrived, and this one's share could be a single slice. docs/http.md now says so. |

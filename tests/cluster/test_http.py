@@ -110,7 +110,10 @@ def test_maxima_miss_no_cell(burning):
         assert gateway.get("/v1/cells", **FIRE, step=step, reduce="max").json()["rows"] == expected
 
 
-def test_moves_are_explained(burning):
+def test_moves_are_explained(up, tmp_path):
+    """The share is a dozen slices, since a worker leaves before it hears that its last has arrived."""
+    burning = up(steady_fire(ticks=1_000_000, radius=600).write(tmp_path), 3, tick_ms=20, balance="off")
+    burning.await_tick(1)
     burning.gateway.post("/v1/workers/1/drain")
     burning.await_workers(2)
     moves = [move for move in burning.gateway.get("/v1/moves").json()["moves"] if move["reason"] == "drain"]
