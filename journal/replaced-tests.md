@@ -110,3 +110,4 @@ Each process of the cluster tests, pytest's too, was frozen about every 8 s for 
 | change | why |
 | --- | --- |
 | `test_moves_are_explained` has a fire 16 times as large, and no balancing. Its assertions are the same. | It demanded that a drain be timed. A worker leaves before it hears that its last slice has arrived, and this one's share could be a single slice. docs/http.md now says so. |
+| None, for `test_a_cluster_that_is_stopped_saves_and_resumes`. | **The test was right.** A pause cut short the time for which a `node` stays after a stop, and another machine never learnt of the stop. |

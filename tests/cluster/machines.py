@@ -68,7 +68,8 @@ class Machines:
 
     def await_exit(self, *numbers):
         for number in numbers or list(self.nodes):
-            assert self.nodes.pop(number).wait(PATIENCE_S) == 0, self.said(number)
+            assert self.nodes[number].wait(PATIENCE_S) == 0, self.said(number)
+            del self.nodes[number]
 
     def forget_disks(self, *numbers):
         """As a reboot does."""

@@ -1,5 +1,7 @@
 #include "io/process/signals.hpp"
 
+#include <algorithm>
+#include <cerrno>
 #include <csignal>
 
 namespace tickgrid {
@@ -27,10 +29,15 @@ StopSignals::StopSignals() {
 
 std::optional<int> StopSignals::wait(Duration patience) const {
   const sigset_t signals = stop_signals();
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(patience);
-  const timespec timeout{.tv_sec = seconds.count(), .tv_nsec = (patience - seconds).count()};
-  const int number = ::sigtimedwait(&signals, nullptr, &timeout);
-  return number > 0 ? std::optional(number) : std::nullopt;
+  const Instant deadline = std::chrono::steady_clock::now() + patience;
+  while (true) {
+    const Duration left = std::max(deadline - std::chrono::steady_clock::now(), Duration{});
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(left);
+    const timespec timeout{.tv_sec = seconds.count(), .tv_nsec = (left - seconds).count()};
+    if (const int number = ::sigtimedwait(&signals, nullptr, &timeout); number > 0) return number;
+    // Being paused and resumed interrupts the wait too.
+    if (errno != EINTR) return std::nullopt;
+  }
 }
 
 }  // namespace tickgrid
