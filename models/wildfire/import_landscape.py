@@ -26,6 +26,7 @@ except ImportError:
 PAGE_SIDE = 64
 OVERVIEW_SIDE = 800
 CONTROL_POINTS = 17
+EARTH_RADIUS_M = 6_371_000
 GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
 FUEL_CODES = [
     code
@@ -42,7 +43,8 @@ BAND_NAMES = {
     "canopy_height": "(?<![a-z])ch(?![a-z])|canopy.?height",
 }
 METRES = {"m": 1, "dm": 0.1, "ft": 0.3048, "ft/10": 0.03048}
-LCP_UNITS = {"Meters": "m", "Meters x 10": "dm", "Feet": "ft", "Feet x 10": "ft/10"}
+UNIT_NAMES = {"meters x 10": "dm", "feet x 10": "ft/10"}
+UNIT_NAMES |= dict.fromkeys(["m", "meters", "metre"], "m") | dict.fromkeys(["ft", "feet", "foot"], "ft")
 
 
 def note(text):
@@ -91,6 +93,13 @@ class Grid:
         placed = osr.CoordinateTransformation(crs, self.crs).TransformPoints([point[:2] for point in points])
         return [[(x - self.west) / self.plot_m, (self.north - y) / self.plot_m] for x, y, _ in placed]
 
+    def is_true_to_scale(self):
+        """Whether a plot in the middle is as wide, as high and as square on the ground as the grid says."""
+        x, y = self.columns / 2, self.rows / 2
+        corners = np.radians(self.lon_lat([(x, y), (x + 1, y), (x, y + 1)]))
+        sides = (corners[1:] - corners[0]) * [math.cos(corners[0, 1]), 1] * EARTH_RADIUS_M / self.plot_m
+        return np.allclose(np.linalg.svd(sides, compute_uv=False), 1, atol=0.03)
+
     def true_north_deg(self):
         [(lon, lat)] = self.lon_lat([(self.columns / 2, self.rows / 2)])
         (x, y), (north_x, north_y) = self.plots([(lon, lat), (lon, lat + 0.001)], lon_lat_crs())
@@ -106,7 +115,10 @@ class Layer:
             self.refuse(f"has no band {band}, only {dataset.RasterCount}")
         if dataset.GetGeoTransform(can_return_null=True) is None:
             self.refuse("does not say where it lies or how large its cells are; georeference it")
+        if min(dataset.RasterXSize, dataset.RasterYSize) < 2:
+            self.refuse("must be at least two cells wide and high")
         self.metadata = dataset.GetRasterBand(band).GetMetadata()
+        self.unit = dataset.GetRasterBand(band).GetUnitType()
         self.name = f"{os.path.basename(path)} {dataset.GetRasterBand(band).GetDescription()}".lower()
         self.source = dataset  # The view reads through it.
         self.view = gdal.Translate("", dataset, format="VRT", bandList=[band])
@@ -148,7 +160,10 @@ def guess_bands(dataset):
     if "fuel" not in bands and dataset.RasterCount >= 5:
         note("the bands are not named, so they are taken in FARSITE's order: " + ", ".join(BAND_NAMES))
         return dict(zip(BAND_NAMES, range(1, dataset.RasterCount + 1)))
-    return {"fuel": 1} if dataset.RasterCount == 1 else bands
+    if dataset.RasterCount == 1:
+        return {"fuel": 1}
+    note("by their names, the bands are: " + ", ".join(f"{key} = {band}" for key, band in bands.items()))
+    return bands
 
 
 def open_layers(options):
@@ -187,15 +202,18 @@ def choose_grid(fuel):
     if not crs.IsProjected() and not crs.IsGeographic():
         fuel.refuse("is not tied to the Earth; assign it a coordinate system with gdal_edit.py -a_srs")
     west, across, skew_x, north, skew_y, down = view.GetGeoTransform()
-    metric = crs.IsProjected() and crs.GetLinearUnits() == 1 and crs.GetAttrValue("PROJECTION") != "Mercator_1SP"
-    if not (metric and skew_x == skew_y == 0 and math.isclose(across, -down, rel_tol=1e-6)):
-        middle = gdal.ApplyGeoTransform(view.GetGeoTransform(), view.RasterXSize / 2, view.RasterYSize / 2)
-        lon, lat, _ = osr.CoordinateTransformation(crs, lon_lat_crs()).TransformPoint(*middle)
-        zone = f"EPSG:{(32600 if lat >= 0 else 32700) + int((lon + 180) // 6) % 60 + 1}"
-        crs, view = parse_crs(zone, fuel.key), gdal.Warp("", view, format="VRT", dstSRS=zone)
-        west, across, _, north, _, _ = view.GetGeoTransform()
-        note(f"{fuel.path} does not have square cells in metres, so it is laid on {zone} at {across:.2f} m")
-    return Grid(crs, west, north, across, view.RasterXSize, view.RasterYSize)
+    own = Grid(crs, west, north, across, view.RasterXSize, view.RasterYSize)
+    if skew_x == skew_y == 0 and math.isclose(across, -down, rel_tol=1e-6) and own.is_true_to_scale():
+        return own
+    middle = gdal.ApplyGeoTransform(view.GetGeoTransform(), view.RasterXSize / 2, view.RasterYSize / 2)
+    lon, lat, _ = osr.CoordinateTransformation(crs, lon_lat_crs()).TransformPoint(*middle)
+    if not abs(lat) <= 90:
+        fuel.refuse(f"would lie at latitude {lat:.0f}, so its coordinate system is wrong")
+    zone = f"EPSG:{(32600 if lat >= 0 else 32700) + int((lon + 180) // 6) % 60 + 1}"
+    view = gdal.Warp("", view, format="VRT", dstSRS=zone)
+    west, across, _, north, _, _ = view.GetGeoTransform()
+    note(f"{fuel.path} does not have square cells in true metres, so it is laid on {zone} at {across:.2f} m")
+    return Grid(parse_crs(zone, fuel.key), west, north, across, view.RasterXSize, view.RasterYSize)
 
 
 def read_fuel(layer, grid, options):
@@ -205,6 +223,8 @@ def read_fuel(layer, grid, options):
         layer.refuse("has codes between whole numbers, as smooth resampling leaves them; use nearest neighbour")
     unknown = ~np.isin(codes, FUEL_CODES)
     lenient = choice(options, "unknown_fuel", ["refuse", "unburnable"], "refuse") == "unburnable"
+    if np.isin([*range(110, 121), *range(125, 141)], codes).all() and not lenient:
+        layer.refuse("has every code between the real ones; if it is a fuel map, resample it by nearest neighbour")
     if unknown.any() and not lenient:
         listed = ", ".join(str(int(code)) for code in np.unique(codes[unknown])[:8])
         layer.refuse(
@@ -221,14 +241,13 @@ def burnable(fuel):
     return (fuel > 0) & ((fuel < 90) | (fuel > 99))
 
 
-def read_under_fuel(layer, grid, fuel):
-    values = layer.read(grid)
-    missing = np.isnan(values[burnable(fuel)]).mean()
+def check_cover(layer, values, needed):
+    """`needed` is true of the plots in which the layer should have a value."""
+    missing = np.isnan(values[needed]).mean() if needed.any() else 0
     if missing > 0.05 and "canopy" not in layer.key:
         layer.refuse(f"has no values under {missing:.0%} of the fuel; check its extent and its coordinate system")
     if missing > 0.001:
         note(f"{layer.path} has no values under {missing:.1%} of the fuel, which is taken as level or open there")
-    return values
 
 
 def slope_and_aspect(elevation, plot_m):
@@ -236,13 +255,21 @@ def slope_and_aspect(elevation, plot_m):
     return np.degrees(np.arctan(np.hypot(eastwards, southwards))), np.degrees(np.arctan2(-eastwards, southwards)) % 360
 
 
+def unit_that_fits(slopes_deg, measured_deg):
+    """Of the slopes as read in each unit, the one that is about as steep as the elevations are, if any."""
+    known = ~np.isnan(measured_deg + slopes_deg["degrees"])
+    if not known.any() or measured_deg[known].mean() < 1:
+        return None
+    ratios = {unit: slope[known].mean() / measured_deg[known].mean() for unit, slope in slopes_deg.items()}
+    fitting = [unit for unit, ratio in ratios.items() if 0.8 < ratio < 1.25]
+    return fitting[0] if len(fitting) == 1 else None
+
+
 def slope_in_degrees(layer, values, measured_deg, options):
     """Unless told its unit, this believes the file's header, then the elevations, then the file's name."""
-    from_percent = np.degrees(np.arctan(values / 100))
-    unit = choice(options, "slope_unit", ["degrees", "percent"], layer.metadata.get("SLOPE_UNIT_NAME", "").lower())
-    if not unit and measured_deg is not None and np.nanmean(measured_deg) > 1:
-        fits_degrees = np.nanmean(abs(values - measured_deg)) < np.nanmean(abs(from_percent - measured_deg))
-        unit = "degrees" if fits_degrees else "percent"
+    slopes_deg = {"degrees": values, "percent": np.degrees(np.arctan(values / 100))}
+    unit = choice(options, "slope_unit", slopes_deg, layer.metadata.get("SLOPE_UNIT_NAME", "").lower())
+    if not unit and (unit := unit_that_fits(slopes_deg, measured_deg)):
         note(f"{layer.path} has slopes in {unit}, to judge by the elevations")
     if not unit and (np.nanmax(values) > 90 or "slpp" in layer.name):
         unit = "percent"
@@ -252,12 +279,32 @@ def slope_in_degrees(layer, values, measured_deg, options):
         layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent"')
     if unit == "degrees" and np.nanmax(values) > 90:
         layer.refuse(f'has slopes of {np.nanmax(values):.0f}, which cannot be degrees; set slope_unit = "percent"')
-    return values if unit == "degrees" else from_percent
+    return slopes_deg[unit]
 
 
-def in_metres(layers, values, key, options, header, usual):
-    unit = LCP_UNITS.get(layers[key].metadata.get(header), usual)
-    return values[key] * METRES[choice(options, f"{key}_unit", METRES, unit)]
+def aspect_on_grid(layer, values, measured_slope, measured_aspect, grid):
+    """A file's north may be the true one, its grid's, or that of a grid that it once had. The elevations tell."""
+    if layer.metadata.get("ASPECT_UNIT", "2") != "2":
+        layer.refuse("has GRASS's aspects; write them as degrees clockwise from north")
+    steep = (measured_slope > 3) & (values >= 0)
+    if steep.sum() < 100:
+        turn, reason = round(grid.true_north_deg()), "taking them to be from true north"
+    else:
+        agreement = np.exp(1j * np.radians(measured_aspect[steep] - values[steep])).mean()
+        turn, reason = round(np.angle(agreement, deg=True)), "to agree with the elevations"
+        if abs(agreement) < 0.4 or abs(turn) > 60:
+            layer.refuse("does not agree with the elevations; write degrees clockwise from north, or leave it out")
+    if turn:
+        note(f"the aspects of {layer.path} are turned by {turn} degrees, {reason}")
+    return (values + turn) % 360
+
+
+def in_metres(layer, values, options, header, usual):
+    stated = UNIT_NAMES.get(layer.metadata.get(header, layer.unit).lower())
+    unit = choice(options, layer.key.removeprefix("landscape.") + "_unit", METRES, stated)
+    if not unit and usual == "dm" and 0 < np.nanmax(values, initial=0) <= 60:
+        layer.refuse('is too low for LANDFIRE\'s metres x 10; set canopy_height_unit = "m", or "dm" if it is so')
+    return values * METRES[unit or usual]
 
 
 def whole(values, most):
@@ -265,31 +312,41 @@ def whole(values, most):
 
 
 def lay_terrain(ground, layers, values, elevation, grid, options):
-    slope, aspect = slope_and_aspect(elevation, grid.plot_m) if elevation is not None else (None, None)
+    """The elevations stand in wherever the slope or the aspect is missing."""
+    slope, aspect = measured = slope_and_aspect(elevation, grid.plot_m)
+    fuel = burnable(ground["fuel"])
     if "slope" in layers:
-        slope = slope_in_degrees(layers["slope"], values["slope"], slope, options)
-    if "aspect" in layers:
-        if layers["aspect"].metadata.get("ASPECT_UNIT", "2") != "2":
-            layers["aspect"].refuse("has GRASS's aspects; write them as degrees clockwise from north")
-        aspect = values["aspect"]
-    if slope is None:
+        check_cover(layers["slope"], values["slope"], fuel & ~(slope < 1))
+        given = slope_in_degrees(layers["slope"], values["slope"], slope, options)
+        slope = np.where(np.isnan(given), slope, given)
+    elif "elevation" not in layers:
         return note("there is no slope or elevation, so the land is level")
-    if aspect is None:
+    if "aspect" in layers:
+        # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.
+        check_cover(layers["aspect"], values["aspect"], fuel & (slope > 3))
+        given = aspect_on_grid(layers["aspect"], values["aspect"], *measured, grid)
+        aspect = np.where((values["aspect"] >= 0) | np.isnan(aspect), given, aspect)
+    elif "elevation" not in layers:
         refuse("landscape.aspect", "is missing; a slope needs an aspect, or an elevation to work that out from")
-    # Whole degrees, as in FlamMap. Level ground has an aspect of -1.
-    ground["slope"] = whole(slope, 80)
+    # Whole degrees, as in FlamMap.
+    ground["slope"] = whole(np.where(np.isnan(aspect), 0, slope), 80)
     ground["aspect"] = whole(aspect, 360) % 360
 
 
 def lay_canopy(ground, layers, values, options):
     if "canopy_cover" not in layers:
         return
-    cover = whole(values["canopy_cover"], 100)
+    cover = np.nan_to_num(values["canopy_cover"])
+    check_cover(layers["canopy_cover"], values["canopy_cover"], burnable(ground["fuel"]))
     if layers["canopy_cover"].metadata.get("CANOPY_COV_UNIT") == "0":
-        cover = np.array([0, 10, 35, 65, 90])[np.minimum(cover, 4).astype(int)]
-    ground["cover"] = cover
+        cover = np.array([0, 10, 35, 65, 90])[whole(cover, 4).astype(int)]
+    elif 0 < cover.max() <= 1:
+        note(f"{layers['canopy_cover'].path} is never above 1, so it is taken as a fraction")
+        cover *= 100
+    ground["cover"] = whole(cover, 100)
     if "canopy_height" in layers:
-        ground["height"] = whole(in_metres(layers, values, "canopy_height", options, "CANOPY_HT_UNIT_NAME", "dm"), 150)
+        height_m = in_metres(layers["canopy_height"], values["canopy_height"], options, "CANOPY_HT_UNIT_NAME", "dm")
+        ground["height"] = whole(height_m, 150)
     else:
         note("there is no canopy height, so trees are taken to be 15 m tall")
         ground["height"] = 15
@@ -301,17 +358,20 @@ def read_landscape(options):
     grid = choose_grid(layers["fuel"])
     ground = np.zeros((grid.rows, grid.columns), GROUND)
     ground["fuel"] = read_fuel(layers["fuel"], grid, options)
-    values = {key: read_under_fuel(layer, grid, ground["fuel"]) for key, layer in layers.items() if key != "fuel"}
-    elevation = None
+    values = {key: layer.read(grid) for key, layer in layers.items() if key != "fuel"}
+    elevation = np.full(ground.shape, math.nan, "f4")
     if "elevation" in layers:
-        elevation = in_metres(layers, values, "elevation", options, "ELEVATION_UNIT_NAME", "m")
+        check_cover(layers["elevation"], values["elevation"], burnable(ground["fuel"]))
+        elevation = in_metres(layers["elevation"], values["elevation"], options, "ELEVATION_UNIT_NAME", "m")
     lay_terrain(ground, layers, values, elevation, grid, options)
     lay_canopy(ground, layers, values, options)
-    return grid, ground, np.zeros(ground.shape) if elevation is None else elevation
+    return grid, ground, elevation if "elevation" in layers else np.zeros(ground.shape)
 
 
 def shapes_of(geometry, place):
     """A geometry as the ignitions of a scenario, with positions in plots."""
+    if geometry is None:
+        return []
     kind, coordinates = geometry["type"], geometry.get("coordinates")
     if kind == "GeometryCollection":
         return [shape for part in geometry["geometries"] for shape in shapes_of(part, place)]
@@ -320,6 +380,16 @@ def shapes_of(geometry, place):
     if kind == "Point":
         return [dict(zip("xy", place([coordinates])[0]))]
     return [{"line": place(coordinates)} if kind == "LineString" else {"perimeter": [place(r) for r in coordinates]}]
+
+
+def settings_of(path, feature):
+    """The properties that mean something. A feature whose time goes by another name must not be lit at the start."""
+    properties = {key.lower(): value for key, value in (feature.get("properties") or {}).items() if value is not None}
+    settings = {key: properties[key] for key in ("time", "time_s", "radius_m") if key in properties}
+    if not settings.keys() & {"time", "time_s"}:
+        for key in filter(re.compile("time|date").search, properties):
+            refuse("ignitions", f'{path} has a feature with "{key}"; rename that to "time", or add "time_s": 0')
+    return settings
 
 
 def read_ignitions(path, grid):
@@ -341,14 +411,16 @@ def read_ignitions(path, grid):
         named_crs = (document.get("crs") or {}).get("properties", {}).get("name")
         ignitions = []
         for feature in document.get("features", [document]):
-            properties = (feature.get("properties") or {}).items()
-            timing = {key: value for key, value in properties if key in ("time", "time_s", "radius_m") and value}
-            ignitions += [shape | timing for shape in shapes_of(feature.get("geometry", feature), place)]
+            ignitions += [
+                shape | settings_of(path, feature) for shape in shapes_of(feature.get("geometry", feature), place)
+            ]
         return ignitions
     except OSError as error:
         refuse("ignitions", f"cannot read {path}; paths are relative to the scenario ({error.strerror})")
     except (ValueError, LookupError, TypeError, AttributeError, RuntimeError) as error:
-        refuse("ignitions", f"{path} is not GeoJSON of points, lines or polygons ({error})")
+        refuse(
+            "ignitions", f"{path} is not GeoJSON of points, lines or polygons, as ogr2ogr -f GeoJSON makes ({error})"
+        )
 
 
 def warn_of_barren_ignitions(ignitions, fuel):

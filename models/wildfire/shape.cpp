@@ -62,10 +62,17 @@ Shape::Cover Shape::cover(Point origin) const {
     return cover;
   }
 
+  // A mapped perimeter has many thousands of edges, of which few are level with this tile.
+  Shape level({}, filled_, radius_);
+  std::ranges::copy_if(edges_, std::back_inserter(level.edges_), [&](const Segment& edge) {
+    return std::max(edge.from.y, edge.to.y) >= origin.y - 1.0 &&
+           std::min(edge.from.y, edge.to.y) <= origin.y + kTileSide + 1.0;
+  });
+
   // The tile and one cell around it.
   std::array<std::array<bool, kTileSide + 2>, kTileSide + 2> holds{};
   for (int r = 0; r < kTileSide + 2; ++r) {
-    const std::vector<double> xs = crossings(centre_of(origin).y + r - 1);
+    const std::vector<double> xs = level.crossings(centre_of(origin).y + r - 1);
     for (int c = 0; c < kTileSide + 2; ++c) {
       const Vector centre = centre_of(origin) + Vector{c - 1.0, r - 1.0};
       const auto is_close = [&](const Segment& edge) { return edge.distance_to(centre) <= radius_; };

@@ -68,6 +68,8 @@ Weather::Weather(const Setup& setup, const Options& options, double true_north_d
 void Weather::read_csv(const Settings& path, const std::string& text, Milliseconds tick_ms) try {
   const Csv csv(text);
   if (csv.rows() == 0) throw UserError("there must be a line of headings and at least one of weather");
+  if (!csv.has("time") && !csv.has("hour"))
+    throw UserError("there must be a column time or hour, with commas between columns");
   const std::string_view clock = csv.has("time") ? "time" : "hour";
   const auto seconds_at = [&](std::size_t row) {
     if (clock == "hour") return 3600 * csv.number(row, clock, -1e5, 1e5);

@@ -46,6 +46,9 @@ def test_every_form_of_one_landscape_gives_the_same_fire(land):
         "numbered bands": {"file": land.stack("numbered.tif", list(land.values)[::-1])}
         | {key: 6 - n for n, key in enumerate(land.values)},
         "slope in percent": land.layers() | {"slope": land.write("s.tif", percent)},
+        "aspects from another north": land.layers()
+        | {"aspect": land.write("t.tif", (land.values["aspect"] + 14) % 360)},
+        "cover as a fraction": land.layers() | {"canopy_cover": land.write("c.tif", land.values["canopy_cover"] / 100)},
         "floating-point fuels": land.layers() | {"fuel": land.write("f.tif", land.values["fuel"] + 1e-4)},
         "a finer layer": land.layers() | {"aspect": land.write("a.tif", doubled, plot_m=15)},
         "a wider layer": land.layers() | {"aspect": land.write("w.tif", np.pad(land.values["aspect"], 3), margin=3)},
@@ -60,7 +63,7 @@ def test_every_form_of_one_landscape_gives_the_same_fire(land):
         assert last_record(land.scenario(form))["digest"] == usual["digest"], name
 
 
-@pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:3857", "EPSG:2230", "EPSG:5070"])
+@pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:3857", "EPSG:2230", "EPSG:5070", "ESRI:54008"])
 def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
     def burnt(layers):
         raster = exported(land.folder, "--scenario", land.scenario(layers, cell_m=10))["arrival_s"]
@@ -68,13 +71,11 @@ def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
         middle = gdal.ApplyGeoTransform(raster.GetGeoTransform(), columns.mean(), rows.mean())
         return len(rows), osr.CoordinateTransformation(raster.GetSpatialRef(), land.crs()).TransformPoint(*middle)
 
-    # Without aspects, which warping does not turn to the new grid's north.
     land.values["fuel"][:] = 102
-    layers = {key: land.layers()[key] for key in ("fuel", "elevation")}
+    layers = {key: land.layers()[key] for key in ("fuel", "elevation", "aspect")}
     for name in layers.values():
-        gdal.Warp(
-            str(land.folder / f"w{name}"), str(land.folder / name), dstSRS=crs, dstNodata=-1, resampleAlg="bilinear"
-        )
+        how = "bilinear" if name == layers["elevation"] else "near"
+        gdal.Warp(str(land.folder / f"w{name}"), str(land.folder / name), dstSRS=crs, dstNodata=-1, resampleAlg=how)
     cells, middle = burnt(layers)
     warped_cells, warped_middle = burnt({key: f"w{name}" for key, name in layers.items()})
     assert warped_cells == pytest.approx(cells, rel=0.05)
@@ -101,6 +102,11 @@ def test_what_cannot_be_used_is_refused_with_the_mend(land):
         "has no coordinate system; add one": {"fuel": land.write("bare.tif", fuel, crs=None)},
         "landscape.slope: far.tif has no values under": layers | {"slope": land.write("far.tif", fuel, margin=900)},
         'set slope_unit = "degrees" or "percent"': {key: layers[key] for key in ("fuel", "slope", "aspect")},
+        "could be in either unit": layers | {"elevation": land.write("feet.tif", land.values["elevation"] / 0.3048)},
+        "does not agree with the elevations": layers
+        | {"aspect": land.write("x.tif", (90 - land.values["aspect"]) % 360)},
+        'set canopy_height_unit = "m"': layers
+        | {"canopy_height": land.write("m.tif", land.values["canopy_height"] / 10)},
         "landscape.slope_unit: must be one of": layers | {"slope_unit": "radians"},
         "landscape.fuels: unknown key": layers | {"fuels": "x"},
     }
@@ -109,6 +115,21 @@ def test_what_cannot_be_used_is_refused_with_the_mend(land):
     assert "outside the landscape, which spans" in refusal(land.scenario(layers, point=[33.8, -17.5]))
     lenient = layers | {"fuel": custom, "unknown_fuel": "unburnable"}
     assert last_record(land.scenario(lenient)) == last_record(land.scenario(layers))
+
+
+def test_level_ground_needs_no_aspect(land):
+    for key, level in dict(elevation=500, slope=0, aspect=0).items():
+        land.values[key][:, :60] = level
+    usual = last_record(land.scenario(land.layers()))
+    land.values["aspect"][:, :58] = -9999
+    assert last_record(land.scenario(land.layers())) == usual
+
+
+def test_a_time_by_another_name_is_not_ignored(land):
+    scenario = land.scenario(land.layers())
+    feature = json.loads((land.folder / "lit.geojson").read_text()) | {"properties": {"DateTime": "2024-08-01T14:00"}}
+    (land.folder / "lit.geojson").write_text(json.dumps(feature))
+    assert 'rename that to "time"' in refusal(scenario)
 
 
 def test_an_import_is_run_once_and_again_when_a_raster_changes(land, monkeypatch):
