@@ -17,7 +17,7 @@ add_custom_command(
 add_custom_command(
   OUTPUT ${web_build}/map.js ${web_build}/map.css
   COMMAND ${CMAKE_COMMAND} -E env NODE_PATH=${web_build}/node_modules node_modules/.bin/esbuild ${web_source}/src/main.js
-    --bundle --minify --format=esm --outfile=map.js --log-level=warning
+    --bundle --minify --format=esm --loader:.woff2=dataurl --outfile=map.js --log-level=warning
   DEPENDS ${web_build}/node_modules/.package-lock.json ${web_modules}
   WORKING_DIRECTORY ${web_build}
   COMMENT "Bundling the map page")

@@ -1,6 +1,7 @@
 import functools
 import io
 import json
+import math
 import uuid
 from urllib.parse import urlencode
 
@@ -99,6 +100,17 @@ class Run:
         """The x and y of a point that is given in the landscape's own coordinate system."""
         place = self.model["place"]
         return (easting - place["west_m"]) / place["cell_m"], (place["north_m"] - northing) / place["cell_m"]
+
+    def cell_at_lon_lat(self, longitude, latitude):
+        """The x and y of a point that is given in degrees."""
+        place = self.model["place"]
+        side = math.isqrt(len(place["lon_lat"]))
+        cells = np.mgrid[: 1 : side * 1j, : 1 : side * 1j][::-1].reshape(2, -1).T * (place["width"], place["height"])
+        offsets = np.array(place["lon_lat"]) - (longitude, latitude)
+        # A plane through the nearest points of the model's mesh.
+        near = np.argsort(np.hypot(*offsets.T))[:9]
+        plane = np.linalg.lstsq(np.c_[np.ones(len(near)), offsets[near]], cells[near], rcond=None)[0]
+        return tuple(map(float, plane[0]))
 
     def send(self, document, key=None):
         """Adds a live input exactly once, however often it has to be repeated, and returns its tick."""

@@ -136,6 +136,7 @@ def test_the_python_client_carries_on_through_a_gateways_death(up, land):
     window = run.window(380, 30, 50, 40)
     assert window.tick >= lit and window.crs == land.CRS and window.pm25.units == "µg/m³"
     assert float(window.arrival_s.sel(x=land.WEST + 4005, y=land.NORTH - 505)) == pytest.approx(5 * lit, abs=0.01)
+    assert run.cell_at_lon_lat(*land.lon_lat(141, 7)) == pytest.approx((423, 21), abs=0.05)
     with pytest.raises(client.Refused, match="from_deg"):
         run.wind(3, 400)
 

@@ -8,7 +8,7 @@ const TICKS_SHOWN = 600;
 const REDRAW_MS = 250;
 const AXIS = {
   stroke: "#8b96a8",
-  font: "11px system-ui, sans-serif",
+  font: "11px Inter, sans-serif",
   grid: { stroke: "#ffffff0d", width: 1 },
   ticks: { show: false },
 };

@@ -2,9 +2,10 @@
 import { byId, whole } from "./dom.js";
 import { getCells, repeat, sleep } from "./gateway.js";
 import { canvasLayer, drawOnGrid, viewportOf, worldOf } from "./grid.js";
-import { paint, showLegend } from "./layers.js";
+import { paint, paintGlow, showLegend } from "./layers.js";
 
 const MOST_PATCHES = 400_000;
+const GLOW_PIXELS = 4;
 const REST_MS = 100;
 
 /** Patches are aligned to their size, so that they do not shimmer while the map is dragged. */
@@ -36,15 +37,17 @@ async function fetchFrame(window) {
 
 /** Keeps the map's picture current. `onFrame` may fetch more to draw with a frame, which is shown only after that. */
 export function showFrames(map, model, layers, run, onFrame) {
-  let frame, picture;
+  let frame, picture, glow;
   const layer = canvasLayer((context, viewport) => {
     if (!picture) return;
     context.imageSmoothingEnabled = frame.window.step > 1;
     drawOnGrid(context, viewport, picture, frame.window);
+    Object.assign(context, { filter: `blur(${GLOW_PIXELS}px)`, globalCompositeOperation: "lighter" });
+    drawOnGrid(context, viewport, glow, frame.window);
   });
   map.addLayer(layer);
   const repaint = () => {
-    picture = frame && paint(frame, layers);
+    if (frame) [picture, glow] = [paint(frame, layers), paintGlow(frame, layers)];
     layer.changed();
   };
   showLegend(layers, repaint);

@@ -19,6 +19,16 @@ export const worldOf = ({ place }) => ({
   height: place?.height ?? MAP_SIDE,
 });
 
+/** Interpolated in the place's square mesh of points. */
+export function lonLatOf({ lon_lat: mesh, width, height }, [x, y]) {
+  const side = Math.sqrt(mesh.length);
+  const [east, south] = [x / width, y / height].map((share) => share * (side - 1));
+  const [column, row] = [east, south].map((at) => Math.min(Math.floor(at), side - 2));
+  const blend = (from, to, share) => from.map((value, axis) => value + (to[axis] - value) * share);
+  const along = (line) => blend(mesh[line * side + column], mesh[line * side + column + 1], east - column);
+  return blend(along(row), along(row + 1), south - row);
+}
+
 export function createMap(model) {
   const world = worldOf(model);
   const projection = new Projection({

@@ -1,5 +1,5 @@
 // How fields are coloured, and the legend that says so.
-import { brief, byId, element } from "./dom.js";
+import { brief, byId, clock, element } from "./dom.js";
 import { canvasOf } from "./grid.js";
 
 /** For a model that does not say how to draw its fields. It is stretched over the values on the screen. */
@@ -54,12 +54,24 @@ export function paint(frame, layers) {
   return canvasOf(pixels, frame.across, frame.down);
 }
 
-function keyOf({ stops }) {
+/** The same of the categories that are opaque. Blurred, it keeps a line of single cells from being overlooked. */
+export function paintGlow(frame, layers) {
+  const pixels = new Uint8ClampedArray(4 * frame.across * frame.down);
+  for (const { field, stops } of layers.filter(({ shown }) => shown)) {
+    for (const { value, rgba } of stops.filter(({ label, rgba }) => label && channels(rgba)[3] === 255)) {
+      const [valueOf, colour] = [frame.columns[field], channels(rgba)];
+      for (let row = 0; row < frame.rows; row++) if (valueOf(row) === value) pixels.set(colour, 4 * frame.patches[row]);
+    }
+  }
+  return canvasOf(pixels, frame.across, frame.down);
+}
+
+function keyOf({ stops, unit }) {
   const swatch = (background) => element("i", { style: { background } });
   if (stops.some(({ label }) => label)) {
     return stops.map(({ rgba, label }) => element("span", { className: "category" }, swatch(css(rgba)), label));
   }
-  const marks = stops.map(({ value }) => element("span", {}, brief(value)));
+  const marks = stops.map(({ value }) => element("span", {}, unit === "s" ? clock(value) : brief(value)));
   const ramp = swatch(`linear-gradient(to right, ${stops.map(({ rgba }) => css(rgba))}), #6b7280`);
   return [element("div", { className: "ramp" }, ramp, element("div", {}, ...marks))];
 }
@@ -73,6 +85,7 @@ export function showLegend(layers, onChange) {
       layer.key.replaceChildren();
       onChange();
     };
-    byId("layers").prepend(element("label", {}, box, layer.title, element("small", {}, layer.unit)), layer.key);
+    const unit = layer.unit === "s" ? "h:min:s" : layer.unit;
+    byId("layers").prepend(element("label", {}, box, layer.title, element("small", {}, unit)), layer.key);
   }
 }

@@ -15,7 +15,7 @@ import { showPanel, showUnreachable } from "./panel.js";
 import { showProbe } from "./probe.js";
 
 /** Dusk, so that what is drawn on top stands out. */
-const BACKDROP_FILTER = "saturate(0.7) contrast(1.25) brightness(0.56)";
+const BACKDROP_FILTER = "saturate(0.95) contrast(1.3) brightness(0.6)";
 const SEARCH_EVERY_MS = 2000;
 
 async function showBackdrop(map, { cells_per_pixel: step }) {
@@ -35,7 +35,7 @@ const map = createMap(model);
 if (model.backdrop) showBackdrop(map, model.backdrop);
 showFrames(map, model, layersOf(model), run, async (frame) => {
   await updateOwners(frame);
-  updateProbe(frame);
+  updateProbe();
 });
 const updateOwners = showOwners(map, model, run);
 const updateProbe = showProbe(map, model, offerInputs(map, model));

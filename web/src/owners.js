@@ -8,8 +8,8 @@ const TILE_SIDE = 64;
 const MOVE_SHOWN_TICKS = 10;
 const LEAST_LABELLED_PIXELS = 28;
 const NOBODY = -1;
-const OPACITY = { land: 14, hatching: 170, border: 130 };
-const HATCHING = { every: 9, width: 2 };
+const OPACITY = { land: 5, hatching: 120, border: 170 };
+const HATCHING = { every: 7, width: 1 };
 
 /** A tile's key, which unlike a cell's fits a Number. */
 const tileKey = (hex) => Number(BigInt(`0x${hex}`) >> 12n);
@@ -80,11 +80,14 @@ function draw(context, viewport, frame, { owners, isMoved, labels }) {
     if (owner !== last) [last, colour] = [owner, channelsOf(owner).reduceRight((bgr, channel) => (bgr << 8) | channel)];
     const opacity = isMoved[at] && isHatched(at % columns, Math.floor(at / columns)) ? OPACITY.hatching : OPACITY.land;
     const isBorder =
-      (at % columns > 0 && owners[at - 1] !== owner) || (at >= columns && owners[at - columns] !== owner);
-    pixels[at] = isBorder ? 0xffffff | (OPACITY.border << 24) : colour | (opacity << 24);
+      (at % columns > 0 && owners[at - 1] !== owner) ||
+      ((at + 1) % columns > 0 && owners[at + 1] !== owner) ||
+      (owners[at - columns] ?? owner) !== owner ||
+      (owners[at + columns] ?? owner) !== owner;
+    pixels[at] = colour | ((isBorder ? OPACITY.border : opacity) << 24);
   }
   context.drawImage(canvasOf(new Uint8ClampedArray(pixels.buffer), columns, rows), 0, 0);
-  Object.assign(context, { font: "600 12px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
+  Object.assign(context, { font: "600 13px Inter, sans-serif", textAlign: "center", textBaseline: "middle" });
   Object.assign(context, { strokeStyle: "#0d1117d0", lineWidth: 3.5, lineJoin: "round" });
   for (const [worker, { at }] of labels) {
     context.fillStyle = colourOf(worker);

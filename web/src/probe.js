@@ -1,29 +1,32 @@
-// A click pins a card with the values that are drawn there.
+// A click pins a card with the values of one cell.
 import { Overlay } from "ol";
 
-import { byId, element, whole } from "./dom.js";
-import { patchAt } from "./frames.js";
-import { cellAt } from "./grid.js";
+import { byId, clock, element, whole } from "./dom.js";
+import { getCells } from "./gateway.js";
+import { cellAt, lonLatOf } from "./grid.js";
 
 const precise = new Intl.NumberFormat("en", { maximumSignificantDigits: 4 }).format;
 
-function describe(model, frame, [x, y]) {
-  const row = frame.patches.indexOf(patchAt(frame, x, y));
-  const { step } = frame.window;
-  const place = element("b", {}, `x ${whole(x)}, y ${whole(y)}`);
-  const scope = element(
-    "small",
-    {},
-    `tick ${whole(frame.tick)}${step > 1 ? `, greatest of ${step} × ${step} cells` : ""}`,
-  );
-  if (row < 0) return [place, scope, "No cell is active here."];
-  const values = model.fields.flatMap(({ name, type, unit }) => {
-    const value = frame.columns[name](row);
-    const label = model.layers.find(({ field }) => field === name)?.stops.find((stop) => stop.value === value)?.label;
-    const text = label || `${(type.startsWith("float") ? precise : whole)(value)} ${unit}`;
-    return [element("dt", {}, name), element("dd", {}, text)];
-  });
-  return [place, scope, element("dl", {}, ...values)];
+function whereOnEarth(place, [x, y]) {
+  const [lon, lat] = lonLatOf(place, [x + 0.5, y + 0.5]);
+  const degrees = (angle, signs) => `${Math.abs(angle).toFixed(4)}° ${signs[Number(angle < 0)]}`;
+  return `${degrees(lat, "NS")}, ${degrees(lon, "EW")}`;
+}
+
+/** A value that its layer does not draw is a dash. */
+function describeField({ layers }, { name, type, unit }, value) {
+  const { title = name, stops = [] } = layers.find(({ field }) => field === name) ?? {};
+  const number = unit === "s" ? clock(value) : `${(type.startsWith("float") ? precise : whole)(value)} ${unit}`;
+  const text = value < stops[0]?.value ? "–" : stops.find((stop) => stop.value === value)?.label || number;
+  return [element("dt", {}, title), element("dd", {}, text)];
+}
+
+function describe(model, [x, y], { tick, rows, columns }) {
+  const when = `tick ${whole(tick)}${model.place ? ` · ${whereOnEarth(model.place, [x, y])}` : ""}`;
+  const head = [element("b", {}, `x ${whole(x)}, y ${whole(y)}`), element("small", {}, when)];
+  if (rows === 0) return [...head, "This cell is not active."];
+  const values = model.fields.flatMap((field) => describeField(model, field, columns[field.name](0)));
+  return [...head, element("dl", {}, ...values)];
 }
 
 /** Returns the function to call with each frame. */
@@ -31,18 +34,21 @@ export function showProbe(map, model, isBusy) {
   const card = byId("probe");
   const overlay = new Overlay({ element: card, positioning: "bottom-center", offset: [0, -10] });
   map.addOverlay(overlay);
-  let frame;
-  const update = () => {
+  const update = async () => {
     const position = overlay.getPosition();
-    if (position && frame) card.replaceChildren(...describe(model, frame, cellAt(position).map(Math.floor)));
+    if (!position) return;
+    const [x, y] = cellAt(position).map(Math.floor);
+    const content = await getCells({ x, y, width: 1, height: 1 }).then(
+      (answer) => describe(model, [x, y], answer),
+      (error) => [error.message],
+    );
+    if (overlay.getPosition() === position) card.replaceChildren(...content);
   };
   map.on("singleclick", ({ coordinate }) => {
-    overlay.setPosition(isBusy() || !frame ? undefined : coordinate);
+    card.replaceChildren();
+    overlay.setPosition(isBusy() || cellAt(coordinate).some((cells) => cells < 0) ? undefined : coordinate);
     update();
   });
   card.onclick = () => overlay.setPosition(undefined);
-  return (next) => {
-    frame = next;
-    update();
-  };
+  return update;
 }

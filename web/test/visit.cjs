@@ -61,7 +61,8 @@ async function visit(page) {
   await page.locator("#moves", { hasText: "requested" }).waitFor();
   await page.click("#pause");
   await page.locator("#banner", { hasText: "paused" }).waitFor();
-  for (let values = ""; !model.fields.every(({ name }) => values.includes(name));) {
+  const titles = model.fields.map(({ name }) => model.layers.find(({ field }) => field === name)?.title ?? name);
+  for (let values = ""; !titles.every((title) => values.includes(title));) {
     const drawn = await page.waitForFunction(findDrawnCell, [model.backdrop], { polling: 200 });
     await page.mouse.click(...(await drawn.jsonValue()));
     await page.waitForTimeout(600);

@@ -20,7 +20,8 @@ namespace {
 
 /// The page may hold an operator's token, so it loads nothing from elsewhere, and nobody may frame it.
 constexpr const char* kPolicy =
-    "default-src 'self'; img-src 'self' blob: data:; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";
+    "default-src 'self'; img-src 'self' blob: data:; font-src data:; style-src 'self' 'unsafe-inline'; frame-ancestors "
+    "'none'";
 
 Task<Response> asset(const char* content_type, std::string_view text) {
   Response response{.content_type = content_type, .body = {nullptr, std::as_bytes(std::span(text))}};
