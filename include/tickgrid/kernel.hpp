@@ -64,6 +64,9 @@ struct TileStep {
   std::size_t far_sent_words = 0;
   std::array<std::uint64_t, kMaxTotals> totals = {};
   bool sleeps = false;
+  /// So many bytes at the end of the model's Cells are known to be zero: before the step, and after it.
+  std::size_t blank_before = 0;
+  std::size_t blank_after = 0;
   /// The cells of the tile that will be stepped next, or of this one.
   const std::byte* next_cells = nullptr;
   const Pages* pages = nullptr;

@@ -143,15 +143,34 @@ class Tile {
   /// it. Meanwhile it keeps its cells, and counts towards each tick's totals as it did in this one.
   void sleep() { step_.sleeps = true; }
 
-  /// Optional. Called for each row while computing, this fetches the next tile from memory at no cost in time.
+  /// Optional. Says that this plane, and all after it in Cells, hold only zeros. Until the tile's next step the runtime
+  /// then spends no time on them.
+  template <class T>
+  void leave_blank_from(Plane<T> Cells::*plane) {
+    step_.blank_after = bytes_from(plane);
+  }
+  /// Whether the tile is new, or its last step said so.
+  template <class T>
+  bool was_blank_from(Plane<T> Cells::*plane) {
+    return step_.blank_before >= bytes_from(plane);
+  }
+
+  /// Optional. Called for each row while computing, this fetches the next tile from memory at no cost in time, or only
+  /// its first bytes.
+  template <std::size_t Bytes = sizeof(Cells)>
   void look_ahead(int row) const {
-    constexpr std::size_t kShare = sizeof(Cells) / kTileSide;
+    constexpr std::size_t kShare = Bytes / kTileSide;
     for (std::size_t line = 0; line < kShare; line += 64)
       __builtin_prefetch(step_.next_cells + row * kShare + line, 0, 2);
   }
 
  private:
   [[gnu::noinline]] void grow() { step_.far_sent.resize(2 * step_.far_sent.size() + 1024); }
+
+  template <class T>
+  std::size_t bytes_from(Plane<T> Cells::*plane) {
+    return step_.cells + sizeof(Cells) - reinterpret_cast<std::byte*>(&(cells().*plane));
+  }
 
   /// The size of one cell's near fields that are declared before this one.
   template <class T>

@@ -161,7 +161,9 @@ void Smoke::send(std::int64_t x, std::int64_t y, std::uint64_t mass_ug) {
       const Point to{std::uint32_t(x - back_x), std::uint32_t(y - back_y)};
       const auto column = std::uint16_t((to.x % kTileSide + back_x) >> to_node);
       const auto row = std::uint16_t((to.y % kTileSide + back_y) >> to_node);
-      puffs_.push_back({to, {mass_ug, column, row}});
+      // Any cell of the tile will do, and mail is sorted fastest when few messages share a row.
+      const auto any_row = std::uint32_t(puffs_.size() % kTileSide);
+      puffs_.push_back({{to.x, to.y - to.y % kTileSide + any_row}, {mass_ug, column, row}});
     }
   }
 }

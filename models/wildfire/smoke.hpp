@@ -36,7 +36,7 @@ class Smoke {
   Smoke(const Options& options, const Georeference& grid, const Settings& blamed);
 
   /// How many cells a puff may fly.
-  double reach(double wind_m_s) const { return wind_m_s * nodes_per_m_s_ * spacing_ + 4 * spacing_; }
+  double reach(double wind_m_s) const { return wind_m_s * nodes_per_m_s_ * spacing_ + 4 * spacing_ + kTileSide; }
 
   void begin(Point origin);
   void receive(const Puff& puff) { mass_ug_.at(puff.row).at(puff.column) += puff.mass_ug; }

@@ -10,12 +10,13 @@ namespace tickgrid::models::fire {
 
 enum Phase : std::uint8_t { kUnburnt, kBurnt, kSmouldering, kFlaming };
 
+/// Most tiles hold only smoke, so that comes first and the rest can be left blank.
 struct Cells {
-  Plane<float> arrival_s;
-  Plane<float> flame_m;
-  Plane<std::uint16_t> intensity_kw_m;
   Plane<std::uint16_t> pm25_ug_m3;
   Plane<std::uint8_t> phase;
+  Plane<std::uint16_t> intensity_kw_m;
+  Plane<float> arrival_s;
+  Plane<float> flame_m;
 };
 
 enum class Kind : std::uint32_t { path, puff };

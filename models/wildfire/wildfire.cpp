@@ -103,13 +103,14 @@ class Wildfire {
     const std::span<const Period> periods = weather_.until(options_.start_of(tile.tick()));
     behaviour_.begin_step(tile.pages(), periods);
     smoke_.begin(tile.origin());
-    const bool has_paths = take_in_smoke(tile);
-    const Catch caught = has_paths || ignites(tile.square(), tile.tick()) ? spread(tile, periods.back()) : Catch{};
-    const int burning = burn(tile, caught.cells);
+    const bool fire_arrives = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
+    const Catch caught = fire_arrives ? spread(tile, periods.back()) : Catch{};
+    const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
+    const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
     smoke_.blow(periods.back().wind_m_s);
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
-    const bool only_scar = show(tile);
+    const bool only_scar = show(tile, may_have_burnt);
     const SmokeAccount& smoke = smoke_.account();
     tile.add(kBurningCells, burning);
     tile.add(kEmbers, caught.embers);
@@ -182,21 +183,22 @@ class Wildfire {
   }
 
   /// Paints the smoke and counts the cells. Returns whether there is no smoke.
-  bool show(Tile<Wildfire>& tile) const {
+  bool show(Tile<Wildfire>& tile, bool may_have_burnt) const {
     Cells& cells = tile.cells();
     std::uint64_t any_smoke = 0;
     int burnt = 0;
     for (int r = 0; r < kTileSide; ++r) {
-      tile.look_ahead(r);
+      tile.look_ahead<sizeof cells.pm25_ug_m3>(r);
       smoke_.paint(r, cells.pm25_ug_m3[r]);
       const std::uint64_t smoke = at_least<std::uint16_t>(cells.pm25_ug_m3[r], 1);
-      const std::uint64_t fire = at_least<std::uint8_t>(cells.phase[r], kBurnt);
+      const std::uint64_t fire = may_have_burnt ? at_least<std::uint8_t>(cells.phase[r], kBurnt) : 0;
       tile.active()[r] = smoke | fire;
       any_smoke |= smoke;
       burnt += std::popcount(fire);
     }
     tile.add(kCells, count(tile.active()));
     tile.add(kBurntCells, burnt);
+    if (burnt == 0) tile.leave_blank_from(&Cells::phase);
     return any_smoke == 0;
   }
 

@@ -64,6 +64,7 @@ class Watched final : public Kernel {
   void step(TileStep& step) override {
     model_->step(step);
     refuse_leftovers(step);
+    refuse_false_blanks(step);
     Output& output = outputs_[key_of(step.origin)] = {.totals = step.totals, .sleeps = step.sleeps};
     const std::size_t words = 2 + schema().far_words;
     for (std::size_t at = 0; at < step.far_sent_words; at += words) {
@@ -82,6 +83,12 @@ class Watched final : public Kernel {
       }
     };
     for (int r = 0; r < kTileSide; ++r) for_each_column(~(*step.active)[r], [&](int c) { inspect(r * kTileSide + c); });
+  }
+
+  void refuse_false_blanks(const TileStep& step) const {
+    const std::span blank = std::span(step.cells, schema().cells_bytes).last(step.blank_after);
+    if (std::ranges::count(blank, std::byte{0}) == std::ssize(blank)) return;
+    throw Violation(fmt::format("the tile at {} calls planes blank that are not", name_cell(step.origin, 0)));
   }
 
   std::unique_ptr<Kernel> model_;

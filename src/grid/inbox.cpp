@@ -11,10 +11,14 @@ constexpr std::size_t kFewLetters = 128;
 constexpr u32 kCrowdedRow = 128;
 
 template <std::size_t Words>
-bool precedes(const Letter<Words>& a, const Letter<Words>& b) {
+[[gnu::always_inline]] inline bool precedes(const Letter<Words>& a, const Letter<Words>& b) {
   const auto lead = [](const Letter<Words>& letter) { return u64{letter.place} << 32 | letter.payload.back(); };
-  if (Words == 1 || lead(a) != lead(b)) return lead(a) < lead(b);
-  return std::lexicographical_compare(a.payload.rbegin(), a.payload.rend(), b.payload.rbegin(), b.payload.rend());
+  const auto rest = [](const Letter<Words>& letter) {
+    __uint128_t value = 0;
+    std::memcpy(&value, letter.payload.data(), (Words - 1) * sizeof(u32));
+    return value;
+  };
+  return Words == 1 || lead(a) != lead(b) ? lead(a) < lead(b) : rest(a) < rest(b);
 }
 
 template <class L>

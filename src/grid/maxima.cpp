@@ -84,6 +84,10 @@ class Maxima {
     std::size_t field_offset = sizeof(Point);
     for (const FieldLayout& field : schema_.fields) {
       visit_type(field, [&]<class T>(T) {
+        if (field.offset + tile.blank_bytes >= schema_.cells_bytes) {
+          for (const Target& target : targets_) raise_value(rows_.data() + target.row_offset + field_offset, T{});
+          return;
+        }
         const auto most =
             column_maxima(*reinterpret_cast<const Plane<T>*>(tile.cells() + field.offset), tile.active, band);
         for (const auto& [run, row_offset] : targets_) {

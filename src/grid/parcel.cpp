@@ -92,7 +92,7 @@ Tally pack_tiles(const Tiles& tiles, Range range, Buffer& out) {
       const int count = std::popcount(tiles.blocks().at(block).present & tiles_within(block, {&range, 1}));
       out.append_value(ParcelHeader{block, Contents::tiles, u32(count * tiles.bytes_each())});
     }
-    out.append(tiles.bytes_of(tile));
+    tiles.copy(tile, out.extend(tiles.bytes_each()));
     packed += share_of(tile);
   });
   return packed;

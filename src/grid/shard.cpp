@@ -194,9 +194,12 @@ void Shard::step_next_tile(Progress& progress) {
   step_.far_sent_words = 0;
   step_.totals = {};
   step_.sleeps = false;
+  step_.blank_before = progress.before.tiles[n] != nullptr ? tile.blank_bytes : format_.schema().cells_bytes;
+  step_.blank_after = 0;
   kernel_.step(step_);
   tile.totals = step_.totals;
   tile.asleep = step_.sleeps ? 1 : 0;
+  tile.blank_bytes = u32(step_.blank_after);
   outbox_.post_letters(step_);
   if (!step_.sleeps) outbox_.post_strips(tile);
 

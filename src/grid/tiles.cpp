@@ -22,6 +22,12 @@ u32 active_cells_of(const TileRecord& tile) {
   return quick ? count_quickly(tile.active) : count(tile.active);
 }
 
+void copy_tile(std::span<const std::byte> tile, std::size_t blank_bytes, void* to) {
+  const std::size_t used = tile.size() - blank_bytes;
+  std::memcpy(to, tile.data(), used);
+  std::memset(static_cast<std::byte*>(to) + used, 0, blank_bytes);
+}
+
 std::size_t slab_bytes(std::size_t bytes_each) {
   return (kLeastTilesPerSlab * bytes_each + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
 }
@@ -68,10 +74,16 @@ void Tiles::adopt(std::span<const std::byte> bytes) {
   ensure(bytes.size() == bytes_each_, "a tile has the wrong size");
   const auto key = read_value<TileKey>(bytes.data() + offsetof(TileRecord, key));
   ensure(key < kEndKey, "a tile lies beyond the map");
+  const auto blank_bytes = read_value<u32>(bytes.data() + offsetof(TileRecord, blank_bytes));
+  ensure(blank_bytes <= bytes_each_ - sizeof(TileRecord), "a tile is more than blank");
   TileRecord& tile = allocate(key);
-  std::memcpy(static_cast<void*>(&tile), bytes.data(), bytes_each_);
+  copy_tile(bytes, blank_bytes, &tile);
   ensure(tile.digest == digest_of(tile) && tile.active_cells == active_cells_of(tile), "a tile was damaged on its way");
   enlist(tile);
+}
+
+void Tiles::copy(const TileRecord& tile, std::byte* to) const {
+  copy_tile({reinterpret_cast<const std::byte*>(&tile), bytes_each_}, tile.blank_bytes, to);
 }
 
 void Tiles::drop(TileKey key) { release(check_out(key).key); }
@@ -90,7 +102,8 @@ void Tiles::compact() {
 }
 
 u64 Tiles::digest_of(const TileRecord& tile) const {
-  return hash_bytes(bytes_of(tile).subspan(offsetof(TileRecord, key)));
+  const std::span used(reinterpret_cast<const std::byte*>(&tile), bytes_each_ - tile.blank_bytes);
+  return hash_bytes(used.subspan(offsetof(TileRecord, key)));
 }
 
 TileRecord& Tiles::allocate(TileKey key) {

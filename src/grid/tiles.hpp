@@ -21,9 +21,10 @@ struct alignas(64) TileRecord {
   u32 cost_ns = 0;
   u32 last_step_ns = 0;
 
-  // The state, which the digest covers from here to the end of the cells.
+  // The state, which the digest covers from here to the blank end of the cells.
   alignas(64) TileKey key = 0;
-  u64 asleep = 0;
+  u32 asleep = 0;
+  u32 blank_bytes = 0;  ///< so many at the end of the cells are zero, and need not be read
   Totals totals = {};
   alignas(64) Mask active = {};
 
@@ -54,9 +55,8 @@ class Tiles {
   const std::map<TileKey, Block>& blocks() const { return blocks_; }
   std::size_t bytes_each() const { return bytes_each_; }
   u64 bytes() const { return count_ * bytes_each_; }
-  std::span<const std::byte> bytes_of(const TileRecord& tile) const {
-    return {reinterpret_cast<const std::byte*>(&tile), bytes_each_};
-  }
+  /// Writes all bytes_each() of a tile.
+  void copy(const TileRecord& tile, std::byte* to) const;
   /// The totals, cells and digest of all the tiles that are not checked out.
   const Tally& sum() const { return sum_; }
 

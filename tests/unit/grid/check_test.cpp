@@ -11,7 +11,17 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-enum class Flaw { none, remembers, depends_on_order, shares_a_global, overreaches, litters, miscounts, is_another };
+enum class Flaw {
+  none,
+  remembers,
+  depends_on_order,
+  shares_a_global,
+  overreaches,
+  litters,
+  lies,
+  miscounts,
+  is_another
+};
 
 /// One cell in each of four tiles, which does the same in every tick until its flaw shows in tick 5.
 template <Flaw kFlaw>
@@ -42,6 +52,7 @@ class Flawed {
     if (shows(Flaw::remembers) && own_steps_ <= 4) heat = 7;
     if (shows(Flaw::depends_on_order) && first_of_tick) heat = 7;
     if (shows(Flaw::litters)) tile.cells().heat[9][8] = 4;
+    if (shows(Flaw::lies)) tile.leave_blank_from(&Cells::heat);
     tile.active()[2] = 1 << 3;
     tile.add(0, shows(Flaw::miscounts) ? all_steps : 1);
     const Point to{tile.origin().x + (shows(Flaw::overreaches) ? 74 : 0), tile.origin().y};
@@ -89,6 +100,10 @@ TEST(Check, FindsAMessageBeyondTheReach) {
 
 TEST(Check, FindsAValueInAnInactiveCell) {
   EXPECT_THAT(verdict<Flaw::litters>(), AllOf(HasSubstr("tick 5"), HasSubstr("cell (8, 9) is not active")));
+}
+
+TEST(Check, FindsAValueInAPlaneThatIsSaidToBeBlank) {
+  EXPECT_THAT(verdict<Flaw::lies>(), AllOf(HasSubstr("tick 5"), HasSubstr("calls planes blank")));
 }
 
 TEST(Check, NamesTheFirstCellInWhichATwinDiffers) {
