@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "partition/homing.hpp"
 #include "partition/planning.hpp"
 #include "partition/slicing.hpp"
 
@@ -69,6 +70,7 @@ Aims Balancer::State::take_aims(const Situation& situation) {
       .tolerance = caution * tuning.tolerance + tuning.noise_tolerance * forecast.noise(),
       .negligible_ns = caution * std::max(kNegligibleNs, kNegligibleShare * static_cast<double>(situation.budget_ns)),
       .merge = may_move && situation.tick >= next_merge};
+  aims.go_home = aims.merge && has_many_neighbours(situation.table, reach);
   if (aims.merge) next_merge = situation.tick + kTicksBetweenMerges * (situation.sliced ? 1 : 8);
   if (requested && forecast.surveyed() && std::ranges::none_of(transfers, is_requested)) {
     aims.shuffle = shuffled_forwards ? Shuffle::backwards : Shuffle::forwards;

@@ -47,7 +47,7 @@ double Market::remoteness(Point point, SeatIndex seat, LotIndex without) const {
     const Lot& lot = draft_.lots()[index];
     if (lot.vacant() || index == without) continue;
     for (const Point end : lot.ends) {
-      const i64 distance = std::max(std::abs(i64{end.x} - point.x), std::abs(i64{end.y} - point.y));
+      const i64 distance = cells_between(end, point);
       if (nearest < 0 || distance < nearest) nearest = distance;
     }
   }
@@ -158,6 +158,7 @@ std::optional<Offer> Market::best_offer(SeatIndex source, Load most, SeatIndex t
       for (const SeatIndex taker : target == kNone ? targets_for(lot, side, most) : std::array{target, kNone, kNone}) {
         if (taker == kNone || taker == source || room_of(taker).bytes <= 0) continue;
         if (terms_.worth.bytes == 0 && room_of(taker).work_ns <= 0) continue;
+        if (terms_.allows && !terms_.allows(draft_.lots()[lot], side, taker)) continue;
         const std::optional<Offer> offer = carve(lot, side, taker, most);
         if (!offer) continue;
         const double relief = value_of(lesser(offer->load, most), terms_.worth);

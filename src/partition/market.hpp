@@ -1,6 +1,7 @@
 // Finds the cheapest way for a worker to be rid of some load: which end of which range, and to whom.
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <set>
 
@@ -9,6 +10,9 @@
 namespace tickgrid {
 
 inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
+/// Along the axis on which they are furthest apart, as a model's reach is measured.
+inline i64 cells_between(Point a, Point b) { return std::max(std::abs(i64{a.x} - b.x), std::abs(i64{a.y} - b.y)); }
 
 /// What stays the same through a whole plan.
 struct Pricing {
@@ -30,6 +34,8 @@ struct Terms {
   double most_fill = 1;
   /// Whether a target must already hold something close to what it is given.
   bool near_only = false;
+  /// If set, a target is offered an end of a lot only where this holds.
+  std::function<bool(const Lot&, Side, SeatIndex target)> allows;
 };
 
 /// A part of a lot, and somebody who has room for it.

@@ -1,5 +1,6 @@
 #include "partition/planning.hpp"
 
+#include "partition/homing.hpp"
 #include "partition/shuffle.hpp"
 
 namespace tickgrid {
@@ -66,6 +67,9 @@ class Planner {
     relieve_time(MoveReason::time);
     unstick();
     welcome();
+    if (!aims_.go_home) return;
+    go_home(draft_, pricing_, {MoveReason::merge, pricing_.by_work(), marks_.ceiling_ns, marks_.ceiling_fill},
+            marks_.even_ns);
   }
 
  private:

@@ -15,6 +15,7 @@ struct Aims {
   double tolerance = 0;
   double negligible_ns = 0;
   bool merge = false;
+  bool go_home = false;
   Shuffle shuffle = Shuffle::none;
 };
 

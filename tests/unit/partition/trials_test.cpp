@@ -84,6 +84,16 @@ TEST(Trials, RequestsMoveATenthEachAndLeaveTheTableSmall) {
   EXPECT_LE(outcome.quantile(1, &TickOutcome::ranges), 6 * kWorkers);
 }
 
+TEST(Trials, WorkersFollowAFireWithoutBecomingEverybodysNeighbours) {
+  const auto growing = [](double x, double from, double to) {
+    return Spot{16, {{0, x, 1e6, from}, {400, x, 1e6, to}}};
+  };
+  const Fire fire{.ticks = 400, .reach = 2048, .spots = {growing(1e6, 4000, 4000), growing(2e6, 2000, 4000)}};
+  const Outcome outcome = run_trial(fire, {.workers = 100, .budget_ns = 0, .spell_speed = 1.1});
+  EXPECT_LT(outcome.neighbours, 44);  // 49 if nobody goes home
+  EXPECT_LT(outcome.quantile(0.8, balance_of), 1.3);
+}
+
 TEST(Trials, PausesAreFew) {
   Conditions conditions = small();
   conditions.sliced = false;

@@ -1,0 +1,72 @@
+#include "partition/homing.hpp"
+
+#include <numeric>
+
+#include "partition/neighbours.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr std::size_t kManyNeighbours = 32;
+constexpr std::size_t kSampledRows = 16;
+/// A worker that is going home keeps this much of an even share.
+constexpr double kKeptShare = 0.8;
+/// Less than this much of a mean share is not worth a move, unless it is all of a lot.
+constexpr double kLeastShare = 0.03;
+
+Point middle_of(const Lot& lot) {
+  return {std::midpoint(lot.ends[0].x, lot.ends[1].x), std::midpoint(lot.ends[0].y, lot.ends[1].y)};
+}
+
+/// Each seat's home is where its costliest lot lies.
+class Homes {
+ public:
+  Homes(const Draft& draft, u32 reach) : radius_cells_(i64{reach} + 2 * kBlockSide) {
+    const auto work_ns = [&](LotIndex lot) { return draft.lots()[lot].load.work_ns; };
+    for (const Account& seat : draft.accounts())
+      points_.push_back(seat.lots.empty() ? Point{}
+                                          : middle_of(draft.lots()[std::ranges::max(seat.lots, {}, work_ns)]));
+  }
+
+  bool near(SeatIndex seat, Point point) const { return cells_between(points_[seat], point) <= radius_cells_; }
+  bool is_outpost(const Lot& lot) const { return !lot.vacant() && !near(lot.holder, middle_of(lot)); }
+
+ private:
+  i64 radius_cells_;
+  std::vector<Point> points_;
+};
+
+}  // namespace
+
+bool has_many_neighbours(const Table& table, u32 reach) {
+  std::size_t neighbours = 0;
+  for (std::size_t sample = 0; sample < kSampledRows; ++sample) {
+    const WorkerId worker = table.rows[sample * table.rows.size() / kSampledRows].worker;
+    neighbours += owners_within_reach(table, table.ranges_of(worker), reach).size();
+  }
+  return neighbours > kManyNeighbours * kSampledRows;
+}
+
+void go_home(Draft& draft, const Pricing& pricing, Terms terms, double even_ns) {
+  const Homes homes(draft, pricing.reach);
+  const auto is_outpost = [&](LotIndex lot) { return homes.is_outpost(draft.lots()[lot]); };
+  for (const bool outposts : {true, false}) {
+    terms.allows = [&](const Lot& lot, Side side, SeatIndex target) {
+      return homes.is_outpost(lot) == outposts && homes.near(target, lot.ends[raw(side)]);
+    };
+    Market market(draft, pricing, terms);
+    for (SeatIndex seat = 0; seat < draft.accounts().size(); ++seat) {
+      const Account& source = draft.accounts()[seat];
+      const auto spare_ns = [&] { return source.load.work_ns - source.pace.work_ns(even_ns * kKeptShare); };
+      while (spare_ns() > 0 && std::ranges::any_of(source.lots, is_outpost)) {
+        const std::optional<Offer> offer = market.best_offer(seat, {spare_ns(), kUnlimited});
+        if (!offer) break;
+        if (offer->load.work_ns < kLeastShare * pricing.mean.work_ns && offer->part != draft.lots()[offer->lot].range)
+          break;
+        market.accept(*offer);
+      }
+    }
+  }
+}
+
+}  // namespace tickgrid
