@@ -7,6 +7,8 @@ namespace tickgrid {
 namespace {
 
 constexpr Duration kOverdueAfter = 15ms;
+/// A packet costs as much as many kilobytes, so less mail than this waits for more, or for the marker.
+constexpr u64 kWorthSendingBytes = 48 * KiB;
 constexpr u64 kDetourShare = 8;
 constexpr u64 kMostDetourBytes = 16 * MiB;
 constexpr std::size_t kSpiltPieces = 1024;
@@ -131,10 +133,15 @@ void Departures::send(WorkerId to, Frame frame) {
   ensure(member != nullptr, "a range's owner is not in the roster");
   Sent& sent = kept_[{to, tick_}];
   sent.to = member->address;
-  sent.frames.push_back(frame);
   if (frame.last) sent.overdue_at = context_.options.stopwatch() + kOverdueAfter;
   detour_bytes_ = std::min(detour_bytes_ + frame.parcels.size() / kDetourShare, kMostDetourBytes);
-  effects_.send(sent.to, Lane::tick, std::move(frame));
+  sent.held_bytes += frame.parcels.size();
+  const bool goes_now = frame.last || frame.ships_tiles || sent.held_bytes >= kWorthSendingBytes;
+  sent.frames.push_back(std::move(frame));
+  if (!goes_now) return;
+  for (; sent.released < sent.frames.size(); ++sent.released)
+    effects_.send(sent.to, Lane::tick, sent.frames[sent.released]);
+  sent.held_bytes = 0;
 }
 
 void Departures::resend_to(const Address& peer) {

@@ -107,6 +107,9 @@ class Departures final : public Carrier {
   struct Sent {
     Address to;
     std::vector<Frame> frames;
+    /// The frames from `released` on have not been given to the link yet.
+    std::size_t released = 0;
+    u64 held_bytes = 0;
     /// A plea is not heeded before this, since the frames are probably just on their way.
     Instant overdue_at = kNever;
   };

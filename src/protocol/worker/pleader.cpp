@@ -15,13 +15,20 @@ constexpr std::size_t kRelaysAtOnce = 2;
 /// After so many attempts the sender is probably waiting itself, and pleas become rarer.
 constexpr u32 kEagerAttempts = 8;
 constexpr Duration kLongestBetweenPleas = 1s;
+/// While frames keep coming, the links are busy and not stalled, and pleas would only add to that. So a plea needs a
+/// silence of this share of the wait so far.
+constexpr int kSilenceShare = 3;
 /// When many are missing, the fault is not one link's, and pleas to them all would only add to it.
 constexpr std::size_t kMostSendersAtOnce = 16;
 
 }  // namespace
 
 Pleader::Pleader(const WorkerContext& context, Tick tick, Instant now)
-    : context_(&context), tick_(tick), next_(now + 3 * kPleadEvery), doubtful_{context.options.self.machine} {
+    : context_(&context),
+      tick_(tick),
+      began_(now),
+      next_(now + 3 * kPleadEvery),
+      doubtful_{context.options.self.machine} {
   // In time for two attempts before the next tick is due, if there is such time.
   if (context.paced && context.metronome.running() && context.metronome.due(tick + 1) > now) {
     next_ = std::max(now + kPleadEvery, context.metronome.due(tick + 1) - 3 * kPleadEvery / 2);
@@ -29,9 +36,11 @@ Pleader::Pleader(const WorkerContext& context, Tick tick, Instant now)
 }
 
 Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arrivals& arrivals, Effects& effects) {
+  const std::vector<WorkerId> missing = arrivals.missing(neighbours);
+  if (std::exchange(missing_, missing.size()) > missing.size())
+    next_ = std::max(next_, now + std::min<Duration>((now - began_) / kSilenceShare, kLongestBetweenPleas));
   if (now < next_) return next_;
   const Roster& roster = *context_->schedule.layout_at(tick_).roster;
-  const std::vector<WorkerId> missing = arrivals.missing(neighbours);
   for (const WorkerId id : missing) doubtful_.insert(find_member(roster, id)->machine);
 
   for (std::size_t n = 0; n < std::min(missing.size(), kMostSendersAtOnce); ++n) {

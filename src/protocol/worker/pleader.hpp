@@ -21,7 +21,9 @@ class Pleader {
 
   const WorkerContext* context_;
   Tick tick_;
+  Instant began_;
   Instant next_;
+  std::size_t missing_ = 0;  ///< senders, when it last looked
   u32 attempts_ = 0;
   /// Machines whose frames were overdue, even if a detour has brought them since.
   std::set<std::string> doubtful_;

@@ -1,10 +1,16 @@
 #include "protocol/worker/reporter.hpp"
 
+#include "base/hash.hpp"
+
 namespace tickgrid {
 namespace {
 
 /// Shorter ticks would notice the cost of a second report.
 constexpr Duration kLongTick = 5ms;
+/// Usually the tick is late for some other reason, and all the workers send again in vain, so they soon give up.
+constexpr Duration kOverdueAfter = 60ms;
+constexpr Duration kBetweenDetours = 25ms;
+constexpr u32 kMostDetours = 3;
 
 }  // namespace
 
@@ -26,6 +32,36 @@ void Reporter::add(Report report) {
   if (worthwhile && place.opposite != nullptr && !next_door) {
     effects_.send(place.opposite->address, Lane::control, Detour{parent, Lane::control, sum_of(node)});
   }
+  if (context_.paced && context_.metronome.running() && !next_door)
+    node.overdue_at = std::max(context_.metronome.due(tick + 1), context_.options.stopwatch() + kOverdueAfter);
+}
+
+Instant Reporter::advance(Instant now) {
+  Instant next = kNever;
+  for (auto& [tick, node] : ticks_) {
+    if (now >= node.overdue_at) {
+      send_by_a_neighbour(tick, node);
+      node.overdue_at = ++node.detours < kMostDetours ? now + kBetweenDetours : kNever;
+    }
+    next = std::min(next, node.overdue_at);
+  }
+  return next;
+}
+
+/// It takes the lanes on which links are likely to exist: frames' between workers, and beats' to the leader.
+void Reporter::send_by_a_neighbour(Tick tick, const Node& node) {
+  const Member* parent = place_at(tick).parent;
+  std::vector<const Member*> relays;
+  for (const WorkerId id : neighbours_.receivers) {
+    const Member* member = find_member(*context_.schedule.newest().roster, id);
+    if (member == nullptr || member->machine == context_.options.self.machine) continue;
+    if (parent == nullptr || member->machine != parent->machine) relays.push_back(member);
+  }
+  if (relays.empty()) return;
+  const Member& relay = *relays[hash_pair(raw(context_.id()), node.detours) % relays.size()];
+  effects_.debug("report_detoured", relay.address);
+  effects_.send(relay.address, Lane::tick,
+                Detour{address_of(parent), parent != nullptr ? Lane::tick : Lane::control, sum_of(node)});
 }
 
 void Reporter::resend_to(const Address& peer) {

@@ -37,7 +37,7 @@ Stint::Stint(const WorkerContext& context, Room& room, Effects& effects, const L
       page_fetcher_(shard_.pages(), context.options.coordinators, raw(context.id()), effects),
       arrivals_(shard_.format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       departures_(context, neighbours_, arrivals_, effects),
-      reporter_(context, effects),
+      reporter_(context, neighbours_, effects),
       saver_(context, effects),
       desk_(context, effects, tick_),
       finished_at_(now) {
@@ -119,7 +119,8 @@ Instant Stint::advance(Instant now) {
                                   phase_);
   const Instant curfew_end = bulk_curfew_end(now);
   const bool yield = now < curfew_end && saver_.uploading();
-  return std::min({next, page_fetcher_.advance(now), saver_.advance(now, yield), yield ? curfew_end : kNever});
+  return std::min({next, page_fetcher_.advance(now), reporter_.advance(now), saver_.advance(now, yield),
+                   yield ? curfew_end : kNever});
 }
 
 /// All workers step at the same time and then send their frames, and bulk bytes would take processors and links from

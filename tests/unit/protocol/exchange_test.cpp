@@ -1,0 +1,98 @@
+// What a worker sends, and how soon, when its links are well, busy or stalled.
+#include <gtest/gtest.h>
+
+#include "bundled.hpp"
+#include "protocol/worker/pleader.hpp"
+#include "protocol/worker/reporter.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr u32 kWorkers = 8;
+
+/// Worker 0 of eight, each on its own machine and within reach of all the others, which has just begun tick 0.
+struct Exchange : testing::Test {
+  static WorkerContext first_worker(const Instant& now) {
+    Restart restart{.generation = Generation{1}, .epoch = Epoch{1}};
+    for (u32 id = 0; id < kWorkers; ++id) {
+      restart.roster.push_back({.id = WorkerId{id}, .address = std::to_string(id), .machine = std::to_string(id)});
+      restart.table.rows.push_back({id, WorkerId{id}});
+    }
+    const std::string text = "model = 'hotspot'\nseed = 0\nticks = 9\n[hotspot]\nember_rate = 1\nember_reach = 999";
+    WorkerContext context{.options = {.self = restart.roster[0], .stopwatch = [&now] { return now; }},
+                          .kernel = read_scenario("test", text, models::bundled(), {}).kernel->clone(),
+                          .leader = "leader"};
+    context.schedule.apply(restart);
+    context.schedule.apply(Seal{.horizon = 5});
+    return context;
+  }
+
+  Exchange() {
+    neighbours.find(context, 0);
+    departures.begin(0);
+  }
+
+  std::size_t take_sends() { return std::exchange(effects, {}).sends.size(); }
+
+  void post_to(u32 worker, std::size_t bytes) {
+    Buffer parcels;
+    parcels.append_value(ParcelHeader{0, Contents::letters, u32(bytes)});
+    std::fill_n(parcels.extend(bytes), bytes, std::byte{0});
+    departures.carry({.destination = worker, .parcels = parcels.share()});
+  }
+
+  void hear_marker_of(u32 worker) { arrivals.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .last = true}); }
+
+  Instant now;
+  WorkerContext context = first_worker(now);
+  ParcelFormat format{context.kernel->schema()};
+  Effects effects;
+  Neighbours neighbours;
+  Arrivals arrivals{format, 0};
+  Departures departures{context, neighbours, arrivals, effects};
+};
+
+TEST_F(Exchange, LittleMailWaitsForMoreOrForTheMarker) {
+  post_to(1, 30 * KiB);
+  post_to(2, 30 * KiB);
+  EXPECT_EQ(take_sends(), 0);
+  post_to(1, 30 * KiB);
+  EXPECT_EQ(take_sends(), 2);
+  departures.finish();
+  EXPECT_EQ(take_sends(), 1 + (kWorkers - 1));
+}
+
+TEST_F(Exchange, NobodyIsPleadedWithUntilFramesStopComing) {
+  Pleader pleader(context, 0, now);
+  Instant next = pleader.advance(now, neighbours, arrivals, effects);
+  for (u32 worker = 1; worker < kWorkers - 1; ++worker) {
+    hear_marker_of(worker);
+    next = pleader.advance(now += 50ms, neighbours, arrivals, effects);
+  }
+  EXPECT_EQ(take_sends(), 0);
+  pleader.advance(next, neighbours, arrivals, effects);
+  ASSERT_EQ(effects.sends.size(), 2);
+  for (const Send& send : effects.sends) EXPECT_EQ(std::get<Detour>(send.message).to, "7");
+}
+
+TEST_F(Exchange, AReportTakesAFewMoreWaysOnlyIfItsTickIsNotRecordedInTime) {
+  context.paced = true;
+  context.metronome.start(LogIndex{1}, 100ms, 0, now);
+  Reporter reporter(context, neighbours, effects);
+  for (const Tick tick : {0, 1}) reporter.add({.tick = tick, .sender = context.id(), .workers = {{}}});
+  context.schedule.apply(Seal{.horizon = 6, .recorded = 0});
+  reporter.forget_recorded();
+  take_sends();
+
+  EXPECT_EQ(reporter.advance(now), now + 200ms);
+  while (now != kNever) now = reporter.advance(now);
+  ASSERT_EQ(effects.sends.size(), 3);
+  for (const Send& send : effects.sends) {
+    const auto& detour = std::get<Detour>(send.message);
+    EXPECT_EQ(detour.to, "leader");
+    EXPECT_EQ(std::get<Report>(detour.message).tick, 1);
+  }
+}
+
+}  // namespace
+}  // namespace tickgrid
