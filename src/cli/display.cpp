@@ -123,18 +123,28 @@ bool is_terminal(std::FILE* stream) {
 
 void Display::show(const RunStatus& status) {
   const std::lock_guard guard(mutex_);
+  const bool news = has_news(status);
   const bool new_tick = std::exchange(shown_tick_, status.tick) != status.tick;
-  const bool new_state = std::exchange(shown_state_, state_text(status)) != state_text(status);
+  shown_state_ = state_text(status);
   if (style_ == Style::panel) {
     if (new_tick) recent_tick_ms_.push_back(status.tick_ms());
     if (recent_tick_ms_.size() > kChartWidth) recent_tick_ms_.pop_front();
     std::string panel = panel_of(status, {recent_tick_ms_.begin(), recent_tick_ms_.end()});
     if (panel != panel_) draw(std::move(panel));
-  } else if (const Instant now = std::chrono::steady_clock::now(); style_ == Style::lines) {
-    if (!new_state && (!new_tick || now < next_line_)) return;
-    next_line_ = now + line_every_;
+  } else if (style_ == Style::lines && news) {
+    next_line_ = std::chrono::steady_clock::now() + line_every_;
     put(stdout, summary_line(status) + "\n");
   }
+}
+
+bool Display::line_is_due(const RunStatus& status) {
+  const std::lock_guard guard(mutex_);
+  return has_news(status);
+}
+
+bool Display::has_news(const RunStatus& status) const {
+  return shown_state_ != state_text(status) ||
+         (shown_tick_ != status.tick && std::chrono::steady_clock::now() >= next_line_);
 }
 
 void Display::notify(const std::string& text) {

@@ -27,9 +27,12 @@ class Display {
   explicit Display(Style style, Duration line_every) : style_(style), line_every_(line_every) {}
 
   void show(const RunStatus& status);
+  /// Whether show() would print a line for this status, if lines are its style.
+  bool line_is_due(const RunStatus& status);
   void notify(const std::string& text);
 
  private:
+  bool has_news(const RunStatus& status) const;
   void draw(std::string panel);
 
   const Style style_;

@@ -10,7 +10,6 @@
 namespace tickgrid {
 namespace {
 
-/// Every machine asks, and each answer lists every worker.
 constexpr Duration kPollEvery = 2s;
 constexpr Duration kStatusPatience = 1s;
 /// Once the run is over, a machine's roles stay until the other machines have had the chance to learn of it.
@@ -31,13 +30,22 @@ class Node {
       if (signals_.wait(500ms)) return 0;
     }
     while (!signals_.wait(kPollEvery)) {
-      if (!refresh()) continue;
+      if (!glance()) continue;
       if (status_.stopped() || (status_.finished() && !node_.stay)) return linger();
     }
     return leave();
   }
 
  private:
+  /// Every machine asks all the time, so it asks for the list of every worker only when it has a line to print.
+  bool glance() {
+    auto brief = gateway_.brief_status(kStatusPatience);
+    if (!brief) return false;
+    status_ = std::move(*brief);
+    if (display_.line_is_due(status_)) refresh();
+    return true;
+  }
+
   bool refresh() {
     auto status = gateway_.status(kStatusPatience);
     if (!status) return false;

@@ -24,6 +24,10 @@ WorkerStatus worker_from(const json::value& worker) {
           .leaving = member<bool>(worker, "leaving")};
 }
 
+std::optional<RunStatus> status_in(const HttpAnswer& answer) {
+  return answer.status == 200 ? RunStatus::parse(answer.body) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
@@ -73,9 +77,10 @@ HttpAnswer GatewayClient::post(const std::string& target, Duration patience) {
   return ask([&](HttpClient& gateway) { return gateway.post(target, patience); });
 }
 
-std::optional<RunStatus> GatewayClient::status(Duration patience) {
-  const HttpAnswer answer = get("/v1/status", patience);
-  return answer.status == 200 ? RunStatus::parse(answer.body) : std::nullopt;
+std::optional<RunStatus> GatewayClient::status(Duration patience) { return status_in(get("/v1/status", patience)); }
+
+std::optional<RunStatus> GatewayClient::brief_status(Duration patience) {
+  return status_in(get("/v1/status?workers=false", patience));
 }
 
 HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& request) {

@@ -58,6 +58,8 @@ class GatewayClient {
   HttpAnswer get(const std::string& target, Duration patience);
   HttpAnswer post(const std::string& target, Duration patience);
   std::optional<RunStatus> status(Duration patience);
+  /// The status without its workers, which costs the gateway the same however many there are.
+  std::optional<RunStatus> brief_status(Duration patience);
 
   /// Of the gateway that was asked last.
   const std::string& url() const { return gateways_[current_].url(); }

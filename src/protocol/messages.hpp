@@ -270,6 +270,13 @@ struct GatewayBeat {
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
 
 struct Status {
+  struct Spare {
+    WorkerId id{};
+    std::string machine;
+
+    friend bool operator==(const Spare&, const Spare&) = default;
+  };
+
   RunPhase phase = RunPhase::starting;
   std::string reason;
   /// The last tick published in the current generation or, until there is one, the tick that it started from.
@@ -282,7 +289,7 @@ struct Status {
   Duration period{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
-  std::vector<WorkerId> spare;
+  std::vector<Spare> spare;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

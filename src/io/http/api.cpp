@@ -23,7 +23,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/cells", read, {"x", "y", "width", "height", "step", "reduce", "min_tick", "format"}, get_cells},
       {"GET", "/v1/ticks", read, {"from", "replays"}},
       {"GET", "/v1/table", read, {"epoch"}, get_table},
-      {"GET", "/v1/status", read, {}, get_status},
+      {"GET", "/v1/status", read, {"workers"}, get_status},
       {"GET", "/v1/model", read, {}, get_model},
       {"GET", "/v1/moves", read, {"limit"}, get_moves},
       {"GET", "/v1/slow-ticks", read, {}, get_slow_ticks},

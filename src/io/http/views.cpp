@@ -22,20 +22,21 @@ json::array workers_of(const gateway::Overview& run) {
   if (run.timing) {
     for (const WorkerTick& tick : run.timing->workers) ticks[tick.worker] = tick;
   }
-  const auto describe = [&](WorkerId id, const Member* member) {
-    const WorkerTick tick = member ? ticks[id] : WorkerTick{};
+  const auto describe = [&](WorkerId id, const std::string& machine, bool spare) {
+    const WorkerTick tick = spare ? WorkerTick{} : ticks[id];
     return json::object{{"id", raw(id)},
                         {"cells", tick.cells},
                         {"busy_ms", json_ms(tick.busy)},
                         {"memory_bytes", tick.memory_bytes},
-                        {"machine", member ? json::value(member->machine) : json::value()},
+                        {"machine", machine},
                         {"leaving", std::ranges::count(run.status.leaving, id) > 0},
-                        {"spare", member == nullptr}};
+                        {"spare", spare}};
   };
   json::array workers;
-  if (run.roster) workers = array_of(*run.roster, [&](const Member& member) { return describe(member.id, &member); });
-  for (const WorkerId id : run.status.spare) {
-    if (!run.roster || !find_member(*run.roster, id)) workers.push_back(describe(id, nullptr));
+  if (run.roster)
+    workers = array_of(*run.roster, [&](const Member& member) { return describe(member.id, member.machine, false); });
+  for (const auto& [id, machine] : run.status.spare) {
+    if (!run.roster || !find_member(*run.roster, id)) workers.push_back(describe(id, machine, true));
   }
   return workers;
 }
@@ -93,7 +94,7 @@ std::string_view name_of(RunPhase phase) {
   return std::array{"starting", "running", "recovering", "halted", "finished"}.at(raw(phase));
 }
 
-std::string status_json(const gateway::Overview& run) {
+std::string status_json(const gateway::Overview& run, bool with_workers) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   return json_text({{"state", name_of(run.status.phase)},
@@ -114,7 +115,7 @@ std::string status_json(const gateway::Overview& run) {
                     {"lateness_ms", json_ms(run.timing ? run.timing->lateness : Duration{})},
                     {"busy_ms", json_ms(effort.max_busy)},
                     {"balance", std::round(balance * 1000) / 1000},
-                    {"workers", workers_of(run)}});
+                    {"workers", with_workers ? workers_of(run) : json::array()}});
 }
 
 std::string model_json(const Scenario& scenario, const Description& description, const Status& status) {

@@ -9,7 +9,7 @@ namespace tickgrid::http {
 
 std::string_view name_of(RunPhase phase);
 
-std::string status_json(const gateway::Overview& run);
+std::string status_json(const gateway::Overview& run, bool with_workers);
 std::string model_json(const Scenario& scenario, const Description& description, const Status& status);
 std::string table_json(const gateway::EpochTable& epoch);
 std::string moves_json(std::span<const gateway::MoveStory> moves);

@@ -27,7 +27,7 @@ Status Leader::status(Instant now) const {
                 .period = context_.options.period};
   for (const auto& [id, heard] : context_.roll.workers()) {
     if (heard.beat.leaving) status.leaving.push_back(id);
-    if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back(id);
+    if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back({id, heard.beat.member.machine});
   }
   return status;
 }
