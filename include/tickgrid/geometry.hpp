@@ -55,6 +55,12 @@ constexpr int count(const Mask& mask) {
   return cells;
 }
 
+constexpr bool is_full(const Mask& mask) {
+  std::uint64_t in_all = ~std::uint64_t{0};
+  for (const std::uint64_t row : mask) in_all &= row;
+  return ~in_all == 0;
+}
+
 /// Calls visit(column) for each cell in one row of a mask, from west to east.
 constexpr void for_each_column(std::uint64_t row, auto&& visit) {
   for (; row != 0; row &= row - 1) visit(std::countr_zero(row));

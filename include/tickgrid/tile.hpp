@@ -160,6 +160,7 @@ class Tile {
   template <std::size_t Bytes = sizeof(Cells)>
   void look_ahead(int row) const {
     constexpr std::size_t kShare = Bytes / kTileSide;
+#pragma GCC unroll 16
     for (std::size_t line = 0; line < kShare; line += 64)
       __builtin_prefetch(step_.next_cells + row * kShare + line, 0, 2);
   }

@@ -1,5 +1,7 @@
 // The synthetic stand-in for a wildfire, to the bit as in docs/hotspot-model.md, whose numbered rules are cited below.
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "bundled.hpp"
 #include "hotspot/spots.hpp"
@@ -64,18 +66,18 @@ class Hotspot {
 
   template <class Simd>
   void step(Tile<Hotspot>& tile, Simd /*vectors*/) {
-    const Mask active = find_active(tile);
+    list_fuel(tile);
+    const bool solid = fuel_.size() == 1 && is_full(fuel_.front().cells) && is_full(tile.active());
     const Before<u32> heard = tile.before(&Cells::heat);
+    if (!solid) change_active(tile);
     for (const Arrival<Far>& ember : tile.arrivals()) {  // rule 4
       u32& trace = tile.cells().trace[ember.row()][ember.column()];
       trace = mixed(trace + ember.message());
     }
-    light_new_cells(tile, active);
-    Sweep<Simd> sweep{tile, heard, active, fuel_, ember_rate_};
-    sweep.run();
-    tile.active() = active;
-    tile.add(kCells, count(active));
-    tile.add(kEmbers, throw_embers(tile, sweep.throwing));
+    const Mask throwing = solid ? Sweep<Simd, true>{tile, heard, fuel_, ember_rate_}.run()
+                                : Sweep<Simd, false>{tile, heard, fuel_, ember_rate_}.run();
+    tile.add(kCells, count(tile.active()));
+    tile.add(kEmbers, throw_embers(tile, throwing));
   }
 
  private:
@@ -86,8 +88,9 @@ class Hotspot {
   };
 
   /// Rules 5 to 7, and the checksum. A round of mix() is one long chain of dependent instructions, so a batch of
-  /// vectors goes through the rounds side by side to keep the processor's multipliers busy.
-  template <class Simd>
+  /// vectors, one above the other, goes through the rounds side by side to keep the processor's multipliers busy.
+  /// In a solid tile all cells are active and take the same rounds, so that no lanes need be masked.
+  template <class Simd, bool kSolid>
   struct Sweep {
     using Lanes = typename Simd::Lanes;
     static constexpr int kBatch = 8;
@@ -95,37 +98,36 @@ class Hotspot {
 
     Tile<Hotspot>& tile;
     const Before<u32>& heard;
-    const Mask& active;
     const std::vector<Fuel>& fuel;
     u32 ember_rate;
-    Mask throwing = {};
 
-    void run() {
+    /// Returns the cells that throw an ember.
+    Mask run() {
+      Mask throwing = {};
       typename Simd::WideLanes checksum{};
-      for (int first = 0; first < kTileSide * kTileSide; first += kBatch * Simd::kLanes) {
-        Batch heat;
-        gather(first, heat);
-        burn(first, heat);
-        settle(first, heat, checksum);
+      for (int top = 0; top < kTileSide; top += kBatch) {
+        for (int c = 0; c < kTileSide; c += Simd::kLanes) {
+          for (int lane = 0; lane < Simd::kLanes; lane += kBatch) tile.look_ahead(top + (c + lane) / kBatch);
+          Batch heat;
+          gather(top, c, heat);
+          burn(top, c, heat);
+          settle(top, c, heat, checksum, throwing);
+        }
       }
       for (int lane = 0; lane < Simd::kLanes / 2; ++lane) tile.add(kChecksum, checksum[lane]);
+      return throwing;
     }
 
-    /// Calls visit(index, row, column) for each vector of the batch that starts at cell `first`.
-    static void for_each_vector(int first, auto&& visit) {
-      constexpr int kCells = kBatch * Simd::kLanes;
-      const int row = first / kTileSide;
-      const int column = kCells < kTileSide ? first % kTileSide : 0;
+    /// Calls visit(index, row) for each vector of a batch.
+    static void for_each_row(int top, auto&& visit) {
 #pragma GCC unroll 8
-      for (int i = 0; i < kBatch; ++i)
-        visit(i, row + i * Simd::kLanes / kTileSide, column + i * Simd::kLanes % kTileSide);
+      for (int i = 0; i < kBatch; ++i) visit(i, top + i);
     }
 
-    void gather(int first, Batch& heat) {
+    void gather(int top, int c, Batch& heat) const {
       const Cells& cells = tile.cells();
       const auto tick = u32(tile.tick());
-      for_each_vector(first, [&](int i, int r, int c) {
-        if (c == 0) tile.look_ahead(r);
+      for_each_row(top, [&](int i, int r) {
         Lanes own, trace, west, east, north, south;
         simd::load(&cells.heat[r][c], own);
         simd::load(&cells.trace[r][c], trace);
@@ -137,64 +139,74 @@ class Hotspot {
       });
     }
 
-    void burn(int first, Batch& heat) const {
+    static void mix_all(Batch& heat, int rounds) {
+      for (int round = 0; round < rounds; ++round) for_each_row(0, [&](int i, int) { mix(heat[i]); });
+    }
+
+    void burn(int top, int c, Batch& heat) const {
+      if (kSolid) return mix_all(heat, fuel.front().rounds);
       int done = 0;
-      for (auto level = fuel.rbegin(); level != fuel.rend(); ++level) {
+      for (const Fuel& level : fuel | std::views::reverse) {
         u64 any = 0;
-        for_each_vector(first, [&](int, int r, int) { any |= level->cells[r] & active[r]; });
-        if (any == 0) return;
+        for_each_row(top, [&](int, int r) { any |= level.cells[r] & tile.active()[r]; });
+        if (any >> c << (kTileSide - Simd::kLanes) == 0) return;
         Batch burnt = heat;
-        for (; done < level->rounds; ++done) for_each_vector(first, [&](int i, int, int) { mix(burnt[i]); });
-        for_each_vector(first, [&](int i, int r, int c) { Simd::copy_where(level->cells[r] >> c, burnt[i], heat[i]); });
+        mix_all(burnt, level.rounds - std::exchange(done, level.rounds));
+        for_each_row(top, [&](int i, int r) { Simd::copy_where(level.cells[r] >> c, burnt[i], heat[i]); });
       }
     }
 
-    void settle(int first, const Batch& burnt, typename Simd::WideLanes& checksum) {
+    void settle(int top, int c, const Batch& burnt, typename Simd::WideLanes& checksum, Mask& throwing) {
       Cells& cells = tile.cells();
+      const Mask& active = tile.active();
       const Point origin = tile.origin();
       Lanes x;
       for (int lane = 0; lane < Simd::kLanes; ++lane) x[lane] = lane;
-      x += origin.x;
-      for_each_vector(first, [&](int i, int r, int c) {
-        const u64 alive = active[r] >> c;
-        Lanes old_trace, heat{}, trace{}, factor{};
-        simd::load(&cells.trace[r][c], old_trace);
-        Simd::copy_where(alive, burnt[i], heat);
-        Simd::copy_where(alive, (old_trace << 5 | old_trace >> 27) + heat, trace);
-        Simd::copy_where(alive, heat + x + u32(c), factor);
+      x += origin.x + c;
+      Lanes y = Lanes{} + (origin.y + top);
+      for_each_row(top, [&](int i, int r) {
+        const u64 alive = kSolid ? ~u64{0} : active[r] >> c;
+        Lanes kept = ~Lanes{}, trace;
+        if (!kSolid) Simd::copy_where(~alive, Lanes{}, kept);
+        const Lanes heat = burnt[i] & kept;
+        simd::load(&cells.trace[r][c], trace);
+        trace = ((trace << 5 | trace >> 27) + heat) & kept;
         simd::store(heat, &cells.heat[r][c]);
         simd::store(trace, &cells.trace[r][c]);
-        Simd::add_products(factor, trace + (origin.y + r), checksum);
+        Simd::add_products((heat + x) & kept, trace + y, checksum);
         throwing[r] |= (Simd::below(trace >> 16, ember_rate) & alive) << c;
+        y += 1;
       });
     }
   };
 
-  /// Rules 1 and 2. Also lists the tile's fuel, costliest first; each level includes those before it.
-  Mask find_active(const Tile<Hotspot>& tile) {
-    Mask active = tile.reached();
-    for (const Arrival<Far>& ember : tile.arrivals()) active[ember.row()] |= u64{1} << ember.column();
+  /// Costliest first. Each level includes those before it.
+  void list_fuel(const Tile<Hotspot>& tile) {
     fuel_.clear();
     for (const Ring& ring : spots_.near(tile.square(), tile.tick())) {
       if (!ring.touches(tile.square())) continue;
       if (fuel_.empty() || fuel_.back().rounds != ring.rounds)
         fuel_.push_back({ring.rounds, fuel_.empty() ? Mask{} : fuel_.back().cells});
       const Mask covered = ring.cells_in(tile.square());
-      for (int r = 0; r < kTileSide; ++r) {
-        fuel_.back().cells[r] |= covered[r];
-        if (ring.ignites) active[r] |= covered[r];
-      }
+      for (int r = 0; r < kTileSide; ++r) fuel_.back().cells[r] |= covered[r];
+      if (is_full(fuel_.back().cells)) return;
     }
-    if (fuel_.empty()) return {};
-    for (int r = 0; r < kTileSide; ++r) active[r] = (active[r] | tile.active()[r]) & fuel_.back().cells[r];
-    return active;
   }
 
-  /// Rule 3. Their trace was zero before the embers came, like every field of a cell that is not active.
-  void light_new_cells(Tile<Hotspot>& tile, const Mask& active) const {
+  /// Rules 1 to 3. A new cell's trace is zero already, like every field of a cell that is not active.
+  void change_active(Tile<Hotspot>& tile) {
+    Mask touched = tile.reached();
+    for (const Arrival<Far>& ember : tile.arrivals()) touched[ember.row()] |= u64{1} << ember.column();
+    for (const Ring& ring : spots_.near(tile.square(), tile.tick())) {
+      if (!ring.ignites) continue;
+      const Mask lit = ring.cells_in(tile.square());
+      for (int r = 0; r < kTileSide; ++r) touched[r] |= lit[r];
+    }
     const Point origin = tile.origin();
     for (int r = 0; r < kTileSide; ++r) {
-      const u64 born = active[r] & ~tile.active()[r];
+      const u64 covered = fuel_.empty() ? 0 : fuel_.back().cells[r];
+      const u64 born = touched[r] & covered & ~tile.active()[r];
+      tile.active()[r] = (tile.active()[r] & covered) | born;
       if (born == 0) continue;
       const u32 row_seed = mixed(origin.y + r + seed_);
       for_each_column(born, [&](int c) { tile.cells().heat[r][c] = mixed(origin.x + c + row_seed); });
