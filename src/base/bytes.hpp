@@ -1,6 +1,7 @@
 // Bulk data. It is written once into a Buffer, then shared as Bytes and never copied again.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 #include <memory>
@@ -74,6 +75,7 @@ class Buffer {
   }
 
   void reserve(std::size_t capacity);
+  void truncate(std::size_t size) { size_ = std::min(size_, size); }
   void clear() { size_ = 0; }
 
   /// Gives the contents away, and leaves the buffer empty.
@@ -86,6 +88,11 @@ class Buffer {
   std::size_t size_ = 0;
   std::size_t capacity_ = 0;
 };
+
+/// Starts to fetch bytes that will be read in a few microseconds.
+inline void prefetch(const void* bytes, std::size_t size) {
+  for (std::size_t line = 0; line < size; line += 64) __builtin_prefetch(static_cast<const char*>(bytes) + line, 0, 2);
+}
 
 /// Reads a value from memory of any alignment.
 template <class T>

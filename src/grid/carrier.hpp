@@ -16,7 +16,6 @@ class Carrier {
   struct Sack {
     u32 destination = 0;
     Bytes parcels;
-    u64 messages = 0;
     u64 tile_bytes = 0;
   };
 

@@ -64,15 +64,21 @@ std::span<const Parcel> Inbox::within(Range range) {
           std::ranges::lower_bound(parcels_, range.end, {}, &Parcel::block)};
 }
 
-BlockMail::BlockMail(const ParcelFormat& format) : format_(format), silence_(format.strip_bytes(Direction::west)) {}
+BlockMail::BlockMail(const ParcelFormat& format) : format_(format), silence_(format.item_bytes(Contents::sides)) {}
 
 void BlockMail::sort(std::span<const Parcel> parcels) {
+  for (const Parcel& parcel : parcels) {
+    if (parcel.contents == Contents::letters)
+      prefetch(parcel.items.data(), std::min<std::size_t>(parcel.items.size(), 512));
+  }
   for_each_column(std::exchange(addressed_, 0), [&](int n) { strips_[n] = {}; });
   for (const Parcel& parcel : parcels) {
     block_ = parcel.block;
-    if (parcel.contents != Contents::strips) continue;
+    if (!are_strips(parcel.contents)) continue;
     format_.for_each_item(parcel, [&](u32 n, std::span<const std::byte> strip) {
-      const std::byte*& slot = strips_[n][raw(read_value<StripHeader>(strip.data()).from())];
+      const Direction from = read_value<StripHeader>(strip.data()).from();
+      ensure(strips_from(from) == parcel.contents, "a strip is in the wrong kind of parcel");
+      const std::byte*& slot = strips_[n][raw(from)];
       ensure(slot == nullptr, "a tile was sent the same near messages twice");
       slot = strip.data();
       addressed_ |= TileSet{1} << n;
@@ -120,17 +126,28 @@ u32 BlockMail::sort_into_rows(std::span<const Parcel> parcels, std::span<L> sort
   return most;
 }
 
+void BlockMail::look_ahead(u32 n) const {
+  for (std::size_t from = 0; from < kDirections; ++from) {
+    if (strips_[n][from] != nullptr) prefetch(strips_[n][from], strip_bytes(from) + 63);
+  }
+  const std::span letters = std::as_bytes(letters_for(n));
+  prefetch(letters.data(), std::min<std::size_t>(letters.size(), 1 * KiB));
+}
+
+std::span<const u32> BlockMail::letters_for(u32 n) const {
+  const std::size_t words = 1 + format_.schema().far_words;
+  return std::span(letter_words_).subspan(first_letter_[n] * words, (first_letter_[n + 1] - first_letter_[n]) * words);
+}
+
 Ledger BlockMail::deliver(u32 n, TileStep& step) const {
   Ledger ledger;
   for (std::size_t from = 0; from < kDirections; ++from) {
     const std::byte* strip = strips_[n][from];
-    if (strip != nullptr) ledger += format_.ledger_of_strip(block_, {strip, format_.strip_bytes(Direction(from))});
+    if (strip != nullptr) ledger += format_.ledger_of_strip(block_, {strip, strip_bytes(from)});
     if (strip == nullptr) strip = silence_.data();
     step.strips[from] = {read_value<StripHeader>(strip).senders, strip + sizeof(StripHeader)};
   }
-  const std::size_t words = 1 + format_.schema().far_words;
-  step.far_received =
-      std::span(letter_words_).subspan(first_letter_[n] * words, (first_letter_[n + 1] - first_letter_[n]) * words);
+  step.far_received = letters_for(n);
   if (!step.far_received.empty())
     ledger += format_.ledger_of({block_, Contents::letters, std::as_bytes(step.far_received)});
   return ledger;

@@ -32,12 +32,16 @@ class BlockMail {
   void sort(std::span<const Parcel> parcels);
   /// The tiles for which there is any.
   TileSet addressed() const { return addressed_; }
+  /// Says that the mail for tile n of the block is wanted next.
+  void look_ahead(u32 n) const;
   /// Puts the mail for tile n of the block into a step, and returns its ledger.
   Ledger deliver(u32 n, TileStep& step) const;
 
  private:
   static constexpr std::size_t kRows = kBlockTiles * kTileSide;
 
+  std::size_t strip_bytes(std::size_t from) const { return format_.item_bytes(strips_from(Direction(from))); }
+  std::span<const u32> letters_for(u32 n) const;
   template <class L>
   void sort_letters(std::span<const Parcel> parcels);
   template <class L>

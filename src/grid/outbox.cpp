@@ -7,6 +7,11 @@
 namespace tickgrid {
 namespace {
 
+/// Mail leaves in mid-tick once there is this much, so that the network works while the processor does.
+constexpr u64 kSendEarlyBytes = 640 * KiB;
+constexpr std::size_t kMostUnsortedWords = 48 * KiB;
+constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
+
 /// One side or corner of a tile: where its neighbour lies, and which of its own cells face it.
 struct Rim {
   int dx, dy;
@@ -90,8 +95,9 @@ void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) 
   const Point target{origin.x + rim.dx * kTileSide, origin.y + rim.dy * kTileSide};
   if (!on_map(target)) return;
 
-  Bucket& bucket = bucket_at(target);
-  const std::span strip(bucket.strips.extend(format_.strip_bytes(towards)), format_.strip_bytes(towards));
+  const Contents contents = strips_from(towards);
+  const std::size_t size = format_.item_bytes(contents);
+  const std::span strip(strips_for(tile, target, contents).extend(size), size);
   const StripHeader header{place_of(target) | (raw(towards) ^ 1U), senders};
   std::memcpy(strip.data(), &header, sizeof header);
   std::byte* values = strip.data() + sizeof header;
@@ -101,32 +107,70 @@ void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) 
     values += rim.cells * field.value_bytes;
   }
   std::fill(values, strip.data() + strip.size(), std::byte{0});
-  sent_ += format_.ledger_of_strip(bucket.block, strip);
-  bytes_ += strip.size();
+  sent_ += format_.ledger_of_strip(block_of(key_of(target)), strip);
+}
+
+Buffer& Outbox::strips_for(const TileRecord& sender, Point target, Contents contents) {
+  if (contents == Contents::corners || block_of(key_of(target)) != block_of(sender.key)) {
+    bytes_ += format_.item_bytes(contents);
+    return contents == Contents::sides ? bucket_at(target).sides : bucket_at(target).corners;
+  }
+  if (inner_sides_.empty()) {
+    inner_block_ = block_of(sender.key);
+    inner_sides_.reserve(sizeof(ParcelHeader) + kInnerSides * format_.item_bytes(contents));
+    inner_sides_.extend(sizeof(ParcelHeader));
+  }
+  return inner_sides_;
+}
+
+void Outbox::pass_on_inner_sides(Carrier& carrier) {
+  if (inner_sides_.empty()) return;
+  const std::span sides = inner_sides_.span().subspan(sizeof(ParcelHeader));
+  const Carrier::Route route = carrier.route(inner_block_);
+  if (route.end >= inner_block_ + kBlockTiles && sides.size() >= inner_sides_.capacity() * 3 / 4) {
+    const ParcelHeader header{inner_block_, Contents::sides, u32(sides.size())};
+    std::memcpy(inner_sides_.data(), &header, sizeof header);
+    return carrier.carry({route.destination, inner_sides_.share()});
+  }
+  bucket_at(origin_of(inner_block_)).sides.append(sides);
+  bytes_ += sides.size();
+  inner_sides_.clear();
 }
 
 void Outbox::post_letters(const TileStep& step) {
-  if (step.far_sent_words > 0) with_letter_type(format_.schema(), [&]<class L>(L) { post_letters_as<L>(step); });
-}
-
-template <class L>
-void Outbox::post_letters_as(const TileStep& step) {
   const u32 reach = format_.schema().reach;
   const Point corner{step.origin.x - reach, step.origin.y - reach};
   const u64 span = 2 * u64{reach} + kTileSide;
-  Ledger sent;
-  const u32* end = step.far_sent.data() + step.far_sent_words;
-  for (const u32* words = step.far_sent.data(); words < end; words += 1 + sizeof(L) / sizeof(u32)) {
-    const Point target{words[0], words[1]};
+  const std::span sent = std::span(step.far_sent).first(step.far_sent_words);
+  for (std::size_t at = 0, words = 2 + format_.schema().far_words; at < sent.size(); at += words) {
+    const Point target{sent[at], sent[at + 1]};
     if (std::max(target.x - corner.x, target.y - corner.y) >= span) [[unlikely]]
       refuse_flight(step, target, reach);
+  }
+  unsorted_.insert(unsorted_.end(), sent.begin(), sent.end());
+  if (unsorted_.size() >= kMostUnsortedWords) sort_letters();
+}
+
+void Outbox::sort_letters() {
+  if (!unsorted_.empty()) with_letter_type(format_.schema(), [&]<class L>(L) { sort_letters_as<L>(); });
+  unsorted_.clear();
+}
+
+template <class L>
+void Outbox::sort_letters_as() {
+  Ledger sent;
+  const u32* end = unsorted_.data() + unsorted_.size();
+  for (const u32* words = unsorted_.data(); words < end; words += 1 + sizeof(L) / sizeof(u32)) {
+    const Point target{words[0], words[1]};
     if (!on_map(target)) [[unlikely]]
       continue;
     L letter{place_of(target), {}};
     std::memcpy(letter.payload.data(), words + 2, sizeof letter.payload);
     Bucket& bucket = bucket_at(target);
     sent += {1, letter.hash(bucket.block)};
-    bucket.letters.append_value(letter);
+    std::byte* to = bucket.letters.extend(sizeof letter);
+    std::memcpy(to, &letter, sizeof letter);
+    __builtin_prefetch(to + 64, 1);
   }
   sent_ += sent;
   bytes_ += sent.count * sizeof(L);
@@ -139,14 +183,20 @@ Outbox::Bucket& Outbox::find_bucket(Point target) {
   return *bucket;
 }
 
+void Outbox::pass_on(Carrier& carrier) {
+  pass_on_inner_sides(carrier);
+  if (bytes_ >= kSendEarlyBytes) empty_into(carrier);
+}
+
 void Outbox::empty_into(Carrier& carrier) {
+  sort_letters();
   struct Share {
     const Bucket* bucket;
     TileSet tiles;
   };
   std::map<u32, std::vector<Share>> shares;
   for (const auto& [block, bucket] : buckets_) {
-    if (bucket->letters.empty() && bucket->strips.empty()) continue;
+    if (bucket->bytes() == 0) continue;
     for (Range part{block, block}; part.end < block + kBlockTiles;) {
       const Carrier::Route route = carrier.route(part.end);
       part = {part.end, route.end};
@@ -155,21 +205,20 @@ void Outbox::empty_into(Carrier& carrier) {
   }
   for (const auto& [destination, list] : shares) {
     std::size_t most_bytes = 0;
-    for (const auto& [bucket, tiles] : list)
-      most_bytes += 2 * sizeof(ParcelHeader) + bucket->letters.size() + bucket->strips.size();
+    for (const auto& [bucket, tiles] : list) most_bytes += 3 * sizeof(ParcelHeader) + bucket->bytes();
     Buffer parcels(most_bytes);
     for (const auto& [bucket, tiles] : list) {
       format_.append({bucket->block, Contents::letters, bucket->letters.span()}, tiles, parcels);
-      format_.append({bucket->block, Contents::strips, bucket->strips.span()}, tiles, parcels);
+      format_.append({bucket->block, Contents::sides, bucket->sides.span()}, tiles, parcels);
+      format_.append({bucket->block, Contents::corners, bucket->corners.span()}, tiles, parcels);
     }
-    u64 messages = 0;
-    for (const Parcel& parcel : format_.parse(parcels.span())) messages += format_.messages_in(parcel);
-    if (!parcels.empty()) carrier.carry({destination, parcels.share(), messages});
+    if (!parcels.empty()) carrier.carry({destination, parcels.share()});
   }
   for (auto& [block, bucket] : buckets_) {
-    bucket->used |= !bucket->letters.empty() || !bucket->strips.empty();
+    bucket->used |= bucket->bytes() > 0;
     bucket->letters.clear();
-    bucket->strips.clear();
+    bucket->sides.clear();
+    bucket->corners.clear();
   }
   bytes_ = 0;
 }

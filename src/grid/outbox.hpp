@@ -19,8 +19,8 @@ class Outbox {
   /// Sends a step's far messages. Throws a Violation if one flies beyond the model's reach.
   void post_letters(const TileStep& step);
 
-  /// Roughly what is waiting.
-  u64 bytes() const { return bytes_; }
+  /// Called after each block. Hands the carrier what is worth sending before the tick ends.
+  void pass_on(Carrier& carrier);
   /// Hands all that is waiting to the carrier, in one sack for each destination.
   void empty_into(Carrier& carrier);
   /// Returns the ledger of all that was posted since the last call, and frees the buckets that were not used.
@@ -30,8 +30,11 @@ class Outbox {
   struct Bucket {
     Buffer letters;
     TileKey block = 0;
-    Buffer strips;
+    Buffer sides;
+    Buffer corners;
     bool used = false;
+
+    std::size_t bytes() const { return letters.size() + sides.size() + corners.size(); }
   };
   struct Shortcut {
     u64 position = ~u64{0};
@@ -49,13 +52,22 @@ class Outbox {
     return *shortcut.bucket;
   }
   Bucket& find_bucket(Point target);
+  Buffer& strips_for(const TileRecord& sender, Point target, Contents contents);
+  void pass_on_inner_sides(Carrier& carrier);
   void post_strip(const TileRecord& tile, Direction towards, u64 senders);
+  void sort_letters();
   template <class L>
-  void post_letters_as(const TileStep& step);
+  void sort_letters_as();
 
   const ParcelFormat& format_;
   boost::unordered_flat_map<TileKey, std::unique_ptr<Bucket>> buckets_;
   std::array<Shortcut, kShortcutSide * kShortcutSide> shortcuts_;
+  /// Far messages as they were sent. Hundreds of buckets do not stay in the cache from one tile to the next.
+  std::vector<u32> unsorted_;
+  /// Most sides face another tile of the same block. Those of the block in hand make a parcel here, header first, which
+  /// can leave without being copied.
+  Buffer inner_sides_;
+  TileKey inner_block_ = 0;
   u64 bytes_ = 0;
   Ledger sent_;
 };

@@ -2,11 +2,12 @@
 
 namespace tickgrid {
 
-ParcelFormat::ParcelFormat(const Schema& schema)
-    : schema_(schema), letter_bytes_((1 + schema.far_words) * sizeof(u32)) {
+ParcelFormat::ParcelFormat(const Schema& schema) : schema_(schema) {
   for (const FieldLayout& field : schema.fields) {
     if (field.visibility == Visibility::near) near_bytes_ += field.value_bytes;
   }
+  item_bytes_ = {tile_bytes(schema), (1 + schema.far_words) * sizeof(u32),
+                 sizeof(StripHeader) + near_bytes_ * kTileSide, sizeof(StripHeader) + (near_bytes_ + 7) / 8 * 8};
 }
 
 std::vector<Parcel> ParcelFormat::parse(std::span<const std::byte> bytes) const {
@@ -26,34 +27,44 @@ std::vector<Parcel> ParcelFormat::parse(std::span<const std::byte> bytes) const 
 }
 
 bool ParcelFormat::holds_whole_items(const Parcel& parcel) const {
-  const std::size_t size = parcel.items.size();
-  if (parcel.contents == Contents::tiles) return size % tile_bytes(schema_) == 0;
-  if (parcel.contents == Contents::letters) return schema_.far_words > 0 && size % letter_bytes_ == 0;
-  if (parcel.contents != Contents::strips) return false;
-  std::size_t offset = 0;
-  while (offset < size) offset += item_bytes(Contents::strips, parcel.items.subspan(offset));
-  return offset == size;
+  if (raw(parcel.contents) >= item_bytes_.size()) return false;
+  if (parcel.contents == Contents::letters && schema_.far_words == 0) return false;
+  return parcel.items.size() % item_bytes(parcel.contents) == 0;
 }
 
 void ParcelFormat::append(const Parcel& parcel, TileSet tiles, Buffer& out) const {
-  const auto for_each_chosen = [&](auto&& visit) {
-    if (tiles == ~TileSet{0}) return visit(parcel.items);
-    for_each_item(parcel, [&](u32 n, std::span<const std::byte> item) {
-      if ((tiles >> n & 1) != 0) visit(item);
-    });
-  };
+  if (parcel.items.empty()) return;
+  ensure(parcel.items.size() <= UINT32_MAX, "one block's mail exceeds 4 GiB");
+  const std::size_t start = out.size();
+  std::byte* const header = out.extend(sizeof(ParcelHeader) + parcel.items.size());
+  std::byte* const items = header + sizeof(ParcelHeader);
   std::size_t size = 0;
-  for_each_chosen([&](std::span<const std::byte> items) { size += items.size(); });
-  if (size == 0) return;
-  ensure(size <= UINT32_MAX, "one block's mail exceeds 4 GiB");
-  out.append_value(ParcelHeader{parcel.block, parcel.contents, u32(size)});
-  for_each_chosen([&](std::span<const std::byte> items) { out.append(items); });
+  const auto keep = [&](const auto& item, u32 n) {
+    // Always copied, and then perhaps overwritten: which way an item goes cannot be guessed.
+    std::memcpy(items + size, item.data(), item.size());
+    size += (tiles >> n & 1) * item.size();
+  };
+  if (tiles == ~TileSet{0}) {
+    keep(parcel.items, 0);
+  } else if (parcel.contents == Contents::letters) {
+    with_letter_type(schema_, [&]<class L>(L) {
+      for (const L& letter : letters_in<L>(parcel))
+        keep(std::as_bytes(std::span<const L, 1>(&letter, 1)), (letter.place >> kCellBits) % kBlockTiles);
+    });
+  } else {
+    for_each_item(parcel, [&](u32 n, std::span<const std::byte> item) {
+      if ((tiles >> n & 1) != 0) keep(item, n);
+    });
+  }
+  const ParcelHeader written{parcel.block, parcel.contents, u32(size)};
+  std::memcpy(header, &written, sizeof written);
+  out.truncate(size > 0 ? start + sizeof written + size : start);
 }
 
 u64 ParcelFormat::messages_in_strip(const std::byte* strip) const {
   const auto header = read_value<StripHeader>(strip);
   const u64 senders = std::popcount(header.senders);
-  if (schema_.neighbourhood == Neighbourhood::four || is_corner(header.from())) return senders;
+  if (schema_.neighbourhood == Neighbourhood::four || strips_from(header.from()) == Contents::corners) return senders;
   // Each cell is heard by three across the side, but for the two at its ends, whose third is across a corner.
   return 3 * senders - (header.senders & 1) - (header.senders >> (kTileSide - 1));
 }
@@ -64,7 +75,7 @@ Ledger ParcelFormat::ledger_of_strip(TileKey block, std::span<const std::byte> s
 
 Ledger ParcelFormat::ledger_of(const Parcel& parcel) const {
   Ledger ledger;
-  if (parcel.contents == Contents::strips) {
+  if (are_strips(parcel.contents)) {
     for_each_item(parcel,
                   [&](u32, std::span<const std::byte> strip) { ledger += ledger_of_strip(parcel.block, strip); });
   } else if (parcel.contents == Contents::letters) {
@@ -75,11 +86,13 @@ Ledger ParcelFormat::ledger_of(const Parcel& parcel) const {
   return ledger;
 }
 
-u64 ParcelFormat::messages_in(const Parcel& parcel) const {
-  if (parcel.contents != Contents::strips)
-    return parcel.contents == Contents::letters ? parcel.items.size() / letter_bytes_ : 0;
+u64 ParcelFormat::messages_in(std::span<const std::byte> parcels) const {
   u64 messages = 0;
-  for_each_item(parcel, [&](u32, std::span<const std::byte> strip) { messages += messages_in_strip(strip.data()); });
+  for (const Parcel& parcel : parse(parcels)) {
+    if (parcel.contents == Contents::letters) messages += parcel.items.size() / item_bytes(Contents::letters);
+    if (!are_strips(parcel.contents)) continue;
+    for_each_item(parcel, [&](u32, std::span<const std::byte> strip) { messages += messages_in_strip(strip.data()); });
+  }
   return messages;
 }
 

@@ -1,8 +1,8 @@
 // The one format for grid data outside a shard. Frames between workers and checkpoint chunks are runs of parcels.
 //
-// A parcel is a header and then items, all for one block: tiles, letters (far messages) or strips (the near messages
-// along one side or corner of a tile). A letter or a strip starts with its `place`, whose bits from 12 up say which
-// tile of the block it is for. docs/formats.md has the bytes.
+// A parcel is a header and then items of one size, all for one block: tiles, letters (far messages) or strips (the near
+// messages along one side of a tile, or at one corner). A letter or a strip starts with its `place`, whose bits from 12
+// up say which tile of the block it is for. docs/formats.md has the bytes.
 #pragma once
 
 #include "base/hash.hpp"
@@ -10,7 +10,9 @@
 
 namespace tickgrid {
 
-enum class Contents : u32 { tiles, letters, strips };
+enum class Contents : u32 { tiles, letters, sides, corners };
+
+constexpr bool are_strips(Contents contents) { return contents == Contents::sides || contents == Contents::corners; }
 
 struct Parcel {
   TileKey block = 0;
@@ -59,7 +61,9 @@ struct StripHeader {
   Direction from() const { return Direction(place % kDirections); }
 };
 
-constexpr bool is_corner(Direction direction) { return direction >= Direction::north_west; }
+constexpr Contents strips_from(Direction direction) {
+  return direction >= Direction::north_west ? Contents::corners : Contents::sides;
+}
 
 /// The sizes and meanings of items, for one model.
 class ParcelFormat {
@@ -69,20 +73,16 @@ class ParcelFormat {
   const Schema& schema() const { return schema_; }
   /// Of all near fields of one cell.
   std::size_t near_bytes() const { return near_bytes_; }
-  std::size_t strip_bytes(Direction direction) const {
-    return sizeof(StripHeader) + (is_corner(direction) ? (near_bytes_ + 7) / 8 * 8 : near_bytes_ * kTileSide);
-  }
+  std::size_t item_bytes(Contents contents) const { return item_bytes_[raw(contents)]; }
 
   /// Throws a Violation unless the bytes are whole parcels of whole items. The parcels point into them.
   std::vector<Parcel> parse(std::span<const std::byte> bytes) const;
 
   /// Calls visit(n, item) for each item, where the item belongs to tile n of the block.
   void for_each_item(const Parcel& parcel, auto&& visit) const {
-    for (auto rest = parcel.items; !rest.empty();) {
-      const std::size_t size = item_bytes(parcel.contents, rest);
+    const std::size_t size = item_bytes(parcel.contents);
+    for (auto rest = parcel.items; !rest.empty(); rest = rest.subspan(size))
       visit(tile_of(parcel.contents, rest.data()), rest.first(size));
-      rest = rest.subspan(size);
-    }
   }
 
   /// Appends a parcel with those of the items that belong to these tiles, unless there are none.
@@ -91,13 +91,9 @@ class ParcelFormat {
   Ledger ledger_of_strip(TileKey block, std::span<const std::byte> strip) const;
   /// Of all the messages in the parcel.
   Ledger ledger_of(const Parcel& parcel) const;
-  u64 messages_in(const Parcel& parcel) const;
+  u64 messages_in(std::span<const std::byte> parcels) const;
 
  private:
-  std::size_t item_bytes(Contents contents, std::span<const std::byte> rest) const {
-    if (contents == Contents::letters) return letter_bytes_;
-    return contents == Contents::tiles ? tile_bytes(schema_) : strip_bytes(Direction(u8(rest[0]) % kDirections));
-  }
   static u32 tile_of(Contents contents, const std::byte* item) {
     if (contents == Contents::tiles) return read_value<TileKey>(item + offsetof(TileRecord, key)) % kBlockTiles;
     return (read_value<u32>(item) >> kCellBits) % kBlockTiles;
@@ -107,7 +103,7 @@ class ParcelFormat {
 
   const Schema& schema_;
   std::size_t near_bytes_ = 0;
-  std::size_t letter_bytes_;
+  std::array<std::size_t, 4> item_bytes_;  ///< by Contents
 };
 
 /// Appends the tiles in the range, a parcel for each block, and returns their share of the tally.

@@ -10,9 +10,6 @@
 namespace tickgrid {
 namespace {
 
-/// Mail leaves in mid-tick once there is this much, so that the network works while the processor does.
-constexpr u64 kSendEarlyBytes = 1 * MiB;
-
 constexpr const char* kWrongOwner = "a tile or a message is at the wrong owner";
 
 Range whole_block(TileKey block) { return {block, block + kBlockTiles}; }
@@ -130,6 +127,8 @@ void Shard::list_jobs() {
   }
   std::ranges::sort(blocks, std::greater{});
   blocks.erase(std::ranges::unique(blocks).begin(), blocks.end());
+  // Back and forth, so that a tick begins with the tiles that are still in the cache from the end of the last.
+  if (plan_.tick % 2 != 0) std::ranges::reverse(blocks);
   std::ranges::stable_partition(blocks, [&](TileKey block) {
     return (tiles_within(block, plan_.owned) & ~tiles_within(block, plan_.owned_next)) == 0;
   });
@@ -150,7 +149,7 @@ std::optional<TickOutcome> Shard::step_until(Instant deadline, Carrier& carrier)
     if (progress_->left != 0) step_next_tile(*progress_);
     if (progress_->left == 0) {
       ship(std::exchange(progress_, std::nullopt)->block, carrier);
-      if (outbox_.bytes() >= kSendEarlyBytes) outbox_.empty_into(carrier);
+      outbox_.pass_on(carrier);
     }
   } while (lap_ < deadline);
   return std::nullopt;
@@ -186,8 +185,7 @@ void Shard::step_next_tile(Progress& progress) {
   }
 
   TileRecord& tile = tiles_.check_out(key);
-  const TileSet coming = progress.left & progress.before.present;
-  step_.next_cells = coming != 0 ? progress.before.tiles[std::countr_zero(coming)]->cells() : tile.cells();
+  step_.next_cells = look_ahead(progress, tile).cells();
   step_.origin = origin_of(key);
   step_.active = &tile.active;
   step_.cells = tile.cells();
@@ -210,6 +208,16 @@ void Shard::step_next_tile(Progress& progress) {
     outcome_.tally += {.totals = step_.totals};
     lap_ = stepped;
   }
+}
+
+/// Starts to fetch what the block's next tile needs, but for its cells, which the model can fetch at a better time.
+const TileRecord& Shard::look_ahead(const Progress& progress, const TileRecord& otherwise) const {
+  const TileSet coming = progress.left & progress.before.present;
+  if (coming == 0) return otherwise;
+  const u32 n = std::countr_zero(coming);
+  prefetch(progress.before.tiles[n], sizeof(TileRecord));
+  mail_.look_ahead(n);
+  return *progress.before.tiles[n];
 }
 
 bool Shard::find_room(TileKey key) {
@@ -237,7 +245,7 @@ void Shard::ship(TileKey block, Carrier& carrier) {
     Buffer parcel(sizeof(ParcelHeader) + tile_bytes);
     outcome_.tally += pack_tiles(tiles_, part, parcel);
     for (const TileKey key : leaving) tiles_.drop(key);
-    carrier.carry({route.destination, parcel.share(), 0, tile_bytes});
+    carrier.carry({route.destination, parcel.share(), tile_bytes});
   }
 }
 

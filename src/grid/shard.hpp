@@ -91,6 +91,7 @@ class Shard {
   void expect_pages();
   Progress open(const Job& job);
   void step_next_tile(Progress& progress);
+  const TileRecord& look_ahead(const Progress& progress, const TileRecord& otherwise) const;
   bool find_room(TileKey key);
   void charge(TileRecord& tile, Instant stepped);
   void ship(TileKey block, Carrier& carrier);

@@ -129,6 +129,9 @@ class Machine {
   /// more to do. It must also be called after each batch of events.
   virtual Instant advance(Instant now) = 0;
 
+  /// Until when it is worth a core to hear of the next event at once, since waking a sleeping one takes a while.
+  virtual Instant eager_until() const { return Instant::min(); }
+
   virtual std::vector<Reading> readings() const { return {}; }
 
   Effects take_effects() { return std::exchange(effects_, {}); }

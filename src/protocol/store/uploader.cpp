@@ -94,6 +94,13 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   return next;
 }
 
+std::size_t Uploader::unsent_chunks() const {
+  std::size_t most = 0;
+  for (const auto& [id, route] : routes_)
+    most = std::max<std::size_t>(most, std::ranges::count(route.copies, false, &Copy::finished));
+  return most;
+}
+
 bool Uploader::all_count() const {
   return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= kQuorum; });
 }

@@ -27,6 +27,8 @@ class Uploader {
 
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
   bool all_count() const;
+  /// How many chunks are not wholly sent to the store that is furthest behind.
+  std::size_t unsent_chunks() const;
   /// Whether it still holds any chunk.
   bool busy() const { return !uploads_.empty(); }
 

@@ -36,10 +36,10 @@ void Neighbours::find(const WorkerContext& context, Tick tick) {
 void Arrivals::add(Frame frame) {
   if (frame.tick < awaited_tick_) return;
   if (frame.tick == awaited_tick_) last_sender_ = frame.sender;
-  auto& frames = ticks_[frame.tick][frame.sender].frames;
-  if (frames.contains(frame.sequence)) return;
+  FromSender& from = ticks_[frame.tick][frame.sender];
+  if (frame.sequence < from.next || from.waiting.contains(frame.sequence)) return;
   if (!frame.ships_tiles) frame.parcels = admit(frame.tick, std::move(frame.parcels));
-  frames.emplace(frame.sequence, std::move(frame));
+  from.waiting.emplace(frame.sequence, std::move(frame));
 }
 
 Bytes Arrivals::admit(Tick tick, Bytes mail) {
@@ -58,7 +58,7 @@ std::vector<WorkerId> Arrivals::missing(const Neighbours& neighbours) const {
   if (const auto tick = ticks_.find(awaited_tick_); tick != ticks_.end()) {
     std::erase_if(senders, [&](WorkerId sender) {
       const auto from = tick->second.find(sender);
-      return from != tick->second.end() && from->second.complete();
+      return from != tick->second.end() && from->second.complete;
     });
   }
   return senders;
@@ -66,24 +66,26 @@ std::vector<WorkerId> Arrivals::missing(const Neighbours& neighbours) const {
 
 u32 Arrivals::first_missing_from(WorkerId sender) const {
   const auto tick = ticks_.find(awaited_tick_);
-  if (tick == ticks_.end() || !tick->second.contains(sender)) return 0;
-  u32 sequence = 0;
-  while (tick->second.at(sender).frames.contains(sequence)) ++sequence;
-  return sequence;
+  return tick != ticks_.end() && tick->second.contains(sender) ? tick->second.at(sender).next : 0;
 }
 
-std::vector<Bytes> Arrivals::take(const Neighbours& neighbours) {
+std::vector<Bytes> Arrivals::take_parcels(const Neighbours& neighbours) {
   std::vector<Bytes> parcels = std::exchange(own_, {});
   for (auto& [sender, from] : ticks_[awaited_tick_]) {
-    ensure(std::ranges::binary_search(neighbours.senders, sender), "a frame came from beyond the model's reach");
-    for (auto& [sequence, frame] : from.frames) {
+    for (; !from.waiting.empty() && from.waiting.begin()->first == from.next; ++from.next) {
+      Frame frame = std::move(from.waiting.extract(from.waiting.begin()).mapped());
+      ensure(std::ranges::binary_search(neighbours.senders, sender), "a frame came from beyond the model's reach");
       ensure(frame.epoch == neighbours.next_epoch, "a frame was addressed by the wrong table");
+      from.complete = frame.last;
       parcels.push_back(std::move(frame.parcels));
     }
   }
+  return parcels;
+}
+
+void Arrivals::close_tick() {
   intakes_.erase(awaited_tick_);
   ticks_.erase(awaited_tick_++);
-  return parcels;
 }
 
 void Departures::begin(Tick tick) {
@@ -106,7 +108,7 @@ void Departures::carry(Sack sack) {
   if (to == context_.id()) return arrivals_.add_own(std::move(sack.parcels));
 
   ensure(std::ranges::binary_search(neighbours_.receivers, to), "a message is for a worker beyond the model's reach");
-  counts_.cross_worker += sack.messages;
+  counts_.cross_worker += format_.messages_in(sack.parcels.span());
   counts_.moved_bytes += sack.tile_bytes;
   if (sack.tile_bytes > 0) {
     Shipment& shipment = shipments_.try_emplace({tick_, to}, Shipment{context_.options.stopwatch()}).first->second;

@@ -35,21 +35,24 @@ class Arrivals {
   void add(Frame frame);
   void add_own(Bytes parcels) { own_.push_back(admit(awaited_tick_, std::move(parcels))); }
 
-  /// The senders whose frames for the awaited tick are not all here.
+  /// The senders whose frames for the awaited tick are not all taken.
   std::vector<WorkerId> missing(const Neighbours& neighbours) const;
   /// What was thrown away of the awaited tick's mail, by where it was going.
   std::vector<Piece> spilt() { return intakes_[awaited_tick_].spilt; }
-  /// The parcels of the awaited tick, once none is missing. Throws a Violation for a frame that was wrongly addressed.
-  std::vector<Bytes> take(const Neighbours& neighbours);
-  /// The first of the sender's frames for the awaited tick that is not here.
+  /// The awaited tick's parcels that have come since the last call. Throws a Violation if any were wrongly addressed.
+  std::vector<Bytes> take_parcels(const Neighbours& neighbours);
+  /// Once none is missing and all are taken, awaits the next tick.
+  void close_tick();
+  /// The first of the sender's frames for the awaited tick that is not taken.
   u32 first_missing_from(WorkerId sender) const;
   WorkerId last_sender() const { return last_sender_; }
 
  private:
   struct FromSender {
-    std::map<u32, Frame> frames;
-
-    bool complete() const { return frames.rbegin()->second.last && frames.size() == frames.rbegin()->first + 1; }
+    /// Frames are taken in order, so those before `next` need not be remembered.
+    u32 next = 0;
+    std::map<u32, Frame> waiting;
+    bool complete = false;
   };
 
   struct Intake {
@@ -80,8 +83,9 @@ class Departures final : public Carrier {
     bool spilt = false;
   };
 
-  Departures(const WorkerContext& context, const Neighbours& neighbours, Arrivals& arrivals, Effects& effects)
-      : context_(context), neighbours_(neighbours), arrivals_(arrivals), effects_(effects) {}
+  Departures(const WorkerContext& context, const ParcelFormat& format, const Neighbours& neighbours, Arrivals& arrivals,
+             Effects& effects)
+      : context_(context), format_(format), neighbours_(neighbours), arrivals_(arrivals), effects_(effects) {}
 
   void begin(Tick tick);
   void limit_mail(u64 bytes) { most_mail_bytes_ = bytes; }
@@ -124,6 +128,7 @@ class Departures final : public Carrier {
   void note_deliveries();
 
   const WorkerContext& context_;
+  const ParcelFormat& format_;
   const Neighbours& neighbours_;
   Arrivals& arrivals_;
   Effects& effects_;

@@ -22,6 +22,8 @@ class Saver {
   /// Tells the leader again, if the part is stored.
   void resend();
   bool uploading() const { return !queued_.empty() || uploader_.busy(); }
+  /// Whether chunks are due faster than they have been leaving.
+  bool behind() const { return uploader_.unsent_chunks() > 1 || (queued_.empty() && late_); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 
@@ -47,6 +49,7 @@ class Saver {
   /// Both are set once all is copied.
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;
+  bool late_ = false;
   bool stored_ = false;
   /// Since when it has been owed an answer, and has had none.
   std::optional<Instant> unanswered_since_;

@@ -24,6 +24,9 @@ constexpr Tick kShortRunway = 2;
 /// spare.
 constexpr Duration kTimeToWarm = 40ms;
 
+/// An unpaced worker that has waited longer than this for its neighbours may as well sleep.
+constexpr Duration kEagerFor = 30ms;
+
 using Wait = WorkerTick::Wait;
 
 }  // namespace
@@ -36,7 +39,7 @@ Stint::Stint(const WorkerContext& context, Room& room, Effects& effects, const L
       shard_(*context.kernel, context.options.stopwatch, context.page_bytes()),
       page_fetcher_(shard_.pages(), context.options.coordinators, raw(context.id()), effects),
       arrivals_(shard_.format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
-      departures_(context, neighbours_, arrivals_, effects),
+      departures_(context, shard_.format(), neighbours_, arrivals_, effects),
       reporter_(context, neighbours_, effects),
       saver_(context, effects),
       desk_(context, effects, tick_),
@@ -124,10 +127,12 @@ Instant Stint::advance(Instant now) {
 }
 
 /// All workers step at the same time and then send their frames, and bulk bytes would take processors and links from
-/// both. They get the rest of each period, and a third of it at least unless a slice is slow.
+/// both. They get the rest of each period, and a third of it at least unless a slice is slow. With no period, they get
+/// the time that is spent waiting, and more only if that is not enough.
 Instant Stint::bulk_curfew_end(Instant now) const {
   const Metronome& metronome = context_.metronome;
-  if (!context_.paced || !metronome.running()) return now;
+  if (!context_.paced) return has_time_to_spare() || saver_.behind() ? now : kNever;
+  if (!metronome.running()) return now;
   const auto latest_end = [&](Tick tick) { return metronome.due(tick) + metronome.period() * 2 / 3 - kClearTheLink; };
   // A source is often at rest long before its slice has left the link, and its target cannot go on without that.
   if (departures_.shipping() && now < metronome.due(tick_ + 1)) return metronome.due(tick_ + 1);
@@ -182,8 +187,7 @@ Instant Stint::advance(Instant now, Resting& resting) {
     // No event says that an answer has left, and has made room for the next.
     if (desk_.has_query_for(tick_)) return std::min(due, now + kSlice);
     if (due == kNever) return due;
-    const auto& warm_memory = context_.options.warm_memory;
-    return warm_memory && due - now > kTimeToWarm && warm_memory(room_.warm_bytes(shard_.tiles().bytes())) ? now : due;
+    return due - now > kTimeToWarm && warm_some_memory() ? now : due;
   }
   begin_tick(now, due);
   return now;
@@ -195,6 +199,18 @@ Instant Stint::next_tick_due() const {
   if (!context_.paced) return finished_at_;
   if (context_.metronome.running()) return context_.metronome.due(next);
   return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
+}
+
+/// In an unpaced run: whether it is waiting, and is not about to be done with that.
+bool Stint::has_time_to_spare() const {
+  if (const auto* gathering = std::get_if<Gathering>(&phase_))
+    return gathering->missing > neighbours_.senders.size() / 8;
+  return !std::holds_alternative<Stepping>(phase_) && next_tick_due() == kNever;
+}
+
+bool Stint::warm_some_memory() const {
+  const auto& warm_memory = context_.options.warm_memory;
+  return warm_memory && warm_memory(room_.warm_bytes(shard_.tiles().bytes()));
 }
 
 bool Stint::short_of_runway() const { return context_.paced && context_.schedule.horizon() - tick_ <= kShortRunway; }
@@ -294,15 +310,18 @@ void Stint::overflow(std::span<const Piece> mail) {
 }
 
 Instant Stint::advance(Instant now, Gathering& gathering) {
-  if (!arrivals_.missing(neighbours_).empty()) {
+  const Instant began = context_.options.stopwatch();
+  for (Bytes& parcels : arrivals_.take_parcels(neighbours_)) shard_.accept(std::exchange(parcels, {}));
+  timing_.busy += context_.options.stopwatch() - began;
+  gathering.missing = arrivals_.missing(neighbours_).size();
+  if (gathering.missing > 0) {
     timing_.waited_for = Wait::neighbour;
+    if (!context_.paced && gathering.missing > neighbours_.senders.size() / 2 && warm_some_memory()) return now;
     return gathering.pleader ? gathering.pleader->advance(now, neighbours_, arrivals_, effects_) : kNever;
   }
   timing_.neighbour = arrivals_.last_sender();
-  const Instant began = context_.options.stopwatch();
   const std::vector<Piece> spilt = arrivals_.spilt();
-  for (Bytes& parcels : arrivals_.take(neighbours_)) shard_.accept(std::exchange(parcels, {}));
-  timing_.busy += context_.options.stopwatch() - began;
+  arrivals_.close_tick();
   if (spilt.empty()) {
     rest();
   } else {
@@ -310,6 +329,10 @@ Instant Stint::advance(Instant now, Gathering& gathering) {
     overflow(added_mail(spilt));
   }
   return now;
+}
+
+Instant Stint::eager_until() const {
+  return !context_.paced && std::holds_alternative<Gathering>(phase_) ? finished_at_ + kEagerFor : Instant::min();
 }
 
 void Stint::describe(WorkerBeat& beat) const {

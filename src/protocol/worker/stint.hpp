@@ -29,6 +29,8 @@ class Stint {
   /// Throws if the model does, or a Violation.
   Instant advance(Instant now);
 
+  Instant eager_until() const;
+
   /// Fills in how it is doing.
   void describe(WorkerBeat& beat) const;
   void add_readings(std::vector<Reading>& readings) const;
@@ -49,6 +51,7 @@ class Stint {
   struct Stepping {};
   struct Gathering {
     std::optional<Pleader> pleader;
+    std::size_t missing = 0;  ///< senders, when it last looked
   };
   struct Overflowed {
     std::vector<Piece> load;
@@ -68,6 +71,9 @@ class Stint {
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
   Instant bulk_curfew_end(Instant now) const;
+  bool has_time_to_spare() const;
+  /// Returns whether there was any to warm.
+  bool warm_some_memory() const;
   bool short_of_runway() const;
   void rest();
   void survey();

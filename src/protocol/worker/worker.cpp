@@ -58,6 +58,8 @@ class Worker final : public Machine {
     return std::min(next, next_beat_);
   }
 
+  Instant eager_until() const override { return stint_ ? stint_->eager_until() : Instant::min(); }
+
   std::vector<Reading> readings() const override {
     std::vector<Reading> readings{
         {"tickgrid_worker_room_bytes", "The most tiles that it may hold.", double(room_.most_tile_bytes())},

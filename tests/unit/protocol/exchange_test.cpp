@@ -41,7 +41,10 @@ struct Exchange : testing::Test {
     departures.carry({.destination = worker, .parcels = parcels.share()});
   }
 
-  void hear_marker_of(u32 worker) { arrivals.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .last = true}); }
+  void hear_marker_of(u32 worker) {
+    arrivals.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .last = true});
+    arrivals.take_parcels(neighbours);
+  }
 
   Instant now;
   WorkerContext context = first_worker(now);
@@ -49,7 +52,7 @@ struct Exchange : testing::Test {
   Effects effects;
   Neighbours neighbours;
   Arrivals arrivals{format, 0};
-  Departures departures{context, neighbours, arrivals, effects};
+  Departures departures{context, format, neighbours, arrivals, effects};
 };
 
 TEST_F(Exchange, LittleMailWaitsForMoreOrForTheMarker) {
