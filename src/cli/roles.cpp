@@ -46,7 +46,9 @@ Incarnation new_incarnation() { return Incarnation{random_word()}; }
 int run(const WorkerArguments& worker, Models models) {
   const RoleArguments& role = worker.role;
   const Scenario scenario = become("worker", role, models);
-  Host host(host_options(role, scenario));
+  HostOptions hosting = host_options(role, scenario);
+  hosting.workers_here = worker.sharers;
+  Host host(hosting);
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
   return host.run(
       *make_worker(scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role)},

@@ -1,12 +1,14 @@
 #include "io/host.hpp"
 
 #include <fmt/format.h>
+#include <immintrin.h>
 
 #include "io/sockets.hpp"
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <thread>
 
 #include "io/disk/threads.hpp"
 #include "io/etcd/client.hpp"
@@ -14,6 +16,7 @@
 #include "io/log.hpp"
 #include "io/metrics_server.hpp"
 #include "io/process.hpp"
+#include "io/process/resources.hpp"
 #include "io/strike.hpp"
 
 namespace tickgrid {
@@ -21,6 +24,7 @@ namespace {
 
 /// While both have more to do, I/O and the machine take turns of about this length.
 constexpr Duration kTurn = 1ms;
+constexpr Duration kSpinBetweenPolls = 50us;
 /// How long a process that is about to exit or be struck goes on writing its last messages.
 constexpr Duration kLinger = 200ms;
 /// Longer than the usual time between checkpoints, so that each finds the memory of the one before.
@@ -30,7 +34,8 @@ constexpr Duration kReleaseEvery = 12s;
 
 class Host::Loop {
  public:
-  explicit Loop(const HostOptions& options) : links_(context_, events_, options) {
+  explicit Loop(const HostOptions& options)
+      : links_(context_, events_, options), may_spin_(options.workers_here < usable_cores()) {
     if (options.etcd) etcd_.emplace(context_, events_, *options.etcd);
     if (options.folder) disk_.emplace(context_, events_, *options.folder);
     if (options.metrics_listen)
@@ -75,8 +80,9 @@ class Host::Loop {
   friend class Host;
 
   void take_turns() {
-    if (events_.empty() && clock_now() < due_) sleep();
+    if (events_.empty() && clock_now() < due_ && !spin()) sleep();
     const Instant began = clock_now();
+    links_.empty_chutes();
     do {
       deliver_events();
     } while (clock_now() < began + kTurn && context_.poll_one() > 0);
@@ -90,6 +96,19 @@ class Host::Loop {
     turns_.observe(clock_now() - began);
   }
 
+  /// For as long as the machine is eager. Returns whether something has happened, or the machine is due.
+  bool spin() {
+    for (const Instant end = may_spin_ ? machine_->eager_until() : Instant::min(); clock_now() < end;) {
+      if (context_.poll_one() > 0 || clock_now() >= due_) return true;
+      for (const Instant look_again = clock_now() + kSpinBetweenPolls; clock_now() < look_again;) {
+        if (links_.empty_chutes()) return true;
+        for (int i = 0; i < 16; ++i) _mm_pause();  // for the core's other thread
+      }
+      std::this_thread::yield();
+    }
+    return false;
+  }
+
   /// Until something has happened, or the machine is due. Setting the alarm costs a system call, so one that will ring
   /// too early is left as it is.
   void sleep() {
@@ -100,7 +119,9 @@ class Host::Loop {
         if (!cancelled) alarm_at_ = kNever;
       });
     }
-    context_.run_one();
+    links_.set_asleep(true);
+    if (!links_.empty_chutes()) context_.run_one();
+    links_.set_asleep(false);
   }
 
   void deliver_events() {
@@ -162,6 +183,7 @@ class Host::Loop {
   asio::io_context context_{1};
   std::vector<Event> events_;
   Links links_;
+  const bool may_spin_;
   std::optional<EtcdClient> etcd_;
   std::optional<DiskThreads> disk_;
   std::optional<MetricsServer> metrics_server_;

@@ -20,6 +20,7 @@ struct LaneCounts {
   u64 sent_bytes = 0;
   u64 received_messages = 0;
   u64 received_bytes = 0;
+  u64 chute_bytes = 0;  ///< of those sent
   u64 breaks = 0;
 };
 
@@ -29,6 +30,7 @@ struct LinkCommon {
   std::vector<Event>& events;
   Hello self;
   TlsContext tls;  ///< none: plain TCP
+  std::size_t chute_bytes = 0;
 
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;

@@ -17,6 +17,11 @@ class Inbound {
   /// To be called every second or so.
   void turn_away_late_strangers(Instant now);
 
+  /// Takes what has come through chutes, of which no socket gives notice. Returns whether there was anything.
+  bool empty_chutes();
+  /// While it is asleep, whoever writes to a chute knocks on the link as well.
+  void set_asleep(bool asleep);
+
   std::size_t members() const { return members_.size(); }
 
  private:
@@ -28,13 +33,16 @@ class Inbound {
   bool greet(Connection& stranger);
   void admit(Connection& stranger, const Hello& theirs);
   bool receive(Connection& member);
-  void copy_in(Connection& member, std::span<const std::byte> bytes);
-  void take(Connection& member, std::size_t count);
+  bool empty_chute(Connection& member);
+  void copy_in(Connection& member, MessageReader& reader, std::span<const std::byte> bytes);
+  void take(Connection& member, MessageReader& reader, std::size_t count);
+  void close(Connection& connection, const LinkError& error);
   void charge(Connection& stranger, Instant since);
 
   LinkCommon& common_;
   Connections strangers_;  ///< oldest first
   Connections members_;
+  std::vector<Connection*> with_chutes_;
   /// Those who prove to be members go free. Beyond the first allowance strangers wait, and beyond their host's they are
   /// hung up on. Hosts are hashed, which bounds the table.
   Allowance<5, 2000> all_strangers_;

@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kIdleTimeout = 60s;
 
+/// A worker's chutes hold at most about 6 MiB each way.
+std::size_t chute_bytes_for(u32 workers_here) {
+  return workers_here > 1 ? std::min<std::size_t>(256 * KiB, 6 * MiB / workers_here) : 0;
+}
+
 Hello hello_of(const HostOptions& options, HostAndPort bound) {
   if (!options.advertised_host.empty()) bound.host = options.advertised_host;
   return {.build = build_id(),
@@ -24,7 +29,8 @@ Hello hello_of(const HostOptions& options, HostAndPort bound) {
 Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOptions& options)
     : listener_(context, options.listen),
       common_{context, events, hello_of(options, listener_.bound()),
-              options.credentials ? load_credentials(*options.credentials) : nullptr},
+              options.credentials ? load_credentials(*options.credentials) : nullptr,
+              chute_bytes_for(options.workers_here)},
       inbound_(common_, listener_),
       sweep_timer_(context) {
   sweep();
@@ -72,6 +78,8 @@ void Links::add_metrics(MetricsPage& page) const {
   };
   count("tickgrid_link_sent_messages_total", "Messages given to links.", &LaneCounts::sent_messages);
   count("tickgrid_link_sent_bytes_total", "Bytes written to links, before TLS.", &LaneCounts::sent_bytes);
+  count("tickgrid_link_shared_memory_bytes_total", "Those of them that went through shared memory.",
+        &LaneCounts::chute_bytes);
   count("tickgrid_link_received_messages_total", "Messages read from links.", &LaneCounts::received_messages);
   count("tickgrid_link_received_bytes_total", "Bytes read from links, after TLS.", &LaneCounts::received_bytes);
   count("tickgrid_link_breaks_total", "Links that broke or could not be made.", &LaneCounts::breaks);

@@ -19,6 +19,8 @@ class Links {
   /// Writes at once what it can: a system call for each link, the urgent lanes first.
   void send(std::vector<Send> sends);
   bool sending() const;
+  bool empty_chutes() { return inbound_.empty_chutes(); }
+  void set_asleep(bool asleep) { inbound_.set_asleep(asleep); }
 
   void add_metrics(MetricsPage& page) const;
 

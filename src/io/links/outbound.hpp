@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "io/links/chute.hpp"
 #include "io/links/common.hpp"
 
 namespace tickgrid {
@@ -48,6 +49,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   asio::steady_timer timer_;
   Tcp::socket socket_;
   std::unique_ptr<Channel> channel_;
+  std::unique_ptr<Chute> chute_;
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
   bool write_scheduled_ = false;
 };

@@ -25,6 +25,7 @@ Hello parse_hello(const std::string& line) {
   if (hello.version != kWireVersion) return hello;
   std::string lane;
   words >> hello.build >> std::hex >> hello.cluster >> hello.scenario >> lane >> hello.address;
+  if (!words.eof()) words >> hello.chute;
   const auto* named = std::ranges::find(kLaneNames, lane);
   require_hello(!words.fail() && words.eof() && named != kLaneNames.end());
   hello.lane = static_cast<Lane>(named - kLaneNames.begin());
@@ -34,8 +35,8 @@ Hello parse_hello(const std::string& line) {
 }  // namespace
 
 std::string hello_line(const Hello& hello) {
-  return fmt::format("{}{} {} {:x} {:x} {} {}\n", kMagic, hello.version, hello.build, hello.cluster, hello.scenario,
-                     kLaneNames.at(raw(hello.lane)), hello.address);
+  return fmt::format("{}{} {} {:x} {:x} {} {}{}{}\n", kMagic, hello.version, hello.build, hello.cluster, hello.scenario,
+                     kLaneNames.at(raw(hello.lane)), hello.address, hello.chute.empty() ? "" : " ", hello.chute);
 }
 
 void require_alike(const Hello& ours, const Hello& theirs) {
@@ -81,10 +82,11 @@ std::optional<Message> MessageReader::filled(std::size_t count) {
 }
 
 void MessageReader::begin_contents() {
+  size_bytes_read_ = 0;
+  if (sizes_.head == 0 && sizes_.body == 0) return;  // a knock
   if (sizes_.head == 0 || sizes_.head > kMaxPartBytes || sizes_.body > kMaxPartBytes) {
     throw Refusal("it sent a message of an impossible size");
   }
-  size_bytes_read_ = 0;
   const std::size_t size = std::size_t{sizes_.head} + sizes_.body;
   const std::size_t padding = -std::size_t{sizes_.head} % kBodyAlignment;
   missing_ = {contents_.extend(padding + size) + padding, size};
@@ -99,13 +101,17 @@ Message MessageReader::finish() {
   return std::move(*message);
 }
 
-void SendQueue::push(Message message) {
+EncodedMessage put_in_envelope(Message message) {
   EncodedMessage item = encode_message(std::move(message));
   ensure(item.head.size() <= kMaxPartBytes && item.body.size() <= kMaxPartBytes, "a message is too large for a link");
   const std::array sizes{static_cast<u32>(item.head.size()), static_cast<u32>(item.body.size())};
   item.head.insert(0, reinterpret_cast<const char*>(sizes.data()), sizeof sizes);
-  held_bytes_ += weight(queue_.emplace_back(std::move(item)));
+  return item;
 }
+
+EncodedMessage knock() { return {std::string(2 * sizeof(u32), '\0')}; }
+
+void SendQueue::push(EncodedMessage enveloped) { held_bytes_ += weight(queue_.emplace_back(std::move(enveloped))); }
 
 void SendQueue::push_hello(const Hello& hello) {
   held_bytes_ += weight(queue_.emplace_front(EncodedMessage{hello_line(hello)}));

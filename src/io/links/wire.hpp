@@ -40,6 +40,7 @@ struct Hello {
   u64 scenario = 0;
   Lane lane = Lane::control;
   Address address;
+  std::string chute;  ///< its offer, if there is one
 };
 
 std::string hello_line(const Hello& hello);
@@ -79,10 +80,15 @@ class MessageReader {
   std::size_t size_bytes_read_ = 0;
 };
 
+/// The head then begins with the two sizes.
+EncodedMessage put_in_envelope(Message message);
+/// An envelope with nothing in it, which only wakes the other end.
+EncodedMessage knock();
+
 /// Messages on their way out. Their bodies stay where they are.
 class SendQueue {
  public:
-  void push(Message message);
+  void push(EncodedMessage enveloped);
   /// Goes before all else. Nothing may have been written yet.
   void push_hello(const Hello& hello);
 

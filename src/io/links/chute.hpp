@@ -1,0 +1,55 @@
+// A way round the kernel for frames between two processes on one machine: a ring of bytes in memory that they share,
+// beside a link and no longer-lived than it. It takes only what fits at once, and the link carries the rest.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "io/unique_fd.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid {
+
+class Chute {
+ public:
+  /// For the end that writes. Null if the system refuses.
+  static std::unique_ptr<Chute> create(std::size_t ring_bytes);
+  /// For the end that reads. Null unless the offer is that of a chute which this process can reach.
+  static std::unique_ptr<Chute> join(const std::string& offer);
+  Chute(const Chute&) = delete;
+  ~Chute();
+
+  // ---- The writer ----
+
+  /// One word, for the reader.
+  std::string offer() const;
+  /// Writes all of it or, if nobody has joined or there is no room, nothing.
+  bool put(const EncodedMessage& message);
+  /// Whether the reader has gone to sleep, and must be woken through the link. It is true once for each sleep.
+  bool take_call_to_wake();
+
+  // ---- The reader. It trusts the writer no more than it does a socket ----
+
+  /// Unread bytes, if there are any; perhaps not all. Throws a Refusal if the ring's counts make no sense.
+  std::span<const std::byte> peek() const;
+  void consume(std::size_t count);
+  /// After falling asleep, peek() once more.
+  void set_asleep(bool asleep);
+
+ private:
+  struct Header;
+
+  Chute(UniqueFd file, void* mapping, std::size_t ring_bytes);
+  static std::unique_ptr<Chute> map(UniqueFd file, std::size_t ring_bytes);
+  std::byte* ring() const;
+  void write(std::string_view bytes);
+
+  UniqueFd file_;  ///< the writer's alone
+  Header& header_;
+  const std::size_t ring_bytes_;
+  /// How many bytes this end has ever written, or read.
+  u64 position_ = 0;
+};
+
+}  // namespace tickgrid
