@@ -48,12 +48,13 @@ int run(const WorkerArguments& worker, Models models) {
   const Scenario scenario = become("worker", role, models);
   HostOptions hosting = host_options(role, scenario);
   hosting.workers_here = worker.sharers;
-  Host host(hosting);
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
+  hosting.shared_bytes = worker.sharers > 1 ? std::min(memory_bytes / 64, 12 * MiB) : 0;
+  Host host(hosting);
   return host.run(
       *make_worker(scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role)},
                               .coordinators = role.coordinators,
-                              .memory_bytes = memory_bytes,
+                              .memory_bytes = memory_bytes - hosting.shared_bytes,
                               .bulk_sharers = worker.sharers,
                               .stopwatch = [] { return std::chrono::steady_clock::now(); },
                               .resident_bytes = resident_bytes,

@@ -29,9 +29,10 @@ struct HostOptions {
   u64 scenario_fingerprint = 0;
   /// For mutual TLS on every link. Without them, links are plain TCP.
   std::optional<Credentials> credentials;
-  /// For a worker: how many there are on this machine. They pass frames through shared memory, and if there are cores
-  /// to spare they do not sleep through short waits.
+  /// For a worker: how many there are on this machine. With cores to spare, they do not sleep through short waits.
   u32 workers_here = 0;
+  /// The most memory through which it may exchange frames with them.
+  u64 shared_bytes = 0;
   /// For a machine that makes Transactions.
   std::optional<EtcdOptions> etcd;
   /// For a machine that makes DiskRequests. It is created if need be, and belongs to this process alone.

@@ -18,7 +18,8 @@ namespace {
 constexpr const char* kFileName = "tickgrid-chute";
 /// A file that shrank under its mapping would kill the reader.
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
-constexpr std::size_t kMostRingBytes = 4 * MiB;
+/// A larger frame spends so long being copied that a system call makes no difference.
+constexpr u64 kMostRingBytes = 256 * KiB;
 
 }  // namespace
 
@@ -31,21 +32,36 @@ struct Chute::Header {
   alignas(64) std::atomic<bool> asleep;
 };
 
-Chute::Chute(UniqueFd file, void* mapping, std::size_t ring_bytes)
-    : file_(std::move(file)), header_(*static_cast<Header*>(mapping)), ring_bytes_(ring_bytes) {}
+ChuteQuota::ChuteQuota(u64 bytes, u32 peers)
+    : ring_bytes(std::min(kMostRingBytes, bytes / 2 / std::max(peers, 1U))),
+      left_to_write(bytes / 2),
+      left_to_read(bytes / 2) {}
 
-Chute::~Chute() { ::munmap(&header_, sizeof header_ + ring_bytes_); }
-
-std::unique_ptr<Chute> Chute::map(UniqueFd file, std::size_t ring_bytes) {
-  void* mapping = ::mmap(nullptr, sizeof(Header) + ring_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  return std::unique_ptr<Chute>(mapping != MAP_FAILED ? new Chute(std::move(file), mapping, ring_bytes) : nullptr);
+Chute::Chute(UniqueFd file, void* mapping, std::size_t ring_bytes, u64& quota_left)
+    : file_(std::move(file)),
+      header_(*static_cast<Header*>(mapping)),
+      ring_bytes_(ring_bytes),
+      quota_left_(quota_left) {
+  quota_left_ -= ring_bytes_;
 }
 
-std::unique_ptr<Chute> Chute::create(std::size_t ring_bytes) {
+Chute::~Chute() {
+  ::munmap(&header_, sizeof header_ + ring_bytes_);
+  quota_left_ += ring_bytes_;
+}
+
+std::unique_ptr<Chute> Chute::map(UniqueFd file, std::size_t ring_bytes, u64& quota_left) {
+  if (ring_bytes == 0 || ring_bytes > quota_left) return nullptr;
+  void* mapping = ::mmap(nullptr, sizeof(Header) + ring_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapping == MAP_FAILED) return nullptr;
+  return std::unique_ptr<Chute>(new Chute(std::move(file), mapping, ring_bytes, quota_left));
+}
+
+std::unique_ptr<Chute> Chute::create(ChuteQuota& quota) {
   UniqueFd file(::memfd_create(kFileName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ::ftruncate(file.get(), off_t(sizeof(Header) + ring_bytes)) != 0) return nullptr;
+  if (!file || ::ftruncate(file.get(), off_t(sizeof(Header) + quota.ring_bytes)) != 0) return nullptr;
   if (::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) return nullptr;
-  std::unique_ptr<Chute> chute = map(std::move(file), ring_bytes);
+  std::unique_ptr<Chute> chute = map(std::move(file), quota.ring_bytes, quota.left_to_write);
   std::random_device random;
   if (chute) chute->header_.token = u64{random()} << 32 | random();
   return chute;
@@ -53,7 +69,7 @@ std::unique_ptr<Chute> Chute::create(std::size_t ring_bytes) {
 
 std::string Chute::offer() const { return fmt::format("{}/{}/{}", ::getpid(), file_.get(), header_.token); }
 
-std::unique_ptr<Chute> Chute::join(const std::string& offer) {
+std::unique_ptr<Chute> Chute::join(const std::string& offer, ChuteQuota& quota) {
   u32 process = 0;
   u32 descriptor = 0;
   u64 token = 0;
@@ -67,10 +83,8 @@ std::unique_ptr<Chute> Chute::join(const std::string& offer) {
   struct stat status {};
   const int seals = ::fcntl(file.get(), F_GET_SEALS);
   if (seals < 0 || (seals & kSeals) != kSeals || ::fstat(file.get(), &status) != 0) return nullptr;
-  const std::size_t ring_bytes = std::size_t(status.st_size) - sizeof(Header);
-  if (ring_bytes == 0 || ring_bytes > kMostRingBytes) return nullptr;
 
-  std::unique_ptr<Chute> chute = map(std::move(file), ring_bytes);
+  std::unique_ptr<Chute> chute = map(std::move(file), std::size_t(status.st_size) - sizeof(Header), quota.left_to_read);
   if (!chute || chute->header_.token != token || chute->header_.joined.exchange(true)) return nullptr;
   chute->file_ = UniqueFd();
   return chute;

@@ -11,12 +11,22 @@
 
 namespace tickgrid {
 
+/// The memory that a process may share: half for the chutes that it writes, and half for those that it reads.
+struct ChuteQuota {
+  ChuteQuota() = default;
+  ChuteQuota(u64 bytes, u32 peers);
+
+  std::size_t ring_bytes = 0;
+  u64 left_to_write = 0;
+  u64 left_to_read = 0;
+};
+
 class Chute {
  public:
-  /// For the end that writes. Null if the system refuses.
-  static std::unique_ptr<Chute> create(std::size_t ring_bytes);
-  /// For the end that reads. Null unless the offer is that of a chute which this process can reach.
-  static std::unique_ptr<Chute> join(const std::string& offer);
+  /// For the end that writes. Null if the quota or the system refuses. The quota must outlive it.
+  static std::unique_ptr<Chute> create(ChuteQuota& quota);
+  /// For the end that reads. Null too if the offer is not that of a chute which this process can reach.
+  static std::unique_ptr<Chute> join(const std::string& offer, ChuteQuota& quota);
   Chute(const Chute&) = delete;
   ~Chute();
 
@@ -40,14 +50,15 @@ class Chute {
  private:
   struct Header;
 
-  Chute(UniqueFd file, void* mapping, std::size_t ring_bytes);
-  static std::unique_ptr<Chute> map(UniqueFd file, std::size_t ring_bytes);
+  Chute(UniqueFd file, void* mapping, std::size_t ring_bytes, u64& quota_left);
+  static std::unique_ptr<Chute> map(UniqueFd file, std::size_t ring_bytes, u64& quota_left);
   std::byte* ring() const;
   void write(std::string_view bytes);
 
   UniqueFd file_;  ///< the writer's alone
   Header& header_;
   const std::size_t ring_bytes_;
+  u64& quota_left_;
   /// How many bytes this end has ever written, or read.
   u64 position_ = 0;
 };

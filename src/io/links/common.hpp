@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/links/channel.hpp"
+#include "io/links/chute.hpp"
 #include "io/links/wire.hpp"
 #include "io/sockets.hpp"
 
@@ -30,7 +31,7 @@ struct LinkCommon {
   std::vector<Event>& events;
   Hello self;
   TlsContext tls;  ///< none: plain TCP
-  std::size_t chute_bytes = 0;
+  ChuteQuota chute_quota;
 
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;

@@ -165,7 +165,7 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
   stranger.member = true;
   stranger.lane = theirs.lane;
   members_.splice(members_.end(), strangers_, stranger.place);
-  if (common_.chute_bytes > 0 && !theirs.chute.empty()) stranger.chute = Chute::join(theirs.chute);
+  if (!theirs.chute.empty()) stranger.chute = Chute::join(theirs.chute, common_.chute_quota);
   if (stranger.chute) with_chutes_.push_back(&stranger);
   all_strangers_.refund(stranger.charged);
   strangers_by_host_[stranger.host].refund(stranger.charged);

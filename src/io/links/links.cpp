@@ -11,11 +11,6 @@ namespace {
 
 constexpr Duration kIdleTimeout = 60s;
 
-/// A worker's chutes hold at most about 6 MiB each way.
-std::size_t chute_bytes_for(u32 workers_here) {
-  return workers_here > 1 ? std::min<std::size_t>(256 * KiB, 6 * MiB / workers_here) : 0;
-}
-
 Hello hello_of(const HostOptions& options, HostAndPort bound) {
   if (!options.advertised_host.empty()) bound.host = options.advertised_host;
   return {.build = build_id(),
@@ -30,7 +25,7 @@ Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOp
     : listener_(context, options.listen),
       common_{context, events, hello_of(options, listener_.bound()),
               options.credentials ? load_credentials(*options.credentials) : nullptr,
-              chute_bytes_for(options.workers_here)},
+              ChuteQuota(options.shared_bytes, options.workers_here)},
       inbound_(common_, listener_),
       sweep_timer_(context) {
   sweep();

@@ -95,7 +95,7 @@ void Outbound::greet() {
   Hello hello = common_.self;
   hello.lane = lane_;
   const bool next_door = host_of(peer_) == host_of(hello.address);
-  if (lane_ == Lane::tick && next_door && common_.chute_bytes > 0) chute_ = Chute::create(common_.chute_bytes);
+  if (lane_ == Lane::tick && next_door) chute_ = Chute::create(common_.chute_quota);
   if (chute_) hello.chute = chute_->offer();
   queue_.push_hello(hello);
   channel_ = common_.make_channel(socket_, Channel::End::dialler);

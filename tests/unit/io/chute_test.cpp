@@ -24,9 +24,10 @@ std::string drain(Chute& reader) {
 }
 
 TEST(Chute, TakesAWholeMessageOrNoneOfIt) {
-  const auto writer = Chute::create(10);
+  ChuteQuota quota(40, 2);
+  const auto writer = Chute::create(quota);
   EXPECT_FALSE(writer->put({"early"}));
-  const auto reader = Chute::join(writer->offer());
+  const auto reader = Chute::join(writer->offer(), quota);
   EXPECT_TRUE(writer->put({"abcd", Bytes::copy_of("efg")}));
   EXPECT_FALSE(writer->put({"1234"}));
   EXPECT_EQ(drain(*reader), "abcdefg");
@@ -35,8 +36,9 @@ TEST(Chute, TakesAWholeMessageOrNoneOfIt) {
 }
 
 TEST(Chute, ASleeperIsWokenOnce) {
-  const auto writer = Chute::create(10);
-  const auto reader = Chute::join(writer->offer());
+  ChuteQuota quota(40, 2);
+  const auto writer = Chute::create(quota);
+  const auto reader = Chute::join(writer->offer(), quota);
   EXPECT_FALSE(writer->take_call_to_wake());
   reader->set_asleep(true);
   EXPECT_TRUE(writer->take_call_to_wake());
@@ -44,15 +46,26 @@ TEST(Chute, ASleeperIsWokenOnce) {
 }
 
 TEST(Chute, OnlyATrueOfferCanBeTakenUpAndOnlyOnce) {
-  const auto writer = Chute::create(10);
+  ChuteQuota quota(40, 2);
+  const auto writer = Chute::create(quota);
   const UniqueFd unsealed(::memfd_create("tickgrid-chute", 0));
-  ASSERT_EQ(::ftruncate(unsealed.get(), 4096), 0);
+  ASSERT_EQ(::ftruncate(unsealed.get(), 266), 0);
   for (const std::string& offer :
        {std::string("../../etc/passwd"), writer->offer() + "0", fmt::format("{}/1/0", ::getpid()),
         fmt::format("{}/{}/0", ::getpid(), unsealed.get())})
-    EXPECT_EQ(Chute::join(offer), nullptr) << offer;
-  EXPECT_NE(Chute::join(writer->offer()), nullptr);
-  EXPECT_EQ(Chute::join(writer->offer()), nullptr);
+    EXPECT_EQ(Chute::join(offer, quota), nullptr) << offer;
+  EXPECT_NE(Chute::join(writer->offer(), quota), nullptr);
+  EXPECT_EQ(Chute::join(writer->offer(), quota), nullptr);
+}
+
+TEST(Chute, NoMoreAreMadeThanTheQuotaAllows) {
+  ChuteQuota quota(40, 2);
+  std::array made{Chute::create(quota), Chute::create(quota)};
+  EXPECT_EQ(Chute::create(quota), nullptr);
+  ChuteQuota none;
+  EXPECT_EQ(Chute::join(made[0]->offer(), none), nullptr);
+  made[0].reset();
+  EXPECT_NE(Chute::create(quota), nullptr);
 }
 
 class ChuteLinks : public testing::Test {
@@ -63,8 +76,8 @@ class ChuteLinks : public testing::Test {
     receiver_.next_message<Frame>();
   }
 
-  std::optional<Puppet> sender_{std::in_place, HostOptions{.workers_here = 2}};
-  Puppet receiver_{{.workers_here = 2}};
+  std::optional<Puppet> sender_{std::in_place, HostOptions{.workers_here = 2, .shared_bytes = 1 * MiB}};
+  Puppet receiver_{{.workers_here = 2, .shared_bytes = 1 * MiB}};
 };
 
 TEST_F(ChuteLinks, EachFrameWakesASleeper) {
