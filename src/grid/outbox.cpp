@@ -9,6 +9,8 @@ namespace {
 
 /// Mail leaves in mid-tick once there is this much, so that the network works while the processor does.
 constexpr u64 kSendEarlyBytes = 640 * KiB;
+/// But mail that is spread thinly over many blocks waits longer, or it would be mostly headers.
+constexpr u64 kLeastMeanParcelBytes = 128;
 constexpr std::size_t kMostUnsortedWords = 48 * KiB;
 constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
 
@@ -185,7 +187,7 @@ Outbox::Bucket& Outbox::find_bucket(Point target) {
 
 void Outbox::pass_on(Carrier& carrier) {
   pass_on_inner_sides(carrier);
-  if (bytes_ >= kSendEarlyBytes) empty_into(carrier);
+  if (bytes_ >= std::max(kSendEarlyBytes, kLeastMeanParcelBytes * buckets_.size())) empty_into(carrier);
 }
 
 void Outbox::empty_into(Carrier& carrier) {
