@@ -38,7 +38,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
-- [Checkpoints drop their runs of zeros](sparse-checkpoints.md)
+- [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
 
 ## Targets missed so far
 

@@ -30,6 +30,10 @@ Workers of `up` fetch their pages too, though the file is beside them, so that e
 
 - Santa Ana's slopes are in degrees and Worcester's in percent, and a GeoTIFF does not say which. Slopes worked out from the
   elevations tell them apart, so the user is asked only when there are none.
+- Neither landscape's aspects are from its grid's north, as we had assumed. Against aspects worked out from the elevations,
+  Worcester's are 14.1 degrees off, which is where true north lies there. Santa Ana's are 13.0 off, though its grid is only 0.3 from
+  true north: that is the north of LANDFIRE's Albers grid, from which they must have been warped. So no convention would do, and the
+  import measures the turn. The tests against FlamMap had passed all along, since without wind a head's speed has no direction.
 - Roads and rivers are often plots that touch only at their corners, so a path may not pass between two such.
 - With cells of 12 or 20 m, some centres lie exactly on the edge of a plot. A path could then end on ground that it never crossed,
   and light water; we found that by reading. The test for it then showed fire slipping through such a river's corners.

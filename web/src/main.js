@@ -15,7 +15,7 @@ import { showPanel, showUnreachable } from "./panel.js";
 import { showProbe } from "./probe.js";
 
 /** Dusk, so that what is drawn on top stands out. */
-const BACKDROP_FILTER = "saturate(0.95) contrast(1.3) brightness(0.6)";
+const BACKDROP_FILTER = "saturate(0.95) contrast(1.35) brightness(0.54)";
 const SEARCH_EVERY_MS = 2000;
 
 async function showBackdrop(map, { cells_per_pixel: step }) {
