@@ -19,7 +19,7 @@ function createChart(id, height, lines, unit) {
     {
       width: byId(id).clientWidth,
       height,
-      padding: [8, 10, 0, 0],
+      padding: [8, 18, 0, 0],
       legend: { show: false },
       cursor: { show: false },
       scales: { x: { time: false }, y: { range: (_, least, most) => [0, 1.15 * most || 1] } },

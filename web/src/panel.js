@@ -4,8 +4,11 @@ import { askForToken, getJson, post, repeat } from "./gateway.js";
 import { colourOf } from "./owners.js";
 
 const POLL_MS = 400;
+const POLLS_AVERAGED = 10;
 const MOVES_LISTED = 12;
 const MOST_NAMED_WORKERS = 16;
+
+const meanOf = (numbers) => numbers.reduce((sum, number) => sum + number, 0) / numbers.length;
 
 export function showState(state, reason) {
   Object.assign(byId("state"), { textContent: state, className: state });
@@ -26,7 +29,18 @@ function showFigures(model, status) {
   byId("figures").replaceChildren(...Object.entries(figures).map(figure));
 }
 
-function showLoad({ workers, balance, busy_ms: busiest }) {
+/** The workers of the last status, each with its mean time in all of them. One tick's times would only flicker. */
+function averaged(statuses) {
+  const times = new Map();
+  for (const { id, busy_ms } of statuses.flatMap(({ workers }) => workers))
+    times.set(id, [...(times.get(id) ?? []), busy_ms]);
+  return statuses.at(-1).workers.map((worker) => ({ ...worker, busy_ms: meanOf(times.get(worker.id)) }));
+}
+
+function showLoad(workers) {
+  const times = workers.filter(({ spare }) => !spare).map(({ busy_ms }) => busy_ms);
+  const busiest = Math.max(0, ...times);
+  const balance = busiest / meanOf(times) || 1;
   const load = byId("load");
   while (load.children.length > workers.length) load.lastChild.remove();
   while (load.children.length < workers.length) load.append(element("div", {}, element("i"), element("span")));
@@ -74,6 +88,7 @@ function operate(command, describe) {
 /** Keeps `run` current too. */
 export function showPanel(model, run) {
   let isPaused = false;
+  const statuses = [];
   byId("model").textContent = model.model;
   byId("pause").onclick = () =>
     isPaused ? operate("resume", () => "Resumed") : operate("pause", (tick) => `Pausing on tick ${tick}`);
@@ -87,7 +102,8 @@ export function showPanel(model, run) {
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
     showState(status.state, status.reason);
     showFigures(model, status);
-    showLoad(status);
+    if (statuses.push(status) > POLLS_AVERAGED) statuses.shift();
+    showLoad(averaged(statuses));
     showMoves(moves);
   };
   repeat(POLL_MS, poll, showUnreachable);
