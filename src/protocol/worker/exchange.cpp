@@ -45,7 +45,7 @@ void Arrivals::add(Frame frame) {
 Bytes Arrivals::admit(Tick tick, Bytes mail) {
   Intake& intake = intakes_[tick];
   intake.mail_bytes += mail.size();
-  if (intake.mail_bytes <= most_mail_bytes_ || mail.size() == 0) return mail;
+  if (intake.mail_bytes <= most_mail_bytes_ || mail.empty()) return mail;
   const std::vector<Parcel> parcels = format_.parse(mail.span());
   // Tiles that come by a detour are not marked as such.
   if (parcels.front().contents == Contents::tiles) return mail;
