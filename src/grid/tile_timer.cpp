@@ -10,6 +10,8 @@ namespace {
 /// The usual time for a digest is the one that this share of the recent ticks stayed under.
 constexpr std::size_t kRecentTicks = 160;
 constexpr double kUsualShare = 0.87;
+constexpr std::size_t kSpellTicks = 5;
+constexpr double kSpellShare = 0.5;
 /// That of the moment follows the median of the tiles', by one such step for each.
 constexpr double kDigestStep = 1.03;
 /// Measured: a spell that makes digests 10% faster makes steps 8% faster.
@@ -56,8 +58,9 @@ void TileTimer::end_tick(double busy_ns) {
 
   if (recent_digests_ns_.size() == kRecentTicks) recent_digests_ns_.erase(recent_digests_ns_.begin());
   recent_digests_ns_.push_back(digest_ns);
-  std::vector<double> ranked = recent_digests_ns_;
-  const auto usual = ranked.begin() + std::lround(kUsualShare * static_cast<double>(ranked.size() - 1));
+  const std::size_t ticks = std::min(follows_spells_ ? kSpellTicks : kRecentTicks, recent_digests_ns_.size());
+  std::vector<double> ranked(recent_digests_ns_.end() - std::ptrdiff_t(ticks), recent_digests_ns_.end());
+  const auto usual = ranked.begin() + std::lround((follows_spells_ ? kSpellShare : kUsualShare) * double(ticks - 1));
   std::ranges::nth_element(ranked, usual);
   usual_digest_ns_ = *usual;
 }

@@ -8,8 +8,8 @@
 namespace tickgrid {
 
 /// A core's speed jumps by half from one moment to the next, as its other hardware thread starts and stops. That is
-/// over before a move could answer it, and the slowest worker sets the pace. So a tile's cost is its time at the slow
-/// end of this worker's recent speeds, however fast the core happened to be when it was stepped.
+/// usually over before a move could answer it, and the slowest worker sets the pace. So a tile's cost is its time at
+/// the slow end of this worker's recent speeds, however fast the core happened to be when it was stepped.
 ///
 /// The speed of the moment shows in the time for a tile's digest, which is the same work whatever the tile holds.
 class TileTimer {
@@ -19,6 +19,9 @@ class TileTimer {
 
   /// `busy_ns` is all the time spent on the tick, in tiles and outside them.
   void end_tick(double busy_ns);
+
+  /// Where moves are quick and cheap enough to answer a spell, only the last few ticks count as recent.
+  void follow_spells(bool follow) { follows_spells_ = follow; }
 
   /// The usual time for a tick beyond the tiles' costs: mail, and what other processes take.
   double overhead_ns() const { return outside_ns_ + stolen_ns_; }
@@ -37,6 +40,7 @@ class TileTimer {
   /// How many times longer than usual a step takes, when a digest takes this long.
   double slowdown_at(double digest_ns) const;
 
+  bool follows_spells_ = false;
   double digest_now_ns_ = 0;
   std::vector<double> recent_digests_ns_;  ///< one for each tick
   double usual_digest_ns_ = 0;

@@ -18,6 +18,7 @@ struct Neighbours {
   Ranges owned_next;
   std::vector<WorkerId> senders;    ///< owners in the tick, within reach of what it owns in the next
   std::vector<WorkerId> receivers;  ///< owners in the next tick, within reach of what it owns in this one
+  bool on_one_machine = false;      ///< the whole roster
 
   /// Brings these up to date for a tick whose successor is sealed.
   void find(const WorkerContext& context, Tick tick);

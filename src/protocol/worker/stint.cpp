@@ -268,6 +268,7 @@ void Stint::finish_tick(const TickOutcome& outcome) {
   if (counts.moved_bytes > 0)
     effects_.debug("tiles_shipped", fmt::format("tick {}, {} bytes", tick_, counts.moved_bytes));
   room_.observe(shard_.tiles().bytes() + counts.moved_bytes, counts.mail_bytes);
+  shard_.timer().follow_spells(!context_.paced && neighbours_.on_one_machine);
   shard_.timer().end_tick(double(timing_.busy.count()));
 
   timing_.worker = context_.id();

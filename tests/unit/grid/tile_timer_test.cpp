@@ -44,6 +44,12 @@ TEST_F(TileTimerTest, AFastSpellChangesNothing) {
   EXPECT_NEAR(timer.speed() / speed, 1, 0.03);
 }
 
+TEST_F(TileTimerTest, AFastSpellShowsAtOnceIfSpellsAreFollowed) {
+  timer.follow_spells(true);
+  run(10, 0.6);
+  EXPECT_NEAR(total_ms(), 0.6 * 21, 0.7);
+}
+
 TEST_F(TileTimerTest, ALastingChangeOfSpeedShows) {
   run(40, 1.5);
   EXPECT_NEAR(total_ms(), 1.5 * 21, 1.5);
