@@ -111,3 +111,7 @@ Each process of the cluster tests, pytest's too, was frozen about every 8 s for 
 | --- | --- |
 | `test_moves_are_explained` has a fire 16 times as large, and no balancing. Its assertions are the same. | It demanded that a drain be timed. A worker leaves before it hears that its last slice has arrived, and this one's share could be a single slice. docs/http.md now says so. |
 | None, for `test_a_cluster_that_is_stopped_saves_and_resumes`. | **The test was right.** A pause cut short the time for which a `node` stays after a stop, and another machine never learnt of the stop. |
+
+`test_an_old_disk_and_a_lagging_one_wait_for_the_newest` failed once without any freezing, on a loaded machine. **The test was right.** A
+`node` that was started just after a kill got its folder's lock, found etcd's port still in use, and refused to start. It now waits up
+to 2 s for a port, as it did for the lock.

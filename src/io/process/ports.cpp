@@ -8,6 +8,7 @@
 
 #include <memory>
 #include <system_error>
+#include <thread>
 
 #include "io/process/resources.hpp"
 #include "tickgrid/settings.hpp"
@@ -18,6 +19,7 @@ namespace {
 // Above `node`'s ports, and below Linux's ephemeral ones.
 constexpr u32 kFirstPort = 16384;
 constexpr u32 kPortCount = 16384;
+constexpr Duration kTimeToDie = std::chrono::seconds(2);
 
 /// A socket that is bound to the address. On failure there is none, and errno says why.
 UniqueFd bind_socket(const HostAndPort& where) {
@@ -65,7 +67,11 @@ bool is_loopback(const std::string& host) {
 PortBook::PortBook() : next_(random_word() % kPortCount) {}
 
 void PortBook::reserve(const Address& address) {
-  if (const int error = try_to_reserve(parse_address(address))) refuse_to_listen(address, error);
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToDie;
+  while (const int error = try_to_reserve(parse_address(address))) {
+    if (error != EADDRINUSE || std::chrono::steady_clock::now() > deadline) refuse_to_listen(address, error);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
 }
 
 Address PortBook::reserve_any() {

@@ -21,7 +21,8 @@ class PortBook {
  public:
   PortBook();
 
-  /// Throws a UserError if the address is reserved, in use, or not of this machine.
+  /// Throws a UserError if the address is reserved, in use, or not of this machine. It waits a moment first: a process
+  /// that has just been killed gives up its folder's lock and its ports in no particular order.
   void reserve(const Address& address);
   /// A free port on loopback. It is below the range from which the kernel takes the ports of outgoing connections, so
   /// it stays free while its process is being started again.
