@@ -113,6 +113,12 @@ void release_idle_pages() {
   spares().tails.release_idle();
 }
 
+void release_spare_pages() {
+  // After the first call, all that are left count as idle.
+  release_idle_pages();
+  release_idle_pages();
+}
+
 std::size_t spare_page_bytes() { return spares().huge.bytes() + spares().tails.bytes(); }
 
 }  // namespace tickgrid

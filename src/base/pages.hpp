@@ -15,6 +15,8 @@ void give_back_pages(std::span<std::byte> pages);
 
 /// Returns to the system the spares that have not been needed since the last call.
 void release_idle_pages();
+/// Returns them all.
+void release_spare_pages();
 /// Adds a few spare pages and returns true, unless those taken and those spare come to `total_bytes` already.
 bool warm_pages(std::size_t total_bytes);
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/pages.hpp"
 #include "cli/credentials_folder.hpp"
 #include "io/host.hpp"
 #include "io/http/server.hpp"
@@ -10,6 +9,7 @@
 #include "io/process.hpp"
 #include "io/process/ports.hpp"
 #include "io/process/resources.hpp"
+#include "io/spare_memory.hpp"
 #include "protocol/store/store.hpp"
 
 namespace tickgrid {
@@ -50,6 +50,7 @@ int run(const WorkerArguments& worker, Models models) {
   hosting.workers_here = worker.sharers;
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
   hosting.shared_bytes = worker.sharers > 1 ? std::min(memory_bytes / 64, 12 * MiB) : 0;
+  SpareMemory spare(memory_bytes);
   Host host(hosting);
   return host.run(
       *make_worker(scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role)},
@@ -58,7 +59,8 @@ int run(const WorkerArguments& worker, Models models) {
                               .bulk_sharers = worker.sharers,
                               .stopwatch = [] { return std::chrono::steady_clock::now(); },
                               .resident_bytes = resident_bytes,
-                              .warm_memory = warm_pages}));
+                              .warm_memory = [&](u64 bytes) { return spare.warm(bytes); },
+                              .shed_memory = [&] { spare.shed(); }}));
 }
 
 int run(const CoordinatorArguments& coordinator, Models models) {

@@ -15,6 +15,7 @@ class Inbox {
   /// The parcels for the blocks that overlap the range, by block. They last until the inbox changes.
   std::span<const Parcel> within(Range range);
   u64 bytes() const { return bytes_; }
+  u64 index_bytes() const { return parcels_.capacity() * sizeof(Parcel); }
 
  private:
   std::vector<Bytes> owners_;

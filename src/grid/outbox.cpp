@@ -11,6 +11,7 @@ namespace {
 constexpr u64 kSendEarlyBytes = 640 * KiB;
 /// But mail that is spread thinly over many blocks waits longer, or it would be mostly headers.
 constexpr u64 kLeastMeanParcelBytes = 128;
+constexpr std::size_t kMostBuckets = 16'384;
 constexpr std::size_t kMostUnsortedWords = 48 * KiB;
 constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
 
@@ -188,6 +189,13 @@ Outbox::Bucket& Outbox::find_bucket(Point target) {
 void Outbox::pass_on(Carrier& carrier) {
   pass_on_inner_sides(carrier);
   if (bytes_ >= std::max(kSendEarlyBytes, kLeastMeanParcelBytes * buckets_.size())) empty_into(carrier);
+}
+
+void Outbox::shed_buckets(Carrier& carrier) {
+  if (buckets_.size() <= kMostBuckets) return;
+  empty_into(carrier);
+  buckets_.clear();
+  shortcuts_.fill({});
 }
 
 void Outbox::empty_into(Carrier& carrier) {

@@ -21,6 +21,8 @@ class Outbox {
 
   /// Called after each block. Hands the carrier what is worth sending before the tick ends.
   void pass_on(Carrier& carrier);
+  /// Called after each tile. Mail for very many blocks is sent at once, since its buckets would outweigh it.
+  void shed_buckets(Carrier& carrier);
   /// Hands all that is waiting to the carrier, in one sack for each destination.
   void empty_into(Carrier& carrier);
   /// Returns the ledger of all that was posted since the last call, and frees the buckets that were not used.

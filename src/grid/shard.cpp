@@ -147,6 +147,7 @@ std::optional<TickOutcome> Shard::step_until(Instant deadline, Carrier& carrier)
       lap_ = stopwatch_();
     }
     if (progress_->left != 0) step_next_tile(*progress_);
+    outbox_.shed_buckets(carrier);
     if (progress_->left == 0) {
       ship(std::exchange(progress_, std::nullopt)->block, carrier);
       outbox_.pass_on(carrier);

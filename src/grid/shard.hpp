@@ -58,6 +58,8 @@ class Shard {
   /// Whole blocks' worth.
   std::span<const Parcel> mail(Range range) { return inbox_.within(range); }
   u64 mail_bytes() const { return inbox_.bytes(); }
+  /// This is much if the mail is scattered thinly over many blocks.
+  u64 mail_index_bytes() const { return inbox_.index_bytes(); }
   TileTimer& timer() { return timer_; }
 
   // ---- A tick. These throw a Violation if the shard holds anything that it does not own ----

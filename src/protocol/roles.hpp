@@ -21,6 +21,8 @@ struct WorkerOptions {
   std::function<u64()> resident_bytes;
   /// If set, it is called in spare time, until it returns false, with the memory that will soon be needed.
   std::function<bool(u64 bytes)> warm_memory;
+  /// If set, it is called between pieces of work, to give back freed memory before that passes the limit.
+  std::function<void()> shed_memory;
 };
 
 /// Of a worker's memory, this much is for the program, its sockets, and tiles on their way in or out.

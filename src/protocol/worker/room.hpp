@@ -11,7 +11,13 @@ namespace tickgrid {
 /// point. Any more is weighed where it lands.
 class Room {
  public:
-  explicit Room(u64 memory_bytes) : spendable_(double(memory_bytes - std::min(memory_bytes, kWorkerReserveBytes))) {}
+  explicit Room(u64 memory_bytes)
+      : unreserved_(double(memory_bytes - std::min(memory_bytes, kWorkerReserveBytes))), spendable_(unreserved_) {}
+
+  /// The reserve covers the first of it, and the balancer is always left something to plan on.
+  void set_aside(u64 index_bytes) {
+    spendable_ = unreserved_ - std::clamp(double(index_bytes) - double(kWorkerReserveBytes) / 8, 0.0, unreserved_ / 2);
+  }
 
   void observe(u64 tile_bytes, u64 sent_bytes) {
     if (tile_bytes == 0) return;
@@ -75,6 +81,7 @@ class Room {
   double tile_copies() const { return kTileCopies + kSentCopies * mail_share_ + kReceivedCopies * received_share(); }
   double left_after(double bytes) const { return std::max(spendable_ - bytes, 0.0); }
 
+  double unreserved_;
   double spendable_;
   double mail_share_ = 0.05;
   int ticks_averaged_ = 0;

@@ -145,6 +145,7 @@ Instant Stint::bulk_curfew_end(Instant now) const {
 Instant Stint::advance(Instant now, Loading& loading) {
   for (const Fetcher::Fetched& chunk : loading.fetcher->take_fetched()) {
     if (loading.loaded.insert(chunk.name).second) shard_.load(chunk.bytes, neighbours_.owned_next);
+    limit_memory();
   }
   if (!loading.ordered || loading.fetcher->busy()) return loading.fetcher->advance(now, effects_);
   effects_.info("loaded", fmt::format("tick {}, {} cells", tick_, shard_.tiles().sum().cells));
@@ -167,6 +168,7 @@ void Stint::rest() {
 Instant Stint::advance(Instant now, Resting& resting) {
   const Instant due = next_tick_due();
   if (saver_.copy_some(shard_, room_, tick_, neighbours_.owned_next)) {
+    limit_memory();
     if (now >= due) timing_.waited_for = Wait::snapshot;
     return now;
   }
@@ -256,6 +258,8 @@ Instant Stint::advance(Instant now, Stepping& /*stepping*/) {
 }
 
 void Stint::limit_memory() {
+  if (context_.options.shed_memory) context_.options.shed_memory();
+  room_.set_aside(shard_.mail_index_bytes());
   const u64 tile_bytes = shard_.tiles().bytes();
   const u64 sent_bytes = departures_.counts().mail_bytes;
   shard_.limit_tiles(room_.most_tile_bytes(sent_bytes, inherited_mail_bytes_));

@@ -12,10 +12,7 @@ namespace tickgrid {
 namespace {
 
 class Pages : public testing::Test {
-  void SetUp() override {
-    release_idle_pages();
-    release_idle_pages();
-  }
+  void SetUp() override { release_spare_pages(); }
 };
 
 TEST_F(Pages, AreReusedForAnotherSizeAndReleasedOnlyOnceIdle) {

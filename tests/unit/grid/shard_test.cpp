@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "grid/outbox.hpp"
 #include "grid/reference.hpp"
 #include "tickgrid/model.hpp"
 
@@ -186,6 +187,22 @@ TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
   EXPECT_TRUE(step({0, all, all}).overflowed);
   EXPECT_THAT(shard.made(), testing::ElementsAre(0));
   EXPECT_EQ(shard.tiles().bytes(), 0);
+}
+
+TEST_F(OneShard, MailForVeryManyBlocksDoesNotWaitInItsBuckets) {
+  Schema schema = kernel->schema();
+  schema.reach = kMapSide / 2;
+  const ParcelFormat format(schema);
+  Outbox outbox(format);
+  TileStep step;
+  for (u32 block = 0; block < 20'000; ++block)
+    step.far_sent.insert(step.far_sent.end(), {block * kBlockSide, 0, 1, 2, 3});
+  step.far_sent_words = step.far_sent.size();
+  outbox.post_letters(step);
+  outbox.shed_buckets(*this);
+  ASSERT_EQ(sacks.size(), 1);
+  EXPECT_EQ(format.messages_in(sacks[0].span()), 20'000);
+  EXPECT_EQ(outbox.close_tick().count, 20'000);
 }
 
 TEST(Shard, RefusesAMessageThatFliesBeyondTheReach) {
