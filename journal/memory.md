@@ -35,6 +35,17 @@ The first mend counted far mail twice. It also went round in circles: tick 1's o
 it had to start from tick 0 again. We did not weigh *all* mail where it lands, since embers would then make every piece's bytes
 jitter, and the forecast tells a slow worker by the pieces whose bytes have not changed.
 
+## Two pools of freed memory
+
+The test of that still peaked at up to 63 of its 64 MiB, and sometimes passed it. We guessed the outbox's buckets and the inbox's
+index, 5 to 9 MiB, and took them off the room: runs then asked for up to 22 workers, not 16, and still peaked at 64. So we logged what a
+worker held at each new peak. Up to 33 MiB were spare pages, left from loading chunks, and up to 26 were free heap, left from the mail
+of the generation before. Neither pool can serve the other, and both were emptied only by a timer.
+
+Now a worker that comes within 18 MiB of its limit empties both (`src/io/spare_memory.cpp`). The buckets are bounded instead of weighed,
+and only a large index is taken off the room. Peaks were 46 to 57 MiB in 20 runs, on 11 to 19 workers. A cut after an overflow had
+also taken mail for work, and so gave some workers all the tiles; with that mended, 47 to 52 MiB in 14 runs, on 14 to 16.
+
 ## Why unpaced runs still rolled back
 
 Four workers of 64 MiB, ticks of a few milliseconds, 40 runs each, on a busy machine:

@@ -150,7 +150,8 @@ struct WorkerBeat {
   /// While loading: whether it needs a fresh LoadOrder, and whether all stores of some chunk deny having it.
   bool needs_load_order = false;
   bool chunk_lost = false;
-  /// It has no room for the tick after `whole_tick`, which would add this load.
+  /// It has no room for the tick after `whole_tick`, which would add this load. Nothing of it has been timed, so a
+  /// piece's cost is its bytes of tiles.
   std::optional<std::vector<Piece>> overflow;
 };
 

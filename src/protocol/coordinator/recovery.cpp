@@ -173,6 +173,7 @@ std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, T
   }
   if (first_tick > context_.last_tick()) return held;
   std::vector<Piece> coming = ignitions_in(kernel_, first_tick, capacity_bytes);
+  for (Piece& piece : coming) piece.cost_ns = piece.bytes;
   if (const auto added = added_loads_.find(first_tick); added != added_loads_.end()) {
     // What overflowed includes the tiles that ignite there.
     Ranges overflowed;
@@ -181,7 +182,7 @@ std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, T
     coming = overlay(coming, added->second);
   }
   const double cost_per_byte = double(total_of(held).cost_ns + 1) / double(total_of(held).bytes + 1);
-  for (Piece& piece : coming) piece.cost_ns = u64(double(piece.bytes) * cost_per_byte);
+  for (Piece& piece : coming) piece.cost_ns = u64(double(piece.cost_ns) * cost_per_byte);
   return overlay(held, coming);
 }
 

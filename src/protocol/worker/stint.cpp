@@ -305,7 +305,8 @@ std::vector<Piece> Stint::added_mail(std::span<const Piece> spilt) {
 
 void Stint::overflow(std::span<const Piece> mail) {
   std::vector<Piece> tiles;
-  for (const TileKey key : shard_.made()) tiles.push_back({{key, key + 1}, 0, shard_.tiles().bytes_each()});
+  const u64 bytes_each = shard_.tiles().bytes_each();
+  for (const TileKey key : shard_.made()) tiles.push_back({{key, key + 1}, bytes_each, bytes_each});
   std::ranges::sort(tiles, {}, &Piece::range);
   effects_.warn("overflow", fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of mail",
                                         tick_, tiles.size(), departures_.counts().mail_bytes));
