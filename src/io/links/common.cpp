@@ -47,7 +47,7 @@ void tune_dialled(Tcp::socket& socket, Lane lane) {
 }
 
 void tune_accepted(Tcp::socket& socket) {
-  tune_either_end(socket, 5s);
+  tune_either_end(socket, 20s);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 

@@ -9,6 +9,8 @@
 namespace tickgrid {
 namespace {
 
+/// Long enough for the probes to have found a peer that fell silent just after the last message.
+constexpr Duration kDozeAfter = 6s;
 constexpr Duration kIdleTimeout = 60s;
 
 Hello hello_of(const HostOptions& options, HostAndPort bound) {
@@ -58,6 +60,9 @@ void Links::sweep() {
     std::erase_if(links, [now](const auto& entry) {
       return !entry.second->sending() && now - entry.second->last_used() > kIdleTimeout;
     });
+    for (const auto& [peer, link] : links) {
+      if (!link->sending() && now - link->last_used() > kDozeAfter) link->doze();
+    }
   }
   sweep_timer_.expires_after(1s);
   sweep_timer_.async_wait([this](ErrorCode cancelled) {

@@ -55,6 +55,11 @@ void Outbound::push(Message message, Instant now) {
   }
   ++counts.sent_messages;
   last_used_ = now;
+  if (std::exchange(dozing_, false) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void Outbound::doze() {
+  if (!std::exchange(dozing_, true) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
 }
 
 void Outbound::flush() {

@@ -16,6 +16,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   /// Nothing is written until flush().
   void push(Message message, Instant now);
   void flush();
+  /// Stops probing the peer until the next push(). In a large cluster most links are idle, and their probes add up.
+  void doze();
 
   bool connected() const { return channel_ != nullptr; }
   /// Whether it has anything that the kernel has not taken yet.
@@ -52,6 +54,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   std::unique_ptr<Chute> chute_;
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
   bool write_scheduled_ = false;
+  bool dozing_ = false;
 };
 
 }  // namespace tickgrid
