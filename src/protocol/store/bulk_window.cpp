@@ -10,8 +10,8 @@ constexpr Duration kBasePeriod = 30s;
 
 }  // namespace
 
-u64 BulkWindow::next_part_bytes(u64 cap_bytes) const {
-  const u64 window = std::max(kLeastBytes, std::min(window_bytes_, cap_bytes));
+u64 BulkWindow::next_part_bytes(u64 cap_bytes, u64 floor_bytes) const {
+  const u64 window = std::max(kLeastBytes, std::min(std::max(window_bytes_, floor_bytes), cap_bytes));
   const u64 part = std::clamp(window / 3, kLeastBytes, kLargestPartBytes);
   return flying_bytes_ + part <= window ? part : 0;
 }

@@ -17,8 +17,9 @@ class BulkWindow {
   static constexpr Duration kTargetQueueing = 6ms;
   static constexpr u64 kLeastBytes = 16 * KiB;
 
-  /// How many bytes to send in the next part; 0 if the window, or `cap_bytes` if that is less, is full.
-  u64 next_part_bytes(u64 cap_bytes) const;
+  /// How many bytes to send in the next part; 0 if the window, or `cap_bytes` if that is less, is full. The window
+  /// is taken to be `floor_bytes` at least.
+  u64 next_part_bytes(u64 cap_bytes, u64 floor_bytes = 0) const;
   bool idle() const { return flights_.empty(); }
 
   /// The part of `chunk` that ends at offset `end` has been sent, or asked for.

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kSilence = 1500ms;
 constexpr Duration kAfterBreak = 50ms;
 constexpr Duration kAfterFailure = 200ms;
+constexpr u64 kInsistentBytes = 512 * KiB;
 
 }  // namespace
 
@@ -116,12 +117,12 @@ void Uploader::rewind(Route& route, Instant resume_at) {
   route.timeout_at = kNever;
 }
 
-void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) {
+void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) const {
   for (Copy& copy : route.copies) {
     const Upload& upload = *copy.upload;
     const u64 size = upload.bytes.size();
     while (!copy.finished) {
-      const u64 room = route.window.next_part_bytes(cap_bytes);
+      const u64 room = route.window.next_part_bytes(cap_bytes, insists_ ? kInsistentBytes : 0);
       if (room == 0) return;
       const u64 length = std::min(room, size - copy.sent);
       effects.send(route.address, Lane::bulk,

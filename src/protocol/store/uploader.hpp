@@ -25,6 +25,10 @@ class Uploader {
   /// While `yield` is set, tick bytes are on their way and no bulk bytes are added. Returns when to be called next.
   Instant advance(Instant now, bool yield, Effects& effects);
 
+  /// Ticks that follow each other without a pause can keep a link's queue long for ever, and the windows shut. While
+  /// this is set, they stay open all the same.
+  void insist(bool on) { insists_ = on; }
+
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
   bool all_count() const;
   /// How many chunks are not wholly sent to the store that is furthest behind.
@@ -61,10 +65,11 @@ class Uploader {
   };
 
   static void rewind(Route& route, Instant resume_at);
-  static void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
+  void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) const;
   void release(std::list<Upload>::iterator upload);
 
   u64 budget_bytes_;
+  bool insists_ = false;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;
 };

@@ -89,6 +89,9 @@ void Saver::handle(Instant now, const ChunkAck& ack) {
 Instant Saver::advance(Instant now, bool yield) {
   const Instant next_release = release_chunks(now);
   late_ = next_release_ && now > *next_release_;
+  const Metronome& metronome = context_.metronome;
+  const bool catching_up = metronome.running() && now > metronome.due(context_.schedule.horizon());
+  uploader_.insist((!context_.paced || catching_up) && (late_ || uploader_.unsent_chunks() > 2));
   if (!unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
   if (!stored_ && part_.order != LogIndex{} && left_.empty() && queued_.empty() && uploader_.all_count()) {
