@@ -15,6 +15,7 @@ constexpr std::size_t kRelaysAtOnce = 2;
 /// After so many attempts the sender is probably waiting itself, and pleas become rarer.
 constexpr u32 kEagerAttempts = 8;
 constexpr Duration kLongestBetweenPleas = 1s;
+constexpr Duration kFreePleaEvery = 100ms;
 /// While frames keep coming, the links are busy and not stalled, and pleas would only add to that. So a plea needs a
 /// silence of this share of the wait so far.
 constexpr int kSilenceShare = 3;
@@ -23,8 +24,19 @@ constexpr std::size_t kMostSendersAtOnce = 16;
 
 }  // namespace
 
-Pleader::Pleader(const WorkerContext& context, Tick tick, Instant now)
+bool PleaAllowance::spend(Instant now) {
+  if (now >= next_free_) {
+    next_free_ = now + kFreePleaEvery;
+    return true;
+  }
+  if (pleas_ < 1) return false;
+  pleas_ -= 1;
+  return true;
+}
+
+Pleader::Pleader(const WorkerContext& context, PleaAllowance& allowance, Tick tick, Instant now)
     : context_(&context),
+      allowance_(&allowance),
       tick_(tick),
       began_(now),
       next_(now + 3 * kPleadEvery),
@@ -44,9 +56,10 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arriva
   for (const WorkerId id : missing) doubtful_.insert(find_member(roster, id)->machine);
 
   for (std::size_t n = 0; n < std::min(missing.size(), kMostSendersAtOnce); ++n) {
-    const WorkerId id = missing[(attempts_ * kMostSendersAtOnce + n) % missing.size()];
+    const WorkerId id = missing[(hash_pair(attempts_, tick_) + n) % missing.size()];
     const Member& sender = *find_member(roster, id);
     if (sender.machine == context_->options.self.machine) continue;
+    if (!allowance_->spend(now)) break;
     const std::vector<const Member*> relays = relays_to(sender, neighbours);
     for (std::size_t way = 0; way < std::min(kRelaysAtOnce, relays.size()); ++way) {
       const u64 turn = hash_pair(raw(id), raw(context_->id())) + attempts_ * kRelaysAtOnce + way;
@@ -62,6 +75,13 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arriva
   }
   const Duration pause = kPleadEvery * (1 + std::max(attempts_, kEagerAttempts) - kEagerAttempts);
   return next_ = now + std::min(pause, kLongestBetweenPleas);
+}
+
+void Pleader::note(const Frame& frame, const Address& from, const Arrivals& arrivals) {
+  if (attempts_ == 0 || frame.tick != tick_ || !frame.last) return;
+  const Member* sender = find_member(*context_->schedule.layout_at(tick_).roster, frame.sender);
+  const bool is_news = frame.sequence >= arrivals.first_missing_from(frame.sender);
+  if (sender != nullptr && sender->address != from && is_news) allowance_->credit_rescue();
 }
 
 /// One worker on each machine whose frames came in good time; if possible only those that have links to both ends

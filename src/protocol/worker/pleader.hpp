@@ -6,20 +6,41 @@
 
 namespace tickgrid {
 
+/// Most pleas are in vain: the sender is late itself, or this machine's own link is overloaded and they make it worse.
+/// So a worker may send only a few for each tick, and more for each that brought its frames.
+class PleaAllowance {
+ public:
+  void credit_tick(std::size_t senders) { credit(double(senders) / 10); }
+  void credit_rescue() { credit(4); }
+  /// Returns whether it may plead with one more sender. Now and then it always may, lest a broken link be for ever.
+  bool spend(Instant now);
+
+ private:
+  static constexpr double kMostPleas = 40;
+
+  void credit(double pleas) { pleas_ = std::min(pleas_ + pleas, kMostPleas); }
+
+  double pleas_ = kMostPleas;
+  Instant next_free_ = Instant::min();
+};
+
 /// Asks for one tick's overdue frames by way of third machines. When a machine's links stall it is often several of
 /// them, so any one way may fail: it tries two at a time, and others soon after. See journal/stalls.md.
 class Pleader {
  public:
   /// For a worker that has just stepped `tick`.
-  Pleader(const WorkerContext& context, Tick tick, Instant now);
+  Pleader(const WorkerContext& context, PleaAllowance& allowance, Tick tick, Instant now);
 
   /// Returns when to be called next, if any sender is still missing then.
   Instant advance(Instant now, const Neighbours& neighbours, const Arrivals& arrivals, Effects& effects);
+  /// A frame has come, and is not taken yet.
+  void note(const Frame& frame, const Address& from, const Arrivals& arrivals);
 
  private:
   std::vector<const Member*> relays_to(const Member& sender, const Neighbours& neighbours) const;
 
   const WorkerContext* context_;
+  PleaAllowance* allowance_;
   Tick tick_;
   Instant began_;
   Instant next_;

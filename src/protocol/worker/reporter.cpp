@@ -32,8 +32,11 @@ void Reporter::add(Report report) {
   if (worthwhile && place.opposite != nullptr && !next_door) {
     effects_.send(place.opposite->address, Lane::control, Detour{parent, Lane::control, sum_of(node)});
   }
-  if (context_.paced && context_.metronome.running() && !next_door)
-    node.overdue_at = std::max(context_.metronome.due(tick + 1), context_.options.stopwatch() + kOverdueAfter);
+  if (!context_.paced || !context_.metronome.running() || next_door) return;
+  // A run that is behind already needs its links for catching up.
+  const Instant now = context_.options.stopwatch();
+  if (const Instant due = context_.metronome.due(tick + 1); now < due)
+    node.overdue_at = std::max(due, now + kOverdueAfter);
 }
 
 Instant Reporter::advance(Instant now) {

@@ -82,6 +82,8 @@ void Stint::handle(Instant now, const Address& from, Message message) {
 void Stint::receive(Frame frame, const Address& from) {
   if (frame.ships_tiles) effects_.send(from, Lane::control, Receipt{frame.generation, frame.tick, context_.id()});
   departures_.heard_from(frame.sender, frame.tick);
+  if (auto* gathering = std::get_if<Gathering>(&phase_); gathering != nullptr && gathering->pleader)
+    gathering->pleader->note(frame, from, arrivals_);
   arrivals_.add(std::move(frame));
 }
 
@@ -289,7 +291,8 @@ void Stint::finish_tick(const TickOutcome& outcome) {
                  .moved_bytes = counts.moved_bytes,
                  .workers = {std::exchange(timing_, {})}});
   if (context_.member_in(context_.schedule.layout_at(tick_ + 1)) != nullptr) {
-    phase_ = Gathering{Pleader(context_, tick_, finished_at_)};
+    plea_allowance_.credit_tick(neighbours_.senders.size());
+    phase_ = Gathering{Pleader(context_, plea_allowance_, tick_, finished_at_)};
   } else {
     phase_ = Retired{};
   }

@@ -101,6 +101,7 @@ class Stint {
   Neighbours neighbours_;
   Arrivals arrivals_;
   Departures departures_;
+  PleaAllowance plea_allowance_;
   Reporter reporter_;
   Saver saver_;
   QueryDesk desk_;

@@ -50,6 +50,7 @@ struct Exchange : testing::Test {
   WorkerContext context = first_worker(now);
   ParcelFormat format{context.kernel->schema()};
   Effects effects;
+  PleaAllowance allowance;
   Neighbours neighbours;
   Arrivals arrivals{format, 0};
   Departures departures{context, format, neighbours, arrivals, effects};
@@ -66,7 +67,7 @@ TEST_F(Exchange, LittleMailWaitsForMoreOrForTheMarker) {
 }
 
 TEST_F(Exchange, NobodyIsPleadedWithUntilFramesStopComing) {
-  Pleader pleader(context, 0, now);
+  Pleader pleader(context, allowance, 0, now);
   Instant next = pleader.advance(now, neighbours, arrivals, effects);
   for (u32 worker = 1; worker < kWorkers - 1; ++worker) {
     hear_marker_of(worker);
@@ -76,6 +77,25 @@ TEST_F(Exchange, NobodyIsPleadedWithUntilFramesStopComing) {
   pleader.advance(next, neighbours, arrivals, effects);
   ASSERT_EQ(effects.sends.size(), 2);
   for (const Send& send : effects.sends) EXPECT_EQ(std::get<Detour>(send.message).to, "7");
+}
+
+TEST_F(Exchange, PleasInVainDwindleAndThoseThatBringFramesDoNot) {
+  for (const u32 worker : {5, 6, 7}) hear_marker_of(worker);
+  Pleader pleader(context, allowance, 0, now);
+  const auto senders_asked = [&] {
+    for (const Instant end = now + 2s; effects.sends.empty() && now < end;)
+      pleader.advance(now += 1ms, neighbours, arrivals, effects);
+    return take_sends() / 2;
+  };
+  EXPECT_EQ(senders_asked(), 4);
+  for (int attempt = 0; attempt < 20; ++attempt) senders_asked();
+  EXPECT_EQ(senders_asked(), 1);
+
+  const Frame marker{.epoch = Epoch{1}, .sender = WorkerId{1}, .last = true};
+  pleader.note(marker, "1", arrivals);
+  EXPECT_EQ(senders_asked(), 1);
+  pleader.note(marker, "2", arrivals);
+  EXPECT_EQ(senders_asked(), 4);
 }
 
 TEST_F(Exchange, AReportTakesAFewMoreWaysOnlyIfItsTickIsNotRecordedInTime) {
