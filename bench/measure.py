@@ -104,17 +104,19 @@ def observe(options):
             forecasters = Forecasters(cluster.gateway, options.scenario, *map(int, options.share.split("/")))
         observer = Observer(cluster, options.events, options.input_every)
         observer.follow(options.ticks - 1)
-        return observer, forecasters.finish() if options.forecasters else None
+        queries = forecasters.finish() if options.forecasters else None
+        return observer, queries, cluster.gateway.get("/v1/slow-ticks").json()["slow_ticks"]
 
 
 def measure(options):
     """The figures, and the records of the ticks that were timed."""
-    observer, queries = observe(options)
+    observer, queries, slow_ticks = observe(options)
     ticks = observer.live_ticks()
     return {
         **figures.of_cluster(ticks, options.tick_ms, options.cell_bytes, observer.events, observer.inputs),
         "usage": observer.usage.by_role(),
         "queries": queries,
+        "slow_ticks": slow_ticks,
         "totals": check_totals(observer.ticks, *expected_totals(options)),
     }, ticks
 

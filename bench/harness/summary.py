@@ -54,6 +54,8 @@ def work_rows(figures):
 
 
 def client_rows(figures):
+    for slow in sorted(figures["slow_ticks"], key=lambda slow: -slow["gap_ms"])[:3]:
+        yield "slow tick", f"{slow['tick']}, {slow['gap_ms']:.0f} ms: {slow['why']}"
     for event in figures["events"]:
         if "gap_ms" in event:
             recovery = f"; recovered in {event['recovery_s']:.2f} s" if event["action"] == "kill" else ""
