@@ -15,6 +15,8 @@
 #include "base/pages.hpp"
 #include "io/metrics.hpp"
 
+#include "io/unique_fd.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -90,6 +92,10 @@ void raise_descriptor_limit() {
   rlimit limit = descriptor_limit();
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  // Each time that Linux doubles the table of a process with threads, it stops the caller for tens of milliseconds.
+  constexpr rlim_t kReadyDescriptors = 16'384;
+  const UniqueFd any(::open("/", O_PATH | O_CLOEXEC));
+  const UniqueFd last(::fcntl(any.get(), F_DUPFD_CLOEXEC, int(std::min(limit.rlim_cur, kReadyDescriptors) - 1)));
 }
 
 std::thread start_background_thread(std::function<void()> work) {

@@ -21,7 +21,7 @@ void tune_allocator();
 /// Returns to the system the memory that has lain unused since the last call. A Host does it for itself.
 void release_idle_memory();
 
-/// Raises the limit on open files as far as is allowed. A Host does it for itself.
+/// Raises the limit on open files as far as is allowed, and makes room for many. A Host does it for itself.
 void raise_descriptor_limit();
 
 /// Starts a thread to which no signal is ever delivered.
