@@ -96,9 +96,9 @@ class Host::Loop {
     turns_.observe(clock_now() - began);
   }
 
-  /// For as long as the machine is eager. Returns whether something has happened, or the machine is due.
+  /// For as long as the machine wants to stay awake. Returns whether something has happened, or the machine is due.
   bool spin() {
-    for (const Instant end = may_spin_ ? machine_->eager_until() : Instant::min(); clock_now() < end;) {
+    for (const Instant end = may_spin_ ? machine_->haste().awake_until : Instant::min(); clock_now() < end;) {
       if (context_.poll_one() > 0 || clock_now() >= due_) return true;
       for (const Instant look_again = clock_now() + kSpinBetweenPolls; clock_now() < look_again;) {
         if (links_.empty_chutes()) return true;
@@ -135,7 +135,7 @@ class Host::Loop {
   void wake() { due_ = Instant::min(); }
 
   void carry_out(Effects effects) {
-    if (!effects.sends.empty()) links_.send(std::move(effects.sends));
+    if (!effects.sends.empty()) links_.send(std::move(effects.sends), machine_->haste().shares_memory);
     for (Transaction& transaction : effects.transactions) etcd_.value().submit(std::move(transaction));
     for (DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
     bool struck = false;

@@ -129,8 +129,14 @@ class Machine {
   /// more to do. It must also be called after each batch of events.
   virtual Instant advance(Instant now) = 0;
 
-  /// Until when it is worth a core to hear of the next event at once, since waking a sleeping one takes a while.
-  virtual Instant eager_until() const { return Instant::min(); }
+  /// How much it is prepared to spend for speed.
+  struct Haste {
+    /// Memory, to pass frames to workers on the same machine without a system call.
+    bool shares_memory = false;
+    /// A core, to hear of the next event at once: a sleeping one takes a while to wake.
+    Instant awake_until = Instant::min();
+  };
+  virtual Haste haste() const { return {}; }
 
   virtual std::vector<Reading> readings() const { return {}; }
 

@@ -33,7 +33,7 @@ Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOp
   sweep();
 }
 
-void Links::send(std::vector<Send> sends) {
+void Links::send(std::vector<Send> sends, bool use_chutes) {
   const Instant now = clock_now();
   std::array<std::vector<Outbound*>, kLanes> touched;
   for (auto& [to, lane, message] : sends) {
@@ -43,7 +43,9 @@ void Links::send(std::vector<Send> sends) {
     }
     std::shared_ptr<Outbound>& link = outbound_.at(raw(lane))[to];
     if (!link) link = std::make_shared<Outbound>(common_, to, lane);
-    link->push(std::move(message), now);
+    // Frames are numbered, and so may pass each other.
+    const bool by_chute = use_chutes && std::holds_alternative<Frame>(message);
+    link->push(std::move(message), now, by_chute);
     touched.at(raw(lane)).push_back(link.get());
   }
   for (Outbound* link : touched | std::views::join) link->flush();

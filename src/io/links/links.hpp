@@ -17,7 +17,7 @@ class Links {
   const Address& address() const { return common_.self.address; }
 
   /// Writes at once what it can: a system call for each link, the urgent lanes first.
-  void send(std::vector<Send> sends);
+  void send(std::vector<Send> sends, bool use_chutes);
   bool sending() const;
   bool empty_chutes() { return inbound_.empty_chutes(); }
   void set_asleep(bool asleep) { inbound_.set_asleep(asleep); }

@@ -40,13 +40,11 @@ auto Outbound::in_this_attempt(Step step) {
   };
 }
 
-void Outbound::push(Message message, Instant now) {
+void Outbound::push(Message message, Instant now, bool by_chute) {
   if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_))) fail(LinkError("far too much is waiting to be sent"));
-  // Frames are numbered, and so may pass each other.
-  const bool may_overtake = std::holds_alternative<Frame>(message);
   EncodedMessage enveloped = put_in_envelope(std::move(message));
   LaneCounts& counts = common_.lanes.at(raw(lane_));
-  if (may_overtake && chute_ && chute_->put(enveloped)) {
+  if (by_chute && chute_ && chute_->put(enveloped)) {
     counts.sent_bytes += enveloped.head.size() + enveloped.body.size();
     counts.chute_bytes += enveloped.head.size() + enveloped.body.size();
     if (chute_->take_call_to_wake()) queue_.push(knock());

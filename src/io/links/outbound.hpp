@@ -13,8 +13,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
  public:
   Outbound(LinkCommon& common, Address peer, Lane lane);
 
-  /// Nothing is written until flush().
-  void push(Message message, Instant now);
+  /// Nothing is written to the socket until flush().
+  void push(Message message, Instant now, bool by_chute);
   void flush();
   /// Stops probing the peer until the next push(). In a large cluster most links are idle, and their probes add up.
   void doze();

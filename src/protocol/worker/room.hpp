@@ -54,9 +54,9 @@ class Room {
   /// So little fits in what the balancer leaves free, wherever it lands.
   u64 negligible_mail_bytes() const { return u64(spendable_ / 64); }
 
-  /// Enough for the next checkpoint, and for the tiles that come before it.
-  u64 warm_bytes(u64 tile_bytes) const {
-    return std::min(2 * tile_bytes + tile_bytes / 3 + 4 * MiB, 2 * capacity_bytes());
+  /// Enough for the next checkpoint and, if no tick may be late, for the tiles that come before it.
+  u64 warm_bytes(u64 tile_bytes, bool paced) const {
+    return std::min(2 * tile_bytes + (paced ? tile_bytes / 3 + 4 * MiB : 0), 2 * capacity_bytes());
   }
   /// For one answer to a query, whose buffer is held more than twice over as it grows.
   u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {

@@ -25,7 +25,7 @@ constexpr Tick kShortRunway = 2;
 constexpr Duration kTimeToWarm = 40ms;
 
 /// An unpaced worker that has waited longer than this for its neighbours may as well sleep.
-constexpr Duration kEagerFor = 30ms;
+constexpr Duration kStayAwake = 30ms;
 
 using Wait = WorkerTick::Wait;
 
@@ -214,7 +214,7 @@ bool Stint::has_time_to_spare() const {
 
 bool Stint::warm_some_memory() const {
   const auto& warm_memory = context_.options.warm_memory;
-  return warm_memory && warm_memory(room_.warm_bytes(shard_.tiles().bytes()));
+  return warm_memory && warm_memory(room_.warm_bytes(shard_.tiles().bytes(), context_.paced));
 }
 
 bool Stint::short_of_runway() const { return context_.paced && context_.schedule.horizon() - tick_ <= kShortRunway; }
@@ -340,8 +340,11 @@ Instant Stint::advance(Instant now, Gathering& gathering) {
   return now;
 }
 
-Instant Stint::eager_until() const {
-  return !context_.paced && std::holds_alternative<Gathering>(phase_) ? finished_at_ + kEagerFor : Instant::min();
+/// A paced run would gain half a millisecond in a hundred.
+Machine::Haste Stint::haste() const {
+  if (context_.paced) return {};
+  const bool waiting = std::holds_alternative<Gathering>(phase_);
+  return {.shares_memory = true, .awake_until = waiting ? finished_at_ + kStayAwake : Instant::min()};
 }
 
 void Stint::describe(WorkerBeat& beat) const {

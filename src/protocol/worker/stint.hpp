@@ -29,7 +29,7 @@ class Stint {
   /// Throws if the model does, or a Violation.
   Instant advance(Instant now);
 
-  Instant eager_until() const;
+  Machine::Haste haste() const;
 
   /// Fills in how it is doing.
   void describe(WorkerBeat& beat) const;

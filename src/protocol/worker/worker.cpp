@@ -58,7 +58,7 @@ class Worker final : public Machine {
     return std::min(next, next_beat_);
   }
 
-  Instant eager_until() const override { return stint_ ? stint_->eager_until() : Instant::min(); }
+  Haste haste() const override { return stint_ ? stint_->haste() : Haste{}; }
 
   std::vector<Reading> readings() const override {
     std::vector<Reading> readings{
