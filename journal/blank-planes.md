@@ -31,4 +31,5 @@ A model that calls a plane blank wrongly would lose those values when its tile m
 ## What else could make a tick long
 
 We suspected page fetches after a move. With 6 workers and 10 million cells each, more than in the benchmark, the gateway noted no
-slow tick in 450, through moves and checkpoints. The two old gaps were not traced, so we cannot say that this was their cause.
+slow tick in 450, through moves and checkpoints. The whole run, unpaced on only 10 workers, had its five longest gaps
+(110 to 146 ms) each during a move and a checkpoint. The two old gaps were not traced, so we cannot say that this was their cause.
