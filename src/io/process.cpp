@@ -14,7 +14,6 @@
 #include "base/bytes.hpp"
 #include "base/pages.hpp"
 #include "io/metrics.hpp"
-
 #include "io/unique_fd.hpp"
 
 namespace tickgrid {
