@@ -18,6 +18,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 
 **The full size**
 
+- [Flat out on one machine](one-machine.md): caches, shared memory, and cores that never sleep
 - [Going round stalled links](stalls.md)
 - [Workers in reserve](reserve.md)
 - [Bulk bytes follow the delay](bulk-bytes.md)

@@ -40,6 +40,8 @@ climbed by degrees, it showed the same fault (1.29 with no noise at all, against
 
 Longer averages and a wider tolerance, without any correction, only made it worse (1.30 to 1.32 against 1.27).
 
+An unpaced run on one machine [now does follow the spells](one-machine.md), which last longer there.
+
 **What is left.**
 
 - The aim of 1.15 in 95% of paced ticks is **not met** on this machine: late valleys has 1.34. A steady, evenly cut load

@@ -18,6 +18,10 @@ in mind; light-120m, with one round, shows the runtime's own cost best.
 
 That was on an Intel Xeon. On the AMD EPYC of the benchmarks the gain is gone: 7.08 s against 7.16.
 
+Two later changes took one Xeon thread's first 400 ticks of valleys-120m, with AVX2, from 26.1 to 23.2 s, together with
+[the runtime's](one-machine.md). A batch is now 8 rows of one vector instead of one long row, so that fewer cells beside a front go
+through its rounds for nothing. And a tile that is wholly active and of one fuel is stepped without masks.
+
 ## What we declined
 
 Consecutive rounds collapse. `v ^= v >> 16` is its own inverse, so the last step of one round cancels the first of the
