@@ -36,7 +36,7 @@ there, and the wait only moved into the kernel.
 
 Even when the fire is tiny, a tick lost 1.3 ms to 23 frames each way: TCP on loopback, and waking a core that had halted.
 
-| valleys-120m and light-120m, seconds | | |
+| seconds | valleys-120m | light-120m |
 | --- | --- | --- |
 | chutes, and staying awake | 17.3, 16.3 | 13.2, 12.1 |
 | chutes alone | 18.5 | 16.5 |
