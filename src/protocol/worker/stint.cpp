@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/worker/curfew.hpp"
+
 #include "protocol/worker/weighing.hpp"
 
 namespace tickgrid {
@@ -12,11 +14,6 @@ constexpr Duration kSlice = 1ms;
 /// Queries may hold up a tick that is due for this long. The rest are answered from a later tick.
 constexpr Duration kMostQueryOvertime = 15ms;
 
-/// Bulk bytes wait while a tick's frames are under way, but no longer than this after the worker has sent its own.
-constexpr Duration kYieldToFrames = 20ms;
-
-/// Bulk bytes stop this long before a tick is due, so that those in flight have landed.
-constexpr Duration kClearTheLink = 5ms;
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a bulletin is stuck on its way.
 constexpr Tick kShortRunway = 2;
 
@@ -128,20 +125,19 @@ Instant Stint::advance(Instant now) {
                    yield ? curfew_end : kNever});
 }
 
-/// All workers step at the same time and then send their frames, and bulk bytes would take processors and links from
-/// both. They get the rest of each period, and a third of it at least unless a slice is slow. With no period, they get
-/// the time that is spent waiting, and more only if that is not enough.
 Instant Stint::bulk_curfew_end(Instant now) const {
-  const Metronome& metronome = context_.metronome;
-  if (!context_.paced) return has_time_to_spare() || saver_.behind() ? now : kNever;
-  if (!metronome.running()) return now;
-  const auto latest_end = [&](Tick tick) { return metronome.due(tick) + metronome.period() * 2 / 3 - kClearTheLink; };
-  // A source is often at rest long before its slice has left the link, and its target cannot go on without that.
-  if (departures_.shipping() && now < metronome.due(tick_ + 1)) return metronome.due(tick_ + 1);
-  if (std::holds_alternative<Stepping>(phase_)) return latest_end(tick_);
-  if (std::holds_alternative<Gathering>(phase_)) return std::min(latest_end(tick_), finished_at_ + kYieldToFrames);
-  const Instant due = next_tick_due();
-  return due != kNever && due - now < std::min(kClearTheLink, metronome.period() / 8) ? due : now;
+  TickProgress progress{.tick = tick_,
+                        .finished_at = finished_at_,
+                        .next_due = next_tick_due(),
+                        .shipping = departures_.shipping(),
+                        .senders = neighbours_.senders.size()};
+  if (std::holds_alternative<Stepping>(phase_)) progress.stage = TickProgress::Stage::stepping;
+  if (const auto* gathering = std::get_if<Gathering>(&phase_)) {
+    progress.stage = TickProgress::Stage::gathering;
+    progress.missing_senders = gathering->missing;
+  }
+  if (context_.paced) return paced_curfew_end(now, progress, context_.metronome);
+  return saver_.behind() ? now : unpaced_curfew_end(now, progress);
 }
 
 Instant Stint::advance(Instant now, Loading& loading) {
@@ -203,13 +199,6 @@ Instant Stint::next_tick_due() const {
   if (!context_.paced) return finished_at_;
   if (context_.metronome.running()) return context_.metronome.due(next);
   return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
-}
-
-/// In an unpaced run: whether it is waiting, and is not about to be done with that.
-bool Stint::has_time_to_spare() const {
-  if (const auto* gathering = std::get_if<Gathering>(&phase_))
-    return gathering->missing > neighbours_.senders.size() / 8;
-  return !std::holds_alternative<Stepping>(phase_) && next_tick_due() == kNever;
 }
 
 bool Stint::warm_some_memory() const {

@@ -71,7 +71,6 @@ class Stint {
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
   Instant bulk_curfew_end(Instant now) const;
-  bool has_time_to_spare() const;
   /// Returns whether there was any to warm.
   bool warm_some_memory() const;
   bool short_of_runway() const;
