@@ -6,6 +6,8 @@
 
 #include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
+#include "protocol/codec.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
@@ -16,6 +18,19 @@ std::string url_of(const Address& listen) {
   HostAndPort where = parse_address(listen);
   if (where.host == "0.0.0.0" || where.host == "::") where.host = where.host == "::" ? "::1" : "127.0.0.1";
   return "http://" + join_address(where);
+}
+
+/// The coordinators would refuse it too, but only in their logs.
+void require_our_format(const RunFolder& run) {
+  for (u32 id = 0; id < RunFolder::kStores; ++id) {
+    const std::string witness = read_file(run.store(id) / kWitnessFile).value_or("");
+    const u64 version = version_of_witness_file(std::as_bytes(std::span(witness))).value_or(kStorageVersion);
+    if (version == kStorageVersion) continue;
+    throw UserError(
+        fmt::format("{}: holds a run in format {}, and this build reads only format {}; "
+                    "use the build that began it, or another --dir",
+                    run.path.string(), version, kStorageVersion));
+  }
 }
 
 }  // namespace
@@ -36,6 +51,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
       url_(url_of(http_)),
       name_(fmt::format("local-{:016x}", random_word())),
       supervisor_(folder_.path, lock_, notify_) {
+  require_our_format(folder_);
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
   for (u32 id = 0; id < RunFolder::kStores; ++id) create_writable_folder(folder_.store(id));
   copy_scenario(scenario, folder_.path);

@@ -146,6 +146,14 @@ def test_folder_of_another_scenario(up, tmp_path):
     assert_not_started(up(steady_fire(ticks=3).write(tmp_path), 1), str(first.run_dir), "scenario")
 
 
+def test_folder_of_another_storage_format(tmp_path):
+    store = tmp_path / "stores" / "1"
+    store.mkdir(parents=True)
+    witness_of_format_1 = "54472d5749544e5301000000000000000a0000000000000015a6e9147f3726b84ee0baba3af4ccd5"
+    (store / "witness").write_bytes(bytes.fromhex(witness_of_format_1))
+    assert_refused(tickgrid("up", TINY, "--workers", 2, "--dir", tmp_path, "--listen", private_address()), "format 1")
+
+
 def test_folder_in_use(up, reference):
     cluster = up(TINY, 1, tick_ms=0, stay=True)
     cluster.await_tick(0)

@@ -99,4 +99,11 @@ std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
   return std::ranges::equal(expected.span(), file) ? std::optional(position) : std::nullopt;
 }
 
+std::optional<u64> version_of_witness_file(std::span<const std::byte> file) {
+  if (file.size() < sizeof(Magic) + 2 * sizeof(u64)) return std::nullopt;
+  const std::span hashed = file.first(file.size() - sizeof(u64));
+  if (hash_bytes(hashed) != read_value<u64>(file.data() + hashed.size())) return std::nullopt;
+  return read_value<u64>(file.data() + sizeof(Magic));
+}
+
 }  // namespace tickgrid

@@ -37,5 +37,7 @@ inline constexpr std::string_view kWitnessFile = "witness";
 Bytes witness_file(LogPosition position);
 /// Nothing if the file is damaged.
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file);
+/// The storage version of the build that wrote it. Nothing if the file is damaged.
+std::optional<u64> version_of_witness_file(std::span<const std::byte> file);
 
 }  // namespace tickgrid

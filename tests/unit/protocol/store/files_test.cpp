@@ -35,8 +35,10 @@ TEST(StoreFiles, AnyFlippedBitOrCutInAChunkIsFound) {
 TEST(StoreFiles, AnyFlippedBitOrCutInTheWitnessIsFound) {
   const LogPosition position{LogIndex{9}, 1234};
   EXPECT_EQ(parse_witness_file(witness_file(position).span()), position);
-  for (const Bytes& file : damaged_versions(witness_file(position)))
+  for (const Bytes& file : damaged_versions(witness_file(position))) {
     EXPECT_EQ(parse_witness_file(file.span()), std::nullopt);
+    EXPECT_EQ(version_of_witness_file(file.span()), std::nullopt);
+  }
 }
 
 }  // namespace
