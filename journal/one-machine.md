@@ -57,6 +57,9 @@ worker passed a limit of 64 MiB. They now come out of `--worker-memory`, and a p
 With no period there was no curfew, so chunks left while a worker stepped: its sockets took 2.0 to 2.3 s with checkpoints and 1.2
 without. Now they leave while it waits, and during a step only if they have fallen behind. Fresh pages are touched while it waits too.
 
+At first "behind" meant only that a second chunk was due. With `--checkpoint-every 60` that is over 5 s, after which a worker calls its
+stores silent. So a lone worker, which never waits, gave up eight checkpoints in a row and saved none. A chunk now waits a second at most.
+
 ## Half the cores are slow, and it is a different half each second
 
 A core is 1.7 times slower while its other hardware thread works. [We had learnt](balancer-noise.md) not to chase that, since a

@@ -40,17 +40,18 @@ void Arrivals::add(Frame frame) {
   if (frame.tick == awaited_tick_) last_sender_ = frame.sender;
   FromSender& from = ticks_[frame.tick][frame.sender];
   if (frame.sequence < from.next || from.waiting.contains(frame.sequence)) return;
-  if (!frame.ships_tiles) frame.parcels = admit(frame.tick, std::move(frame.parcels));
+  frame.parcels = admit(frame.tick, std::move(frame.parcels));
   from.waiting.emplace(frame.sequence, std::move(frame));
 }
 
 Bytes Arrivals::admit(Tick tick, Bytes mail) {
+  // Tiles are told by their header, since a frame that comes by a detour does not say that it ships them.
+  if (mail.size() < sizeof(ParcelHeader) || read_value<ParcelHeader>(mail.data()).contents == Contents::tiles)
+    return mail;
   Intake& intake = intakes_[tick];
   intake.mail_bytes += mail.size();
-  if (intake.mail_bytes <= most_mail_bytes_ || mail.empty()) return mail;
+  if (intake.mail_bytes <= most_mail_bytes_) return mail;
   const std::vector<Parcel> parcels = format_.parse(mail.span());
-  // Tiles that come by a detour are not marked as such.
-  if (parcels.front().contents == Contents::tiles) return mail;
   intake.spilt = summarise(overlay(intake.spilt, mail_by_block(parcels)), {}, kSpiltPieces);
   return {};
 }

@@ -13,6 +13,7 @@ constexpr u64 kChunkBytes = 4 * MiB;
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
 constexpr std::size_t kPiecesPerChunk = 4;
 constexpr Duration kLongestSilence = 5s;
+constexpr Duration kImpatientAfter = 1s;
 
 /// One copy then costs no network, and a reload is likely to find it at home.
 const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
@@ -93,6 +94,7 @@ Instant Saver::advance(Instant now, bool yield) {
   const bool catching_up = metronome.running() && now > metronome.due(context_.schedule.horizon());
   uploader_.insist((!context_.paced || catching_up) && (late_ || uploader_.unsent_chunks() > 2));
   if (!unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
+  impatient_ = unanswered_since_ && now - *unanswered_since_ > kImpatientAfter;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
   if (!stored_ && part_.order != LogIndex{} && left_.empty() && queued_.empty() && uploader_.all_count()) {
     stored_ = true;

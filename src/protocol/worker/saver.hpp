@@ -22,8 +22,9 @@ class Saver {
   /// Tells the leader again, if the part is stored.
   void resend();
   bool uploading() const { return !queued_.empty() || uploader_.busy(); }
-  /// Whether chunks are due faster than they have been leaving.
-  bool behind() const { return uploader_.unsent_chunks() > 1 || (queued_.empty() && late_); }
+  /// Whether chunks are due faster than they have been leaving, or one has waited so long that its stores would soon
+  /// seem silent.
+  bool behind() const { return uploader_.unsent_chunks() > 1 || (queued_.empty() && late_) || impatient_; }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 
@@ -53,6 +54,7 @@ class Saver {
   bool stored_ = false;
   /// Since when it has been owed an answer, and has had none.
   std::optional<Instant> unanswered_since_;
+  bool impatient_ = false;
   bool stuck_ = false;
 };
 

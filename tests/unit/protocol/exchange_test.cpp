@@ -4,6 +4,7 @@
 #include "bundled.hpp"
 #include "protocol/worker/pleader.hpp"
 #include "protocol/worker/reporter.hpp"
+#include "protocol/worker/saver.hpp"
 
 namespace tickgrid {
 namespace {
@@ -34,11 +35,15 @@ struct Exchange : testing::Test {
 
   std::size_t take_sends() { return std::exchange(effects, {}).sends.size(); }
 
+  static Bytes parcel_of(Contents contents, std::size_t bytes) {
+    Buffer parcel;
+    parcel.append_value(ParcelHeader{0, contents, u32(bytes)});
+    std::fill_n(parcel.extend(bytes), bytes, std::byte{1});
+    return parcel.share();
+  }
+
   void post_to(u32 worker, std::size_t bytes) {
-    Buffer parcels;
-    parcels.append_value(ParcelHeader{0, Contents::letters, u32(bytes)});
-    std::fill_n(parcels.extend(bytes), bytes, std::byte{0});
-    departures.carry({.destination = worker, .parcels = parcels.share()});
+    departures.carry({.destination = worker, .parcels = parcel_of(Contents::letters, bytes)});
   }
 
   void hear_marker_of(u32 worker) {
@@ -64,6 +69,32 @@ TEST_F(Exchange, LittleMailWaitsForMoreOrForTheMarker) {
   EXPECT_EQ(take_sends(), 2);
   departures.finish();
   EXPECT_EQ(take_sends(), 1 + (kWorkers - 1));
+}
+
+TEST_F(Exchange, TilesThatComeByADetourTakeNoRoomFromMail) {
+  const auto hear = [&](u32 worker, Contents contents, std::size_t bytes) {
+    arrivals.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .parcels = parcel_of(contents, bytes)});
+  };
+  arrivals.limit_mail(10 * KiB);
+  hear(1, Contents::tiles, format.item_bytes(Contents::tiles));
+  hear(2, Contents::letters, 8 * KiB);
+  EXPECT_TRUE(arrivals.spilt().empty());
+  hear(3, Contents::letters, 8 * KiB);
+  EXPECT_FALSE(arrivals.spilt().empty());
+}
+
+TEST_F(Exchange, AWorkerThatNeverWaitsAsksItsStoresBeforeItCallsThemSilent) {
+  const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
+  context.schedule.apply(CheckpointOrder{LogIndex{1}, 4, {stores}, 1h});
+  Shard shard(*context.kernel, context.options.stopwatch);
+  shard.accept(parcel_of(Contents::letters, 1 * MiB));
+  Saver saver(context, effects);
+  while (saver.copy_some(shard, Room(1024 * MiB), 4, {kAllKeys})) {
+  }
+  while (take_sends() == 0) {
+    ASSERT_EQ(saver.stuck_order(), LogIndex{});
+    saver.advance(now += 100ms, !saver.behind());
+  }
 }
 
 TEST_F(Exchange, NobodyIsPleadedWithUntilFramesStopComing) {
