@@ -115,3 +115,19 @@ Each process of the cluster tests, pytest's too, was frozen about every 8 s for 
 `test_an_old_disk_and_a_lagging_one_wait_for_the_newest` failed once without any freezing, on a loaded machine. **The test was right.** A
 `node` that was started just after a kill got its folder's lock, found etcd's port still in use, and refused to start. It now waits up
 to 2 s for a port, as it did for the lock.
+
+## A second reader, on all that changed after 88f2912
+
+The reader wrote none of these changes, and judged them from their diffs.
+
+| change | verdict |
+| --- | --- |
+| `test_moves_are_explained` drains a larger share. | Sound. The original demanded the timing of a slice whose source has left, and no answer depends on that. The assertions are the same. A drain of one slice is no longer looked at, nor one while balancing is on. |
+| The test of tokens listens on an address of its own, which it names as a machine. | **Strictness was lost, and is restored.** It had been the only proof that a certificate holds for 127.0.0.1 when no machine has that name. A handshake under that name now shows it. |
+| The four tests of etcd's old disks share a fixture, and two tests of stores a function. | The same steps, in the same order, with the same limits and assertions. |
+| `await_exit` forgets a node only once it has ended. | The same demand. A node that overstays is now killed afterwards. |
+| A missing scenario no longer skips a fault test. | Stricter. |
+| Only a dead leader's echo is excused, and only an alarm that names the lost log. | Stricter. The entry that clears an alarm is no longer judged as one, and so can no longer stand in for an alarm that is owed. |
+| Burrows import pages, and their workers get a fifteenth more memory. | Stricter. The pages take a sixteenth of the whole, which leaves the tiles what they had. |
+| Where memory is scarce and the land small, the heaviest rate of embers is 65,536, not 6,000. | Stricter. 6,000 is still drawn everywhere else. |
+| Warped landscapes include aspects, and a fifth coordinate system. | Stricter, with the same tolerances. Fuel is now resampled to the nearest, but is the same everywhere. |

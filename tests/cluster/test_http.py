@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import socket
+import ssl
 import subprocess
 import time
 from contextlib import ExitStack, closing, suppress
@@ -165,7 +166,7 @@ def test_another_site_cannot_use_a_browser_on_this_machine(burning):
 
 def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path):
     address = private_address()
-    host = address.partition(":")[0]
+    host, port = address.split(":")
     assert tickgrid("init", TINY, "--dir", tmp_path / "cluster", "--machines", f"{host},b,c").returncode == 0
     credentials = next(tmp_path.rglob("read.token")).parent
     options = ["--id", "0", "--credentials", credentials, "--coordinators", "127.0.0.1:1"]
@@ -176,6 +177,9 @@ def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path):
     with subprocess.Popen([TICKGRID, "gateway", TINY, *options, "--http", address]) as process:
         try:
             assert stranger.get("/").headers.get_content_type() == "text/html"
+            # As through a tunnel: the certificate must hold for loopback too, which is no machine's name.
+            trusting = ssl.create_default_context(cafile=credentials / "authority.pem")
+            trusting.wrap_socket(socket.create_connection((host, port)), server_hostname="127.0.0.1").close()
             with suppress(*UNREACHABLE):
                 assert Gateway(f"http://{address}").request("GET", "/v1/status").status != 200
             for client in (stranger, replace(stranger, token=reader.token[:-1])):
