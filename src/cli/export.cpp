@@ -13,6 +13,7 @@
 #include "io/process.hpp"
 #include "io/process/resources.hpp"
 #include "io/process/signals.hpp"
+#include "protocol/gateway/client.hpp"
 
 namespace tickgrid {
 namespace {
@@ -115,12 +116,17 @@ struct Cells {
   std::string rows;
 };
 
-/// Nothing if the window holds too many.
+/// Nothing if the window holds too many, for an answer or for the memory of a worker.
 std::optional<Cells> ask_cells(GatewayClient& gateway, const Window& window, Tick min_tick) {
   const auto& [x, y, width, height] = window.box;
   const std::string target = fmt::format("/v1/cells?format=npy&x={}&y={}&width={}&height={}&step={}&min_tick={}", x, y,
                                          width, height, window.step, min_tick);
-  HttpAnswer answer = insist(gateway, [&] { return gateway.get(target, kPatience); });
+  HttpAnswer answer = insist(gateway, [&] {
+    HttpAnswer attempt = gateway.get(target, kPatience);
+    if (attempt.status == 503 && attempt.body.find(gateway::kNoRoomForAnswer) != std::string::npos)
+      attempt.status = 400;
+    return attempt;
+  });
   if (answer.status == 400) return std::nullopt;
   require_success(gateway, answer);
   // An npy file's header is its first line, but for two bytes of length that might look like the line's end.

@@ -358,7 +358,7 @@ struct Query {
 };
 
 struct QueryPart {
-  enum class Outcome : u8 { rows, late, too_large };
+  enum class Outcome : u8 { rows, late, too_large, no_room };
 
   u64 request = 0;
   WorkerId worker{};

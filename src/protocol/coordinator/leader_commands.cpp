@@ -22,7 +22,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     return;
   }
   if (requests_.size() >= kMostRequests) return;
-  const Tick published = std::max(publisher_.tick(), context_.books().highest_recorded);
+  // Before any tick is published, a save waits for the first.
+  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, Tick{0}});
   requests_.emplace(key, Request{command.action, now, published});
   std::visit(Overloaded{
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },

@@ -52,6 +52,10 @@ struct Done {
   Tick tick = kNoTick;  ///< as in CommandReply
 };
 
+/// Why a query is refused for now, though a smaller one may be answered at once.
+inline constexpr std::string_view kNoRoomForAnswer =
+    "a worker is too short of memory for so large an answer; narrow the window, or add workers";
+
 struct Refusal {
   enum class Kind : u8 { invalid, not_found, conflict, too_large, unavailable };
 

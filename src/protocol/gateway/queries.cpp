@@ -144,6 +144,8 @@ void Queries::handle(const QueryPart& part, Answers& answers) {
       ++waiter.times_late;
     });
   }
+  if (part.outcome == QueryPart::Outcome::no_room)
+    return answer(at, Refusal{Refusal::Kind::unavailable, std::string(kNoRoomForAnswer)}, answers);
   if (part.outcome == QueryPart::Outcome::too_large) {
     flight.cells += flight.query.most_cells + 1;
     flight.over_share = true;

@@ -16,12 +16,14 @@ bool QueryDesk::answer_one(const Tiles& tiles, Tick tick, u64 room_bytes) {
   if (!has_query_for(tick) || *unsent_bytes_ > room_bytes / 2) return false;
   const auto [from, query] = std::move(waiting_.extract(waiting_.begin()).mapped());
   const Schema& schema = context_.kernel->schema();
-  const auto rows = capture(tiles, schema, query.window,
-                            std::min({kMaxWindowCells, query.most_cells, room_bytes / row_bytes(schema)}));
+  const u64 most_cells = std::min(kMaxWindowCells, query.most_cells);
+  const u64 room_cells = room_bytes / row_bytes(schema);
+  const auto rows = capture(tiles, schema, query.window, std::min(most_cells, room_cells));
+  const auto failure = room_cells < most_cells ? QueryPart::Outcome::no_room : QueryPart::Outcome::too_large;
   effects_.send(from, Lane::tick,
                 QueryPart{.request = query.request,
                           .worker = context_.id(),
-                          .outcome = rows ? QueryPart::Outcome::rows : QueryPart::Outcome::too_large,
+                          .outcome = rows ? QueryPart::Outcome::rows : failure,
                           .epoch = context_.schedule.layout_at(tick + 1).epoch,
                           .rows = rows ? track(*rows) : Bytes{}});
   return true;

@@ -116,6 +116,12 @@ TEST_F(GatewayQueries, AHugeWindowIsRefusedOnlyForItsCells) {
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::too_large);
 }
 
+TEST_F(GatewayQueries, AWorkerWithoutRoomIsNoFaultOfTheRequest) {
+  ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
+  hear(QueryPart{.request = take_query().request, .worker = kEast, .outcome = QueryPart::Outcome::no_room});
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
+}
+
 TEST_F(GatewayQueries, ManyOwnersStartWithAShareOfTheLimitWhichGrowsWhileTheTotalMayFit) {
   Restart many{Generation{2}, Epoch{2}};
   for (u32 id = 0; id < 8; ++id) {
