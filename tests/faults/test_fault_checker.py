@@ -12,6 +12,7 @@ from faultlab.recorder import WHOLE_MAP
 from faultlab.trial import TOGETHER, under_load
 
 DOCTORS = []
+OF_FURTHER_CLIENTS = {checker.patches_are_of_one_tick, checker.acknowledged_saves_show_in_the_status}
 
 
 def caught_by(check):
@@ -77,6 +78,16 @@ def a_window_that_lacks_a_cell(history):
 @caught_by(checker.windows_are_of_one_tick)
 def gateways_that_disagree(history):
     last_window(history)["answer"]["hash"] = "another"
+
+
+@caught_by(checker.patches_are_of_one_tick)
+def patches_of_another_tick(history):
+    next(answer for answer in history.answers("patches") if answer["cells"])["tick"] += 1
+
+
+@caught_by(checker.acknowledged_saves_show_in_the_status)
+def a_save_that_was_acknowledged_early(history):
+    history.answers("save_now")[0]["tick"] = history.last_tick() + 1
 
 
 @caught_by(checker.answers_never_go_back)
@@ -184,8 +195,11 @@ def test_each_doctored_history_is_caught(tmp_path):
             with stores[1].paused("store"), stores[2].paused("store"), stores[3].paused("store"):
                 trial.wait_for("there are ticks to replay", lambda status: status["tick"] > status["saved_tick"] + 2)
                 trial.machines[0].kill("worker")
-    good = History.read(tmp_path / "history.jsonl")
-    for check, doctor in DOCTORS:
+    assert_caught(History.read(tmp_path / "history.jsonl"), set(checker.CHECKS) - OF_FURTHER_CLIENTS)
+
+
+def assert_caught(good, checks):
+    for check, doctor in (each for each in DOCTORS if each[0] in checks):
         doctored = copy.deepcopy(good)
         doctor(doctored)
         if not any(check(doctored, Truth.compute(HOTSPOT, doctored))):

@@ -80,7 +80,7 @@ def windows_are_of_one_tick(history, truth):
     windows = history.answered("window")
     for entry in windows:
         answer, totals = entry["answer"], truth.totals[entry["answer"]["tick"]]
-        expected = truth.windows and truth.windows[answer["tick"], *entry["window"]]
+        expected = truth.windows.get((answer["tick"], *entry["window"]))
         if expected and (answer["cells"], answer["checksum"], answer["sorted"]) != (*expected, True):
             yield f"{entry} should be sorted, and add up to {expected}"
         if entry["window"] == WHOLE_MAP and answer["cells"] != totals["cells"]:
@@ -93,8 +93,20 @@ def windows_are_of_one_tick(history, truth):
 
 
 @check
+def patches_are_of_one_tick(history, truth):
+    def query(entry):
+        return entry["answer"]["tick"], entry["step"], entry["reduce"], *entry["window"]
+
+    patches = history.answered("patches")
+    if truth.patches:
+        yield from (str(entry) for entry in patches if entry["answer"]["hash"] != truth.patches[query(entry)])
+    yield from disagreements(patches, query, lambda entry: entry["answer"]["hash"])
+
+
+@check
 def answers_never_go_back(history, _):
-    dated = [entry for entry in history.answered("tick", "window", "status") if entry["answer"]["tick"] is not None]
+    answered = history.answered("tick", "window", "patches", "status")
+    dated = [entry for entry in answered if entry["answer"]["tick"] is not None]
     for entries in grouped(dated, lambda entry: entry["gateway"]).values():
         highest = highest_tick_before(entries)
         for entry in entries:
@@ -147,6 +159,20 @@ def saved_ticks_are_never_lost(history, _):
         for earlier, tick in saved.items():
             if earlier < generation and first <= tick:
                 yield f"generation {generation} stepped tick {first}, though {earlier} had saved tick {tick}"
+
+
+@check
+def acknowledged_saves_show_in_the_status(history, _):
+    """That of the same gateway, unless it has since started again and knows no tick yet."""
+    yield from (f"{entry} names no tick" for entry in history.answered("save_now") if entry["answer"]["tick"] is None)
+    saves = [entry for entry in history.answered("save_now") if entry["answer"]["tick"] is not None]
+    by_gateway = grouped(saves, lambda entry: entry["gateway"])
+    acknowledged = {gateway: highest_tick_before(entries) for gateway, entries in by_gateway.items()}
+    for entry in history.answered("status"):
+        if entry["gateway"] in acknowledged and entry["answer"]["tick"] is not None:
+            tick, shown = acknowledged[entry["gateway"]](entry["asked_s"]), entry["answer"]["saved_tick"]
+            if (-1 if shown is None else shown) < tick:
+                yield f"after the save of tick {tick} came {entry}"
 
 
 @check

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from .hotspot import Hotspot
 from .program import json_lines, tickgrid
+from .recorder import WHOLE_MAP, fingerprint
 
 
 def grouped(entries, key):
@@ -22,8 +23,8 @@ class History:
         self.entries = entries
 
     @classmethod
-    def read(cls, path):
-        return cls(json_lines(path.read_text()))
+    def read(cls, *paths):
+        return cls([entry for path in paths for entry in json_lines(path.read_text())])
 
     def answered(self, *kinds):
         return [entry for entry in self.entries if entry["kind"] in kinds and entry["code"] == 200]
@@ -36,7 +37,7 @@ class History:
         return max(self.answers("final_input_log") or self.answers("input_log"), key=len, default=[])
 
     def last_tick(self):
-        return max((answer["tick"] for answer in self.answers("tick", "window")), default=0)
+        return max((answer["tick"] for answer in self.answers("tick", "window", "patches")), default=0)
 
     def longest_wait_s(self, begin_s=0, end_s=float("inf")):
         """The longest wait for a tick that no client had seen, of those that ended between two moments."""
@@ -48,7 +49,8 @@ class History:
         return max((b - a for a, b in zip(arrivals, arrivals[1:]) if begin_s <= b <= end_s), default=0)
 
     def summary(self):
-        counts = {kind: len(self.answered(kind)) for kind in ("tick", "window", "input", "status", "table")}
+        kinds = "tick", "window", "patches", "input", "status", "table", "save_now"
+        counts = {kind: len(self.answered(kind)) for kind in kinds}
         records = self.answers("tick")
         return counts | {
             "last_tick": self.last_tick(),
@@ -58,13 +60,19 @@ class History:
         }
 
 
+def is_small(hotspot):
+    """Enough for our own implementation to follow in a few seconds."""
+    return all(rounds <= 100 and max(key[3] for key in keys) <= 200 for rounds, keys in hotspot.spots)
+
+
 @dataclass
 class Truth:
     """What one machine computes from the scenario and the history's input log."""
 
     digests: list  # by tick, from `tickgrid reference`
-    totals: list  # by tick; for hotspot, from our own implementation
+    totals: list  # by tick; for a small hotspot, from our own implementation
     windows: dict = field(default_factory=dict)  # (tick, *window): (cells, checksum), for hotspot only
+    patches: dict = field(default_factory=dict)  # (tick, step, reduce, *window): the rows' hash, for a small hotspot
 
     @classmethod
     def compute(cls, scenario, history):
@@ -75,9 +83,15 @@ class Truth:
         truth = cls([record["digest"] for record in reference], [record["totals"] for record in reference])
         if tomllib.loads(scenario.read_text())["model"] == "hotspot":
             model = Hotspot(scenario.read_text(), map(json.loads, history.input_log()))
+            if not is_small(model):
+                truth.windows = {(t, *WHOLE_MAP): (of["cells"], of["checksum"]) for t, of in enumerate(truth.totals)}
+                return truth
             asked = grouped(history.answered("window"), lambda entry: entry["answer"]["tick"])
+            sampled = grouped(history.answered("patches"), lambda entry: entry["answer"]["tick"])
             for tick in range(ticks):
                 truth.totals[tick] = model.step()
                 for window in {tuple(entry["window"]) for entry in asked[tick]}:
                     truth.windows[tick, *window] = model.window(*window)
+                for query in {(entry["step"], entry["reduce"], *entry["window"]) for entry in sampled[tick]}:
+                    truth.patches[tick, *query] = fingerprint(model.patches(*query))
         return truth

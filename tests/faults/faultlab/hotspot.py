@@ -81,6 +81,15 @@ class Hotspot:
         inside = (left <= x) & (x < left + width) & (top <= y) & (y < top + height)
         return int(inside.sum()), self._checksum(inside)
 
+    def patches(self, step, reduce, left, top, width, height):
+        """The rows of a window with `step`, and with `reduce=max` if that is true, as docs/http.md has them."""
+        x, y = self.places % ROW - left, self.places // ROW - top
+        chosen = (0 <= x) & (x < width) & (0 <= y) & (y < height) & (reduce | ((x % step == 0) & (y % step == 0)))
+        corners, patch = np.unique(((y - y % step + top) * ROW + x - x % step + left)[chosen], return_inverse=True)
+        greatest = np.zeros((len(corners), 2), np.int64)
+        np.maximum.at(greatest, patch, np.column_stack((self.heat[chosen], self.trace[chosen])))
+        return np.column_stack((corners % ROW, corners // ROW, greatest)).tolist()
+
     def _cover(self):
         """The covered places, sorted; the rounds of each; and whether a spot ignites it now."""
         spots = [

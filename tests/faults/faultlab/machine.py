@@ -39,8 +39,9 @@ def is_stopped(pid):
 
 
 class Machine:
-    def __init__(self, number, roles, folder):
+    def __init__(self, number, roles, folder, workers=1):
         self.roles = roles
+        self.workers = workers if "worker" in roles else 0
         self.name = f"m{number}-{'-'.join(roles)}"
         self.network = Namespace(number)
         self.address = self.network.address
@@ -53,10 +54,10 @@ class Machine:
     def __repr__(self):
         return self.name
 
-    def start(self, **environment):
+    def start(self, *options, **environment):
         self.memory.mkdir(exist_ok=True)
         command = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"', self.memory]
-        command += [TICKGRID, "node", self.cluster, "--name", self.address, "--data", self.disk, "--stay"]
+        command += [TICKGRID, "node", self.cluster, "--name", self.address, "--data", self.disk, "--stay", *options]
         with self.network.entered(), open(f"{self.disk}.log", "a") as log:
             self.node = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | environment)
 

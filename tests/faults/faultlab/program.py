@@ -10,6 +10,8 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[3]
 TICKGRID = Path(os.environ.get("TICKGRID", REPOSITORY / "build/bin/tickgrid")).resolve()
 HOTSPOT = Path(__file__).resolve().parents[1] / "restless.toml"
+HEAVY = HOTSPOT.with_name("heavy.toml")
+SHOWERS = HOTSPOT.with_name("showers.toml")
 WILDFIRE = REPOSITORY / "examples/wildfire.toml"
 
 

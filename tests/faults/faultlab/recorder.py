@@ -60,11 +60,15 @@ def sum_up_hotspot(rows):
     return {"checksum": f"{checksum % 2**64:016x}", "sorted": all(a < b for a, b in zip(places, places[1:]))}
 
 
+def fingerprint(rows):
+    return hashlib.sha1(repr(rows).encode()).hexdigest()[:16]
+
+
 def read_json_window(_, body):
     window = json.loads(body)
     sums = sum_up_hotspot(window["rows"]) if window["columns"] == ["x", "y", "heat", "trace"] else {}
-    fingerprint = hashlib.sha1(repr(window["rows"]).encode()).hexdigest()[:16]
-    return {"tick": window["tick"], "epoch": window["epoch"], "cells": len(window["rows"]), "hash": fingerprint} | sums
+    when = {"tick": window["tick"], "epoch": window["epoch"]}
+    return when | {"cells": len(window["rows"]), "hash": fingerprint(window["rows"])} | sums
 
 
 def read_npy_window(headers, body):
@@ -194,6 +198,23 @@ class Recorder:
             seen = answer["tick"] if answer else seen
             yield 0.1 + (answer["cells"] * 3e-6 if answer else 0)
 
+    def ask_for_patches(self, gateway):
+        chance = random.Random(3)
+        while True:
+            window, steps = chance.choice(((self.window, (2, 7, 64)), (WHOLE_MAP, (5, 64, 100, 2**24))))
+            step = chance.choice(steps)
+            reduce = chance.random() < 0.5 and (window != WHOLE_MAP or step == 2**24)  # the patches are limited
+            query = dict(zip(("x", "y", "width", "height"), window), step=step) | ({"reduce": "max"} if reduce else {})
+            request = "GET", "/v1/cells?" + urllib.parse.urlencode(query)
+            self.ask("patches", gateway, request, read_json_window, window=window, step=step, reduce=reduce)
+            yield 0.05
+
+    def ask_for_saves(self, gateway):
+        while True:
+            if self.ask("save_now", gateway, ("POST", "/v1/save", "")):
+                self.ask("status", gateway, ("GET", "/v1/status"))
+            yield 0.3
+
     def watch_status(self, gateway):
         for turn in itertools.count():
             self.ask("status", gateway, ("GET", "/v1/status"))
@@ -232,11 +253,13 @@ class Recorder:
         except Exception as error:  # an answer that cannot be read is for the checker to condemn
             self.write("unreadable", self.gateways[0], 0, code=None, detail=f"{client.__name__}: {error!r}")
 
-    def record(self):
+    def record(self, also=()):
         clients = [self.roam_with_stream(), self.read_the_past(), self.roam_with_whole_map()]
         clients += [self.send_inputs(seed) for seed in (1, 2)]
         for each in (self.follow_replays, self.watch_window, self.watch_status, self.read_tables):
             clients += map(each, self.gateways)
+        for name in also:
+            clients += map({"patches": self.ask_for_patches, "saves": self.ask_for_saves}[name], self.gateways)
         threads = [threading.Thread(target=self.run_client, args=(client,), daemon=True) for client in clients]
         for thread in threads:
             thread.start()
@@ -274,12 +297,13 @@ def main():
     parser.add_argument("--window", type=int, nargs=4, required=True, metavar=("X", "Y", "WIDTH", "HEIGHT"))
     parser.add_argument("--authority", help="the cluster's authority.pem")
     parser.add_argument("--token-file", type=Path, help="holds the operator's token")
+    parser.add_argument("--also", nargs="*", choices=("patches", "saves"), default=[], help="further clients")
     options = parser.parse_args()
     token = options.token_file and options.token_file.read_text().strip()
     gateways = [Gateway(url, options.authority, token) for url in options.urls]
     recorder = Recorder(gateways, options.history, options.model, options.window)
     signal.signal(signal.SIGTERM, lambda *_: recorder.stopping.set())
-    recorder.record()
+    recorder.record(options.also)
     recorder.close()
 
 

@@ -36,11 +36,11 @@ in_each_mode = pytest.mark.parametrize("mode", cutover_modes())
 
 
 class Trial:
-    def __init__(self, folder, scenario, layout):
+    def __init__(self, folder, scenario, layout, workers=1):
         self.folder, self.scenario = folder, scenario
         self.cluster = folder / "cluster"
         self.credentials = self.cluster / "credentials"
-        self.machines = [Machine(number, roles, folder) for number, roles in enumerate(layout)]
+        self.machines = [Machine(number, roles, folder, workers) for number, roles in enumerate(layout)]
         self.gateways = []
         self.faults = []  # (what, when it began, when the run had got over it)
 
@@ -50,7 +50,7 @@ class Trial:
     def all_but(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
 
-    def start(self, mode, tick_ms):
+    def start(self, mode, tick_ms, more_options=()):
         placement = {"--machines": self.machines, "--etcd": self.having("etcd")}
         placement |= {"--coordinators": self.having("coordinator"), "--gateways": self.having("gateway")}
         placement |= {"--no-workers": self.all_but(*self.having("worker"))}
@@ -59,10 +59,11 @@ class Trial:
             f"{flag}={','.join(m.address for m in machines)}" for flag, machines in placement.items() if machines
         ]
         options += [
-            "--workers-per-machine=1",
+            f"--workers-per-machine={self.having('worker')[0].workers}",
             f"--tick-ms={tick_ms}",
             "--repartition-every=0.1",
             "--checkpoint-every=1",
+            *more_options,
         ]
         tickgrid("init", self.scenario, "--dir", self.cluster, "--cutover", mode, *options)
         token = (self.credentials / "operator.token").read_text().strip()
@@ -71,6 +72,18 @@ class Trial:
             self.gateways.append(recorder.Gateway(url, self.credentials / "authority.pem", token))
         for machine in self.machines:
             machine.start()
+
+    def add_machine(self, workers):
+        """One that the cluster's file does not list."""
+        self.machines.append(Machine(len(self.machines), ("store", "worker"), self.folder, workers))
+        self.machines[-1].start(f"--workers={workers}")
+
+    def send_input(self, body):
+        """An input of the test's own, which is recorded and judged like the clients'."""
+        with open(self.folder / "operator.jsonl", "a") as history:
+            operator, key = recorder.Recorder(self.gateways, history, None, None), f"operator-{history.tell()}"
+            operator.inputs[key] = body
+            return wait_until("the input is taken", lambda: operator.send_input(self.gateways[0], key))["tick"]
 
     def status(self, gateway=0):
         code, _, body = self.gateways[gateway].request("GET", "/v1/status")
@@ -98,7 +111,7 @@ class Trial:
         return self.wait_for(f"tick {mark} is saved", lambda status: (status["saved_tick"] or 0) >= mark, gateway)
 
     def is_whole_again(self):
-        workers = len(self.having("worker"))
+        workers = sum(machine.workers for machine in self.machines)
         self.wait_for("all workers are back", lambda status: len(status["workers"]) >= workers)
         tick = self.goes_on()["tick"]
         for gateway in range(len(self.gateways)):
@@ -179,7 +192,7 @@ def recording(folder, scenario, urls, *access, waived=()):
         finally:
             clients.kill()
             clients.wait()
-            history = History.read(path)
+            history = History.read(path, *folder.glob("operator.jsonl"))
             breaches = checker.judge(history, Truth.compute(scenario, history), waived)
             print(f"{path}: {history.summary()}\n{checker.describe(breaches)}")
     assert not breaches, checker.describe(breaches)
@@ -191,15 +204,19 @@ def skip_without_rights():
 
 
 @contextlib.contextmanager
-def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50, waived=()):
-    """Yields a running Trial. If it fails, the history, the logs and the disks stay in `folder`."""
+def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50, waived=(), **more):
+    """Yields a running Trial. If it fails, the history, the logs and the disks stay in `folder`.
+
+    `more` may have `workers` to a machine, `options` for `tickgrid init`, and the recorder's further `clients`.
+    """
     skip_without_rights()
     with network.hub():
-        trial = Trial(folder, scenario, layout)
+        trial = Trial(folder, scenario, layout, more.get("workers", 1))
         try:
-            trial.start(mode, tick_ms)
+            trial.start(mode, tick_ms, more.get("options", ()))
             access = "--authority", trial.credentials / "authority.pem"
             access += "--token-file", trial.credentials / "operator.token"
+            access += ("--also", *more.get("clients", ()))
             with recording(folder, scenario, [gateway.url for gateway in trial.gateways], *access, waived=waived):
                 trial.is_whole_again()
                 yield trial
