@@ -21,6 +21,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Flat out on one machine](one-machine.md): caches, shared memory, and cores that never sleep
 - [Going round stalled links](stalls.md)
 - [Workers in reserve](reserve.md)
+- [Between machines, packets cost more than bytes](fewer-packets.md)
+- [One overloaded machine](overload.md)
 - [Bulk bytes follow the delay](bulk-bytes.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)

@@ -53,7 +53,7 @@ Several ranges win by far on bytes, and on balance at 400 workers; at 24 it is c
 have more than twice as many at 400 workers. Offering load first to workers that are near on the map took that from 78
 to 65 in an earlier version. Raising the prices and tolerating more before a distant move reached 52, but moved 1.3
 instead of 0.8 and was less even (1.28 against 1.22), so we did not keep it. Having a worker move house altogether,
-rather than keep a foot in two valleys, is untried.
+rather than keep a foot in two valleys, [came later](fewer-packets.md); the figures here for 400 workers are from before it.
 
 ## Each choice, turned off
 

@@ -48,4 +48,7 @@ moment (123 ms for a step that takes others 22) cannot be gone round without com
 
 Pleas were at first unbounded. In the simulator, forty slow workers that all waited for each other drowned healthy ones in them,
 until those were taken for dead. A worker now pleads to at most 16 senders at a time, and more rarely the longer it waits. The
-figures above are from before that.
+figures above are from before that. It was not enough for [an overloaded machine](overload.md).
+
+Since then, a report whose tick is not in the log when the next is due takes three more ways, through neighbours (`Reporter::advance`).
+That answers the one gap of 201 ms above, if it was a stall of both the usual ways; we could not tell it from a leader that was not being run.

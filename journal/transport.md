@@ -28,7 +28,7 @@ The 64 KiB send buffer on the bulk lane and the 20 ms minimum retransmission tim
 machines before this code existed, and were not measured again here. The short timeout needs Linux 6.15, and is
 skipped elsewhere.
 
-A silent partition is found by the kernel (keepalives each second, and a 3 s user timeout), not by messages of ours. The
+A silent partition is found by the kernel (keepalives each second until a link has been idle for 6 s, and a 3 s user timeout), not by messages of ours. The
 kernel of a paused process still answers, so a pause breaks no link unless its buffers stay full for those 3 s. The test
 makes a partition without privileges, by attaching a filter that drops every packet to the peer's socket.
 
