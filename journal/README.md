@@ -55,7 +55,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | no gap over 200 ms with a forced move every 3 s | one, of 230 ms | repeat it with the trace kept |
 | lag within 200 ms while scaling from 24 workers to 12 | 201 ms | nothing: twelve barely carry the peak |
 | the saved tick at most 15 s old, on flash-100m behind 500 Mbit/s links | 16.6 s | send two copies first, and let the stores make the third |
-| valleys-2b: gap p99 within 150 ms, and none over 200 | 188 ms; 34 over, the worst 460 | measure [the reserve](reserve.md); fewer neighbours at the peak |
-| unpaced at 400 workers, 70% of the rate at 36 | 64% | fewer neighbours; one connection for each pair of machines |
-| the control plane as 2,000 real processes | only simulated | run it; send beats and profiles up the tree |
+| valleys-2b: no gap over 200 ms | none in one run, and one of 235 ms in the next; 102 with [an overloaded machine](overload.md) | let the balancer see a machine's link |
+| unpaced at 400 workers, 70% of the rate at 36 | 64% and 66% of that at 40 | let the workers of a machine share tiles within a tick |
+| the saved tick at most 25 s old, at the full size | 19 s; but 46 s when the leader died, and then a machine | let a new leader finish the checkpoint that is under way |
 | wildfire at 100 million cells, no gap over 200 ms | two, the worst 205 ms | trace them |

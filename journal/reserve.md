@@ -31,7 +31,11 @@ We built the third, since joining was already invisible (`coordinator/reserve.cp
 workers, and calls up another whenever that leaves each at least 16 MiB of tiles, a tenth of the period in work, or a quarter
 of its memory. Ignitions count in the tick in which they are sealed. Every machine gives one worker before any gives two.
 
-## Not yet known
+## What it did
 
-**Its effect has not been measured at full size.** The simulator runs a fifth of its seeds with a reserve, and found one bug: a restart for
+In three whole runs on 400 workers, no gap before tick 1,800 was over 200 ms, against 30 before. Those runs had other machines
+and [fewer packets](fewer-packets.md) too, so the credit is shared. In the first of them 64 workers served at tick 600, 135 at 1,800,
+and all by 3,000.
+
+The simulator runs a fifth of its seeds with a reserve, and found one bug: a restart for
 want of memory kept the only roomy worker in reserve, for ever. The thresholds are where the table above stops hurting, not the result of a search.
