@@ -131,4 +131,8 @@ def test_garbage_at_every_port(tmp_path, mode):
                     silent.enter_context(socket.create_connection(address))
                     for wrapping, opening in [(None, b""), (tls, b""), (tls, hello)] * 12:
                         talk(address, wrapping, opening, garbage(chance))
+                    for size in (1, 7, 600):  # unlike version 1, the listener's own is read to the end
+                        noise = bytes(random.Random(size).choices(b"0123456789abcdef :/-", k=size))
+                        talk(address, tls, b" ".join(version.split()[:2]) + b" ", noise + b"\n")
+                        talk(address, tls, b" ".join(version.split()[:2]) + b" ", random.Random(size).randbytes(size))
         assert pids == [machine.network.pids() for machine in trial.machines], "a process died"
