@@ -7,8 +7,8 @@ namespace tickgrid::fuzz {
 std::vector<std::string> seeds() {
   SendQueue queue;
   queue.push_hello({.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = Lane::tick, .address = "[::1]:9000"});
-  queue.push(Frame{.tick = 5, .parcels = Bytes::copy_of("some parcels")});
-  queue.push(Receipt{.tick = 4});
+  queue.push(put_in_envelope(Frame{.tick = 5, .parcels = Bytes::copy_of("some parcels")}));
+  queue.push(put_in_envelope(Receipt{.tick = 4}));
   std::array<iovec, 8> pieces{};
   std::string seed = "\7";
   for (const iovec& piece : queue.gather(pieces, SIZE_MAX))
