@@ -38,3 +38,26 @@ intervals. The simulator now bars a worker for good, and demands that the run fi
 measurement.
 
 Left open: a worker that cannot *load* from the stores after a rollback halts the run, by name, until its link is mended or it is stopped.
+
+## The second audit
+
+Somebody else, again without the source, went for what was new or had not been checked: chutes, mail as memory, stops, saves, `step`,
+`reduce` and `export`. The 95 old tests passed on 9bf44dc. Nine new ones found two faults, in every run. Both were mended by da3ce44, and
+those tests then passed unchanged.
+
+| found | why the suite had missed it | now |
+| --- | --- | --- |
+| G1: a save that was asked for before the first tick got 200 and `{"tick": null}`, with nothing saved | Its clients saved only once, at the end | an acknowledged save names a saved tick |
+| G2: a whole-map query of some 600,000 cells, for which a worker of 64 MiB had no room, got 400, and was told that it held over 4,194,304 | No trial was ever short of memory | a good query gets no 4xx |
+
+G2 is the first audit's refused input over again: a passing want was blamed on the request, so a client would not have tried again.
+
+No tick, digest, window or export was wrong. Beside the suite, on 9bf44dc, four unpaced runs of `up` were held against `reference` under 148 kills,
+stalls, resets and scalings. One had 100,000 ticks. Two were mostly mail, and their workers peaked at 54 of their 64 MiB, as sampled.
+
+Two things that break no promise:
+
+- Near the memory limit, progress is dear. One run on 9bf44dc rolled back 14 times between ticks 62 and 76, once for a kill, and otherwise because a tick did not
+  fit or to spread the grid. It asked for one more worker, and then for another.
+- Raising the wire version to 2 had silently weakened `test_garbage_at_every_port`, whose false hellos said 1. It now also uses the version
+  that the listener gives.
