@@ -21,6 +21,7 @@ That was on an Intel Xeon. On the AMD EPYC of the benchmarks the gain is gone: 7
 Two later changes took one Xeon thread's first 400 ticks of valleys-120m, with AVX2, from 26.1 to 23.2 s, together with
 [the runtime's](one-machine.md). A batch is now 8 rows of one vector instead of one long row, so that fewer cells beside a front go
 through its rounds for nothing. And a tile that is wholly active and of one fuel is stepped without masks.
+On the AMD EPYC, `reference` now takes 6.1 s over valleys-8m, and `ceiling` still 7.1 (two runs each).
 
 ## What we declined
 
