@@ -52,11 +52,11 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | unpaced, within 1.2x of the limit on valleys-120m and flash-100m | met by medians (1.10x, 1.07x), with a faster kernel than the limit's; but three rounds of six took 1.24x to 1.28x | share tiles within a tick: [the last worker steps 1.3 times as long as the mean](one-machine.md#what-is-left) |
 | finish valleys-120m before the MPI peer when both save | 1.08x its time | the same |
 | the busiest worker within 1.15x of the mean in 95% of ticks | 1.43x on a quiet host, 1.83x on a busy one | The cores' own speeds jump by more than that; only sharing work within a tick could hide it |
-| no gap over 200 ms with forced moves | two in seven runs, of 217 and 228 ms | find what held up one worker's messages in the second, on a quiet host |
-| with forced moves, gap p99 within 120 ms and lag within 200 ms | 125 ms in one run of seven; 133 ms and a lag of 497 in another | repeat the second on a quiet host, to tell the host from `--worker-memory` |
+| no gap over 200 ms with forced moves | two in eight runs, of 217 and 228 ms | find what held up one worker's messages in the second, on a quiet host |
+| with forced moves, gap p99 within 120 ms and lag within 200 ms | 125 ms in one run of eight; 133 ms and a lag of 497 in another, both on busy hosts | share tiles within a tick, to ride out a core that the host takes away |
 | lag within 200 ms while scaling from 24 workers to 12 | 201 ms | nothing: twelve barely carry the peak |
 | the saved tick at most 15 s old, on flash-100m behind 500 Mbit/s links | 16.6 s | send two copies first, and let the stores make the third |
 | valleys-2b: no gap over 200 ms | none in one run, and one of 235 ms in the next; 102 with [an overloaded machine](overload.md) | let the balancer see a machine's link |
 | unpaced at 400 workers, 70% of the rate at 36 | 64% and 66% of that at 40 | let the workers of a machine share tiles within a tick |
 | the saved tick at most 25 s old, at the full size | 19 s; but 46 s when the leader died, and then a machine | let a new leader finish the checkpoint that is under way |
-| wildfire at 100 million cells, no gap over 200 ms | on a busy host, five in one run, the worst 238 ms, and none in the next | set a checkpoint aside without holding up the next tick |
+| wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |
