@@ -8,7 +8,7 @@ Draft::Draft(const Table& table, std::span<const Seat> seats, const Forecast& fo
     : table_(table), outlook_(outlook) {
   const auto worker_of = [](const Account& account) { return account.seat.worker; };
   accounts_.reserve(seats.size());
-  for (const Seat& seat : seats) accounts_.push_back({.seat = seat, .pace = forecast.pace_of(seat.worker)});
+  for (const Seat& seat : seats) accounts_.push_back({.seat = seat, .speed = forecast.speed_of(seat.worker)});
   if (!std::ranges::is_sorted(accounts_, {}, worker_of)) std::ranges::sort(accounts_, {}, worker_of);
 
   const auto rows = static_cast<LotIndex>(table.rows.size());

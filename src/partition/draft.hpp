@@ -35,7 +35,7 @@ struct Lot {
 
 struct Account {
   Seat seat;
-  Pace pace;
+  WorkerSpeed speed;
   Load load;
   /// With all that it is to receive, and before it has sent anything: transfers may finish in any order.
   double peak_bytes = 0;
@@ -43,7 +43,7 @@ struct Account {
   bool shedding = false;  ///< it had not finished shedding time, and goes on until it is even
   bool joining = false;   ///< it came with nothing, and has not had its share yet
 
-  double time_ns() const { return pace.time_ns(load.work_ns); }
+  double time_ns() const { return speed.time_ns(load.work_ns); }
   double capacity_bytes() const { return static_cast<double>(seat.capacity_bytes); }
   double bytes_above(double fill) const { return load.bytes - fill * capacity_bytes(); }
 };

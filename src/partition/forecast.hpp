@@ -23,7 +23,7 @@ class Forecast {
   Outlook outlook(Tick tick);
   /// The whole grid's, in `tick` and a little after.
   double expected_bytes(Tick tick) const;
-  Pace pace_of(WorkerId worker) const { return gauges_.pace_of(worker); }
+  WorkerSpeed speed_of(WorkerId worker) const { return gauges_.speed_of(worker); }
   double noise() const { return gauges_.noise(); }
 
  private:

@@ -71,7 +71,7 @@ void Gauges::observe_overheads(const Survey& survey) {
   }
 }
 
-Pace Gauges::pace_of(WorkerId worker) const {
+WorkerSpeed Gauges::speed_of(WorkerId worker) const {
   const auto found = gauges_.find(worker);
   const Gauge gauge = found == gauges_.end() ? Gauge{} : found->second;
   return {gauge.slowness.value() * busy_per_cost_.value(), gauge.overhead_ns};

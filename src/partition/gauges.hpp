@@ -9,7 +9,7 @@
 namespace tickgrid {
 
 /// How long a worker takes over an amount of work.
-struct Pace {
+struct WorkerSpeed {
   double slowness = 1;
   double overhead_ns = 0;  ///< what its tiles do not explain; negative if it has less of that than most
 
@@ -45,7 +45,7 @@ class Gauges {
   /// `seen` has, for each profile, how slow the worker was on tiles whose work was known, or 0 if it had too few.
   std::vector<Scale> observe(const Survey& survey, std::span<const double> seen, const Tuning& tuning);
 
-  Pace pace_of(WorkerId worker) const;
+  WorkerSpeed speed_of(WorkerId worker) const;
   /// By how much a typical worker's speed differs from one survey to the next, as a share.
   double noise() const { return noise_.value(); }
 

@@ -57,7 +57,7 @@ void go_home(Draft& draft, const Pricing& pricing, Terms terms, double even_ns) 
     Market market(draft, pricing, terms);
     for (SeatIndex seat = 0; seat < draft.accounts().size(); ++seat) {
       const Account& source = draft.accounts()[seat];
-      const auto spare_ns = [&] { return source.load.work_ns - source.pace.work_ns(even_ns * kKeptShare); };
+      const auto spare_ns = [&] { return source.load.work_ns - source.speed.work_ns(even_ns * kKeptShare); };
       while (spare_ns() > 0 && std::ranges::any_of(source.lots, is_outpost)) {
         const std::optional<Offer> offer = market.best_offer(seat, {spare_ns(), kUnlimited});
         if (!offer) break;

@@ -29,7 +29,7 @@ Market::Market(Draft& draft, const Pricing& pricing, const Terms& terms)
 Load Market::room_of(SeatIndex seat) const {
   const Account& account = draft_.accounts()[seat];
   if (account.seat.leaving) return {-1, -1};
-  return {std::max(account.pace.work_ns(terms_.ceiling_ns) - account.load.work_ns, 0.0),
+  return {std::max(account.speed.work_ns(terms_.ceiling_ns) - account.load.work_ns, 0.0),
           std::max(account.capacity_bytes() * terms_.most_fill - account.peak_bytes, 0.0)};
 }
 

@@ -33,8 +33,8 @@ Marks marks_of(const Draft& draft, const Aims& aims) {
     total = total + account.load;
     if (account.seat.leaving) continue;
     seats += 1;
-    speed += 1 / account.pace.slowness;
-    overhead_as_work_ns += account.pace.overhead_ns / account.pace.slowness;
+    speed += 1 / account.speed.slowness;
+    overhead_as_work_ns += account.speed.overhead_ns / account.speed.slowness;
     capacity_bytes += account.capacity_bytes();
   }
   const double even_ns = std::max((total.work_ns + overhead_as_work_ns) / speed, 0.0);
@@ -183,7 +183,7 @@ void Planner::relieve_time(MoveReason reason) {
   });
   const auto excess = [&](const Account& source) -> std::optional<Load> {
     if (source.time_ns() <= marks_.ceiling_ns) return std::nullopt;
-    return Load{source.load.work_ns - source.pace.work_ns(marks_.even_ns), kUnlimited};
+    return Load{source.load.work_ns - source.speed.work_ns(marks_.even_ns), kUnlimited};
   };
   // Nobody's local room is given to a stranger before its own neighbours have had it.
   for (const bool near_only : {true, false}) {
@@ -202,7 +202,7 @@ void Planner::unstick() {
     const Account& stuck = account(source);
     Market market(draft_, pricing_,
                   {MoveReason::time, pricing_.by_work(), stuck.time_ns() - marks_.slack_ns, marks_.ceiling_fill});
-    const Load most{(stuck.load.work_ns - stuck.pace.work_ns(marks_.even_ns)) / 2, kUnlimited};
+    const Load most{(stuck.load.work_ns - stuck.speed.work_ns(marks_.even_ns)) / 2, kUnlimited};
     if (const std::optional<Offer> offer = market.best_offer(source, most)) market.accept(*offer);
   }
 }
