@@ -91,9 +91,11 @@ lint: format-check
 	@cmake --preset lint --log-level=WARNING >/dev/null
 	ninja -C build-lint -j$(JOBS) all_verify_interface_header_sets
 	run-clang-tidy-16 -quiet -j$(JOBS) -p build-lint '$(CURDIR)/(src|models)/'
+	@cmake --preset odr --log-level=WARNING >/dev/null
+	ninja -C build-odr -j$(JOBS) tickgrid
 
 bench-packages:
 	@tools/install $(BENCH_PACKAGES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-lint
+	rm -rf build build-asan build-tsan build-fuzz build-lint build-odr

@@ -16,6 +16,14 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
 
+# The link-time optimiser is the only tool that sees all translation units at once, so it can tell that two of them
+# define one name differently. Optimisation is off: it would take longer, and discard types before they are compared.
+option(TICKGRID_CHECK_ODR "Fail to link a program that violates the one-definition rule (needs g++)" OFF)
+if(TICKGRID_CHECK_ODR)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O0 -flto=auto")
+  add_link_options(-Werror=odr -Werror=lto-type-mismatch)
+endif()
+
 set(TICKGRID_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 if(TICKGRID_SANITIZE)
   add_compile_options(-fsanitize=${TICKGRID_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)

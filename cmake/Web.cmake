@@ -25,3 +25,5 @@ add_custom_command(
 set_source_files_properties(src/io/http/assets.cpp PROPERTIES
   COMPILE_DEFINITIONS "TICKGRID_WEB_SOURCE=\"${web_source}\";TICKGRID_WEB_BUILD=\"${web_build}\""
   OBJECT_DEPENDS "${web_build}/map.js;${web_build}/map.css;${web_source}/index.html;${web_source}/openapi.json")
+# It defines symbols in assembly, which the link-time optimiser cannot see.
+set_source_files_properties(src/io/http/assets.cpp PROPERTIES COMPILE_OPTIONS -fno-lto)
