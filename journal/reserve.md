@@ -27,7 +27,7 @@ machine that had been slow in earlier runs too, and unbounded pleas ([stalls.md]
 2. **Fewer markers**, by proving that some neighbours have nothing to send. They nearly all do have something.
 3. **Fewer workers**, until the grid is worth more. A worker with 2 ms of work in a 100 ms tick gains nothing from being one of 400.
 
-We built the third, since joining was already invisible (`coordinator/reserve.cpp`). A paced run with balancing on always uses up to 64
+We built the third, since joining was already invisible (`coordinator/spares.cpp`). A paced run with balancing on always uses up to 64
 workers, and calls up another whenever that leaves each at least 16 MiB of tiles, a tenth of the period in work, or a quarter
 of its memory. Ignitions count in the tick in which they are sealed. Every machine gives one worker before any gives two.
 

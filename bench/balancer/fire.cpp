@@ -48,7 +48,7 @@ Spot::Key shape_at(const Spot& spot, Tick tick) {
 }
 
 /// rings[first ..] are those that touch the node's parent.
-void paint(Range node, std::vector<Ring>& rings, std::size_t first, u64 tile_bytes, std::vector<Piece>& tiles) {
+void paint(Range node, std::vector<Ring>& rings, std::size_t first, u64 tile_bytes, std::vector<RangeLoad>& tiles) {
   const std::size_t end = rings.size();
   const Square square = square_of(node);
   double rounds = 0;
@@ -69,19 +69,19 @@ double radius_for(double tiles) { return kTileSide * std::sqrt(tiles / std::numb
 
 }  // namespace
 
-std::vector<Piece> Fire::tiles_at(Tick tick) const {
+std::vector<RangeLoad> Fire::tiles_at(Tick tick) const {
   std::vector<Ring> rings;
   for (const Spot& spot : spots) rings.push_back({shape_at(spot, tick), spot.rounds});
-  std::vector<Piece> tiles;
+  std::vector<RangeLoad> tiles;
   paint(kAllKeys, rings, 0, tile_bytes, tiles);
   return tiles;
 }
 
-std::vector<Piece> Fire::ignitions_at(Tick tick) const {
+std::vector<RangeLoad> Fire::ignitions_at(Tick tick) const {
   Fire starting = *this;
   std::erase_if(starting.spots, [&](const Spot& spot) { return spot.keys.front().tick != tick; });
-  std::vector<Piece> tiles = starting.tiles_at(tick);
-  for (Piece& tile : tiles) tile.cost_ns = 0;
+  std::vector<RangeLoad> tiles = starting.tiles_at(tick);
+  for (RangeLoad& tile : tiles) tile.cost_ns = 0;
   return tiles;
 }
 

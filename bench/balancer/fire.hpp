@@ -31,9 +31,9 @@ struct Fire {
   std::vector<Spot> spots;
 
   /// One piece for each tile, at its cost on a worker of speed 1.
-  std::vector<Piece> tiles_at(Tick tick) const;
+  std::vector<RangeLoad> tiles_at(Tick tick) const;
   /// The tiles of the spots that start in `tick`, at no known cost.
-  std::vector<Piece> ignitions_at(Tick tick) const;
+  std::vector<RangeLoad> ignitions_at(Tick tick) const;
 };
 
 /// From a scenario of the hotspot model.

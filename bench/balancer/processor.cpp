@@ -40,9 +40,9 @@ Processor::Busy Processor::end_tick(Dice& dice) {
   return std::exchange(busy_, {});
 }
 
-Profile Processor::profile(WorkerId worker, std::vector<Piece> pieces) const {
+Profile Processor::profile(WorkerId worker, std::vector<RangeLoad> pieces) const {
   auto busy_ns = static_cast<u64>(timer_.overhead_ns());
-  for (const Piece& piece : pieces) busy_ns += piece.cost_ns;
+  for (const RangeLoad& piece : pieces) busy_ns += piece.cost_ns;
   return {worker, timer_.speed(), busy_ns, std::move(pieces)};
 }
 

@@ -41,7 +41,7 @@ class Processor {
   };
   Busy end_tick(Dice& dice);
 
-  Profile profile(WorkerId worker, std::vector<Piece> pieces) const;
+  Profile profile(WorkerId worker, std::vector<RangeLoad> pieces) const;
 
  private:
   double spend(double work_ns, Dice& dice);

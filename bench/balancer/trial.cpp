@@ -20,7 +20,7 @@ double processor_ms() { return 1000.0 * static_cast<double>(std::clock()) / CLOC
 
 struct Worker {
   Processor processor;
-  std::vector<Piece> tiles;
+  std::vector<RangeLoad> tiles;
 };
 
 class Trial {
@@ -28,8 +28,8 @@ class Trial {
   Trial(const Fire& fire, const Conditions& conditions)
       : fire_(fire), conditions_(conditions), dice_(conditions.seed), balancer_(fire.reach, conditions.tuning) {
     scale(conditions.workers);
-    std::vector<OwnedPiece> pieces;
-    for (const Piece& piece : fire.ignitions_at(0)) pieces.push_back({piece});
+    std::vector<OwnedLoad> pieces;
+    for (const RangeLoad& piece : fire.ignitions_at(0)) pieces.push_back({piece});
     table_ = cut(pieces, seats_);
   }
 
@@ -59,11 +59,11 @@ class Trial {
       workers_.push_back({Processor(slowness, conditions_.spell_speed, dice_)});
       seats_.push_back({WorkerId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes});
     }
-    for (Seat& seat : seats_) seat.leaving = raw(seat.worker) >= workers;
+    for (WorkerCapacity& seat : seats_) seat.leaving = raw(seat.id) >= workers;
   }
 
   void seal(Tick tick, TickOutcome& outcome) {
-    const std::vector<Piece> ignitions = fire_.ignitions_at(tick);
+    const std::vector<RangeLoad> ignitions = fire_.ignitions_at(tick);
     const Situation situation{
         tick, table_, seats_, ignitions, conditions_.budget_ns, conditions_.sliced, conditions_.balance};
     const double start_ms = processor_ms();
@@ -80,7 +80,7 @@ class Trial {
     std::map<std::pair<WorkerId, Side>, double> links;
     for (const Move& move : moves) {
       const auto place = [&](TileKey key) {
-        return std::ranges::lower_bound(tiles_, Range{key, 0}, {}, &Piece::range);
+        return std::ranges::lower_bound(tiles_, Range{key, 0}, {}, &RangeLoad::range);
       };
       const auto bytes = static_cast<double>((place(move.range.end) - place(move.range.from)) * fire_.tile_bytes);
       outcome.moved_bytes[move.reason] += bytes;
@@ -88,17 +88,18 @@ class Trial {
                                              links[{move.target, Side::in}] += bytes});
     }
     if (!moves.empty()) table_ = table_.after(moves);
-    std::erase_if(seats_, [&](const Seat& seat) { return seat.leaving && table_.ranges_of(seat.worker).empty(); });
+    std::erase_if(seats_,
+                  [&](const WorkerCapacity& seat) { return seat.leaving && table_.ranges_of(seat.id).empty(); });
   }
 
   void recut(TickOutcome& outcome) {
-    std::vector<OwnedPiece> tiles;
+    std::vector<OwnedLoad> tiles;
     for (const Worker& worker : workers_) {
-      for (const Piece& tile : worker.tiles) tiles.push_back({tile});
+      for (const RangeLoad& tile : worker.tiles) tiles.push_back({tile});
     }
-    std::ranges::sort(tiles, {}, [](const OwnedPiece& tile) { return tile.piece.range; });
+    std::ranges::sort(tiles, {}, [](const OwnedLoad& tile) { return tile.piece.range; });
     const Table before = std::exchange(table_, cut(tiles, seats_));
-    for (const Piece& tile : tiles_) {
+    for (const RangeLoad& tile : tiles_) {
       if (before.owner_of(tile.range.from) == table_.owner_of(tile.range.from)) continue;
       outcome.moved_bytes[MoveReason::time] += static_cast<double>(tile.bytes);
     }
@@ -119,7 +120,7 @@ class Trial {
   }
 
   void step(Tick tick) {
-    const std::vector<Piece> old_tiles = std::exchange(tiles_, fire_.tiles_at(tick));
+    const std::vector<RangeLoad> old_tiles = std::exchange(tiles_, fire_.tiles_at(tick));
     const std::vector<TileTimes> old_times = std::exchange(times_, {});
     for (Worker& worker : workers_) worker.tiles.clear();
     std::size_t row = 0;
@@ -140,8 +141,8 @@ class Trial {
 
   void measure(TickOutcome& outcome) {
     std::vector<double> times_ms;
-    for (const Seat& seat : seats_) {
-      Worker& worker = workers_[raw(seat.worker)];
+    for (const WorkerCapacity& seat : seats_) {
+      Worker& worker = workers_[raw(seat.id)];
       const Processor::Busy busy = worker.processor.end_tick(dice_);
       times_ms.push_back(busy.usual_ns / 1e6);
       outcome.noisy_busiest_ms = std::max(outcome.noisy_busiest_ms, busy.ns / 1e6);
@@ -167,13 +168,13 @@ class Trial {
     return ranges;
   }
 
-  Survey survey(Tick tick) {
+  LoadSample survey(Tick tick) {
     const std::vector<Ranges> ranges = ranges_by_worker();
-    Survey survey{tick + 1};
-    for (const Seat& seat : seats_) {
-      const Worker& worker = workers_[raw(seat.worker)];
+    LoadSample survey{tick + 1};
+    for (const WorkerCapacity& seat : seats_) {
+      const Worker& worker = workers_[raw(seat.id)];
       survey.profiles.push_back(
-          worker.processor.profile(seat.worker, summarise(worker.tiles, ranges[raw(seat.worker)], kProfilePieces)));
+          worker.processor.profile(seat.id, summarise(worker.tiles, ranges[raw(seat.id)], kProfilePieces)));
     }
     return survey;
   }
@@ -196,11 +197,11 @@ class Trial {
   Dice dice_;
   Balancer balancer_;
   std::vector<Worker> workers_;  ///< by id
-  std::vector<Seat> seats_;
+  std::vector<WorkerCapacity> seats_;
   Table table_;
-  std::vector<Piece> tiles_;  ///< at their true costs
+  std::vector<RangeLoad> tiles_;  ///< at their true costs
   std::vector<TileTimes> times_;
-  std::deque<Survey> surveys_;
+  std::deque<LoadSample> surveys_;
   Outcome outcome_;
   double neighbour_counts_ = 0;
   double embers_ = 0;

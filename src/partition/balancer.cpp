@@ -3,8 +3,8 @@
 #include <functional>
 #include <utility>
 
-#include "partition/homing.hpp"
-#include "partition/planning.hpp"
+#include "partition/locality.hpp"
+#include "partition/planner.hpp"
 #include "partition/slicing.hpp"
 
 namespace tickgrid {
@@ -17,14 +17,14 @@ constexpr Tick kTicksBetweenMerges = 8;
 constexpr Tick kTicksBetweenPauses = 10;
 constexpr double kCautionWithPauses = 2;
 
-std::vector<Seat> by_worker(std::span<const Seat> seats) {
-  std::vector<Seat> sorted(seats.begin(), seats.end());
-  if (!std::ranges::is_sorted(sorted, {}, &Seat::worker)) std::ranges::sort(sorted, {}, &Seat::worker);
+std::vector<WorkerCapacity> by_worker(std::span<const WorkerCapacity> seats) {
+  std::vector<WorkerCapacity> sorted(seats.begin(), seats.end());
+  if (!std::ranges::is_sorted(sorted, {}, &WorkerCapacity::id)) std::ranges::sort(sorted, {}, &WorkerCapacity::id);
   return sorted;
 }
 
-bool same_members(std::span<const Seat> a, std::span<const Seat> b) {
-  const auto member = [](const Seat& seat) { return std::pair(seat.worker, seat.leaving); };
+bool same_members(std::span<const WorkerCapacity> a, std::span<const WorkerCapacity> b) {
+  const auto member = [](const WorkerCapacity& seat) { return std::pair(seat.id, seat.leaving); };
   return std::ranges::equal(a, b, {}, member, member);
 }
 
@@ -36,9 +36,9 @@ bool possible(const Move& move, const Table& table) {
 bool is_requested(const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; }
 
 /// Lifts the budgets of those who would otherwise run out of memory: a late tick costs less than a rollback.
-void hurry(const Draft& draft, std::vector<Seat>& seats) {
+void hurry(const Plan& draft, std::vector<WorkerCapacity>& seats) {
   for (const auto& [move, side] : draft.transfers()) {
-    const Account& source = draft.accounts()[draft.seat_of(move.source)];
+    const WorkerLoad& source = draft.accounts()[draft.seat_of(move.source)];
     if (source.peak_bytes <= source.capacity_bytes()) continue;
     for (const WorkerId worker : {move.source, move.target}) seats[draft.seat_of(worker)].slice_bytes = UINT64_MAX;
   }
@@ -49,10 +49,10 @@ void hurry(const Draft& draft, std::vector<Seat>& seats) {
 struct Balancer::State {
   u32 reach = 0;
   Tuning tuning;
-  Forecast forecast{tuning};
-  std::vector<Transfer> transfers;  ///< planned, and not yet returned as moves; the most pressing first
-  std::vector<Seat> seats;          ///< as of the last plan
-  bool news = false;                ///< whether a survey or a request has come since
+  Forecaster forecast{tuning};
+  std::vector<Transfer> transfers;    ///< planned, and not yet returned as moves; the most pressing first
+  std::vector<WorkerCapacity> seats;  ///< as of the last plan
+  bool news = false;                  ///< whether a survey or a request has come since
   bool requested = false;
   bool shuffled_forwards = false;
   Tick next_merge = 0;
@@ -85,7 +85,7 @@ Balancer::Balancer(Balancer&&) noexcept = default;
 Balancer& Balancer::operator=(Balancer&&) noexcept = default;
 Balancer::~Balancer() = default;
 
-void Balancer::observe(const Survey& survey) {
+void Balancer::observe(const LoadSample& survey) {
   state_->forecast.observe(survey);
   state_->news = true;
 }
@@ -97,12 +97,12 @@ std::vector<Move> Balancer::plan(const Situation& situation) {
   const bool ignites = !situation.ignitions.empty();
   if (ignites) state.forecast.ignite(situation.tick, situation.ignitions);
   if (!state.forecast.surveyed() && !ignites) return {};
-  std::vector<Seat> seats = by_worker(situation.seats);
-  const Outlook outlook = state.forecast.outlook(situation.tick);
+  std::vector<WorkerCapacity> seats = by_worker(situation.workers);
+  const LoadForecast outlook = state.forecast.outlook(situation.tick);
   std::erase_if(state.transfers, [&](const Transfer& transfer) { return !possible(transfer.move, situation.table); });
 
   if (std::exchange(state.news, false) || ignites || !same_members(seats, state.seats)) {
-    Draft draft(situation.table, seats, state.forecast, outlook);
+    Plan draft(situation.table, seats, state.forecast, outlook);
     revise(draft, state.take_aims(situation), state.transfers, state.tuning);
     state.seats = seats;
     state.transfers = draft.transfers();
@@ -111,7 +111,7 @@ std::vector<Move> Balancer::plan(const Situation& situation) {
   }
   if (state.transfers.empty()) return {};
   if (!situation.sliced) {
-    for (Seat& seat : seats) seat.slice_bytes = UINT64_MAX;
+    for (WorkerCapacity& seat : seats) seat.slice_bytes = UINT64_MAX;
     state.next_pause = situation.tick + kTicksBetweenPauses;
   }
   return take_slices(state.transfers, seats, outlook);
@@ -119,10 +119,10 @@ std::vector<Move> Balancer::plan(const Situation& situation) {
 
 u32 Balancer::workers_needed(const Situation& situation) const {
   double bytes = state_->forecast.expected_bytes(situation.tick);
-  for (const Piece& piece : situation.ignitions) bytes += static_cast<double>(piece.bytes);
+  for (const RangeLoad& piece : situation.ignitions) bytes += static_cast<double>(piece.bytes);
   double room_bytes = 0;
   double seats = 0;
-  for (const Seat& seat : situation.seats) {
+  for (const WorkerCapacity& seat : situation.workers) {
     if (seat.leaving) continue;
     room_bytes += kMostFill * static_cast<double>(seat.capacity_bytes);
     seats += 1;

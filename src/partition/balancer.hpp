@@ -10,14 +10,14 @@
 
 namespace tickgrid {
 
-struct OwnedPiece {
-  Piece piece;
+struct OwnedLoad {
+  RangeLoad piece;
   std::optional<WorkerId> owner;
 };
 
 /// A table from nothing, for the first tick or after a rollback. `pieces` are ascending and disjoint, may be coarse or
 /// few, and may be none. Pieces stay with their owners as far as those are seated and balance allows.
-Table cut(std::span<const OwnedPiece> pieces, std::span<const Seat> seats);
+Table cut(std::span<const OwnedLoad> pieces, std::span<const WorkerCapacity> seats);
 
 /// The tick that is about to be sealed.
 struct Situation {
@@ -25,9 +25,9 @@ struct Situation {
   /// The table of the tick before. It already holds every move that was returned earlier, surveyed since or not.
   const Table& table;
   /// Every owner in `table`, and any worker that has just joined.
-  std::span<const Seat> seats;
+  std::span<const WorkerCapacity> workers;
   /// Tiles that will appear in `tick`, ascending and disjoint. A cost of 0 is unknown.
-  std::span<const Piece> ignitions;
+  std::span<const RangeLoad> ignitions;
   /// The time between ticks, or 0 when the run goes as fast as it can.
   u64 budget_ns = 0;
   /// Whether moves must fit the seats' slice_bytes. If not, each epoch stops the run: plan few, and whole.
@@ -45,7 +45,7 @@ class Balancer {
   ~Balancer();
 
   /// Surveys come in ascending order of tick, every few ticks, and some ticks behind the one being sealed.
-  void observe(const Survey& survey);
+  void observe(const LoadSample& survey);
 
   /// Asks for a needless move of a tenth of the cells, starting with the next epoch.
   void request_repartition();

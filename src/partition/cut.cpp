@@ -1,7 +1,7 @@
 #include <unordered_set>
 
 #include "partition/balancer.hpp"
-#include "partition/planning.hpp"
+#include "partition/planner.hpp"
 
 namespace tickgrid {
 namespace {
@@ -18,15 +18,15 @@ void extend(Table& table, TileKey from, WorkerId worker) {
 }
 
 /// One range for each seat, with equal amounts of `measure`. Seats of one machine are side by side.
-Table even_cut(const LoadMap& map, std::vector<Seat> seats, double Load::*measure) {
-  std::ranges::stable_sort(seats, {}, &Seat::machine);
+Table even_cut(const LoadMap& map, std::vector<WorkerCapacity> seats, double Load::*measure) {
+  std::ranges::stable_sort(seats, {}, &WorkerCapacity::machine);
   const double total = map.total().level.*measure;
   const double share = total / static_cast<double>(seats.size());
   const auto bracket = [&](double amount) {
     return map.bracket(kAllKeys, Side::front, [&](const Estimate& part) { return part.level.*measure <= amount; });
   };
   const auto before = [&](TileKey key) { return map.in({0, key}).level.*measure; };
-  Table table{{{0, seats.front().worker}}};
+  Table table{{{0, seats.front().id}}};
   for (std::size_t seat = 1; seat < seats.size(); ++seat) {
     const double wanted = share * static_cast<double>(seat);
     const auto [under, over] = bracket(wanted);
@@ -35,14 +35,14 @@ Table even_cut(const LoadMap& map, std::vector<Seat> seats, double Load::*measur
     const TileKey least = bracket(nearest - kSeamSlack * share).over;
     const TileKey most = bracket(nearest + kSeamSlack * share).under;
     const TileKey seam = coarsest_seam(std::min(least, most), std::max(least, most));
-    if (seam > table.rows.back().from && seam < kEndKey) extend(table, seam, seats[seat].worker);
+    if (seam > table.rows.back().from && seam < kEndKey) extend(table, seam, seats[seat].id);
   }
   return table;
 }
 
-Table as_owned(std::span<const OwnedPiece> pieces, std::span<const Seat> seats) {
+Table as_owned(std::span<const OwnedLoad> pieces, std::span<const WorkerCapacity> seats) {
   std::unordered_set<WorkerId> seated;
-  for (const Seat& seat : seats) seated.insert(seat.worker);
+  for (const WorkerCapacity& seat : seats) seated.insert(seat.id);
   Table table;
   TileKey done = 0;
   for (const auto& [piece, owner] : pieces) {
@@ -52,10 +52,10 @@ Table as_owned(std::span<const OwnedPiece> pieces, std::span<const Seat> seats) 
   return table;
 }
 
-Table revised(Table table, std::span<const Seat> seats, Forecast& forecast) {
+Table revised(Table table, std::span<const WorkerCapacity> seats, Forecaster& forecast) {
   const Tuning tuning;
   for (int revision = 0; revision < kRevisions; ++revision) {
-    Draft draft(table, seats, forecast, forecast.outlook(0));
+    Plan draft(table, seats, forecast, forecast.outlook(0));
     revise(draft, {.tolerance = 2 * tuning.tolerance, .merge = true}, {}, tuning);
     if (draft.transfers().empty()) break;
     std::vector<Move> moves;
@@ -67,27 +67,27 @@ Table revised(Table table, std::span<const Seat> seats, Forecast& forecast) {
 
 }  // namespace
 
-Table cut(std::span<const OwnedPiece> pieces, std::span<const Seat> seats) {
+Table cut(std::span<const OwnedLoad> pieces, std::span<const WorkerCapacity> seats) {
   ensure(!seats.empty(), "a table needs a worker");
-  std::vector<Seat> staying(seats.begin(), seats.end());
-  std::erase_if(staying, [](const Seat& seat) { return seat.leaving; });
+  std::vector<WorkerCapacity> staying(seats.begin(), seats.end());
+  std::erase_if(staying, [](const WorkerCapacity& seat) { return seat.leaving; });
   if (staying.empty()) staying.assign(seats.begin(), seats.end());
-  for (Seat& seat : staying) seat.leaving = false;
-  if (pieces.empty()) return {{{0, staying.front().worker}}};
+  for (WorkerCapacity& seat : staying) seat.leaving = false;
+  if (pieces.empty()) return {{{0, staying.front().id}}};
 
-  const bool costed = std::ranges::any_of(pieces, [](const OwnedPiece& owned) { return owned.piece.cost_ns > 0; });
-  Survey survey{.profiles = {{.worker = kNobody}}};
+  const bool costed = std::ranges::any_of(pieces, [](const OwnedLoad& owned) { return owned.piece.cost_ns > 0; });
+  LoadSample survey{.profiles = {{.worker = kNobody}}};
   for (const auto& [piece, owner] : pieces) {
     survey.profiles[0].pieces.push_back({piece.range, costed ? piece.cost_ns : piece.bytes + 1, piece.bytes});
   }
-  Forecast forecast{Tuning{}};
+  Forecaster forecast{Tuning{}};
   forecast.observe(survey);
   const LoadMap& map = forecast.outlook(0).map;
 
   Table table = as_owned(pieces, staying);
   if (table == Table{{{0, kNobody}}}) table = even_cut(map, staying, &Load::work_ns);
-  std::vector<Seat> with_nobody = staying;
-  with_nobody.push_back({.worker = kNobody, .leaving = true});
+  std::vector<WorkerCapacity> with_nobody = staying;
+  with_nobody.push_back({.id = kNobody, .leaving = true});
   table = revised(std::move(table), with_nobody, forecast);
   return table.ranges_of(kNobody).empty() ? table : even_cut(map, staying, &Load::bytes);
 }

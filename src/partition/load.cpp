@@ -19,20 +19,20 @@ struct Group {
 
 class RunningTotals {
  public:
-  explicit RunningTotals(std::span<const Piece> pieces) : pieces_(pieces), before_(pieces.size() + 1) {
+  explicit RunningTotals(std::span<const RangeLoad> pieces) : pieces_(pieces), before_(pieces.size() + 1) {
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       before_[i + 1] = {before_[i].cost_ns + pieces[i].cost_ns, before_[i].bytes + pieces[i].bytes};
     }
   }
 
-  Piece merged(std::size_t first, std::size_t end) const {
+  RangeLoad merged(std::size_t first, std::size_t end) const {
     return {{pieces_[first].range.from, pieces_[end - 1].range.end},
             before_[end].cost_ns - before_[first].cost_ns,
             before_[end].bytes - before_[first].bytes};
   }
 
   Group group(std::size_t first, std::size_t end) const {
-    const Piece piece = merged(first, end);
+    const RangeLoad piece = merged(first, end);
     const Totals all = before_.back();
     return {std::max(piece.cost_ns / (all.cost_ns + 1.0), piece.bytes / (all.bytes + 1.0)), first, end};
   }
@@ -43,14 +43,14 @@ class RunningTotals {
     u64 bytes = 0;
   };
 
-  std::span<const Piece> pieces_;
+  std::span<const RangeLoad> pieces_;
   std::vector<Totals> before_;
 };
 
 /// Takes the part of the piece below `end` off it.
-Piece split_off(Piece& piece, TileKey end) {
+RangeLoad split_off(RangeLoad& piece, TileKey end) {
   const double share = double(end - piece.range.from) / double(piece.range.width());
-  const Piece part{{piece.range.from, end}, u64(double(piece.cost_ns) * share), u64(double(piece.bytes) * share)};
+  const RangeLoad part{{piece.range.from, end}, u64(double(piece.cost_ns) * share), u64(double(piece.bytes) * share)};
   piece = {{end, piece.range.end}, piece.cost_ns - part.cost_ns, piece.bytes - part.bytes};
   return part;
 }
@@ -59,13 +59,13 @@ Piece split_off(Piece& piece, TileKey end) {
 
 // The heaviest group is split at its coarsest seam, again and again. So pieces are compact on the map, hide no more
 // empty land than they must, and end at the same keys from one survey to the next.
-std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Range> ranges, std::size_t limit) {
+std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<const Range> ranges, std::size_t limit) {
   const RunningTotals totals(pieces);
   const auto first_from = [&](TileKey key) -> std::size_t {
-    return std::ranges::partition_point(pieces, [&](const Piece& piece) { return piece.range.from < key; }) -
+    return std::ranges::partition_point(pieces, [&](const RangeLoad& piece) { return piece.range.from < key; }) -
            pieces.begin();
   };
-  std::vector<Piece> summary;
+  std::vector<RangeLoad> summary;
   std::priority_queue<Group> divisible;
   const auto add = [&](std::size_t first, std::size_t end) {
     if (end == first + 1) summary.push_back(pieces[first]);
@@ -78,7 +78,7 @@ std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Rang
 
   while (!divisible.empty()) {
     const Group heaviest = divisible.top();
-    const Piece whole = totals.merged(heaviest.first, heaviest.end);
+    const RangeLoad whole = totals.merged(heaviest.first, heaviest.end);
     const bool enough = summary.size() + divisible.size() >= limit + ranges.size();
     divisible.pop();
     if (enough) {
@@ -89,32 +89,32 @@ std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Rang
     add(heaviest.first, middle);
     add(middle, heaviest.end);
   }
-  std::ranges::sort(summary, {}, &Piece::range);
+  std::ranges::sort(summary, {}, &RangeLoad::range);
   return summary;
 }
 
-Piece total_of(std::span<const Piece> pieces) {
-  Piece total;
-  for (const Piece& piece : pieces) {
+RangeLoad total_of(std::span<const RangeLoad> pieces) {
+  RangeLoad total;
+  for (const RangeLoad& piece : pieces) {
     total.cost_ns += piece.cost_ns;
     total.bytes += piece.bytes;
   }
   return total;
 }
 
-std::vector<Piece> overlay(std::span<const Piece> a, std::span<const Piece> b) {
-  std::array<std::vector<Piece>, 2> left{{{a.rbegin(), a.rend()}, {b.rbegin(), b.rend()}}};
-  std::vector<Piece> sum;
+std::vector<RangeLoad> overlay(std::span<const RangeLoad> a, std::span<const RangeLoad> b) {
+  std::array<std::vector<RangeLoad>, 2> left{{{a.rbegin(), a.rend()}, {b.rbegin(), b.rend()}}};
+  std::vector<RangeLoad> sum;
   while (!left[0].empty() && !left[1].empty()) {
     if (left[1].back().range.from < left[0].back().range.from) std::swap(left[0], left[1]);
-    Piece& first = left[0].back();
-    Piece& second = left[1].back();
+    RangeLoad& first = left[0].back();
+    RangeLoad& second = left[1].back();
     if (first.range.from < second.range.from) {
       sum.push_back(split_off(first, std::min(first.range.end, second.range.from)));
     } else {
       const TileKey end = std::min(first.range.end, second.range.end);
-      const Piece one = split_off(first, end);
-      const Piece other = split_off(second, end);
+      const RangeLoad one = split_off(first, end);
+      const RangeLoad other = split_off(second, end);
       sum.push_back({one.range, one.cost_ns + other.cost_ns, one.bytes + other.bytes});
     }
     for (auto& pieces : left) {
@@ -125,9 +125,9 @@ std::vector<Piece> overlay(std::span<const Piece> a, std::span<const Piece> b) {
   return sum;
 }
 
-std::vector<Piece> confine(std::span<const Piece> pieces, std::span<const Range> ranges) {
-  std::vector<Piece> parts;
-  for (const Piece& piece : pieces) {
+std::vector<RangeLoad> confine(std::span<const RangeLoad> pieces, std::span<const Range> ranges) {
+  std::vector<RangeLoad> parts;
+  for (const RangeLoad& piece : pieces) {
     const std::size_t first = parts.size();
     u64 width = 0;
     for (auto at = std::ranges::upper_bound(ranges, piece.range.from, {}, &Range::end);
@@ -135,9 +135,9 @@ std::vector<Piece> confine(std::span<const Piece> pieces, std::span<const Range>
       parts.push_back({{std::max(at->from, piece.range.from), std::min(at->end, piece.range.end)}});
       width += parts.back().range.width();
     }
-    Piece whole{{0, width}, piece.cost_ns, piece.bytes};
-    for (Piece& part : std::span(parts).subspan(first)) {
-      const Piece share = split_off(whole, whole.range.from + part.range.width());
+    RangeLoad whole{{0, width}, piece.cost_ns, piece.bytes};
+    for (RangeLoad& part : std::span(parts).subspan(first)) {
+      const RangeLoad share = split_off(whole, whole.range.from + part.range.width());
       part = {part.range, share.cost_ns, share.bytes};
     }
   }

@@ -10,7 +10,7 @@ namespace tickgrid {
 
 /// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last. Land
 /// that receives much mail counts as tiles that cost nothing.
-struct Piece {
+struct RangeLoad {
   Range range;
   u64 cost_ns = 0;  ///< to step them once, at their worker's usual speed; 0 for sleeping tiles
   u64 bytes = 0;    ///< to hold them, and to ship them
@@ -20,16 +20,16 @@ inline constexpr std::size_t kProfilePieces = 64;
 
 /// Merges pieces (ascending and disjoint, typically one for each tile) into about `limit`, keeping the most detail
 /// where cost and bytes are. No merged piece spans two of `ranges`, so there may be one more for each of those.
-std::vector<Piece> summarise(std::span<const Piece> pieces, std::span<const Range> ranges, std::size_t limit);
+std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<const Range> ranges, std::size_t limit);
 
 /// The pieces' costs and bytes, added up.
-Piece total_of(std::span<const Piece> pieces);
+RangeLoad total_of(std::span<const RangeLoad> pieces);
 
 /// The sum of two loads, each ascending and disjoint. Where pieces overlap, they are taken to be even inside.
-std::vector<Piece> overlay(std::span<const Piece> a, std::span<const Piece> b);
+std::vector<RangeLoad> overlay(std::span<const RangeLoad> a, std::span<const RangeLoad> b);
 
 /// Squeezes each piece into those of its keys that lie in the ranges.
-std::vector<Piece> confine(std::span<const Piece> pieces, std::span<const Range> ranges);
+std::vector<RangeLoad> confine(std::span<const RangeLoad> pieces, std::span<const Range> ranges);
 
 /// One worker's load in one tick.
 struct Profile {
@@ -39,18 +39,18 @@ struct Profile {
   /// Its whole working time for a tick, at its usual speed. This exceeds the pieces' costs by mail, and by time stolen
   /// from it.
   u64 busy_ns = 0;
-  std::vector<Piece> pieces;
+  std::vector<RangeLoad> pieces;
 };
 
 /// The profiles of all the workers, each of the tiles that it held when it was about to step `tick`.
-struct Survey {
+struct LoadSample {
   Tick tick = 0;
   std::vector<Profile> profiles;
 };
 
-/// A worker, as something to put load on.
-struct Seat {
-  WorkerId worker{};
+/// How much load a worker can take.
+struct WorkerCapacity {
+  WorkerId id{};
   u32 machine = 0;         ///< equal for workers that share one
   u64 capacity_bytes = 0;  ///< the most that its pieces may ever add up to
   u64 slice_bytes = 0;     ///< the most that it can send, and the most that it can receive, between two ticks

@@ -6,21 +6,21 @@ namespace {
 constexpr double kShuffledShare = 0.1;
 
 /// The seats that stay, in the order of their largest lots along the curve.
-std::vector<SeatIndex> ring_of(const Draft& draft) {
-  return draft.ranked([&](const Account& account) {
+std::vector<WorkerIndex> ring_of(const Plan& draft) {
+  return draft.ranked([&](const WorkerLoad& account) {
     if (account.seat.leaving) return 0.0;
-    const auto bytes = [&](LotIndex lot) { return draft.lots()[lot].load.bytes; };
+    const auto bytes = [&](SegmentIndex lot) { return draft.lots()[lot].load.bytes; };
     const TileKey home = account.lots.empty() ? 0 : draft.lots()[std::ranges::max(account.lots, {}, bytes)].range.from;
     return static_cast<double>(kEndKey - home);
   });
 }
 
 /// Returns the bytes passed. Tiles that are more than a worker's quota go only while `wanted_bytes` is not reached.
-double pass_round(Draft& draft, const Pricing& pricing, std::span<const SeatIndex> ring, double share,
+double pass_round(Plan& draft, const Pricing& pricing, std::span<const WorkerIndex> ring, double share,
                   double wanted_bytes) {
   std::vector<Load> shares;
-  for (const SeatIndex seat : ring) shares.push_back(draft.accounts()[seat].load * share);
-  Market market(
+  for (const WorkerIndex seat : ring) shares.push_back(draft.accounts()[seat].load * share);
+  MoveSearch market(
       draft, pricing,
       {.reason = MoveReason::requested, .worth = pricing.by_work() + pricing.by_bytes() * 0.1, .most_fill = kMostFill});
   double passed_bytes = 0;
@@ -40,13 +40,13 @@ double pass_round(Draft& draft, const Pricing& pricing, std::span<const SeatInde
 
 }  // namespace
 
-void shuffle(Draft& draft, const Pricing& pricing, bool backwards) {
-  std::vector<SeatIndex> ring = ring_of(draft);
+void shuffle(Plan& draft, const Pricing& pricing, bool backwards) {
+  std::vector<WorkerIndex> ring = ring_of(draft);
   if (ring.size() < 2) return;
   if (backwards) std::ranges::reverse(ring);
   const double wanted_bytes = kShuffledShare * pricing.mean.bytes * static_cast<double>(ring.size());
   // Costly tiles are passed first, so a tenth of the work is less than a tenth of the bytes.
-  Draft rehearsal = draft;
+  Plan rehearsal = draft;
   const double passed_bytes = pass_round(rehearsal, pricing, ring, kShuffledShare, wanted_bytes);
   const double share = kShuffledShare * std::clamp(wanted_bytes / (passed_bytes + 1), 0.5, 3.0);
   pass_round(draft, pricing, ring, share, wanted_bytes);

@@ -1,12 +1,12 @@
 // The needless move that an operator or a test asks for.
 #pragma once
 
-#include "partition/market.hpp"
+#include "partition/move_search.hpp"
 
 namespace tickgrid {
 
 /// Passes a tenth of the bytes, and at least a tile, one place round a ring of the workers. Each gives the same share
 /// of its work, so it gets about what it gives. Going `backwards` the next time puts most boundaries back.
-void shuffle(Draft& draft, const Pricing& pricing, bool backwards);
+void shuffle(Plan& draft, const Pricing& pricing, bool backwards);
 
 }  // namespace tickgrid

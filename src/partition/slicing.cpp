@@ -13,7 +13,7 @@ struct Link {
 };
 
 /// The part of a transfer that fits `most_bytes`. If no tile does, it is empty, or one tile if `insist`.
-Range slice_of(const Transfer& transfer, double most_bytes, bool insist, const Outlook& outlook) {
+Range slice_of(const Transfer& transfer, double most_bytes, bool insist, const LoadForecast& outlook) {
   const Range range = transfer.move.range;
   if (outlook.cargo_bytes(range) <= most_bytes) return range;
   const auto [under, over] = outlook.map.bracket(
@@ -25,12 +25,14 @@ Range slice_of(const Transfer& transfer, double most_bytes, bool insist, const O
 
 }  // namespace
 
-std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const Seat> seats, const Outlook& outlook) {
+std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const WorkerCapacity> seats,
+                              const LoadForecast& outlook) {
   std::vector<Link> sending;
-  for (const Seat& seat : seats) sending.push_back({std::max(static_cast<double>(seat.slice_bytes), kLeastSliceBytes)});
+  for (const WorkerCapacity& seat : seats)
+    sending.push_back({std::max(static_cast<double>(seat.slice_bytes), kLeastSliceBytes)});
   std::vector<Link> receiving = sending;
   const auto place_of = [&](WorkerId worker) {
-    return std::ranges::lower_bound(seats, worker, {}, &Seat::worker) - seats.begin();
+    return std::ranges::lower_bound(seats, worker, {}, &WorkerCapacity::id) - seats.begin();
   };
 
   std::vector<Move> moves;

@@ -48,7 +48,7 @@ using Copyset = std::vector<StoreLocation>;
 struct CheckpointChunk {
   ChunkRef ref;
   Range range;
-  std::vector<Piece> load;
+  std::vector<RangeLoad> load;
 };
 
 /// A saved tick. Its chunks' ranges cover the keys exactly once.

@@ -152,7 +152,7 @@ struct WorkerBeat {
   bool chunk_lost = false;
   /// It has no room for the tick after `whole_tick`, which would add this load. Nothing of it has been timed, so a
   /// piece's cost is its bytes of tiles.
-  std::optional<std::vector<Piece>> overflow;
+  std::optional<std::vector<RangeLoad>> overflow;
 };
 
 struct LoadOrder {

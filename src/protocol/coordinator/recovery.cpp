@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "protocol/coordinator/reserve.hpp"
+#include "protocol/coordinator/spares.hpp"
 
 namespace tickgrid {
 namespace {
@@ -17,9 +17,9 @@ constexpr Duration kLastCall = 10s;
 constexpr double kUsableShare = 0.95;
 
 /// The worker that wrote a chunk has a copy on its own machine.
-std::vector<OwnedPiece> with_writers(std::span<const Piece> pieces, const std::optional<Manifest>& saved) {
-  std::vector<OwnedPiece> owned;
-  for (const Piece& piece : pieces) {
+std::vector<OwnedLoad> with_writers(std::span<const RangeLoad> pieces, const std::optional<Manifest>& saved) {
+  std::vector<OwnedLoad> owned;
+  for (const RangeLoad& piece : pieces) {
     owned.push_back({piece});
     if (!saved) continue;
     const auto end_of = [](const CheckpointChunk& chunk) { return chunk.range.end; };
@@ -54,9 +54,10 @@ void Recovery::hear(const WorkerBeat& beat) {
     overflow_ = Overflow{tick};
   overflow_->generation = generation;
   overflow_->first_tick = context_.schedule().generation_first_tick();
-  std::vector<Piece>& added = added_loads_[tick];
-  std::erase_if(added, [&](const Piece& known) {
-    return std::ranges::any_of(*beat.overflow, [&](const Piece& piece) { return piece.range.overlaps(known.range); });
+  std::vector<RangeLoad>& added = added_loads_[tick];
+  std::erase_if(added, [&](const RangeLoad& known) {
+    return std::ranges::any_of(*beat.overflow,
+                               [&](const RangeLoad& piece) { return piece.range.overlaps(known.range); });
   });
   added = overlay(added, *beat.overflow);
 }
@@ -112,10 +113,11 @@ std::string Recovery::find_cause() const {
   if (outgrown_ || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
   const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest) return {};
-  const std::vector<Seat> seats = seats_of(*schedule.newest().roster, context_.roll);
-  const auto asks_to_leave = [](const Seat& seat) { return seat.leaving && seat.capacity_bytes > 0; };
-  return std::ranges::any_of(seats, asks_to_leave) && size_up(Leavers::excused).fullness <= 1 ? "a worker is leaving"
-                                                                                              : "";
+  const std::vector<WorkerCapacity> capacities = capacities_of(*schedule.newest().roster, context_.roll);
+  const auto asks_to_leave = [](const WorkerCapacity& worker) { return worker.leaving && worker.capacity_bytes > 0; };
+  return std::ranges::any_of(capacities, asks_to_leave) && size_up(Leavers::excused).fullness <= 1
+             ? "a worker is leaving"
+             : "";
 }
 
 /// While ticks run, a worker that cannot save hands over its tiles. At rest they can only be computed again.
@@ -165,24 +167,24 @@ bool Recovery::muster(Instant now) {
   return now - roll.last_arrival() >= kSettle && std::ranges::all_of(roll.workers(), heard_since);
 }
 
-std::vector<Piece> Recovery::load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
-                                         u64 capacity_bytes) const {
-  std::vector<Piece> held;
+std::vector<RangeLoad> Recovery::load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
+                                             u64 capacity_bytes) const {
+  std::vector<RangeLoad> held;
   if (saved) {
     for (const CheckpointChunk& chunk : saved->chunks) held.insert(held.end(), chunk.load.begin(), chunk.load.end());
   }
   if (first_tick > context_.last_tick()) return held;
-  std::vector<Piece> coming = ignitions_in(kernel_, first_tick, capacity_bytes);
-  for (Piece& piece : coming) piece.cost_ns = piece.bytes;
+  std::vector<RangeLoad> coming = ignitions_in(kernel_, first_tick, capacity_bytes);
+  for (RangeLoad& piece : coming) piece.cost_ns = piece.bytes;
   if (const auto added = added_loads_.find(first_tick); added != added_loads_.end()) {
     // What overflowed includes the tiles that ignite there.
     Ranges overflowed;
-    for (const Piece& piece : added->second) overflowed.push_back(piece.range);
-    std::erase_if(coming, [&](const Piece& piece) { return overlaps(overflowed, piece.range); });
+    for (const RangeLoad& piece : added->second) overflowed.push_back(piece.range);
+    std::erase_if(coming, [&](const RangeLoad& piece) { return overlaps(overflowed, piece.range); });
     coming = overlay(coming, added->second);
   }
   const double cost_per_byte = double(total_of(held).cost_ns + 1) / double(total_of(held).bytes + 1);
-  for (Piece& piece : coming) piece.cost_ns = u64(double(piece.cost_ns) * cost_per_byte);
+  for (RangeLoad& piece : coming) piece.cost_ns = u64(double(piece.cost_ns) * cost_per_byte);
   return overlay(held, coming);
 }
 
@@ -193,23 +195,24 @@ const std::optional<Manifest>& Recovery::starting_point() const {
 Recovery::Prospect Recovery::size_up(Leavers leavers) const {
   const std::optional<Manifest>& saved = starting_point();
   Prospect next{.roster = volunteers(leavers), .first_tick = saved ? saved->tick + 1 : 0};
-  next.seats = seats_of(next.roster, context_.roll);
+  next.capacities = capacities_of(next.roster, context_.roll);
   // If cuts from this very tick have overflowed before, the next leaves more room, until it needs more workers.
   const double trusted = overflow_ && overflow_->first_tick == next.first_tick ? std::pow(0.9, attempts_) : 1;
-  for (Seat& seat : next.seats) {
-    seat.leaving = false;
-    seat.capacity_bytes = u64(double(seat.capacity_bytes) * trusted);
+  for (WorkerCapacity& worker : next.capacities) {
+    worker.leaving = false;
+    worker.capacity_bytes = u64(double(worker.capacity_bytes) * trusted);
   }
-  const u64 capacity_bytes = capacity_of(next.seats);
+  const u64 capacity_bytes = total_capacity_bytes(next.capacities);
   next.load = load_to_cut(saved, next.first_tick, capacity_bytes);
   next.fullness = double(total_of(next.load).bytes + 1) / (kUsableShare * double(capacity_bytes + 1));
 
   // A generation that is started for want of memory keeps nobody in reserve.
   if (outgrown_ || overflow_) return next;
-  const std::size_t worth =
-      workers_worth_using(context_.options, total_of(next.load), capacity_bytes / std::max<u64>(next.seats.size(), 1));
-  next.roster = call_up(next.roster, {}, worth);
-  std::erase_if(next.seats, [&](const Seat& seat) { return find_member(next.roster, seat.worker) == nullptr; });
+  const std::size_t worth = workers_worth_using(context_.options, total_of(next.load),
+                                                capacity_bytes / std::max<u64>(next.capacities.size(), 1));
+  next.roster = choose_spares(next.roster, {}, worth);
+  std::erase_if(next.capacities,
+                [&](const WorkerCapacity& worker) { return find_member(next.roster, worker.id) == nullptr; });
   return next;
 }
 
@@ -219,7 +222,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
   // A drain waits while the others have no room for its tiles.
   if (next.fullness > 1) next = size_up(Leavers::called);
   if (next.fullness > 1) {
-    const std::size_t workers = next.seats.size();
+    const std::size_t workers = next.capacities.size();
     obstacle_ = {describe_shortage(u32(std::min(std::ceil(next.fullness * double(workers)), 1e9)), workers), true};
     next_attempt_ = now + kBeatEvery;
     return false;
@@ -234,7 +237,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
   entry.schedule.emplace_back(Restart{.generation = successor(schedule.generation()),
                                       .epoch = successor(used),
                                       .first_tick = next.first_tick,
-                                      .table = cut(with_writers(next.load, starting_point()), next.seats),
+                                      .table = cut(with_writers(next.load, starting_point()), next.capacities),
                                       .roster = std::move(next.roster)});
   return true;
 }

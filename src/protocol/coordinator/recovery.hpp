@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/coordinator/seating.hpp"
+#include "protocol/coordinator/capacities.hpp"
 
 namespace tickgrid {
 
@@ -49,8 +49,8 @@ class Recovery {
   struct Prospect {
     Roster roster;
     Tick first_tick = 0;
-    std::vector<Seat> seats;
-    std::vector<Piece> load;
+    std::vector<WorkerCapacity> capacities;
+    std::vector<RangeLoad> load;
     double fullness = 0;  ///< above 1, it does not fit
   };
   enum class Leavers : u8 { excused, called };
@@ -61,7 +61,7 @@ class Recovery {
   Roster volunteers(Leavers leavers) const;
   const std::optional<Manifest>& starting_point() const;
   Prospect size_up(Leavers leavers) const;
-  std::vector<Piece> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick, u64 capacity_bytes) const;
+  std::vector<RangeLoad> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick, u64 capacity_bytes) const;
   void send_load_order(const Member& member) const;
 
   const LeaderContext& context_;
@@ -74,7 +74,7 @@ class Recovery {
   bool outgrown_ = false;
   std::optional<Overflow> overflow_;
   /// What the ticks that overflowed would add. One may be started from again after a later one has overflowed too.
-  std::map<Tick, std::vector<Piece>> added_loads_;
+  std::map<Tick, std::vector<RangeLoad>> added_loads_;
   /// How many more generations have overflowed, in whichever tick, since one first did from the same saved tick.
   u32 attempts_ = 0;
 };

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/coordinator/reserve.hpp"
+#include "protocol/coordinator/spares.hpp"
 
 namespace tickgrid {
 namespace {
@@ -50,14 +50,14 @@ void Sealer::observe(ProfileReport report) {
   const Schedule& schedule = context_.schedule();
   if (report.generation != schedule.generation() || report.tick <= surveyed_) return;
   if (report.tick < schedule.layouts().front().first_tick || report.tick > schedule.horizon()) return;
-  Survey& survey = surveys_[report.tick];
+  LoadSample& survey = surveys_[report.tick];
   if (std::ranges::count(survey.profiles, report.profile.worker, &Profile::worker) > 0) return;
   survey.tick = report.tick;
   survey.profiles.push_back(std::move(report.profile));
   if (survey.profiles.size() == schedule.layout_at(report.tick).roster->size()) {
     std::ranges::sort(survey.profiles, {}, &Profile::worker);
     balancer_.observe(survey);
-    std::vector<Piece> loads;
+    std::vector<RangeLoad> loads;
     for (const Profile& profile : survey.profiles) loads.push_back(total_of(profile.pieces));
     surveyed_load_ = total_of(loads);
     surveyed_ = report.tick;
@@ -121,11 +121,12 @@ bool Sealer::cutover_prepared() const {
 }
 
 /// As many as the grid is worth of the spare workers that have shown that they can hear the leader.
-std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Seat> seats,
-                                    std::span<const Piece> ignitions) const {
-  const std::size_t staying = std::ranges::count(seats, false, &Seat::leaving);
-  const Piece load = total_of(std::array{surveyed_load_, total_of(ignitions)});
-  const std::size_t worth = workers_worth_using(context_.options, load, capacity_of(seats) / std::max<u64>(staying, 1));
+std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const WorkerCapacity> capacities,
+                                    std::span<const RangeLoad> ignitions) const {
+  const std::size_t staying = std::ranges::count(capacities, false, &WorkerCapacity::leaving);
+  const RangeLoad load = total_of(std::array{surveyed_load_, total_of(ignitions)});
+  const std::size_t worth =
+      workers_worth_using(context_.options, load, total_capacity_bytes(capacities) / std::max<u64>(staying, 1));
   const bool short_of_room = crowded_ || workers_needed_ > 0;
   if (worth <= staying && !short_of_room) return {};
 
@@ -139,41 +140,42 @@ std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Seat> 
       members.push_back(beat.member);
     }
   }
-  return short_of_room ? members : call_up(members, *layout.roster, worth - staying);
+  return short_of_room ? members : choose_spares(members, *layout.roster, worth - staying);
 }
 
-std::vector<Seat> Sealer::seat(const Roster& roster) const {
-  std::vector<Seat> seats = seats_of(roster, context_.roll);
-  for (Seat& seat : seats) {
-    seat.slice_bytes = budgets_.of(seat.worker);
-    seat.leaving |= context_.sidelines.holds(seat.worker);
+std::vector<WorkerCapacity> Sealer::capacities_for(const Roster& roster) const {
+  std::vector<WorkerCapacity> capacities = capacities_of(roster, context_.roll);
+  for (WorkerCapacity& worker : capacities) {
+    worker.slice_bytes = budgets_.of(worker.id);
+    worker.leaving |= context_.sidelines.holds(worker.id);
   }
-  return seats;
+  return capacities;
 }
 
 bool Sealer::outgrows(double share_of_memory, Situation situation) const {
-  std::vector<Seat> smaller(situation.seats.begin(), situation.seats.end());
-  for (Seat& seat : smaller) seat.capacity_bytes = u64(share_of_memory * double(seat.capacity_bytes));
-  situation.seats = smaller;
+  std::vector<WorkerCapacity> smaller(situation.workers.begin(), situation.workers.end());
+  for (WorkerCapacity& worker : smaller) worker.capacity_bytes = u64(share_of_memory * double(worker.capacity_bytes));
+  situation.workers = smaller;
   return balancer_.workers_needed(situation) > 0;
 }
 
 std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick) {
-  std::vector<Seat> seats = seat(*layout.roster);
-  const std::vector<Piece> ignitions = ignitions_in(kernel_, tick, context_.roll.capacity_bytes());
-  Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = joiners(layout, seats, ignitions)};
-  if (!cutover.joining.empty()) seats = seat(*layout.after(cutover).roster);
+  std::vector<WorkerCapacity> capacities = capacities_for(*layout.roster);
+  const std::vector<RangeLoad> ignitions = ignitions_in(kernel_, tick, context_.roll.capacity_bytes());
+  Cutover cutover{
+      .epoch = successor(layout.epoch), .first_tick = tick, .joining = joiners(layout, capacities, ignitions)};
+  if (!cutover.joining.empty()) capacities = capacities_for(*layout.after(cutover).roster);
   const Situation situation{.tick = tick,
                             .table = layout.table,
-                            .seats = seats,
+                            .workers = capacities,
                             .ignitions = ignitions,
                             .budget_ns = u64(context_.options.period.count()),
                             .sliced = context_.options.cutover == CutoverMode::slices,
                             .balance = context_.options.balance};
   // A drain waits while the others have no room for its tiles.
-  u32 needed = capacity_of(seats) > 0 ? balancer_.workers_needed(situation) : 1;
+  u32 needed = total_capacity_bytes(capacities) > 0 ? balancer_.workers_needed(situation) : 1;
   if (needed > 0) {
-    for (Seat& seat : seats) seat.leaving = false;
+    for (WorkerCapacity& worker : capacities) worker.leaving = false;
     needed = balancer_.workers_needed(situation);
   }
   // Forecasts waver, so without newcomers it takes a margin to go on.
@@ -186,10 +188,10 @@ std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick) {
   cutover.moves = balancer_.plan(situation);
   cutover.pauses = !situation.sliced && !cutover.moves.empty();
   std::optional<Table> next;
-  for (const Seat& seat : seats) {
-    if (!seat.leaving) continue;
+  for (const WorkerCapacity& worker : capacities) {
+    if (!worker.leaving) continue;
     if (!next) next = layout.table.after(cutover.moves);
-    if (next->ranges_of(seat.worker).empty()) cutover.leaving.push_back(seat.worker);
+    if (next->ranges_of(worker.id).empty()) cutover.leaving.push_back(worker.id);
   }
   if (cutover.moves.empty() && cutover.joining.empty() && cutover.leaving.empty()) return std::nullopt;
   return cutover;

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "protocol/coordinator/capacities.hpp"
 #include "protocol/coordinator/link_budgets.hpp"
 #include "protocol/coordinator/publisher.hpp"
-#include "protocol/coordinator/seating.hpp"
 
 namespace tickgrid {
 
@@ -29,9 +29,9 @@ class Sealer {
  private:
   Tick lead() const;
   bool cutover_prepared() const;
-  std::vector<Member> joiners(const Layout& layout, std::span<const Seat> seats,
-                              std::span<const Piece> ignitions) const;
-  std::vector<Seat> seat(const Roster& roster) const;
+  std::vector<Member> joiners(const Layout& layout, std::span<const WorkerCapacity> capacities,
+                              std::span<const RangeLoad> ignitions) const;
+  std::vector<WorkerCapacity> capacities_for(const Roster& roster) const;
   bool is_wary() const;
   bool outgrows(double share_of_memory, Situation situation) const;
   std::optional<Cutover> plan(const Layout& layout, Tick tick);
@@ -41,10 +41,10 @@ class Sealer {
   Kernel& kernel_;
   Balancer balancer_;
   LinkBudgets budgets_;
-  std::map<Tick, Survey> surveys_;
+  std::map<Tick, LoadSample> surveys_;
   /// A survey from before a generation's first tick is not used: the next would take that tick's ignitions for growth.
   Tick surveyed_;
-  Piece surveyed_load_;
+  RangeLoad surveyed_load_;
   Instant next_repartition_;
   u32 workers_needed_ = 0;
   bool room_found_ = false;

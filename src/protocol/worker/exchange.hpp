@@ -39,7 +39,7 @@ class Arrivals {
   /// The senders whose frames for the awaited tick are not all taken.
   std::vector<WorkerId> missing(const Neighbours& neighbours) const;
   /// What was thrown away of the awaited tick's mail, by where it was going.
-  std::vector<Piece> spilt() { return intakes_[awaited_tick_].spilt; }
+  std::vector<RangeLoad> spilt() { return intakes_[awaited_tick_].spilt; }
   /// The awaited tick's parcels that have come since the last call. Throws a Violation if any were wrongly addressed.
   std::vector<Bytes> take_parcels(const Neighbours& neighbours);
   /// Once none is missing and all are taken, awaits the next tick.
@@ -58,7 +58,7 @@ class Arrivals {
 
   struct Intake {
     u64 mail_bytes = 0;
-    std::vector<Piece> spilt;
+    std::vector<RangeLoad> spilt;
   };
 
   /// Returns the mail, or nothing if it is spilt.

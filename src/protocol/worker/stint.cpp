@@ -213,7 +213,7 @@ void Stint::survey() {
                   .speed = shard_.timer().speed(),
                   .busy_ns = u64(shard_.timer().overhead_ns()),
                   .pieces = load_of(shard_, room_, neighbours_.owned_next, kProfilePieces)};
-  for (const Piece& piece : profile.pieces) profile.busy_ns += piece.cost_ns;
+  for (const RangeLoad& piece : profile.pieces) profile.busy_ns += piece.cost_ns;
   effects_.send(context_.leader, Lane::control,
                 ProfileReport{context_.schedule.generation(), tick_ + 1, std::move(profile)});
 }
@@ -287,19 +287,19 @@ void Stint::finish_tick(const TickOutcome& outcome) {
   }
 }
 
-std::vector<Piece> Stint::added_mail(std::span<const Piece> spilt) {
-  const std::vector<Piece> mail = overlay(mail_by_block(shard_.mail(kAllKeys)), spilt);
+std::vector<RangeLoad> Stint::added_mail(std::span<const RangeLoad> spilt) {
+  const std::vector<RangeLoad> mail = overlay(mail_by_block(shard_.mail(kAllKeys)), spilt);
   const double known = std::min(double(inherited_mail_bytes_) / double(total_of(mail).bytes), 1.0);
-  std::vector<Piece> added = surplus_of(mail, shard_.tiles(), room_, neighbours_.owned_next);
-  for (Piece& piece : added) piece.bytes -= u64(known * double(piece.bytes));
+  std::vector<RangeLoad> added = surplus_of(mail, shard_.tiles(), room_, neighbours_.owned_next);
+  for (RangeLoad& piece : added) piece.bytes -= u64(known * double(piece.bytes));
   return added;
 }
 
-void Stint::overflow(std::span<const Piece> mail) {
-  std::vector<Piece> tiles;
+void Stint::overflow(std::span<const RangeLoad> mail) {
+  std::vector<RangeLoad> tiles;
   const u64 bytes_each = shard_.tiles().bytes_each();
   for (const TileKey key : shard_.made()) tiles.push_back({{key, key + 1}, bytes_each, bytes_each});
-  std::ranges::sort(tiles, {}, &Piece::range);
+  std::ranges::sort(tiles, {}, &RangeLoad::range);
   effects_.warn("overflow", fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of mail",
                                         tick_, tiles.size(), departures_.counts().mail_bytes));
   room_.observe_overflow(shard_.tiles().bytes() + departures_.counts().moved_bytes, departures_.counts().mail_bytes);
@@ -318,7 +318,7 @@ Instant Stint::advance(Instant now, Gathering& gathering) {
     return gathering.pleader ? gathering.pleader->advance(now, neighbours_, arrivals_, effects_) : kNever;
   }
   timing_.neighbour = arrivals_.last_sender();
-  const std::vector<Piece> spilt = arrivals_.spilt();
+  const std::vector<RangeLoad> spilt = arrivals_.spilt();
   arrivals_.close_tick();
   if (spilt.empty()) {
     rest();

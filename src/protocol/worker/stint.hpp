@@ -54,7 +54,7 @@ class Stint {
     std::size_t missing = 0;  ///< senders, when it last looked
   };
   struct Overflowed {
-    std::vector<Piece> load;
+    std::vector<RangeLoad> load;
   };
   /// It has left the roster.
   struct Retired {};
@@ -80,8 +80,8 @@ class Stint {
   void finish_tick(const TickOutcome& outcome);
   void limit_memory();
   /// What the mail of the tick weighs, beyond that of the tick before.
-  std::vector<Piece> added_mail(std::span<const Piece> spilt);
-  void overflow(std::span<const Piece> mail);
+  std::vector<RangeLoad> added_mail(std::span<const RangeLoad> spilt);
+  void overflow(std::span<const RangeLoad> mail);
 
   const WorkerContext& context_;
   Room& room_;

@@ -8,13 +8,13 @@
 namespace tickgrid {
 
 /// The tiles and the mail in the ranges, as about `limit` pieces.
-std::vector<Piece> load_of(Shard& shard, const Room& room, std::span<const Range> ranges, std::size_t limit);
+std::vector<RangeLoad> load_of(Shard& shard, const Room& room, std::span<const Range> ranges, std::size_t limit);
 
 /// A piece for each block that has mail. Its bytes are the mail's own.
-std::vector<Piece> mail_by_block(std::span<const Parcel> parcels);
+std::vector<RangeLoad> mail_by_block(std::span<const Parcel> parcels);
 
 /// Of such pieces, what lies in the ranges and is more than the tiles there have room for, as bytes of tiles.
-std::vector<Piece> surplus_of(std::span<const Piece> mail, const Tiles& tiles, const Room& room,
-                              std::span<const Range> ranges);
+std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> mail, const Tiles& tiles, const Room& room,
+                                  std::span<const Range> ranges);
 
 }  // namespace tickgrid

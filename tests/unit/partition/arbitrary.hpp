@@ -36,8 +36,8 @@ inline Table any_table(u32 workers, std::size_t most_rows, Range boundaries_with
 }
 
 /// Ascending and disjoint, with costs and sizes of any magnitude.
-inline std::vector<Piece> any_pieces(std::size_t most) {
-  std::vector<Piece> pieces;
+inline std::vector<RangeLoad> any_pieces(std::size_t most) {
+  std::vector<RangeLoad> pieces;
   const std::vector<TileKey> keys = any_keys(most);
   for (std::size_t i = 0; i < keys.size(); ++i) {
     const TileKey next = i + 1 < keys.size() ? keys[i + 1] : kEndKey;

@@ -12,26 +12,26 @@ namespace {
 /// Workers with tiles that never change, surveyed in every tick.
 class Cluster {
  public:
-  Cluster(u32 workers, std::vector<Piece> all_tiles, Table first)
+  Cluster(u32 workers, std::vector<RangeLoad> all_tiles, Table first)
       : tiles(std::move(all_tiles)), table(std::move(first)) {
     for (u32 id = 0; id < workers; ++id) seats.push_back({WorkerId{id}, 0, u64{1} << 50, MiB});
   }
 
-  std::vector<Piece> tiles_of(u32 worker) const {
-    std::vector<Piece> own = tiles;
-    std::erase_if(own, [&](const Piece& tile) { return table.owner_of(tile.range.from) != WorkerId{worker}; });
+  std::vector<RangeLoad> tiles_of(u32 worker) const {
+    std::vector<RangeLoad> own = tiles;
+    std::erase_if(own, [&](const RangeLoad& tile) { return table.owner_of(tile.range.from) != WorkerId{worker}; });
     return own;
   }
 
-  Situation situation(std::span<const Piece> ignitions = {}) const {
-    return {.tick = tick_ + 1, .table = table, .seats = seats, .ignitions = ignitions, .balance = balance};
+  Situation situation(std::span<const RangeLoad> ignitions = {}) const {
+    return {.tick = tick_ + 1, .table = table, .workers = seats, .ignitions = ignitions, .balance = balance};
   }
 
-  std::vector<Move> advance(std::span<const Piece> ignitions = {}) {
-    Survey survey{tick_ + 1};
-    for (const Seat& seat : seats) {
-      const auto summary = summarise(tiles_of(raw(seat.worker)), table.ranges_of(seat.worker), kProfilePieces);
-      survey.profiles.push_back({.worker = seat.worker, .pieces = summary});
+  std::vector<Move> advance(std::span<const RangeLoad> ignitions = {}) {
+    LoadSample survey{tick_ + 1};
+    for (const WorkerCapacity& seat : seats) {
+      const auto summary = summarise(tiles_of(raw(seat.id)), table.ranges_of(seat.id), kProfilePieces);
+      survey.profiles.push_back({.worker = seat.id, .pieces = summary});
     }
     balancer.observe(survey);
     std::vector<Move> moves = balancer.plan(situation(ignitions));
@@ -44,9 +44,9 @@ class Cluster {
     while (ticks-- > 0) advance();
   }
 
-  std::vector<Piece> tiles;
+  std::vector<RangeLoad> tiles;
   Table table;
-  std::vector<Seat> seats;
+  std::vector<WorkerCapacity> seats;
   bool balance = true;
   Balancer balancer{64};
 
@@ -54,8 +54,8 @@ class Cluster {
   Tick tick_ = 0;
 };
 
-std::vector<Piece> row_of_tiles(TileKey from, u64 count, u64 cost_ns) {
-  std::vector<Piece> tiles;
+std::vector<RangeLoad> row_of_tiles(TileKey from, u64 count, u64 cost_ns) {
+  std::vector<RangeLoad> tiles;
   for (TileKey key = from; key < from + count; ++key) tiles.push_back({{key, key + 1}, cost_ns, 32 * KiB});
   return tiles;
 }
@@ -67,23 +67,23 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
   const u32 workers = 1 + static_cast<u32>(any_up_to(6));
   Table table = any_table(workers, 12);
   Balancer balancer(static_cast<u32>(any_magnitude(15)));
-  std::vector<Seat> seats(workers);
+  std::vector<WorkerCapacity> seats(workers);
   for (Tick tick = 0; tick < 12; ++tick) {
     for (u32 id = 0; id < workers; ++id) {
       if (tick == 0 || any_up_to(9) == 0)
         seats[id] = {WorkerId{id}, id % 2, any_magnitude(62), any_magnitude(30), any_up_to(4) == 0};
     }
-    Survey survey{tick - static_cast<Tick>(any_up_to(3))};
+    LoadSample survey{tick - static_cast<Tick>(any_up_to(3))};
     for (u64 left = any_up_to(3); left > 0; --left) {
       const double speed = *rc::gen::element(0.0, 1.0, 2.0, -1.0, 1e300, 1e-300, std::nan(""));
       survey.profiles.push_back({WorkerId{static_cast<u32>(any_up_to(9))}, speed, any_magnitude(62), any_pieces(12)});
     }
     if (any_up_to(1) == 0) balancer.observe(survey);
     if (any_up_to(4) == 0) balancer.request_repartition();
-    const std::vector<Piece> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
+    const std::vector<RangeLoad> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
     const Situation situation{tick, table, seats, ignitions, any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0};
     const u32 needed = balancer.workers_needed(situation);
-    RC_ASSERT(needed == 0 || needed > std::ranges::count(seats, false, &Seat::leaving));
+    RC_ASSERT(needed == 0 || needed > std::ranges::count(seats, false, &WorkerCapacity::leaving));
     const std::vector<Move> moves = balancer.plan(situation);
     for (const Move& move : moves) RC_ASSERT(move.source != move.target && !seats.at(raw(move.target)).leaving);
     table = table.after(moves);
@@ -92,14 +92,14 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
 }
 
 RC_GTEST_PROP(Balancer, EmptiesLeavingWorkersHoweverSmallTheSlices, ()) {
-  std::vector<Piece> tiles;
+  std::vector<RangeLoad> tiles;
   for (const TileKey key : any_keys(150)) tiles.push_back({{key, key + 1}, any_magnitude(24), 5000});
   Cluster cluster(5, tiles, any_table(5, 12));
   cluster.balance = any_up_to(1) == 0;
   const u64 staying = any_up_to(4);
-  for (Seat& seat : cluster.seats) {
+  for (WorkerCapacity& seat : cluster.seats) {
     seat.slice_bytes = any_magnitude(18);
-    seat.leaving = raw(seat.worker) != staying && any_up_to(2) > 0;
+    seat.leaving = raw(seat.id) != staying && any_up_to(2) > 0;
   }
   const auto drained = [&] {
     return std::ranges::none_of(cluster.table.rows,
@@ -110,7 +110,7 @@ RC_GTEST_PROP(Balancer, EmptiesLeavingWorkersHoweverSmallTheSlices, ()) {
 }
 
 RC_GTEST_PROP(Balancer, MovesATileOnRequestIfThereIsAny, ()) {
-  std::vector<Piece> tiles;
+  std::vector<RangeLoad> tiles;
   for (const TileKey key : any_keys(30)) tiles.push_back({{key, key + 1}, any_magnitude(16), 5000});
   RC_PRE(!tiles.empty());
   const u32 workers = 2 + static_cast<u32>(any_up_to(6));
@@ -119,7 +119,7 @@ RC_GTEST_PROP(Balancer, MovesATileOnRequestIfThereIsAny, ()) {
   cluster.balancer.request_repartition();
   u64 moved = 0;
   for (const Move& move : cluster.advance()) {
-    moved += std::ranges::count_if(tiles, [&](const Piece& tile) { return move.range.overlaps(tile.range); });
+    moved += std::ranges::count_if(tiles, [&](const RangeLoad& tile) { return move.range.overlaps(tile.range); });
   }
   RC_ASSERT(moved > 0u);
   RC_ASSERT(moved <= 3 + tiles.size() / 3);
@@ -164,7 +164,7 @@ TEST(Balancer, LeavesATileThatOutweighsAllElseAlone) {
 TEST(Balancer, MovesTilesThatAreCostlierThanAnybodysRoom) {
   Cluster cluster(4, row_of_tiles(0, 307, 90'000),
                   {{{0, WorkerId{0}}, {7, WorkerId{1}}, {107, WorkerId{2}}, {207, WorkerId{3}}}});
-  for (Piece& tile : std::span(cluster.tiles).first(7)) tile.cost_ns = 2'000'000;
+  for (RangeLoad& tile : std::span(cluster.tiles).first(7)) tile.cost_ns = 2'000'000;
   cluster.settle();
   EXPECT_EQ(cluster.tiles_of(0).size(), 5u);
 }
@@ -172,7 +172,7 @@ TEST(Balancer, MovesTilesThatAreCostlierThanAnybodysRoom) {
 TEST(Balancer, SpreadsAnIgnitionInItsOwnTickWithoutShippingAnything) {
   Cluster cluster(4, row_of_tiles(0, 400, 50'000), kAllOnOne);
   cluster.settle();
-  const std::vector<Piece> ignition = row_of_tiles(1 << 20, 4000, 0);
+  const std::vector<RangeLoad> ignition = row_of_tiles(1 << 20, 4000, 0);
   for (const Move& move : cluster.advance(ignition)) {
     EXPECT_EQ(move.reason, MoveReason::ignition);
     EXPECT_EQ(move.expected_bytes, 0u);
@@ -184,7 +184,7 @@ TEST(Balancer, SpreadsAnIgnitionInItsOwnTickWithoutShippingAnything) {
 TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
   Cluster cluster(2, row_of_tiles(0, 120, 0), kHalves);
   cluster.balance = false;
-  for (Seat& seat : cluster.seats) seat.capacity_bytes = 102 * 32 * KiB;
+  for (WorkerCapacity& seat : cluster.seats) seat.capacity_bytes = 102 * 32 * KiB;
   const std::vector<Move> moves = cluster.advance();
   ASSERT_FALSE(moves.empty());
   EXPECT_EQ(moves.front().reason, MoveReason::memory);
@@ -193,10 +193,10 @@ TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
 
 TEST(Balancer, SaysHowManyWorkersAFullClusterNeeds) {
   Cluster cluster(2, row_of_tiles(0, 200, 1000), kHalves);
-  for (Seat& seat : cluster.seats) seat.capacity_bytes = 128 * 32 * KiB;
+  for (WorkerCapacity& seat : cluster.seats) seat.capacity_bytes = 128 * 32 * KiB;
   cluster.advance();
   EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation()), 0u);
-  const std::vector<Piece> ignition = row_of_tiles(1000, 200, 0);
+  const std::vector<RangeLoad> ignition = row_of_tiles(1000, 200, 0);
   ASSERT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 4u);
   for (const u32 id : {2, 3}) cluster.seats.push_back({WorkerId{id}, 0, 128 * 32 * KiB, MiB});
   EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 0u);

@@ -12,22 +12,22 @@ namespace {
 
 constexpr u64 kPieceBytes = 512 * KiB;
 
-std::vector<Seat> seats_for(u32 workers, u64 capacity_bytes = 1024 * MiB) {
-  std::vector<Seat> seats;
+std::vector<WorkerCapacity> seats_for(u32 workers, u64 capacity_bytes = 1024 * MiB) {
+  std::vector<WorkerCapacity> seats;
   for (u32 id = 0; id < workers; ++id) seats.push_back({WorkerId{id}, id / 4, capacity_bytes, MiB});
   return seats;
 }
 
 /// Pieces of 16 tiles. The first quarter of them cost `hot` times as much as the rest.
-std::vector<OwnedPiece> strip(u32 count, u64 hot = 1) {
-  std::vector<OwnedPiece> pieces;
+std::vector<OwnedLoad> strip(u32 count, u64 hot = 1) {
+  std::vector<OwnedLoad> pieces;
   for (TileKey i = 0; i < count; ++i) {
     pieces.push_back({{{4096 + 16 * i, 4096 + 16 * (i + 1)}, 100'000 * (i < count / 4 ? hot : 1), kPieceBytes}});
   }
   return pieces;
 }
 
-double most_held(const Table& table, const std::vector<OwnedPiece>& pieces, u64 Piece::*measure) {
+double most_held(const Table& table, const std::vector<OwnedLoad>& pieces, u64 RangeLoad::*measure) {
   std::map<WorkerId, double> held;
   for (const auto& [piece, owner] : pieces) {
     for (TileKey key = piece.range.from; key < piece.range.end; ++key) {
@@ -38,11 +38,11 @@ double most_held(const Table& table, const std::vector<OwnedPiece>& pieces, u64 
 }
 
 RC_GTEST_PROP(Cut, GivesEveryKeyToAWorkerThatStays, ()) {
-  std::vector<Seat> seats = seats_for(1 + static_cast<u32>(any_up_to(9)), any_magnitude(36));
-  for (Seat& seat : std::span(seats).subspan(1)) seat.leaving = any_up_to(3) == 0;
-  std::vector<OwnedPiece> pieces;
+  std::vector<WorkerCapacity> seats = seats_for(1 + static_cast<u32>(any_up_to(9)), any_magnitude(36));
+  for (WorkerCapacity& seat : std::span(seats).subspan(1)) seat.leaving = any_up_to(3) == 0;
+  std::vector<OwnedLoad> pieces;
   const bool owned = any_up_to(1) == 0;
-  for (const Piece& piece : any_pieces(60)) {
+  for (const RangeLoad& piece : any_pieces(60)) {
     pieces.push_back({piece, owned ? std::optional(WorkerId{static_cast<u32>(any_up_to(12))}) : std::nullopt});
   }
   const Table table = cut(pieces, seats);
@@ -54,37 +54,37 @@ TEST(Cut, SharesOutCostInOneRangeEach) {
   const auto pieces = strip(2400, 5);
   const Table table = cut(pieces, seats_for(24));
   EXPECT_EQ(table.rows.size(), 24u);
-  EXPECT_LE(most_held(table, pieces, &Piece::cost_ns), 1.03 * 20e6);
+  EXPECT_LE(most_held(table, pieces, &RangeLoad::cost_ns), 1.03 * 20e6);
 }
 
 TEST(Cut, DividesOneCoarsePiece) {
-  const std::vector<OwnedPiece> pieces{{{{1024, 2048}, 0, 32 * MiB}}};
-  EXPECT_EQ(most_held(cut(pieces, seats_for(4)), pieces, &Piece::bytes), 8 * MiB);
+  const std::vector<OwnedLoad> pieces{{{{1024, 2048}, 0, 32 * MiB}}};
+  EXPECT_EQ(most_held(cut(pieces, seats_for(4)), pieces, &RangeLoad::bytes), 8 * MiB);
 }
 
 TEST(Cut, GivesEachTileItsOwnWorkerIfThereAreEnough) {
-  std::vector<OwnedPiece> pieces;
+  std::vector<OwnedLoad> pieces;
   for (const TileKey key : {7, 8, 900}) pieces.push_back({{{key, key + 1}, 0, 100}});
-  EXPECT_EQ(most_held(cut(pieces, seats_for(8)), pieces, &Piece::bytes), 100);
+  EXPECT_EQ(most_held(cut(pieces, seats_for(8)), pieces, &RangeLoad::bytes), 100);
 }
 
 TEST(Cut, KeepsToMemoryWhereCheapTilesAreMany) {
   const auto pieces = strip(2400, 8);
   const Table table = cut(pieces, seats_for(24, 62 * MiB));
-  EXPECT_LE(most_held(table, pieces, &Piece::bytes), 62 * MiB);
+  EXPECT_LE(most_held(table, pieces, &RangeLoad::bytes), 62 * MiB);
 }
 
 TEST(Cut, LeavesSurvivorsTheirPiecesAndSpreadsTheRest) {
   auto pieces = strip(2400);
   const Table before = cut(pieces, seats_for(24));
   for (auto& [piece, owner] : pieces) owner = before.owner_of(piece.range.from);
-  std::vector<Seat> survivors = seats_for(24);
+  std::vector<WorkerCapacity> survivors = seats_for(24);
   survivors.erase(survivors.begin() + 5);
   const Table after = cut(pieces, survivors);
   const auto kept =
       std::ranges::count_if(pieces, [&](auto& p) { return after.owner_of(p.piece.range.from) == p.owner; });
   EXPECT_GE(kept, 2280);
-  EXPECT_LE(most_held(after, pieces, &Piece::cost_ns), 1.1 * 240e6 / 23);
+  EXPECT_LE(most_held(after, pieces, &RangeLoad::cost_ns), 1.1 * 240e6 / 23);
 }
 
 }  // namespace

@@ -11,19 +11,19 @@ namespace {
 RC_GTEST_PROP(Summary, AddsUpAndKeepsToItsRangesAndItsLimit, ()) {
   const Table table = any_table(2, 12);
   const Ranges ranges = table.ranges_of(WorkerId{0});
-  std::vector<Piece> tiles;
+  std::vector<RangeLoad> tiles;
   for (const TileKey key : any_keys(400)) {
     if (contains(ranges, key)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
   }
   const std::size_t limit = any_up_to(40);
-  const std::vector<Piece> summary = summarise(tiles, ranges, limit);
+  const std::vector<RangeLoad> summary = summarise(tiles, ranges, limit);
   RC_ASSERT(summary.size() <= limit + ranges.size());
 
   auto tile = tiles.begin();
-  for (const Piece& piece : summary) {
+  for (const RangeLoad& piece : summary) {
     RC_ASSERT(table.row_at(piece.range.from) == table.row_at(piece.range.end - 1));
     RC_ASSERT(tile->range.from == piece.range.from);
-    Piece sum;
+    RangeLoad sum;
     for (; tile != tiles.end() && tile->range.from < piece.range.end; ++tile) {
       sum = {tile->range, sum.cost_ns + tile->cost_ns, sum.bytes + tile->bytes};
     }
@@ -33,10 +33,10 @@ RC_GTEST_PROP(Summary, AddsUpAndKeepsToItsRangesAndItsLimit, ()) {
 }
 
 TEST(Summary, SinglesOutACostlyTile) {
-  std::vector<Piece> tiles;
+  std::vector<RangeLoad> tiles;
   for (TileKey key = 0; key < 5000; ++key) tiles.push_back({{key, key + 1}, key == 1234 ? 1000u : 1u, 100});
-  const std::vector<Piece> summary = summarise(tiles, std::array{kAllKeys}, kProfilePieces);
-  EXPECT_EQ(std::ranges::count(summary, Range{1234, 1235}, &Piece::range), 1);
+  const std::vector<RangeLoad> summary = summarise(tiles, std::array{kAllKeys}, kProfilePieces);
+  EXPECT_EQ(std::ranges::count(summary, Range{1234, 1235}, &RangeLoad::range), 1);
 }
 
 RC_GTEST_PROP(CoarsestSeam, HasTheMostTrailingZeros, ()) {
@@ -48,7 +48,7 @@ RC_GTEST_PROP(CoarsestSeam, HasTheMostTrailingZeros, ()) {
 }
 
 TEST(Confine, KeepsAllOfAPieceInTheKeysThatAreLeftToIt) {
-  const std::vector<Piece> parts = confine(std::vector<Piece>{{{0, 64}, 0, 300}}, Ranges{{8, 16}, {48, 100}});
+  const std::vector<RangeLoad> parts = confine(std::vector<RangeLoad>{{{0, 64}, 0, 300}}, Ranges{{8, 16}, {48, 100}});
   ASSERT_EQ(parts.size(), 2);
   EXPECT_TRUE(parts[0].range == (Range{8, 16}) && parts[0].bytes == 100);
   EXPECT_TRUE(parts[1].range == (Range{48, 64}) && parts[1].bytes == 200);

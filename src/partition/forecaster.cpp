@@ -1,4 +1,4 @@
-#include "partition/forecast.hpp"
+#include "partition/forecaster.hpp"
 
 #include <queue>
 #include <utility>
@@ -29,11 +29,11 @@ Estimate updated(Estimate before, Load measured, double ticks, double trend_gain
 
 }  // namespace
 
-void Forecast::observe(const Survey& survey) {
+void Forecaster::observe(const LoadSample& survey) {
   const auto ticks = static_cast<double>(survey.tick - tick_.value_or(survey.tick));
   line_up(survey);
   recall(survey.tick);
-  const std::vector<Gauges::Scale> scales = gauges_.observe(survey, slowness_seen(survey), tuning_);
+  const std::vector<SpeedEstimator::Scale> scales = gauges_.observe(survey, slowness_seen(survey), tuning_);
   const double trend_gain = 1 - std::exp(-ticks / (tuning_.trend_memory * std::max(work_ticks_, 1.0)));
   measured_.clear();
   for (const auto& [piece, profile, afresh, before] : measurements_) {
@@ -49,7 +49,7 @@ void Forecast::observe(const Survey& survey) {
 }
 
 /// Puts all the pieces in the order of the curve, but for any that overlap one before.
-void Forecast::line_up(const Survey& survey) {
+void Forecaster::line_up(const LoadSample& survey) {
   using Next = std::tuple<TileKey, u32, std::size_t>;  // a piece's first key, its profile, its place there
   std::priority_queue<Next, std::vector<Next>, std::greater<>> queue;
   for (u32 profile = 0; profile < survey.profiles.size(); ++profile) {
@@ -74,7 +74,7 @@ void Forecast::line_up(const Survey& survey) {
 
 /// Gives each piece the old load of its own keys and of the land around it. So all of that is accounted for, and the
 /// errors from cutting through old pieces cancel within a range.
-void Forecast::recall(Tick tick) {
+void Forecaster::recall(Tick tick) {
   LoadMap ignited;
   for (; !ignitions_.empty() && ignitions_.front().tick < tick; ignitions_.pop_front()) {
     ignited = ignited + ignitions_.front().map;
@@ -93,7 +93,7 @@ void Forecast::recall(Tick tick) {
 
 /// For each profile, the median ratio of cost to known work, over the pieces that have kept their size. Trends are
 /// left out on purpose: a rising slowness and a falling trend would explain each other for ever.
-std::vector<double> Forecast::slowness_seen(const Survey& survey) const {
+std::vector<double> Forecaster::slowness_seen(const LoadSample& survey) const {
   constexpr std::size_t kMost = 32;
   std::vector<double> ratios(survey.profiles.size() * kMost);
   std::vector<std::size_t> counts(survey.profiles.size());
@@ -111,7 +111,7 @@ std::vector<double> Forecast::slowness_seen(const Survey& survey) const {
   return seen;
 }
 
-void Forecast::ignite(Tick tick, std::span<const Piece> pieces) {
+void Forecaster::ignite(Tick tick, std::span<const RangeLoad> pieces) {
   const Load known = measured_.total().level;
   const double ns_per_byte = known.work_ns > 0 && known.bytes > 0 ? known.work_ns / known.bytes : kGuessedNsPerByte;
   LoadMap map;
@@ -127,7 +127,7 @@ void Forecast::ignite(Tick tick, std::span<const Piece> pieces) {
   expected_is_current_ = false;
 }
 
-Outlook Forecast::outlook_on(const LoadMap& map, Tick tick) const {
+LoadForecast Forecaster::outlook_on(const LoadMap& map, Tick tick) const {
   static const LoadMap nothing;
   const auto age = static_cast<double>(std::max<Tick>(tick - tick_.value_or(tick), 0));
   return {.map = map,
@@ -137,7 +137,7 @@ Outlook Forecast::outlook_on(const LoadMap& map, Tick tick) const {
           .bytes_ticks = std::min(age, tuning_.most_trend_ticks) + kReserveTicks};
 }
 
-Outlook Forecast::outlook(Tick tick) {
+LoadForecast Forecaster::outlook(Tick tick) {
   if (!std::exchange(expected_is_current_, true)) {
     work_ticks_ = outlook_on(measured_, tick).work_ticks;
     LoadMap additions = spill_of(measured_, work_ticks_, tuning_.spilling_growth);
@@ -147,7 +147,7 @@ Outlook Forecast::outlook(Tick tick) {
   return outlook_on(expected_, tick);
 }
 
-double Forecast::expected_bytes(Tick tick) const {
+double Forecaster::expected_bytes(Tick tick) const {
   double bytes = outlook_on(measured_, tick).expect(measured_.total()).bytes;
   for (const Ignition& ignition : ignitions_) bytes += ignition.map.total().level.bytes;
   return bytes;

@@ -3,14 +3,14 @@
 // See journal/reserve.md.
 #pragma once
 
-#include "protocol/coordinator/seating.hpp"
+#include "protocol/coordinator/capacities.hpp"
 
 namespace tickgrid {
 
 /// How many workers, each with this capacity, a load is worth. A cost of 0 is unknown.
-std::size_t workers_worth_using(const CoordinatorOptions& options, Piece load, u64 capacity_bytes);
+std::size_t workers_worth_using(const CoordinatorOptions& options, RangeLoad load, u64 capacity_bytes);
 
 /// So many of the candidates, by ascending id, that with `serving` they are spread as evenly as can be over machines.
-Roster call_up(const Roster& candidates, const Roster& serving, std::size_t count);
+Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count);
 
 }  // namespace tickgrid

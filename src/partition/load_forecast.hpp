@@ -5,7 +5,7 @@
 namespace tickgrid {
 
 /// The load that is expected in one tick, and a little after.
-struct Outlook {
+struct LoadForecast {
   const LoadMap& map;
   /// The part of `map` that appears in this very tick, so that it changes owner for nothing.
   const LoadMap& unborn;

@@ -34,7 +34,7 @@ class Smoothed {
 /// The middle value, or 0 if there is none. It reorders them.
 double median_of(std::span<double> values);
 
-class Gauges {
+class SpeedEstimator {
  public:
   /// How to turn one profile's costs into work.
   struct Scale {
@@ -43,7 +43,7 @@ class Gauges {
   };
 
   /// `seen` has, for each profile, how slow the worker was on tiles whose work was known, or 0 if it had too few.
-  std::vector<Scale> observe(const Survey& survey, std::span<const double> seen, const Tuning& tuning);
+  std::vector<Scale> observe(const LoadSample& survey, std::span<const double> seen, const Tuning& tuning);
 
   WorkerSpeed speed_of(WorkerId worker) const;
   /// By how much a typical worker's speed differs from one survey to the next, as a share.
@@ -56,7 +56,7 @@ class Gauges {
     Tick surveyed = 0;
   };
 
-  void observe_overheads(const Survey& survey);
+  void observe_overheads(const LoadSample& survey);
 
   std::unordered_map<WorkerId, Gauge> gauges_;
   Smoothed usual_speed_;  ///< the Profile::speed that goes with slowness 1

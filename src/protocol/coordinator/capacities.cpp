@@ -1,4 +1,4 @@
-#include "protocol/coordinator/seating.hpp"
+#include "protocol/coordinator/capacities.hpp"
 
 #include <fmt/format.h>
 
@@ -13,23 +13,23 @@ constexpr u64 kTilesAlwaysCounted = 1'000'000;
 
 }  // namespace
 
-std::vector<Seat> seats_of(const Roster& roster, const Roll& roll) {
+std::vector<WorkerCapacity> capacities_of(const Roster& roster, const Roll& roll) {
   std::map<std::string_view, u32> machines;
-  std::vector<Seat> seats;
+  std::vector<WorkerCapacity> capacities;
   for (const Member& member : roster) {
     const WorkerBeat* beat = roll.beat_of(member);
-    seats.push_back({.worker = member.id,
-                     .machine = machines.try_emplace(member.machine, machines.size()).first->second,
-                     .capacity_bytes = beat != nullptr ? beat->capacity_bytes : 0,
-                     .slice_bytes = UINT32_MAX,
-                     .leaving = beat == nullptr || beat->leaving});
+    capacities.push_back({.id = member.id,
+                          .machine = machines.try_emplace(member.machine, machines.size()).first->second,
+                          .capacity_bytes = beat != nullptr ? beat->capacity_bytes : 0,
+                          .slice_bytes = UINT32_MAX,
+                          .leaving = beat == nullptr || beat->leaving});
   }
-  return seats;
+  return capacities;
 }
 
-u64 capacity_of(std::span<const Seat> seats) {
+u64 total_capacity_bytes(std::span<const WorkerCapacity> capacities) {
   u64 bytes = 0;
-  for (const Seat& seat : seats) bytes += seat.leaving ? 0 : seat.capacity_bytes;
+  for (const WorkerCapacity& worker : capacities) bytes += worker.leaving ? 0 : worker.capacity_bytes;
   return bytes;
 }
 
@@ -38,9 +38,9 @@ std::string describe_shortage(u32 workers_needed, std::size_t workers) {
                      workers);
 }
 
-std::vector<Piece> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes) {
+std::vector<RangeLoad> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes) {
   const u64 bytes_each = tile_bytes(kernel.schema());
-  std::vector<Piece> pieces;
+  std::vector<RangeLoad> pieces;
   for (const TileKey key :
        igniting_tiles(kernel, tick, {&kAllKeys, 1}, std::max(capacity_bytes / bytes_each, kTilesAlwaysCounted))) {
     pieces.push_back({{key, key + 1}, 0, bytes_each});

@@ -1,6 +1,6 @@
-#include "partition/planning.hpp"
+#include "partition/planner.hpp"
 
-#include "partition/homing.hpp"
+#include "partition/locality.hpp"
 #include "partition/shuffle.hpp"
 
 namespace tickgrid {
@@ -23,13 +23,13 @@ struct Marks {
   double alarm_fill = 0;
 };
 
-Marks marks_of(const Draft& draft, const Aims& aims) {
+Marks marks_of(const Plan& draft, const Aims& aims) {
   Load total;
   double seats = 0;
   double speed = 0;
   double overhead_as_work_ns = 0;
   double capacity_bytes = 0;
-  for (const Account& account : draft.accounts()) {
+  for (const WorkerLoad& account : draft.accounts()) {
     total = total + account.load;
     if (account.seat.leaving) continue;
     seats += 1;
@@ -50,10 +50,10 @@ Marks marks_of(const Draft& draft, const Aims& aims) {
           .alarm_fill = std::lerp(ceiling_fill, 1.0, 0.4)};
 }
 
-/// The passes that make up a plan. Each picks sources and terms, and leaves the rest to a Market.
+/// The passes that make up a plan. Each picks sources and terms, and leaves the rest to a MoveSearch.
 class Planner {
  public:
-  Planner(Draft& draft, const Aims& aims, const Tuning& tuning)
+  Planner(Plan& draft, const Aims& aims, const Tuning& tuning)
       : draft_(draft), aims_(aims), marks_(marks_of(draft, aims)), pricing_{marks_.mean, aims.reach, tuning} {}
 
   void plan(std::span<const Transfer> unfinished) {
@@ -73,39 +73,39 @@ class Planner {
   }
 
  private:
-  const Account& account(SeatIndex seat) const { return draft_.accounts()[seat]; }
+  const WorkerLoad& account(WorkerIndex seat) const { return draft_.accounts()[seat]; }
 
   /// Each source in turn sheds excess(its account), for as long as there is one and somebody takes it.
-  void shed(std::span<const SeatIndex> sources, const Terms& terms, auto&& excess) {
-    Market market(draft_, pricing_, terms);
-    for (const SeatIndex source : sources) {
+  void shed(std::span<const WorkerIndex> sources, const Constraints& terms, auto&& excess) {
+    MoveSearch market(draft_, pricing_, terms);
+    for (const WorkerIndex source : sources) {
       while (const std::optional<Load> most = excess(account(source))) {
-        const std::optional<Offer> offer = market.best_offer(source, *most);
+        const std::optional<Candidate> offer = market.best_offer(source, *most);
         if (!offer) break;
         market.accept(*offer);
       }
     }
   }
 
-  void shed_bytes(std::span<const SeatIndex> sources, MoveReason reason, double ceiling_ns, double fill);
+  void shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason, double ceiling_ns, double fill);
   void spread_ignitions();
   void relieve_memory();
   void drain();
-  void give_away_vacant_lots(SeatIndex source);
+  void give_away_vacant_lots(WorkerIndex source);
   void merge();
   void relieve_time(MoveReason reason);
   void unstick();
   void welcome();
 
-  Draft& draft_;
+  Plan& draft_;
   const Aims& aims_;
   Marks marks_;
   Pricing pricing_;
 };
 
 /// Brings sources down to `fill`, and no target above it.
-void Planner::shed_bytes(std::span<const SeatIndex> sources, MoveReason reason, double ceiling_ns, double fill) {
-  shed(sources, {reason, pricing_.by_bytes(), ceiling_ns, fill}, [&](const Account& source) -> std::optional<Load> {
+void Planner::shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason, double ceiling_ns, double fill) {
+  shed(sources, {reason, pricing_.by_bytes(), ceiling_ns, fill}, [&](const WorkerLoad& source) -> std::optional<Load> {
     if (source.bytes_above(fill + 0.005) <= 0) return std::nullopt;
     return Load{kUnlimited, source.bytes_above(fill)};
   });
@@ -117,14 +117,14 @@ void Planner::spread_ignitions() {
   if (igniting.empty()) return;
   for (const Range land : igniting) draft_.isolate(land);
   if (aims_.balance) relieve_time(MoveReason::ignition);
-  const auto overfull = draft_.ranked([&](const Account& seat) { return seat.bytes_above(marks_.ceiling_fill); });
+  const auto overfull = draft_.ranked([&](const WorkerLoad& seat) { return seat.bytes_above(marks_.ceiling_fill); });
   shed_bytes(overfull, MoveReason::ignition, kUnlimited, marks_.ceiling_fill);
 }
 
 void Planner::relieve_memory() {
-  const auto overloaded = [&](const Account& seat) { return seat.time_ns() > marks_.even_ns + marks_.slack_ns; };
+  const auto overloaded = [&](const WorkerLoad& seat) { return seat.time_ns() > marks_.even_ns + marks_.slack_ns; };
   const bool time_is_short = aims_.balance && std::ranges::any_of(draft_.accounts(), overloaded);
-  const std::vector<SeatIndex> sources = draft_.ranked([&](const Account& seat) {
+  const std::vector<WorkerIndex> sources = draft_.ranked([&](const WorkerLoad& seat) {
     // One that is full of cheap tiles must make room before it can take its share of the work.
     const bool blocked = time_is_short && seat.time_ns() < marks_.even_ns - marks_.slack_ns;
     return seat.seat.leaving ? 0 : seat.bytes_above(blocked ? marks_.ceiling_fill - 0.01 : marks_.alarm_fill);
@@ -135,22 +135,22 @@ void Planner::relieve_memory() {
 }
 
 void Planner::drain() {
-  const std::vector<SeatIndex> sources = draft_.ranked([](const Account& seat) { return seat.seat.leaving; });
+  const std::vector<WorkerIndex> sources = draft_.ranked([](const WorkerLoad& seat) { return seat.seat.leaving; });
   const Load worth = pricing_.by_work() + pricing_.by_bytes();
-  const auto everything = [](const Account&) { return std::optional(Load{kUnlimited, kUnlimited}); };
+  const auto everything = [](const WorkerLoad&) { return std::optional(Load{kUnlimited, kUnlimited}); };
   shed(sources, {MoveReason::drain, worth, marks_.ceiling_ns, marks_.ceiling_fill}, everything);
   shed(sources, {MoveReason::drain, worth, kUnlimited, marks_.ceiling_fill}, everything);
   shed(sources, {MoveReason::drain, worth, kUnlimited, 1}, everything);
-  for (const SeatIndex source : sources) give_away_vacant_lots(source);
+  for (const WorkerIndex source : sources) give_away_vacant_lots(source);
 }
 
-void Planner::give_away_vacant_lots(SeatIndex source) {
-  const auto stays = [](const Account& seat) { return !seat.seat.leaving; };
-  for (const LotIndex lot : std::vector(account(source).lots)) {
+void Planner::give_away_vacant_lots(WorkerIndex source) {
+  const auto stays = [](const WorkerLoad& seat) { return !seat.seat.leaving; };
+  for (const SegmentIndex lot : std::vector(account(source).lots)) {
     if (!draft_.lots()[lot].vacant()) continue;
-    auto target = static_cast<SeatIndex>(std::ranges::find_if(draft_.accounts(), stays) - draft_.accounts().begin());
+    auto target = static_cast<WorkerIndex>(std::ranges::find_if(draft_.accounts(), stays) - draft_.accounts().begin());
     for (const Side side : {Side::back, Side::front}) {
-      const SeatIndex beside = draft_.holder_beside(lot, side);
+      const WorkerIndex beside = draft_.holder_beside(lot, side);
       if (beside != kNone && stays(account(beside))) target = beside;
     }
     draft_.hand_over(lot, draft_.lots()[lot].range, Side::front, target, MoveReason::drain);
@@ -159,17 +159,17 @@ void Planner::give_away_vacant_lots(SeatIndex source) {
 
 /// Gives minor lots to the holders beside them, where the range that is saved is worth the bytes.
 void Planner::merge() {
-  Market market(draft_, pricing_,
-                {MoveReason::merge, pricing_.by_work(), marks_.even_ns + marks_.slack_ns, marks_.ceiling_fill});
-  for (LotIndex index = 0; index < draft_.lots().size(); ++index) {
-    const Lot& lot = draft_.lots()[index];
-    const Account& holder = account(lot.holder);
+  MoveSearch market(draft_, pricing_,
+                    {MoveReason::merge, pricing_.by_work(), marks_.even_ns + marks_.slack_ns, marks_.ceiling_fill});
+  for (SegmentIndex index = 0; index < draft_.lots().size(); ++index) {
+    const Segment& lot = draft_.lots()[index];
+    const WorkerLoad& holder = account(lot.holder);
     if (lot.moved || holder.lots.size() < 2 || lot.load.bytes > holder.load.bytes / 3) continue;
-    std::optional<Offer> best;
+    std::optional<Candidate> best;
     for (const Side side : {Side::front, Side::back}) {
-      const SeatIndex target = draft_.holder_beside(index, side);
+      const WorkerIndex target = draft_.holder_beside(index, side);
       if (target == kNone || target == lot.holder) continue;
-      const std::optional<Offer> offer = market.whole(index, target);
+      const std::optional<Candidate> offer = market.whole(index, target);
       if (offer && offer->price < (best ? best->price : 0)) best = offer;
     }
     if (best) market.accept(*best);
@@ -177,11 +177,11 @@ void Planner::merge() {
 }
 
 void Planner::relieve_time(MoveReason reason) {
-  const std::vector<SeatIndex> sources = draft_.ranked([&](const Account& seat) {
+  const std::vector<WorkerIndex> sources = draft_.ranked([&](const WorkerLoad& seat) {
     const double mark_ns = seat.shedding ? marks_.ceiling_ns : marks_.even_ns + marks_.slack_ns;
     return seat.seat.leaving ? 0 : seat.time_ns() - mark_ns;
   });
-  const auto excess = [&](const Account& source) -> std::optional<Load> {
+  const auto excess = [&](const WorkerLoad& source) -> std::optional<Load> {
     if (source.time_ns() <= marks_.ceiling_ns) return std::nullopt;
     return Load{source.load.work_ns - source.speed.work_ns(marks_.even_ns), kUnlimited};
   };
@@ -195,33 +195,33 @@ void Planner::relieve_time(MoveReason reason) {
 /// overfill a target, which will pass on smaller or cheaper tiles, as long as the busier of the two gains.
 void Planner::unstick() {
   const double stuck_ns = marks_.even_ns + 2 * marks_.slack_ns;
-  std::vector<SeatIndex> sources =
-      draft_.ranked([&](const Account& seat) { return seat.seat.leaving ? 0 : seat.time_ns() - stuck_ns; });
+  std::vector<WorkerIndex> sources =
+      draft_.ranked([&](const WorkerLoad& seat) { return seat.seat.leaving ? 0 : seat.time_ns() - stuck_ns; });
   sources.resize(std::min(sources.size(), kMostUnstuck));
-  for (const SeatIndex source : sources) {
-    const Account& stuck = account(source);
-    Market market(draft_, pricing_,
-                  {MoveReason::time, pricing_.by_work(), stuck.time_ns() - marks_.slack_ns, marks_.ceiling_fill});
+  for (const WorkerIndex source : sources) {
+    const WorkerLoad& stuck = account(source);
+    MoveSearch market(draft_, pricing_,
+                      {MoveReason::time, pricing_.by_work(), stuck.time_ns() - marks_.slack_ns, marks_.ceiling_fill});
     const Load most{(stuck.load.work_ns - stuck.speed.work_ns(marks_.even_ns)) / 2, kUnlimited};
-    if (const std::optional<Offer> offer = market.best_offer(source, most)) market.accept(*offer);
+    if (const std::optional<Candidate> offer = market.best_offer(source, most)) market.accept(*offer);
   }
 }
 
 /// A newcomer takes load even if nobody is overloaded: up to half a share, from the busiest.
 void Planner::welcome() {
-  const auto wanting_ns = [&](const Account& seat) {
+  const auto wanting_ns = [&](const WorkerLoad& seat) {
     return seat.joining && !seat.seat.leaving ? marks_.mean.work_ns / 2 - seat.load.work_ns : 0;
   };
-  const std::vector<SeatIndex> newcomers = draft_.ranked(wanting_ns);
+  const std::vector<WorkerIndex> newcomers = draft_.ranked(wanting_ns);
   if (newcomers.empty()) return;
-  const std::vector<SeatIndex> sources = draft_.ranked([](const Account& seat) { return seat.load.work_ns; });
-  Market market(draft_, pricing_, {MoveReason::join, pricing_.by_work(), kUnlimited, marks_.ceiling_fill});
+  const std::vector<WorkerIndex> sources = draft_.ranked([](const WorkerLoad& seat) { return seat.load.work_ns; });
+  MoveSearch market(draft_, pricing_, {MoveReason::join, pricing_.by_work(), kUnlimited, marks_.ceiling_fill});
   auto source = sources.begin();
-  for (const SeatIndex newcomer : newcomers) {
+  for (const WorkerIndex newcomer : newcomers) {
     for (; source != sources.end() && wanting_ns(account(newcomer)) > marks_.mean.work_ns / 10; ++source) {
       const double gap_ns = account(*source).load.work_ns - account(newcomer).load.work_ns;
       const Load most{std::min(wanting_ns(account(newcomer)), gap_ns / 4), kUnlimited};
-      const std::optional<Offer> offer = market.best_offer(*source, most, newcomer);
+      const std::optional<Candidate> offer = market.best_offer(*source, most, newcomer);
       if (offer && offer->load.work_ns < 0.6 * gap_ns) market.accept(*offer);
     }
   }
@@ -229,8 +229,8 @@ void Planner::welcome() {
 
 }  // namespace
 
-void revise(Draft& draft, const Aims& aims, std::span<const Transfer> unfinished, const Tuning& tuning) {
-  if (std::ranges::all_of(draft.accounts(), [](const Account& account) { return account.seat.leaving; })) return;
+void revise(Plan& draft, const Aims& aims, std::span<const Transfer> unfinished, const Tuning& tuning) {
+  if (std::ranges::all_of(draft.accounts(), [](const WorkerLoad& account) { return account.seat.leaving; })) return;
   Planner(draft, aims, tuning).plan(unfinished);
 }
 

@@ -5,7 +5,7 @@
 #include <limits>
 #include <set>
 
-#include "partition/draft.hpp"
+#include "partition/plan.hpp"
 
 namespace tickgrid {
 
@@ -25,7 +25,7 @@ struct Pricing {
 };
 
 /// What one pass over the workers is after, and how far it may fill a target.
-struct Terms {
+struct Constraints {
   MoveReason reason = MoveReason::time;
   /// What it is worth to be rid of a nanosecond, and of a byte.
   Load worth;
@@ -35,47 +35,47 @@ struct Terms {
   /// Whether a target must already hold something close to what it is given.
   bool near_only = false;
   /// If set, a target is offered an end of a lot only where this holds.
-  std::function<bool(const Lot&, Side, SeatIndex target)> allows;
+  std::function<bool(const Segment&, Side, WorkerIndex target)> allows;
 };
 
 /// A part of a lot, and somebody who has room for it.
-struct Offer {
-  LotIndex lot = 0;
+struct Candidate {
+  SegmentIndex lot = 0;
   Range part;
   Side side = Side::front;
-  SeatIndex target = 0;
+  WorkerIndex target = 0;
   Load load;
   /// For the bytes to ship, and for what it does to ranges and neighbours. Negative if it tidies more than it ships.
   double price = 0;
 };
 
-class Market {
+class MoveSearch {
  public:
-  Market(Draft& draft, const Pricing& pricing, const Terms& terms);
+  MoveSearch(Plan& draft, const Pricing& pricing, const Constraints& terms);
 
   /// The offer that sheds most for its price, and not much more than `most`. To `target` alone, if one is named.
-  std::optional<Offer> best_offer(SeatIndex source, Load most, SeatIndex target = kNone);
+  std::optional<Candidate> best_offer(WorkerIndex source, Load most, WorkerIndex target = kNone);
   /// All of a lot, if the target has room.
-  std::optional<Offer> whole(LotIndex lot, SeatIndex target) const;
-  void accept(const Offer& offer);
+  std::optional<Candidate> whole(SegmentIndex lot, WorkerIndex target) const;
+  void accept(const Candidate& offer);
 
  private:
-  Load room_of(SeatIndex seat) const;
-  double vacancy_of(SeatIndex seat) const;
-  double remoteness(Point point, SeatIndex seat, LotIndex without = kNone) const;
-  SeatIndex best_nearby(const Lot& lot, Side side, double enough) const;
-  SeatIndex roomiest_but(SeatIndex source);
-  std::array<SeatIndex, 3> targets_for(LotIndex index, Side side, Load most);
-  bool for_sale(const Lot& lot) const;
-  std::optional<Offer> carve(LotIndex lot, Side side, SeatIndex target, Load most) const;
-  Offer priced(Offer offer) const;
+  Load room_of(WorkerIndex seat) const;
+  double vacancy_of(WorkerIndex seat) const;
+  double remoteness(Point point, WorkerIndex seat, SegmentIndex without = kNone) const;
+  WorkerIndex best_nearby(const Segment& lot, Side side, double enough) const;
+  WorkerIndex roomiest_but(WorkerIndex source);
+  std::array<WorkerIndex, 3> targets_for(SegmentIndex index, Side side, Load most);
+  bool for_sale(const Segment& lot) const;
+  std::optional<Candidate> carve(SegmentIndex lot, Side side, WorkerIndex target, Load most) const;
+  Candidate priced(Candidate offer) const;
 
-  Draft& draft_;
-  Terms terms_;
+  Plan& draft_;
+  Constraints terms_;
   Load mean_;
   i64 probe_cells_;  ///< about as far as neighbours are
   const Tuning& tuning_;
-  std::set<std::pair<double, SeatIndex>, std::greater<>> by_vacancy_;  ///< made when first needed
+  std::set<std::pair<double, WorkerIndex>, std::greater<>> by_vacancy_;  ///< made when first needed
 };
 
 }  // namespace tickgrid

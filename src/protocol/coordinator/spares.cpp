@@ -1,4 +1,4 @@
-#include "protocol/coordinator/reserve.hpp"
+#include "protocol/coordinator/spares.hpp"
 
 namespace tickgrid {
 namespace {
@@ -10,14 +10,14 @@ constexpr u64 kEnoughOfPeriod = 10;
 
 }  // namespace
 
-std::size_t workers_worth_using(const CoordinatorOptions& options, Piece load, u64 capacity_bytes) {
+std::size_t workers_worth_using(const CoordinatorOptions& options, RangeLoad load, u64 capacity_bytes) {
   if (options.period == Duration{} || !options.balance) return SIZE_MAX;
   const u64 by_bytes = load.bytes / (std::min(kEnoughBytes, capacity_bytes / kEnoughOfCapacity) + 1);
   const u64 by_time = load.cost_ns * kEnoughOfPeriod / u64(options.period.count());
   return std::max<u64>({options.always_used_workers, by_bytes + 1, by_time + 1});
 }
 
-Roster call_up(const Roster& candidates, const Roster& serving, std::size_t count) {
+Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count) {
   std::map<std::string_view, u32> on_machine;
   for (const Member& member : serving) ++on_machine[member.machine];
   std::multimap<u32, const Member*> by_turn;

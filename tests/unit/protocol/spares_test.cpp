@@ -1,11 +1,11 @@
-#include "protocol/coordinator/reserve.hpp"
+#include "protocol/coordinator/spares.hpp"
 
 #include <gmock/gmock.h>
 
 namespace tickgrid {
 namespace {
 
-TEST(Reserve, BytesTimeOrMemoryEachCallUpMoreWorkers) {
+TEST(Spares, BytesTimeOrMemoryEachCallUpMoreWorkers) {
   const CoordinatorOptions paced;
   const u64 roomy = 4096 * MiB;
   EXPECT_EQ(workers_worth_using(paced, {.cost_ns = 1'000'000, .bytes = 100 * MiB}, roomy), paced.always_used_workers);
@@ -15,9 +15,9 @@ TEST(Reserve, BytesTimeOrMemoryEachCallUpMoreWorkers) {
   EXPECT_EQ(workers_worth_using({.period = {}}, {}, roomy), SIZE_MAX);
 }
 
-TEST(Reserve, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
+TEST(Spares, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
   const auto on = [](u32 id, const char* machine) { return Member{.id = WorkerId{id}, .machine = machine}; };
-  const Roster called = call_up({on(1, "a"), on(2, "b"), on(3, "b"), on(4, "c")}, {on(0, "a")}, 2);
+  const Roster called = choose_spares({on(1, "a"), on(2, "b"), on(3, "b"), on(4, "c")}, {on(0, "a")}, 2);
   EXPECT_THAT(called,
               testing::ElementsAre(testing::Field(&Member::id, WorkerId{2}), testing::Field(&Member::id, WorkerId{4})));
 }

@@ -1,4 +1,4 @@
-#include "partition/gauges.hpp"
+#include "partition/speed_estimator.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -24,7 +24,8 @@ double median_of(std::span<double> values) {
 
 // Only the product of slowness and work is ever measured, so slowness would wander off if it were not anchored to
 // Profile::speed, rough as that is.
-std::vector<Gauges::Scale> Gauges::observe(const Survey& survey, std::span<const double> seen, const Tuning& tuning) {
+std::vector<SpeedEstimator::Scale> SpeedEstimator::observe(const LoadSample& survey, std::span<const double> seen,
+                                                           const Tuning& tuning) {
   std::vector<double> speeds;
   for (const Profile& profile : survey.profiles) {
     if (known(profile.speed)) speeds.push_back(profile.speed);
@@ -51,13 +52,13 @@ std::vector<Gauges::Scale> Gauges::observe(const Survey& survey, std::span<const
   return scales;
 }
 
-void Gauges::observe_overheads(const Survey& survey) {
+void SpeedEstimator::observe_overheads(const LoadSample& survey) {
   std::vector<double> costs_ns;
   double all_cost_ns = 0;
   double all_busy_ns = 0;
   for (const Profile& profile : survey.profiles) {
     u64 cost_ns = 0;
-    for (const Piece& piece : profile.pieces) cost_ns += piece.cost_ns;
+    for (const RangeLoad& piece : profile.pieces) cost_ns += piece.cost_ns;
     all_cost_ns += costs_ns.emplace_back(cost_ns);
     all_busy_ns += static_cast<double>(profile.busy_ns);
   }
@@ -71,7 +72,7 @@ void Gauges::observe_overheads(const Survey& survey) {
   }
 }
 
-WorkerSpeed Gauges::speed_of(WorkerId worker) const {
+WorkerSpeed SpeedEstimator::speed_of(WorkerId worker) const {
   const auto found = gauges_.find(worker);
   const Gauge gauge = found == gauges_.end() ? Gauge{} : found->second;
   return {gauge.slowness.value() * busy_per_cost_.value(), gauge.overhead_ns};

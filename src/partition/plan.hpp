@@ -1,7 +1,7 @@
 // A table under revision, with each worker's load kept up to date.
 #pragma once
 
-#include "partition/forecast.hpp"
+#include "partition/forecaster.hpp"
 
 namespace tickgrid {
 
@@ -15,31 +15,31 @@ struct Transfer {
   Side side = Side::front;
 };
 
-/// A seat's place in Draft::accounts.
-using SeatIndex = u32;
-/// A lot's place in Draft::lots.
-using LotIndex = u32;
+/// A seat's place in Plan::accounts.
+using WorkerIndex = u32;
+/// A lot's place in Plan::lots.
+using SegmentIndex = u32;
 inline constexpr u32 kNone = UINT32_MAX;
 
 /// Keys with one holder. Lots are divided but never joined, and each changes hands at most once.
-struct Lot {
+struct Segment {
   Range range;
   Load load;
-  SeatIndex holder = 0;
+  WorkerIndex holder = 0;
   bool moved = false;
-  std::array<LotIndex, 2> beside{kNone, kNone};  ///< by Side
-  std::array<Point, 2> ends{};                   ///< by Side: where its first and last tiles are
+  std::array<SegmentIndex, 2> beside{kNone, kNone};  ///< by Side
+  std::array<Point, 2> ends{};                       ///< by Side: where its first and last tiles are
 
   bool vacant() const { return load.bytes <= 0 && load.work_ns <= 0; }
 };
 
-struct Account {
-  Seat seat;
+struct WorkerLoad {
+  WorkerCapacity seat;
   WorkerSpeed speed;
   Load load;
   /// With all that it is to receive, and before it has sent anything: transfers may finish in any order.
   double peak_bytes = 0;
-  std::vector<LotIndex> lots;
+  std::vector<SegmentIndex> lots;
   bool shedding = false;  ///< it had not finished shedding time, and goes on until it is even
   bool joining = false;   ///< it came with nothing, and has not had its share yet
 
@@ -48,49 +48,50 @@ struct Account {
   double bytes_above(double fill) const { return load.bytes - fill * capacity_bytes(); }
 };
 
-class Draft {
+class Plan {
  public:
   /// Every owner in `table` has one of `seats`.
-  Draft(const Table& table, std::span<const Seat> seats, const Forecast& forecast, const Outlook& outlook);
+  Plan(const Table& table, std::span<const WorkerCapacity> seats, const Forecaster& forecast,
+       const LoadForecast& outlook);
 
-  const Outlook& outlook() const { return outlook_; }
-  const std::vector<Account>& accounts() const { return accounts_; }
-  const std::vector<Lot>& lots() const { return lots_; }
+  const LoadForecast& outlook() const { return outlook_; }
+  const std::vector<WorkerLoad>& accounts() const { return accounts_; }
+  const std::vector<Segment>& lots() const { return lots_; }
   const std::vector<Transfer>& transfers() const { return transfers_; }
-  SeatIndex seat_of(WorkerId worker) const;
-  LotIndex lot_at(TileKey key) const;
+  WorkerIndex seat_of(WorkerId worker) const;
+  SegmentIndex lot_at(TileKey key) const;
 
   /// The seats for which score(account) is positive, the highest first.
-  std::vector<SeatIndex> ranked(auto&& score) const {
-    std::vector<std::pair<double, SeatIndex>> scored;
-    for (SeatIndex seat = 0; seat < accounts_.size(); ++seat) {
+  std::vector<WorkerIndex> ranked(auto&& score) const {
+    std::vector<std::pair<double, WorkerIndex>> scored;
+    for (WorkerIndex seat = 0; seat < accounts_.size(); ++seat) {
       if (const double value = score(accounts_[seat]); value > 0) scored.emplace_back(-value, seat);
     }
     std::ranges::sort(scored);
-    std::vector<SeatIndex> seats;
+    std::vector<WorkerIndex> seats;
     for (const auto& [value, seat] : scored) seats.push_back(seat);
     return seats;
   }
 
   /// Who holds the keys next to a lot, or kNone at an end of the curve.
-  SeatIndex holder_beside(LotIndex lot, Side side) const;
+  WorkerIndex holder_beside(SegmentIndex lot, Side side) const;
 
   /// Takes note of a transfer that an earlier plan left unfinished, and keeps it if it was requested and still fits.
   void resume(const Transfer& transfer);
   /// Makes `range` a whole number of lots, and returns the first.
-  LotIndex isolate(Range range);
+  SegmentIndex isolate(Range range);
   /// Gives `target` a part of a lot that has not moved. The part reaches the lot's `side`.
-  void hand_over(LotIndex lot, Range part, Side side, SeatIndex target, MoveReason reason);
+  void hand_over(SegmentIndex lot, Range part, Side side, WorkerIndex target, MoveReason reason);
 
  private:
   /// Returns the new lot, which starts at `key`.
-  LotIndex divide(LotIndex lot, TileKey key);
-  void appraise(Lot& lot, const Estimate& estimate);
+  SegmentIndex divide(SegmentIndex lot, TileKey key);
+  void appraise(Segment& lot, const Estimate& estimate);
 
   const Table& table_;
-  Outlook outlook_;
-  std::vector<Account> accounts_;  ///< by ascending worker
-  std::vector<Lot> lots_;          ///< lots_[i] starts where row i of the table does
+  LoadForecast outlook_;
+  std::vector<WorkerLoad> accounts_;  ///< by ascending worker
+  std::vector<Segment> lots_;         ///< lots_[i] starts where row i of the table does
   std::vector<Transfer> transfers_;
 };
 

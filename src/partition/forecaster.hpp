@@ -4,23 +4,23 @@
 #include <deque>
 #include <optional>
 
-#include "partition/gauges.hpp"
-#include "partition/outlook.hpp"
+#include "partition/load_forecast.hpp"
+#include "partition/speed_estimator.hpp"
 #include "partition/tuning.hpp"
 
 namespace tickgrid {
 
-class Forecast {
+class Forecaster {
  public:
-  explicit Forecast(const Tuning& tuning) : tuning_(tuning) {}
+  explicit Forecaster(const Tuning& tuning) : tuning_(tuning) {}
 
-  void observe(const Survey& survey);
+  void observe(const LoadSample& survey);
   /// Counts tiles that will appear in `tick`, until a survey has measured them.
-  void ignite(Tick tick, std::span<const Piece> pieces);
+  void ignite(Tick tick, std::span<const RangeLoad> pieces);
 
   bool surveyed() const { return tick_.has_value(); }
   /// It lasts until the next observe() or ignite().
-  Outlook outlook(Tick tick);
+  LoadForecast outlook(Tick tick);
   /// The whole grid's, in `tick` and a little after.
   double expected_bytes(Tick tick) const;
   WorkerSpeed speed_of(WorkerId worker) const { return gauges_.speed_of(worker); }
@@ -34,16 +34,16 @@ class Forecast {
 
   /// A piece of a survey, and what was known of its land before.
   struct Measurement {
-    const Piece* piece = nullptr;
+    const RangeLoad* piece = nullptr;
     u32 profile = 0;
     bool afresh = false;  ///< its load has jumped, which is no trend
     Estimate before;
   };
 
-  void line_up(const Survey& survey);
+  void line_up(const LoadSample& survey);
   void recall(Tick tick);
-  std::vector<double> slowness_seen(const Survey& survey) const;
-  Outlook outlook_on(const LoadMap& map, Tick tick) const;
+  std::vector<double> slowness_seen(const LoadSample& survey) const;
+  LoadForecast outlook_on(const LoadMap& map, Tick tick) const;
 
   Tuning tuning_;
   std::optional<Tick> tick_;  ///< of the last survey
@@ -52,7 +52,7 @@ class Forecast {
   std::deque<Ignition> ignitions_;
   LoadMap expected_;  ///< with ignitions, and with growth where it will happen
   bool expected_is_current_ = false;
-  Gauges gauges_;
+  SpeedEstimator gauges_;
   std::vector<Measurement> measurements_;  ///< kept for its memory
 };
 

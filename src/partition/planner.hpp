@@ -1,7 +1,7 @@
 // Which ranges should change owner, given the load that is expected.
 #pragma once
 
-#include "partition/draft.hpp"
+#include "partition/plan.hpp"
 
 namespace tickgrid {
 
@@ -21,6 +21,6 @@ struct Aims {
 
 /// Adds transfers to the draft. `unfinished` are those of the plan before that have not been shipped yet: requested
 /// ones are kept, and the others are planned afresh.
-void revise(Draft& draft, const Aims& aims, std::span<const Transfer> unfinished, const Tuning& tuning);
+void revise(Plan& draft, const Aims& aims, std::span<const Transfer> unfinished, const Tuning& tuning);
 
 }  // namespace tickgrid

@@ -1,0 +1,19 @@
+// Describes workers and ignitions in the balancer's terms.
+#pragma once
+
+#include "partition/balancer.hpp"
+#include "protocol/coordinator/context.hpp"
+
+namespace tickgrid {
+
+/// Each member's capacity, according to its last heartbeat. The size of slices is not limited.
+std::vector<WorkerCapacity> capacities_of(const Roster& roster, const Roll& roll);
+/// The memory for tiles of all the workers that are not leaving.
+u64 total_capacity_bytes(std::span<const WorkerCapacity> capacities);
+
+std::string describe_shortage(u32 workers_needed, std::size_t workers);
+
+/// A piece of unknown cost for each tile that ignites in the tick. Far beyond `capacity_bytes`, the search gives up.
+std::vector<RangeLoad> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes);
+
+}  // namespace tickgrid
