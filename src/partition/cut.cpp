@@ -17,18 +17,23 @@ void extend(Table& table, TileKey from, WorkerId worker) {
   if (table.rows.empty() || table.rows.back().worker != worker) table.rows.push_back({from, worker});
 }
 
-/// One range for each seat, with equal amounts of `measure`. Seats of one machine are side by side.
-Table even_cut(const LoadMap& map, std::vector<WorkerCapacity> seats, double Load::*measure) {
+/// One range for each worker, with an amount of `measure` that is in proportion to its `weight`. The workers of one
+/// machine are side by side.
+Table even_cut(const LoadMap& map, std::vector<WorkerCapacity> seats, double Load::*measure, auto weight) {
   std::ranges::stable_sort(seats, {}, &WorkerCapacity::machine);
   const double total = map.total().level.*measure;
-  const double share = total / static_cast<double>(seats.size());
+  std::vector<double> weight_before{0};
+  for (const WorkerCapacity& seat : seats)
+    weight_before.push_back(weight_before.back() + std::max<double>(seat.*weight, 1));
   const auto bracket = [&](double amount) {
     return map.bracket(kAllKeys, Side::front, [&](const Estimate& part) { return part.level.*measure <= amount; });
   };
   const auto before = [&](TileKey key) { return map.in({0, key}).level.*measure; };
   Table table{{{0, seats.front().id}}};
   for (std::size_t seat = 1; seat < seats.size(); ++seat) {
-    const double wanted = share * static_cast<double>(seat);
+    const double wanted = total * weight_before[seat] / weight_before.back();
+    const double share =
+        total * static_cast<double>(std::min(seats[seat - 1].*weight, seats[seat].*weight)) / weight_before.back();
     const auto [under, over] = bracket(wanted);
     const double nearest = before(wanted - before(under) <= before(over) - wanted ? under : over);
     if (nearest <= before(table.rows.back().from) || nearest >= total) continue;
@@ -85,11 +90,12 @@ Table cut(std::span<const OwnedLoad> pieces, std::span<const WorkerCapacity> sea
   const LoadMap& map = forecast.outlook(0).map;
 
   Table table = as_owned(pieces, staying);
-  if (table == Table{{{0, kNobody}}}) table = even_cut(map, staying, &Load::work_ns);
+  if (table == Table{{{0, kNobody}}}) table = even_cut(map, staying, &Load::work_ns, &WorkerCapacity::threads);
   std::vector<WorkerCapacity> with_nobody = staying;
   with_nobody.push_back({.id = kNobody, .leaving = true});
   table = revised(std::move(table), with_nobody, forecast);
-  return table.ranges_of(kNobody).empty() ? table : even_cut(map, staying, &Load::bytes);
+  return table.ranges_of(kNobody).empty() ? table
+                                          : even_cut(map, staying, &Load::bytes, &WorkerCapacity::capacity_bytes);
 }
 
 }  // namespace tickgrid

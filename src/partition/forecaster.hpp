@@ -23,7 +23,7 @@ class Forecaster {
   LoadForecast outlook(Tick tick);
   /// The whole grid's, in `tick` and a little after.
   double expected_bytes(Tick tick) const;
-  WorkerSpeed speed_of(WorkerId worker) const { return gauges_.speed_of(worker); }
+  WorkerSpeed speed_of(const WorkerCapacity& worker) const { return gauges_.speed_of(worker); }
   double noise() const { return gauges_.noise(); }
 
  private:

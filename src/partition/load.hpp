@@ -34,10 +34,11 @@ std::vector<RangeLoad> confine(std::span<const RangeLoad> pieces, std::span<cons
 /// One worker's load in one tick.
 struct Profile {
   WorkerId worker{};
-  /// How fast its processor did a fixed piece of work lately. Only ratios between workers mean anything; 0 is unknown.
+  /// How fast one of its threads did a fixed piece of work lately. Only ratios between workers mean anything; 0 is
+  /// unknown.
   double speed = 0;
-  /// Its whole working time for a tick, at its usual speed. This exceeds the pieces' costs by mail, and by time stolen
-  /// from it.
+  /// The processor time that a tick takes it at its usual speed, added up over its threads. This exceeds the costs of
+  /// its tiles by the time spent on messages, and by the time that other processes take from it.
   u64 busy_ns = 0;
   std::vector<RangeLoad> pieces;
 };
@@ -55,6 +56,7 @@ struct WorkerCapacity {
   u64 capacity_bytes = 0;  ///< the most that its pieces may ever add up to
   u64 slice_bytes = 0;     ///< the most that it can send, and the most that it can receive, between two ticks
   bool leaving = false;
+  u32 threads = 1;  ///< they share each tick's work evenly
 };
 
 }  // namespace tickgrid

@@ -9,7 +9,7 @@ Plan::Plan(const Table& table, std::span<const WorkerCapacity> seats, const Fore
     : table_(table), outlook_(outlook) {
   const auto worker_of = [](const WorkerLoad& account) { return account.seat.id; };
   accounts_.reserve(seats.size());
-  for (const WorkerCapacity& seat : seats) accounts_.push_back({.seat = seat, .speed = forecast.speed_of(seat.id)});
+  for (const WorkerCapacity& seat : seats) accounts_.push_back({.seat = seat, .speed = forecast.speed_of(seat)});
   if (!std::ranges::is_sorted(accounts_, {}, worker_of)) std::ranges::sort(accounts_, {}, worker_of);
 
   const auto rows = static_cast<SegmentIndex>(table.rows.size());

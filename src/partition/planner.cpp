@@ -209,16 +209,18 @@ void Planner::unstick() {
 
 /// A newcomer takes load even if nobody is overloaded: up to half a share, from the busiest.
 void Planner::welcome() {
+  const auto share_ns = [&](const WorkerLoad& seat) { return seat.speed.work_ns(marks_.even_ns); };
   const auto wanting_ns = [&](const WorkerLoad& seat) {
-    return seat.joining && !seat.seat.leaving ? marks_.mean.work_ns / 2 - seat.load.work_ns : 0;
+    return seat.joining && !seat.seat.leaving ? share_ns(seat) / 2 - seat.load.work_ns : 0;
   };
   const std::vector<WorkerIndex> newcomers = draft_.ranked(wanting_ns);
   if (newcomers.empty()) return;
-  const std::vector<WorkerIndex> sources = draft_.ranked([](const WorkerLoad& seat) { return seat.load.work_ns; });
+  const std::vector<WorkerIndex> sources =
+      draft_.ranked([](const WorkerLoad& seat) { return seat.load.work_ns * seat.speed.slowness; });
   MoveSearch market(draft_, pricing_, {MoveReason::join, pricing_.by_work(), kUnlimited, marks_.ceiling_fill});
   auto source = sources.begin();
   for (const WorkerIndex newcomer : newcomers) {
-    for (; source != sources.end() && wanting_ns(account(newcomer)) > marks_.mean.work_ns / 10; ++source) {
+    for (; source != sources.end() && wanting_ns(account(newcomer)) > share_ns(account(newcomer)) / 10; ++source) {
       const double gap_ns = account(*source).load.work_ns - account(newcomer).load.work_ns;
       const Load most{std::min(wanting_ns(account(newcomer)), gap_ns / 4), kUnlimited};
       const std::optional<Candidate> offer = market.best_offer(*source, most, newcomer);

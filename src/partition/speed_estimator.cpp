@@ -72,10 +72,10 @@ void SpeedEstimator::observe_overheads(const LoadSample& survey) {
   }
 }
 
-WorkerSpeed SpeedEstimator::speed_of(WorkerId worker) const {
-  const auto found = gauges_.find(worker);
+WorkerSpeed SpeedEstimator::speed_of(const WorkerCapacity& worker) const {
+  const auto found = gauges_.find(worker.id);
   const Gauge gauge = found == gauges_.end() ? Gauge{} : found->second;
-  return {gauge.slowness.value() * busy_per_cost_.value(), gauge.overhead_ns};
+  return {gauge.slowness.value() * busy_per_cost_.value() / worker.threads, gauge.overhead_ns / worker.threads};
 }
 
 }  // namespace tickgrid

@@ -45,7 +45,7 @@ class SpeedEstimator {
   /// `seen` has, for each profile, how slow the worker was on tiles whose work was known, or 0 if it had too few.
   std::vector<Scale> observe(const LoadSample& survey, std::span<const double> seen, const Tuning& tuning);
 
-  WorkerSpeed speed_of(WorkerId worker) const;
+  WorkerSpeed speed_of(const WorkerCapacity& worker) const;
   /// By how much a typical worker's speed differs from one survey to the next, as a share.
   double noise() const { return noise_.value(); }
 

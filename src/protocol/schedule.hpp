@@ -15,6 +15,7 @@ struct Member {
   Incarnation incarnation{};
   Address address;
   std::string machine;
+  u32 threads = 1;  ///< how many threads step its tiles
 };
 
 /// The workers that step an epoch's ticks, by ascending id. Some may own nothing.

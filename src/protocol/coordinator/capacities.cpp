@@ -22,7 +22,8 @@ std::vector<WorkerCapacity> capacities_of(const Roster& roster, const Roll& roll
                           .machine = machines.try_emplace(member.machine, machines.size()).first->second,
                           .capacity_bytes = beat != nullptr ? beat->capacity_bytes : 0,
                           .slice_bytes = UINT32_MAX,
-                          .leaving = beat == nullptr || beat->leaving});
+                          .leaving = beat == nullptr || beat->leaving,
+                          .threads = std::max(member.threads, 1U)});
   }
   return capacities;
 }

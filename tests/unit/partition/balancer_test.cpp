@@ -137,6 +137,16 @@ TEST(Balancer, KeepsSlicesWithinBothSeatsBudgets) {
   EXPECT_NEAR(cluster.tiles_of(1).size(), 300, 30);
 }
 
+TEST(Balancer, GivesEachWorkerLoadInProportionToItsThreads) {
+  Cluster cluster(3, row_of_tiles(0, 3000, 200'000), kAllOnOne);
+  cluster.seats[1].threads = 24;
+  cluster.seats[2].threads = 5;
+  cluster.settle(200);
+  for (const WorkerCapacity& worker : cluster.seats) {
+    EXPECT_NEAR(cluster.tiles_of(raw(worker.id)).size(), 100 * worker.threads, 7 * worker.threads);
+  }
+}
+
 TEST(Balancer, IgnoresDifferencesTooSmallToMatter) {
   Cluster cluster(2, row_of_tiles(0, 110, 2000), kHalves);
   cluster.settle();

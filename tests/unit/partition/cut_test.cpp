@@ -57,6 +57,19 @@ TEST(Cut, SharesOutCostInOneRangeEach) {
   EXPECT_LE(most_held(table, pieces, &RangeLoad::cost_ns), 1.03 * 20e6);
 }
 
+TEST(Cut, SharesOutCostInProportionToThreads) {
+  const auto pieces = strip(3000);
+  std::vector<WorkerCapacity> workers = seats_for(3, 4096 * MiB);
+  workers[1].threads = 24;
+  workers[2].threads = 5;
+  const Table table = cut(pieces, workers);
+  EXPECT_EQ(table.rows.size(), 3u);
+  for (const WorkerCapacity& worker : workers) {
+    const auto owns = [&](const OwnedLoad& owned) { return table.owner_of(owned.piece.range.from) == worker.id; };
+    EXPECT_NEAR(std::ranges::count_if(pieces, owns), 100 * worker.threads, 7 * worker.threads);
+  }
+}
+
 TEST(Cut, DividesOneCoarsePiece) {
   const std::vector<OwnedLoad> pieces{{{{1024, 2048}, 0, 32 * MiB}}};
   EXPECT_EQ(most_held(cut(pieces, seats_for(4)), pieces, &RangeLoad::bytes), 8 * MiB);
