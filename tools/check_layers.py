@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-LAYERS = ["base", "grid", "partition", "protocol", "io", "cli"]
+LAYERS = ["base", "grid", "partition", "protocol", "runtime", "io", "cli"]
 PURE_LAYERS = ["partition", "protocol"]
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]')

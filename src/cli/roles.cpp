@@ -73,6 +73,7 @@ int run(const CoordinatorArguments& coordinator, Models models) {
     refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
   }
   HostOptions hosting = host_options(role, scenario);
+  hosting.threads = kCoordinatorThreads;
   hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials)};
   Host host(hosting);
   CoordinatorOptions options = coordinator.run.for_coordinator(scenario);

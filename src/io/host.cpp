@@ -18,6 +18,7 @@
 #include "io/process.hpp"
 #include "io/process/resources.hpp"
 #include "io/strike.hpp"
+#include "runtime/thread_pool.hpp"
 
 namespace tickgrid {
 namespace {
@@ -38,6 +39,7 @@ class Host::Loop {
       : links_(context_, events_, options), may_spin_(options.workers_here < usable_cores()) {
     if (options.etcd) etcd_.emplace(context_, events_, *options.etcd);
     if (options.folder) disk_.emplace(context_, events_, *options.folder);
+    if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
     if (options.metrics_listen)
       metrics_server_.emplace(context_, *options.metrics_listen, [this] { return metrics(); });
     await_signal();
@@ -78,6 +80,20 @@ class Host::Loop {
 
  private:
   friend class Host;
+
+  ThreadPool::Callbacks job_callbacks() {
+    const auto report = [this](Event event) {
+      asio::post(context_, [this, event = std::move(event)]() mutable { events_.push_back(std::move(event)); });
+    };
+    return {.output =
+                [report](JobId job, std::any value) {
+                  report(JobOutput{job, std::move(value)});
+                },
+            .done =
+                [report](JobId job, std::exception_ptr error) {
+                  report(JobDone{job, std::move(error)});
+                }};
+  }
 
   void take_turns() {
     if (events_.empty() && clock_now() < due_ && !spin()) sleep();
@@ -135,6 +151,8 @@ class Host::Loop {
   void wake() { due_ = Instant::min(); }
 
   void carry_out(Effects effects) {
+    for (JobRequest& request : effects.jobs) pool_.value().submit(request.id, std::move(request.job));
+    for (const JobId job : effects.cancelled_jobs) pool_.value().cancel(job);
     if (!effects.sends.empty()) links_.send(std::move(effects.sends), machine_->haste().shares_memory);
     for (Transaction& transaction : effects.transactions) etcd_.value().submit(std::move(transaction));
     for (DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
@@ -186,6 +204,7 @@ class Host::Loop {
   const bool may_spin_;
   std::optional<EtcdClient> etcd_;
   std::optional<DiskThreads> disk_;
+  std::optional<ThreadPool> pool_;
   std::optional<MetricsServer> metrics_server_;
   asio::signal_set signals_{context_, SIGTERM, SIGINT};
   asio::steady_timer release_timer_{context_};

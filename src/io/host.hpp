@@ -1,5 +1,5 @@
 // Runs one Machine in a real process. Sockets, etcd, a folder and signals become its Events, and its Effects are
-// carried out. Everything happens on the thread that calls run().
+// carried out. The machine runs on the thread that calls run(), and its jobs on a pool of other threads.
 #pragma once
 
 #include <filesystem>
@@ -33,6 +33,8 @@ struct HostOptions {
   u32 workers_here = 0;
   /// The most memory through which it may exchange frames with them.
   u64 shared_bytes = 0;
+  /// How many threads run the machine's jobs.
+  u32 threads = 0;
   /// For a machine that makes Transactions.
   std::optional<EtcdOptions> etcd;
   /// For a machine that makes DiskRequests. It is created if need be, and belongs to this process alone.

@@ -13,6 +13,7 @@
 #include <mutex>
 
 #include "io/process.hpp"
+#include "runtime/threads.hpp"
 
 namespace tickgrid {
 namespace {

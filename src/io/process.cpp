@@ -97,16 +97,6 @@ void raise_descriptor_limit() {
   const UniqueFd last(::fcntl(any.get(), F_DUPFD_CLOEXEC, int(std::min(limit.rlim_cur, kReadyDescriptors) - 1)));
 }
 
-std::thread start_background_thread(std::function<void()> work) {
-  sigset_t all;
-  sigset_t before;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread thread(std::move(work));
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return thread;
-}
-
 const std::string& build_id() {
   static const std::string id = read_build_id();
   return id;

@@ -2,12 +2,14 @@
 // in real processes and in the simulator.
 #pragma once
 
+#include <exception>
 #include <map>
 #include <optional>
 #include <string>
 #include <utility>
 #include <variant>
 
+#include "base/job.hpp"
 #include "protocol/messages.hpp"
 
 namespace tickgrid {
@@ -44,6 +46,12 @@ struct DiskRequest {
   Bytes bytes;
 };
 
+/// Work for the process's other threads. Anything that may take long, and so all model code, runs as a job.
+struct JobRequest {
+  JobId id{};
+  Job job;
+};
+
 /// A line for the log. `event` is a fixed name for a step of the protocol, by which tests count it or strike at it.
 struct Note {
   enum class Level : u8 { debug, info, warning, error };
@@ -57,11 +65,20 @@ struct Effects {
   std::vector<Send> sends;
   std::vector<Transaction> transactions;
   std::vector<DiskRequest> disk_requests;
+  std::vector<JobRequest> jobs;
+  std::vector<JobId> cancelled_jobs;
   std::vector<Note> notes;
   /// The process has finished its work, and should exit with status 0.
   bool exit = false;
+  /// This is carried over from one set of effects to the next, so that no id is used twice.
+  JobId last_job{};
 
   void send(Address to, Lane lane, Message message) { sends.push_back({std::move(to), lane, std::move(message)}); }
+  JobId start(Job job) {
+    last_job = successor(last_job);
+    jobs.push_back({last_job, std::move(job)});
+    return last_job;
+  }
   void debug(std::string_view event, std::string text) {
     notes.push_back({Note::Level::debug, event, std::move(text)});
   }
@@ -106,10 +123,21 @@ struct DiskResult {
   Bytes bytes;
 };
 
+/// A value that a job has emitted. Those from one thread arrive in order, and all arrive before the job's JobDone.
+struct JobOutput {
+  JobId job{};
+  std::any value;
+};
+
+struct JobDone {
+  JobId job{};
+  std::exception_ptr error;  ///< what one of its functions threw, if any did
+};
+
 /// SIGTERM.
 struct Terminate {};
 
-using Event = std::variant<Received, LinkBroken, TransactionResult, DiskResult, Terminate>;
+using Event = std::variant<Received, LinkBroken, TransactionResult, DiskResult, JobOutput, JobDone, Terminate>;
 
 /// A measurement for Prometheus. A name that ends in "_total" is a counter. Readings of one name are listed together.
 struct Reading {
@@ -140,7 +168,7 @@ class Machine {
 
   virtual std::vector<Reading> readings() const { return {}; }
 
-  Effects take_effects() { return std::exchange(effects_, {}); }
+  Effects take_effects() { return std::exchange(effects_, {.last_job = effects_.last_job}); }
 
  protected:
   Effects effects_;

@@ -57,6 +57,7 @@ std::vector<Post*> Cluster::staying_workers() {
 Post& Cluster::add(Role role, u32 id, NodeId node) {
   Post& post = posts_.emplace_back(world_, role, id, node);
   post.process.slowest_step = world_.random.between(plan_.slowest_step / 2, plan_.slowest_step);
+  if (role == Role::coordinator) post.process.threads.count = kCoordinatorThreads;
   post.process.on_end = [this, &post](bool finished) {
     post.gateway = nullptr;
     post.retired |= finished && post.role == Role::worker;

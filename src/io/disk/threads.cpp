@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 
 #include "io/process.hpp"
+#include "runtime/threads.hpp"
 
 namespace tickgrid {
 namespace {

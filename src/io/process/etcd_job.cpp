@@ -32,7 +32,7 @@ std::vector<std::string> environment_for_etcd() {
   return variables;
 }
 
-class EtcdJob final : public Job {
+class EtcdJob final : public Service {
  public:
   explicit EtcdJob(EtcdJobOptions options)
       : options_(std::move(options)),
@@ -243,6 +243,6 @@ class EtcdJob final : public Job {
 
 }  // namespace
 
-std::unique_ptr<Job> etcd_job(EtcdJobOptions options) { return std::make_unique<EtcdJob>(std::move(options)); }
+std::unique_ptr<Service> etcd_job(EtcdJobOptions options) { return std::make_unique<EtcdJob>(std::move(options)); }
 
 }  // namespace tickgrid

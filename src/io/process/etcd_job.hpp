@@ -34,6 +34,6 @@ struct EtcdJobOptions {
   Notify notify;
 };
 
-std::unique_ptr<Job> etcd_job(EtcdJobOptions options);
+std::unique_ptr<Service> etcd_job(EtcdJobOptions options);
 
 }  // namespace tickgrid

@@ -21,7 +21,7 @@ constexpr Duration kLeastBackoff = 50ms;
 constexpr Duration kMostBackoff = 2s;
 constexpr u64 kMaxLogBytes = 8 * MiB;
 
-class PlainJob final : public Job {
+class PlainJob final : public Service {
  public:
   explicit PlainJob(Invocation invocation) : invocation_(std::move(invocation)) {}
   std::optional<Invocation> prepare(const std::stop_token&) override { return invocation_; }
@@ -44,7 +44,7 @@ void bound_log(const Path& log) {
 /// One job, and the thread that runs it over and over. Its public members are guarded by the supervisor's mutex.
 class Supervisor::Keeper {
  public:
-  Keeper(Supervisor& supervisor, Listing listed, std::unique_ptr<Job> job)
+  Keeper(Supervisor& supervisor, Listing listed, std::unique_ptr<Service> job)
       : listing(std::move(listed)),
         supervisor_(supervisor),
         job_(std::move(job)),
@@ -118,7 +118,7 @@ class Supervisor::Keeper {
   }
 
   Supervisor& supervisor_;
-  std::unique_ptr<Job> job_;
+  std::unique_ptr<Service> job_;
   Path log_;
   std::string last_report_;
   Instant repeat_at_;
@@ -143,7 +143,7 @@ Supervisor::~Supervisor() {
   for (const auto& keeper : keepers_) keeper->join();
 }
 
-void Supervisor::start(Listing listing, std::unique_ptr<Job> job) {
+void Supervisor::start(Listing listing, std::unique_ptr<Service> job) {
   const std::lock_guard guard(mutex_);
   keepers_.push_back(std::make_unique<Keeper>(*this, std::move(listing), std::move(job)));
 }
@@ -189,7 +189,7 @@ void Supervisor::write_listings() {
   }
 }
 
-std::unique_ptr<Job> plain_job(Invocation invocation) { return std::make_unique<PlainJob>(std::move(invocation)); }
+std::unique_ptr<Service> plain_job(Invocation invocation) { return std::make_unique<PlainJob>(std::move(invocation)); }
 
 bool sleep_for(Duration duration, const std::stop_token& stop) {
   std::mutex mutex;

@@ -22,9 +22,9 @@ struct Listing {
 
 /// How one process is started. Each job has a thread to itself, so its calls may block, though not for long after a
 /// stop is requested. An exception is reported, and the call is made again later.
-class Job {
+class Service {
  public:
-  virtual ~Job() = default;
+  virtual ~Service() = default;
 
   /// Nothing if the process must not start yet.
   virtual std::optional<Invocation> prepare(const std::stop_token& stop) = 0;
@@ -33,7 +33,7 @@ class Job {
 };
 
 /// A job that is always started in the same way.
-std::unique_ptr<Job> plain_job(Invocation invocation);
+std::unique_ptr<Service> plain_job(Invocation invocation);
 
 /// Tells the operator something. It is called from any thread.
 using Notify = std::function<void(const std::string&)>;
@@ -45,7 +45,7 @@ class Supervisor {
   Supervisor(Path folder, const FolderLock& lock, Notify notify);
   ~Supervisor();
 
-  void start(Listing listing, std::unique_ptr<Job> job);
+  void start(Listing listing, std::unique_ptr<Service> job);
 
   /// The workers that have not been drained and are not being drained, oldest first.
   std::vector<u32> workers() const;

@@ -28,7 +28,7 @@ class Coordinator final : public Machine {
                    },
                    [&](TransactionResult& result) { settle(now, result); },
                    [&](Terminate&) { effects_.exit = true; },
-                   [](DiskResult&) {},
+                   [](auto&) {},
                },
                event);
   }

@@ -26,7 +26,7 @@ class Store final : public Machine {
     std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
                           [&](const LinkBroken& broken) { keeper_.fetcher().handle(now, broken); },
                           [&](const DiskResult& result) { disk_.handle(now, result); },
-                          [&](const Terminate&) { effects_.exit = true; }, [](const TransactionResult&) {}},
+                          [&](const Terminate&) { effects_.exit = true; }, [](const auto&) {}},
                event);
   }
 

@@ -8,6 +8,8 @@ void Process::start(Address address, std::unique_ptr<Machine> machine) {
   world_.timeline.trace(name_, "starts at {}", address);
   machine_ = std::move(machine);
   endpoint_ = world_.network.open(std::move(address), node_, [this](Event event) { deliver(std::move(event)); });
+  threads_ = std::make_shared<Threads>(world_.timeline, world_.random, threads,
+                                       [this](Event event) { deliver(std::move(event)); });
   origin_ = Instant(world_.random.scale(1ms, 24h * 400) - world_.timeline.now());
   rate_ = 1 + world_.random.between(-500, 500) * 1e-6;
   busy_until_ = world_.timeline.now();
@@ -21,6 +23,7 @@ void Process::kill(bool reset) {
 void Process::pause(Duration length) {
   const Duration from = std::max(busy_until_, world_.timeline.now());
   busy_until_ = std::max(from, world_.timeline.now() + length);
+  if (threads_) threads_->pause_until(busy_until_);
   // The monotonic clock runs through a SIGSTOP, but not through the suspension of a virtual machine.
   if (world_.random.one_in(3)) origin_ -= clock_at(busy_until_) - clock_at(from);
 }
@@ -38,8 +41,9 @@ void Process::post(std::function<void(Instant)> call) {
 }
 
 Instant Process::stopwatch() {
-  busy_until_ = std::max(busy_until_, world_.timeline.now()) + world_.random.between(slowest_step / 2, slowest_step);
-  return clock_at(busy_until_);
+  Duration& time = threads_->clock() != nullptr ? *threads_->clock() : busy_until_;
+  time = std::max(time, world_.timeline.now()) + world_.random.between(slowest_step / 2, slowest_step);
+  return clock_at(time);
 }
 
 Instant Process::clock_at(Duration time) const {
@@ -99,12 +103,15 @@ void Process::carry_out(Effects effects) {
   }
   for (Transaction& transaction : effects.transactions) world_.etcd.submit(life, std::move(transaction), reply);
   for (DiskRequest& request : effects.disk_requests) drive_->submit(std::move(request), reply);
+  for (JobRequest& request : effects.jobs) threads_->submit(std::move(request));
+  for (const JobId job : effects.cancelled_jobs) threads_->cancel(job);
   if (effects.exit) end(true, true);
 }
 
 void Process::end(bool reset, bool finished) {
   world_.timeline.trace(name_, "{}", finished ? "exits" : "dies");
   machine_.reset();
+  threads_.reset();
   inbox_.clear();
   wake_at_ = Duration::max();
   world_.network.close(*endpoint_, reset);

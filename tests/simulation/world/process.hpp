@@ -2,6 +2,7 @@
 
 #include "world/drive.hpp"
 #include "world/etcd.hpp"
+#include "world/threads.hpp"
 
 namespace tickgrid::sim {
 
@@ -36,7 +37,8 @@ class Process {
   /// Calls into the machine from its own loop, as a gateway's HTTP threads do. It is dropped if the process dies first.
   void post(std::function<void(Instant)> call);
 
-  /// The process's clock, after some work: reading it takes time, which is how stepping a tile does.
+  /// The process's clock, after some work: reading it takes time, which is how stepping a tile does. In a job it
+  /// takes the time of the job's thread, and not that of the state machine.
   Instant stopwatch();
 
   const std::string& name() const { return name_; }
@@ -47,6 +49,8 @@ class Process {
 
   /// The most time that passes between two readings of the stopwatch.
   Duration slowest_step = 100us;
+  /// For the lives that start from now on.
+  Threads::Options threads;
   std::function<void()> after_advance = [] {};
   /// The life has ended, by Effects::exit if `finished`.
   std::function<void(bool finished)> on_end = [](bool) {};
@@ -65,6 +69,7 @@ class Process {
 
   std::unique_ptr<Machine> machine_;
   std::shared_ptr<Endpoint> endpoint_;
+  std::shared_ptr<Threads> threads_;
   std::deque<std::variant<Event, std::function<void(Instant)>>> inbox_;
   Instant origin_;
   double rate_ = 1;

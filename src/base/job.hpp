@@ -1,0 +1,59 @@
+// Work that is too long for the thread that keeps a role alive. A job only describes the work. A thread pool runs it in
+// a real process, and the simulator runs it in a seeded order, so the result must not depend on the order of its tasks.
+#pragma once
+
+#include <any>
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "base/basics.hpp"
+
+namespace tickgrid {
+
+enum class JobId : u64 {};
+
+/// The thread on which part of a job runs.
+struct JobThread {
+  /// Less than the number of threads. No two calls with the same index overlap, so it can select a thread's own data.
+  u32 index = 0;
+  /// Hands a value to whoever started the job, without waiting for the job to end.
+  std::function<void(std::any)> emit;
+};
+
+/// A parallel loop. Each thread starts with a run of consecutive tasks, and steals from the others when it has no more.
+struct Stage {
+  /// Runs alone, after the stage before has ended, and returns the number of tasks.
+  std::function<std::size_t(const JobThread&)> prepare;
+  std::function<void(const JobThread&, std::size_t task)> run;
+  /// Optional. A thread that has run some tasks calls this before it does anything else. It is part of the stage.
+  std::function<void(const JobThread&)> flush;
+  /// Whether each thread goes through its run from the last task to the first.
+  bool backwards = false;
+};
+
+/// A stage with no tasks.
+Stage serial_stage(std::function<void(const JobThread&)> work);
+
+/// A job may outlive whoever started it, so its functions must own, or share the ownership of, all that they use.
+/// If one of them throws, the job ends with that error, and the tasks that have not begun are skipped.
+struct Job {
+  /// Jobs are taken up in the order of their submission. A background job runs only on threads that no other job needs,
+  /// and gives way between two tasks.
+  enum class Priority : u8 { normal, background };
+
+  std::string_view name;  ///< a literal, for logs, metrics and transcripts
+  std::vector<Stage> stages;
+  Priority priority = Priority::normal;
+};
+
+/// A job that calls one function, and emits what the function returns.
+template <class Work>
+Job serial_job(std::string_view name, Work work, Job::Priority priority = Job::Priority::normal) {
+  return {name, {serial_stage([work = std::move(work)](const JobThread& thread) { thread.emit(work()); })}, priority};
+}
+
+/// Runs a whole job on the calling thread, as thread 0, and returns what it emitted.
+std::vector<std::any> run_inline(const Job& job);
+
+}  // namespace tickgrid
