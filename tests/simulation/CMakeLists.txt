@@ -4,8 +4,12 @@ target_include_directories(simulated_world PUBLIC .)
 target_link_libraries(simulated_world PUBLIC tickgrid_protocol)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp checkers/*.cpp)
-add_executable(simulate ${sources})
-target_link_libraries(simulate PRIVATE simulated_world tickgrid_models)
+list(FILTER sources EXCLUDE REGEX "/main.cpp$")
+add_library(simulated_cluster STATIC ${sources})
+target_link_libraries(simulated_cluster PUBLIC simulated_world tickgrid_models)
+
+add_executable(simulate main.cpp)
+target_link_libraries(simulate PRIVATE simulated_cluster)
 
 if(TICKGRID_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 100)

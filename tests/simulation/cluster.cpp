@@ -1,5 +1,6 @@
 #include "cluster.hpp"
 
+#include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
 
 namespace tickgrid::sim {
@@ -52,6 +53,17 @@ std::vector<Post*> Cluster::staying_workers() {
   std::vector<Post*> workers = posts_of(Role::worker);
   std::erase_if(workers, [](const Post* post) { return post->leaving; });
   return workers;
+}
+
+std::vector<LogPosition> Cluster::witnessed_beyond(LogIndex index) {
+  std::vector<LogPosition> positions;
+  for (const Post* store : posts_of(Role::store)) {
+    const auto file = store->drive->durable().find(std::string(kWitnessFile));
+    if (file == store->drive->durable().end()) continue;
+    const LogPosition position = parse_witness_file(file->second.span()).value_or(LogPosition{});
+    if (position.index > index) positions.push_back(position);
+  }
+  return positions;
 }
 
 Post& Cluster::add(Role role, u32 id, NodeId node) {

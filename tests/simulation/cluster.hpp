@@ -32,6 +32,8 @@ class Cluster {
   Cluster(World& world, const Plan& plan);
 
   void add_worker(bool ample_memory);
+  /// Starts a process for a post that has none, unless the post is retired.
+  void start(Post& post);
   /// Starts each store that was gone for good again, under its old id and with an empty disk.
   void replace_lost_stores();
 
@@ -42,13 +44,14 @@ class Cluster {
   std::vector<Post*> staying_workers();
   const Drive& drive_of(StoreId store) const { return *stores_.at(raw(store))->drive; }
   bool is_retired(StoreId store) const { return stores_.at(raw(store))->retired; }
+  /// The positions beyond this entry that stores have synced as witnesses.
+  std::vector<LogPosition> witnessed_beyond(LogIndex index);
 
   /// How long the supervisor may take to start a process again.
   Duration slowest_restart = 200ms;
 
  private:
   Post& add(Role role, u32 id, NodeId node);
-  void start(Post& post);
   std::unique_ptr<Machine> make_machine(Post& post, const Address& address);
 
   World& world_;

@@ -217,19 +217,8 @@ void Storm::turn_etcd_back() {
     world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
     if (random_.one_in(2)) lose_all_power();
     world_.etcd.turn_back(contents);
-    referee_.turn_back(log, witnessed_beyond(log.state().position().index));
+    referee_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
   });
-}
-
-std::vector<LogPosition> Storm::witnessed_beyond(LogIndex index) {
-  std::vector<LogPosition> positions;
-  for (const Post* store : cluster_.posts_of(Role::store)) {
-    const auto file = store->drive->durable().find(std::string(kWitnessFile));
-    if (file == store->drive->durable().end()) continue;
-    const LogPosition position = parse_witness_file(file->second.span()).value_or(LogPosition{});
-    if (position.index > index) positions.push_back(position);
-  }
-  return positions;
 }
 
 // ---- Disks ----

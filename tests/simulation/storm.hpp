@@ -33,7 +33,6 @@ class Storm {
   void cut(std::span<const NodeId> from, std::span<const NodeId> to, bool both_ways);
   std::vector<NodeId> nodes();
   void cut_power(Post& post);
-  std::vector<LogPosition> witnessed_beyond(LogIndex index);
   bool may_lose(const Post& store, const Drive::Files& remaining) const;
 
   void kill();

@@ -89,7 +89,7 @@ void Network::stall_links(Endpoint& from, u64 one_in, Duration length) {
 }
 
 Duration Network::arrival_time(NodeId from, NodeId to, u64 bytes) {
-  if (from == to) return timeline_.now() + random_.between(10us, 50us);
+  if (from == to) return timeline_.now() + conditions_.local_latency + random_.between(10us, 50us);
   Duration& free_at = uplink_free_at_[from];
   free_at = std::max(free_at, timeline_.now()) +
             Duration(static_cast<i64>(1e9 * static_cast<double>(bytes) / conditions_.node_bytes_per_s));

@@ -43,6 +43,8 @@ class Network {
     double node_bytes_per_s = 1e9;
     /// How long a link that cannot deliver waits before it counts as broken.
     Duration patience = 2s;
+    /// Between processes on one node, on top of a few microseconds.
+    Duration local_latency{};
   };
 
   Network(Timeline& timeline, Random& random, Conditions conditions)

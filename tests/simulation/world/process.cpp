@@ -29,7 +29,7 @@ void Process::pause(Duration length) {
 }
 
 void Process::deliver(Event event) {
-  if (!alive()) return;
+  if (!alive() || !world_.admits(*this, event)) return;
   inbox_.emplace_back(std::move(event));
   wake_at(world_.timeline.now());
 }
@@ -77,7 +77,9 @@ void Process::run() {
   }
   busy_until_ = std::max(busy_until_, time) + world_.random.between(10us, 40us);
   const auto life = endpoint_;
-  carry_out(machine_->take_effects());
+  Effects effects = machine_->take_effects();
+  world_.on_effects(*this, effects);
+  carry_out(std::move(effects));
   if (!life->open) return;
   after_advance();
   if (next == kNever) return;

@@ -21,6 +21,9 @@ struct World {
   std::function<void(Process&, const Send&)> on_send = [](Process&, const Send&) {};
   /// Comes before the effects that came with the note, so that a process killed here takes them with it.
   std::function<void(Process&, const Note&)> on_note = [](Process&, const Note&) {};
+  /// For transcripts, which may take effects away before they are carried out, and keep an event from its process.
+  std::function<void(Process&, Effects&)> on_effects = [](Process&, Effects&) {};
+  std::function<bool(Process&, Event&)> admits = [](Process&, Event&) { return true; };
 };
 
 /// The simulator's host: it runs one life after another of a state machine, each with a clock of its own.
@@ -34,6 +37,7 @@ class Process {
   void kill(bool reset = true);
   void pause(Duration length);
   void deliver(Event event);
+  void carry_out(Effects effects);
   /// Calls into the machine from its own loop, as a gateway's HTTP threads do. It is dropped if the process dies first.
   void post(std::function<void(Instant)> call);
 
@@ -59,7 +63,6 @@ class Process {
   Instant clock_at(Duration time) const;
   void wake_at(Duration when);
   void run();
-  void carry_out(Effects effects);
   void end(bool reset, bool finished);
 
   World& world_;
