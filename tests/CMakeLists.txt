@@ -24,6 +24,7 @@ tickgrid_unit_tests(cli tickgrid_models tickgrid_cli)
 tickgrid_unit_tests(models tickgrid_models tickgrid_grid)
 
 add_subdirectory(simulation)
+add_subdirectory(transcripts)
 if(TICKGRID_SANITIZE MATCHES fuzzer)
   add_subdirectory(fuzz)
 endif()
