@@ -38,7 +38,8 @@ client, and rebinding the overtaken query lets small queries starve a large one.
 
 An answer holds at most 4 million cells, but if each of 400 owners may send that many before the gateway can add them
 up, one request for the whole fire pulls 25 GB. So for a window that could exceed the limit, each owner may at first
-send twice its even share. The share is quadrupled only while the total could still fit.
+send twice its even share. The share is quadrupled only while the total could still fit. That still let owners copy
+millions of cells for a refusal, and has been replaced: see [what queries may cost](query-cost.md).
 
 ## Thin fronts on a map
 

@@ -9,11 +9,11 @@
 #include "cli/run_storage.hpp"
 #include "grid/reference.hpp"
 #include "grid/shard.hpp"
+#include "io/http/problem_types.hpp"
 #include "io/http/views.hpp"
 #include "io/process.hpp"
 #include "io/process/resources.hpp"
 #include "io/process/signals.hpp"
-#include "protocol/gateway/client.hpp"
 
 namespace tickgrid {
 namespace {
@@ -75,7 +75,7 @@ Tick export_saved(const ExportArguments& arguments, Models models) {
     if (chunk.ref.size == 0) continue;
     Shard shard(*kernel, [] { return Instant{}; });
     shard.load(files.read(chunk.ref), {&chunk.range, 1});
-    writer.add(capture(shard.tiles(), kernel->schema(), whole, UINT32_MAX).value().text());
+    writer.add(capture(shard.tiles(), kernel->schema(), whole).text());
   }
   writer.finish();
   return log.saved_tick();
@@ -116,18 +116,28 @@ struct Cells {
   std::string rows;
 };
 
+bool is_problem(const HttpAnswer& answer, const http::ProblemType& type) {
+  if (answer.status != type.status) return false;
+  json::error_code error;
+  const json::value problem = json::parse(answer.body, error);
+  const json::value* given = problem.find_pointer("/type", error);
+  return given != nullptr && given->is_string() && given->get_string() == type.uri;
+}
+
 /// Nothing if the window holds too many, for an answer or for the memory of a worker.
 std::optional<Cells> ask_cells(GatewayClient& gateway, const Window& window, Tick min_tick) {
   const auto& [x, y, width, height] = window.box;
   const std::string target = fmt::format("/v1/cells?format=npy&x={}&y={}&width={}&height={}&step={}&min_tick={}", x, y,
                                          width, height, window.step, min_tick);
+  bool too_large = false;
   HttpAnswer answer = insist(gateway, [&] {
     HttpAnswer attempt = gateway.get(target, kPatience);
-    if (attempt.status == 503 && attempt.body.find(gateway::kNoRoomForAnswer) != std::string::npos)
-      attempt.status = 400;
+    too_large = is_problem(attempt, http::kWindowTooLarge) || is_problem(attempt, http::kWorkerShortOfMemory);
+    // Asking for less is better than waiting for memory, so this must not be retried as other 503s are.
+    if (too_large) attempt.status = http::kWindowTooLarge.status;
     return attempt;
   });
-  if (answer.status == 400) return std::nullopt;
+  if (too_large) return std::nullopt;
   require_success(gateway, answer);
   // An npy file's header is its first line, but for two bytes of length that might look like the line's end.
   constexpr std::size_t kHeaderText = 10;

@@ -3,7 +3,7 @@
 #include <limits>
 
 #include "grid/field_type.hpp"
-#include "grid/tiles.hpp"
+#include "grid/tiles_in_box.hpp"
 
 namespace tickgrid {
 namespace {
@@ -27,6 +27,52 @@ void find_runs(i64 origin, i64 start, i64 length, i64 step, std::vector<Run>& ru
     at = next;
   }
 }
+
+/// The columns in which a band of a tile's rows has an active cell.
+u64 occupied_columns(const TileRecord& tile, Run band) {
+  u64 occupied = 0;
+  for (int r = band.from; r < band.end; ++r) occupied |= tile.active[r];
+  return occupied;
+}
+
+/// How the window's patches divide one tile.
+struct TileRuns {
+  std::vector<Run> across;
+  std::vector<Run> down;
+
+  void find(const TileRecord& tile, const Window& window) {
+    const Point origin = origin_of(tile.key);
+    find_runs(origin.x, window.box.x, window.box.width, window.step, across);
+    find_runs(origin.y, window.box.y, window.box.height, window.step, down);
+  }
+};
+
+/// The window's patches that touch one block, numbered line by line.
+class BlockPatches {
+ public:
+  BlockPatches() = default;
+  BlockPatches(TileKey block, const Window& window)
+      : across_(span_of(origin_of(block).x, window.box.x, window.box.width, window.step)),
+        down_(span_of(origin_of(block).y, window.box.y, window.box.height, window.step)) {}
+
+  u64 size() const { return across_.count * down_.count; }
+  u64 number_of(u64 column, u64 line) const { return (line - down_.first) * across_.count + column - across_.first; }
+
+ private:
+  struct Span {
+    u64 first = 0;
+    u64 count = 0;
+  };
+
+  static Span span_of(i64 origin, i64 start, i64 length, i64 step) {
+    const i64 first = (std::max(start, origin) - start) / step;
+    const i64 last = (std::min(start + length, origin + kBlockSide) - 1 - start) / step;
+    return {u64(first), u64(last - first + 1)};
+  }
+
+  Span across_;
+  Span down_;
+};
 
 /// NaN is never greater than anything, and so never shows.
 template <class T>
@@ -52,21 +98,21 @@ std::array<T, kTileSide> column_maxima(const Plane<T>& plane, const Mask& active
 
 class Maxima {
  public:
-  Maxima(const Schema& schema, const Window& window) : schema_(schema), window_(window), lines_(window.rows()) {
+  Maxima(const Schema& schema, const Window& window, Buffer& rows) : schema_(schema), window_(window), rows_(rows) {
     for (const FieldLayout& field : schema.fields) {
       visit_type(field, [&]<class T>(T) { lowest_.append_value(std::numeric_limits<T>::lowest()); });
     }
   }
 
-  void add(const TileRecord& tile) {
-    const Point origin = origin_of(tile.key);
-    find_runs(origin.x, window_.box.x, window_.box.width, window_.step, across_);
-    find_runs(origin.y, window_.box.y, window_.box.height, window_.step, down_);
-    if (across_.empty()) return;
-    for (const Run band : down_) add(tile, band);
+  void add(TileKey key, const Tiles::Block& block) {
+    patches_ = BlockPatches(key, window_);
+    offsets_.assign(patches_.size(), kNoRow);
+    block_start_ = rows_.size();
+    for_each_tile_in(key, block, window_.box, [&](const TileRecord& tile) {
+      runs_.find(tile, window_);
+      for (const Run band : runs_.down) add(tile, band);
+    });
   }
-
-  Buffer& rows() { return rows_; }
 
  private:
   struct Target {
@@ -75,10 +121,9 @@ class Maxima {
   };
 
   void add(const TileRecord& tile, Run band) {
-    u64 occupied = 0;
-    for (int r = band.from; r < band.end; ++r) occupied |= tile.active[r];
+    const u64 occupied = occupied_columns(tile, band);
     targets_.clear();
-    for (const Run run : across_) {
+    for (const Run run : runs_.across) {
       if ((occupied & run.bits()) != 0) targets_.push_back({run, row_of(run.patch, band.patch)});
     }
     std::size_t field_offset = sizeof(Point);
@@ -101,41 +146,52 @@ class Maxima {
 
   /// Where the patch's row is, after making it if need be.
   std::size_t row_of(u64 column, u64 line) {
-    if (lines_[line].empty()) lines_[line].assign(window_.columns(), kNoRow);
-    u32& offset = lines_[line][column];
-    if (offset != kNoRow) return offset;
-    offset = u32(rows_.size());
-    rows_.append_value(Point{u32(window_.box.x + column * window_.step), u32(window_.box.y + line * window_.step)});
-    rows_.append(lowest_.span());
-    return offset;
+    u32& offset = offsets_[patches_.number_of(column, line)];
+    if (offset == kNoRow) {
+      offset = u32(rows_.size() - block_start_);
+      rows_.append_value(Point{u32(window_.box.x + column * window_.step), u32(window_.box.y + line * window_.step)});
+      rows_.append(lowest_.span());
+    }
+    return block_start_ + offset;
   }
 
   static constexpr u32 kNoRow = ~u32{0};
 
   const Schema& schema_;
   const Window& window_;
+  Buffer& rows_;
   Buffer lowest_;
-  Buffer rows_;
-  /// For each line of patches that these tiles touch, where each patch's row is.
-  std::vector<std::vector<u32>> lines_;
-  std::vector<Run> across_;
-  std::vector<Run> down_;
+  /// For the current block: its patches, where its rows begin, and how far beyond that each patch's row is.
+  BlockPatches patches_;
+  std::size_t block_start_ = 0;
+  std::vector<u32> offsets_;
+  TileRuns runs_;
   std::vector<Target> targets_;
 };
 
 }  // namespace
 
-std::optional<Bytes> capture_maxima(const Tiles& tiles, const Schema& schema, const Window& window, u64 most_cells) {
-  if (window.columns() * window.rows() > kMaxReducedPatches) return std::nullopt;
-  Maxima maxima(schema, window);
-  for (const auto& [key, block] : tiles.blocks()) {
-    if (!window.box.overlaps(square_of({key, key + kBlockTiles}))) continue;
-    for (const TileRecord* tile : block.tiles) {
-      if (tile != nullptr) maxima.add(*tile);
-    }
-    if (maxima.rows().size() > most_cells * row_bytes(schema)) return std::nullopt;
-  }
-  return maxima.rows().share();
+u64 count_maxima(const Tiles& tiles, const Window& window) {
+  u64 rows = 0;
+  TileRuns runs;
+  for_each_block_in(tiles, window.box, [&](TileKey key, const Tiles::Block& block) {
+    // A patch is counted once for each tile in which it has an active cell.
+    u64 counted = 0;
+    for_each_tile_in(key, block, window.box, [&](const TileRecord& tile) {
+      runs.find(tile, window);
+      for (const Run band : runs.down) {
+        const u64 occupied = occupied_columns(tile, band);
+        counted += std::ranges::count_if(runs.across, [&](Run run) { return (occupied & run.bits()) != 0; });
+      }
+    });
+    rows += std::min(counted, BlockPatches(key, window).size());
+  });
+  return rows;
+}
+
+void append_maxima(const Tiles& tiles, const Schema& schema, const Window& window, Buffer& rows) {
+  Maxima maxima(schema, window, rows);
+  for_each_block_in(tiles, window.box, [&](TileKey key, const Tiles::Block& block) { maxima.add(key, block); });
 }
 
 void raise_row(std::byte* row, const std::byte* other, const Schema& schema) {

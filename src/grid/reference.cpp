@@ -34,7 +34,7 @@ Tally Reference::step() {
 }
 
 Bytes Reference::capture(const Window& window) const {
-  return tickgrid::capture(shard_->tiles(), kernel_->schema(), window, UINT32_MAX).value();
+  return tickgrid::capture(shard_->tiles(), kernel_->schema(), window);
 }
 
 }  // namespace tickgrid

@@ -2,8 +2,9 @@
 
 #include <numeric>
 
+#include "grid/field_type.hpp"
 #include "grid/maxima.hpp"
-#include "grid/tiles.hpp"
+#include "grid/tiles_in_box.hpp"
 
 namespace tickgrid {
 namespace {
@@ -17,26 +18,43 @@ u64 sampled(i64 origin, i64 start, i64 length, i64 step) {
   return bits;
 }
 
-void append_row(const TileRecord& tile, const Schema& schema, Point origin, int r, int c, Buffer& rows) {
-  rows.append_value(Point{origin.x + c, origin.y + r});
-  for (const FieldLayout& field : schema.fields) {
-    const std::byte* value = tile.cells() + field.offset + (r * kTileSide + c) * field.value_bytes;
-    if (field.value_bytes == sizeof(u32)) {
-      rows.append_value(read_value<u32>(value));
-    } else {
-      rows.append({value, field.value_bytes});
-    }
-  }
-}
-
-void capture_tile(const TileRecord& tile, const Schema& schema, const Window& window, Buffer& rows) {
+/// Calls visit(row, columns) with the window's active cells in each of the tile's rows.
+void for_each_sampled_row(const TileRecord& tile, const Window& window, auto&& visit) {
   const Point origin = origin_of(tile.key);
   const u64 columns = sampled(origin.x, window.box.x, window.box.width, window.step);
   if (columns == 0) return;
-  for_each_column(sampled(origin.y, window.box.y, window.box.height, window.step), [&](int r) {
-    for_each_column(tile.active[r] & columns, [&](int c) { append_row(tile, schema, origin, r, c, rows); });
-  });
+  for_each_column(sampled(origin.y, window.box.y, window.box.height, window.step),
+                  [&](int r) { visit(r, tile.active[r] & columns); });
 }
+
+void capture_tile(const TileRecord& tile, const Schema& schema, const Window& window, Buffer& rows) {
+  std::array<std::uint16_t, std::size_t{kTileSide} * kTileSide> all;
+  std::size_t count = 0;
+  for_each_sampled_row(tile, window, [&](int r, u64 columns) {
+    for_each_column(columns, [&](int c) { all[count++] = r * kTileSide + c; });
+  });
+  if (count == 0) return;
+
+  const std::size_t stride = row_bytes(schema);
+  std::byte* column = rows.extend(count * stride);
+  const auto fill_column = [&](auto value_of) {
+    for (std::size_t row = 0; row < count; ++row) {
+      const auto value = value_of(all[row]);
+      std::memcpy(column + row * stride, &value, sizeof value);
+    }
+    column += sizeof(value_of(0));
+  };
+  const Point origin = origin_of(tile.key);
+  fill_column([origin](u32 cell) { return Point{origin.x + cell % kTileSide, origin.y + cell / kTileSide}; });
+  for (const FieldLayout& field : schema.fields) {
+    const std::byte* plane = tile.cells() + field.offset;
+    visit_type(field,
+               [&]<class T>(T) { fill_column([plane](u32 cell) { return read_value<T>(plane + cell * sizeof(T)); }); });
+  }
+}
+
+/// A patch of one cell is its own maximum.
+bool takes_maxima(const Window& window) { return window.reduce == Reduce::max && window.step > 1; }
 
 struct PlacedRow {
   u64 patch = 0;  ///< numbered densely, so that sorting needs few passes
@@ -59,16 +77,21 @@ void sort_by_patch(std::vector<PlacedRow>& rows, u64 patches) {
 
 }  // namespace
 
-std::optional<Bytes> capture(const Tiles& tiles, const Schema& schema, const Window& window, u64 most_cells) {
-  if (window.reduce == Reduce::max && window.step > 1) return capture_maxima(tiles, schema, window, most_cells);
-  const u64 most_bytes = most_cells * row_bytes(schema);
-  Buffer rows;
-  for (const auto& [key, block] : tiles.blocks()) {
-    if (!window.box.overlaps(square_of({key, key + kBlockTiles}))) continue;
-    for (const TileRecord* tile : block.tiles) {
-      if (tile != nullptr) capture_tile(*tile, schema, window, rows);
-      if (rows.size() > most_bytes) return std::nullopt;
-    }
+u64 count_rows(const Tiles& tiles, const Window& window) {
+  if (takes_maxima(window)) return count_maxima(tiles, window);
+  u64 rows = 0;
+  for_each_tile_in(tiles, window.box, [&](const TileRecord& tile) {
+    for_each_sampled_row(tile, window, [&](int /*row*/, u64 columns) { rows += std::popcount(columns); });
+  });
+  return rows;
+}
+
+Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window, u64 expected_rows) {
+  Buffer rows(expected_rows * row_bytes(schema));
+  if (takes_maxima(window)) {
+    append_maxima(tiles, schema, window, rows);
+  } else {
+    for_each_tile_in(tiles, window.box, [&](const TileRecord& tile) { capture_tile(tile, schema, window, rows); });
   }
   return rows.share();
 }
@@ -87,7 +110,7 @@ Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window
       rows.push_back({u32(point.y - window.box.y) / step * columns + u32(point.x - window.box.x) / step, row});
     }
   }
-  sort_by_patch(rows, columns * window.rows());
+  sort_by_patch(rows, window.patches());
 
   Buffer joined(bytes);
   for (std::size_t i = 0; i < rows.size(); ++i) {

@@ -1,8 +1,6 @@
 // Reading cells out of the grid, for queries.
 #pragma once
 
-#include <optional>
-
 #include "base/bytes.hpp"
 #include "grid/keys.hpp"
 #include "tickgrid/kernel.hpp"
@@ -15,6 +13,8 @@ enum class Reduce : u8 {
   max,     ///< a row at its north-west cell with each field's greatest value, if any of its cells is active
 };
 
+inline constexpr u64 kSmallWindowCells = u64{512} * 512;
+
 /// A box, divided from its corner into patches of `step` x `step` cells.
 struct Window {
   Box box;
@@ -23,6 +23,11 @@ struct Window {
 
   constexpr u64 columns() const { return (box.width - 1) / step + 1; }
   constexpr u64 rows() const { return (box.height - 1) / step + 1; }
+  constexpr u64 patches() const { return columns() * rows(); }
+  /// Whether capturing it may read so many cells that it takes more than a millisecond or two.
+  constexpr bool is_large() const {
+    return (reduce == Reduce::max ? u64(box.width) * u64(box.height) : patches()) > kSmallWindowCells;
+  }
 
   friend constexpr auto operator<=>(const Window&, const Window&) = default;
 };
@@ -41,8 +46,14 @@ inline std::size_t row_bytes(const Schema& schema) {
 
 class Tiles;
 
-/// The window's rows among these tiles, in no promised order; nothing if there are more than `most_cells`.
-std::optional<Bytes> capture(const Tiles& tiles, const Schema& schema, const Window& window, u64 most_cells);
+// The next two functions only read the tiles, so any number of threads may call them at once.
+
+/// How many rows capture() would return: exactly for samples, and at most for maxima. It reads only activity masks.
+u64 count_rows(const Tiles& tiles, const Window& window);
+
+/// The window's rows among these tiles, in no promised order. A patch of maxima may have a row for each block that it
+/// touches. Given count_rows() as `expected_rows`, it allocates the answer once, and at most 300 KiB besides.
+Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window, u64 expected_rows = 0);
 
 /// Joins what several owners have captured into rows that are sorted by y, then x, with one for each patch.
 Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window& window);

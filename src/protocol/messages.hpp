@@ -354,7 +354,7 @@ struct Query {
   Generation generation{};
   Tick tick = 0;
   Window window;
-  u64 most_cells = kMaxWindowCells;  ///< an owner that has more answers `too_large`
+  u64 most_cells = kMaxWindowCells;  ///< an owner that has more copies none, and answers `too_large`
 };
 
 struct QueryPart {
@@ -366,6 +366,9 @@ struct QueryPart {
   /// With `rows`: the epoch of tick+1. With `late`: the earliest tick that it could still answer for.
   Epoch epoch{};
   Tick earliest = 0;
+  u64 cells = 0;  ///< with `too_large`: how many the owner has in the window
+  /// For how long large windows have so far kept the owner from a tick that is due.
+  Duration tick_delay{};
   Bytes rows;
 };
 

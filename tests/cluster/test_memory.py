@@ -52,6 +52,24 @@ def test_many_huge_queries_at_once(up, tmp_path):
     assert_within(cluster, 96)
 
 
+def test_the_shape_of_a_window_costs_no_memory(up, tmp_path):
+    """Each has as many patches as maxima may have, and nearly all of them are empty."""
+    cluster = up(disc(tmp_path, 850, ticks=1_000_000), 2, worker_memory="64MiB", checkpoint_every=0.3)
+    cluster.await_tick(5, "saved_tick")
+    patches = 1 << 21
+    for x, y, columns, rows in [(CENTRE, 0, 1, patches), (0, CENTRE, patches, 1), (0, CENTRE - 512, patches >> 1, 2)]:
+        answer = cluster.gateway.get("/v1/cells", x=x, y=y, width=3 * columns, height=3 * rows, step=3, reduce="max")
+        assert answer.json()["rows"]
+    assert_within(cluster, 64)
+
+
+def test_a_worker_says_by_the_type_of_its_problem_that_it_lacks_memory(up, tmp_path):
+    cluster = up(disc(tmp_path, 850, ticks=1_000_000), 2, worker_memory="64MiB")
+    cluster.await_tick(5)
+    reply = cluster.gateway.request("GET", f"/v1/cells?x={CENTRE - 900}&y={CENTRE - 900}&width=1800&height=1800")
+    assert (reply.status, reply.json()["type"]) == (503, "urn:tickgrid:problem:worker-short-of-memory")
+
+
 def test_every_cell_throws_an_ember_from_the_first_tick(up, tmp_path):
     cluster = up(disc(tmp_path, 2200, 30, 65536), 2, tick_ms=0, worker_memory="224MiB", checkpoint_every=0.1, stay=True)
     await_end(cluster)

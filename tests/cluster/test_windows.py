@@ -1,12 +1,13 @@
 """A window holds the cells of one published tick."""
 
 import io
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
 
-from cluster import CUTOVERS, assert_moved
+from cluster import CUTOVERS, assert_moved, eventually
 from hotspot import checksum, steady_fire
 
 COLUMNS = ["x", "y", "heat", "trace"]
@@ -78,3 +79,23 @@ def test_min_tick_waits(up, tmp_path):
     cluster = up(steady_fire(ticks=100_000, radius=20).write(tmp_path), 2, tick_ms=20)
     wanted = cluster.await_tick(0)["tick"] + 50
     assert cells_as_json(cluster.gateway, min_tick=wanted, **WHOLE)[0] >= wanted
+
+
+def test_a_window_that_is_too_large_is_refused_before_it_is_copied(up, tmp_path):
+    """Neither owner has too many cells by itself. What they did copy would show in the bytes that the gateway got."""
+    cluster = up(steady_fire(ticks=100_000, radius=1300).write(tmp_path), 2, worker_memory="1GiB")
+    assert cluster.await_tick(3)["cells"] > 1 << 22
+
+    def received_bytes():
+        page = cluster.gateway.get("/metrics").body.decode()
+        return float(re.search(r'tickgrid_link_received_bytes_total\{lane="tick"\} (\S+)', page)[1])
+
+    def ask(width):
+        corner = (1 << 20) - 1500
+        return cluster.gateway.request("GET", f"/v1/cells?x={corner}&y={corner}&width={width}&height=3000&format=npy")
+
+    refusal = ask(3000)
+    assert (refusal.status, refusal.json()["type"]) == (400, "urn:tickgrid:problem:window-too-large")
+    assert received_bytes() < 1 << 20
+    half = eventually("half of the fire", lambda: (reply := ask(1500)).status == 200 and reply)
+    assert 2_000_000 < len(numpy.load(io.BytesIO(half.body))) and received_bytes() > 20 << 20

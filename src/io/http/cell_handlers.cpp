@@ -23,7 +23,7 @@ class Claim {
     const u64 before = unsent_.fetch_add(bytes);
     if (before == 0 || before + bytes <= kMostUnsentBytes) return;
     unsent_ -= bytes;
-    throw Problem(503, "too many large answers are waiting to be read");
+    throw Problem(kGatewayOverloaded, "too many large answers are waiting to be read");
   }
   Claim(const Claim&) = delete;
   ~Claim() { unsent_ -= bytes_; }
@@ -68,8 +68,9 @@ Window window_in(const Request& request) {
                        request.integer("width", 1, kMapSide), request.integer("height", 1, kMapSide)},
                       request.find_integer("step", 1, kMapSide).value_or(1),
                       request.choice("reduce", {"sample", "max"}) == "max" ? Reduce::max : Reduce::sample};
-  if (window.reduce == Reduce::max && window.columns() * window.rows() > kMaxReducedPatches) {
-    throw Problem(400, fmt::format("with `reduce=max` a window may have {} patches; raise `step`", kMaxReducedPatches));
+  if (window.reduce == Reduce::max && window.patches() > kMaxReducedPatches) {
+    throw Problem(kWindowTooLarge,
+                  fmt::format("with `reduce=max` a window may have {} patches; raise `step`", kMaxReducedPatches));
   }
   return window;
 }

@@ -23,12 +23,15 @@ Problem Reply::problem_of(const gateway::Refusal& refusal) {
   switch (refusal.kind) {
     using enum gateway::Refusal::Kind;
     case invalid:
-    case too_large:
       return {400, refusal.detail};
+    case too_large:
+      return {kWindowTooLarge, refusal.detail};
     case not_found:
       return {404, refusal.detail};
     case conflict:
       return {409, refusal.detail};
+    case no_room:
+      return {kWorkerShortOfMemory, refusal.detail};
     case unavailable:
       break;
   }

@@ -16,8 +16,9 @@ Response respond_with(std::string content_type, std::string text) {
 }
 
 Response Problem::response() const {
-  const auto title = boost::beast::http::obsolete_reason(boost::beast::http::int_to_status(status_));
-  const json::object body{{"type", "about:blank"}, {"title", title}, {"status", status_}, {"detail", what()}};
+  const std::string_view reason = boost::beast::http::obsolete_reason(boost::beast::http::int_to_status(status_));
+  const ProblemType type = type_.value_or(ProblemType{"about:blank", reason, status_});
+  const json::object body{{"type", type.uri}, {"title", type.title}, {"status", status_}, {"detail", what()}};
   Response response = respond_with("application/problem+json", json_text(body));
   response.status = status_;
   response.headers = headers_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "io/http/problem_types.hpp"
 
 namespace tickgrid::http {
 
@@ -28,10 +29,14 @@ class Problem : public std::runtime_error {
   Problem(unsigned status, const std::string& detail, Headers headers = {})
       : std::runtime_error(detail), status_(status), headers_(std::move(headers)) {}
 
+  Problem(const ProblemType& type, const std::string& detail)
+      : std::runtime_error(detail), status_(type.status), type_(type) {}
+
   Response response() const;
 
  private:
   unsigned status_;
+  std::optional<ProblemType> type_;
   Headers headers_;
 };
 

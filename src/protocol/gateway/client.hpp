@@ -52,12 +52,9 @@ struct Done {
   Tick tick = kNoTick;  ///< as in CommandReply
 };
 
-/// Why a query is refused for now, though a smaller one may be answered at once.
-inline constexpr std::string_view kNoRoomForAnswer =
-    "a worker is too short of memory for so large an answer; narrow the window, or add workers";
-
 struct Refusal {
-  enum class Kind : u8 { invalid, not_found, conflict, too_large, unavailable };
+  /// `no_room` is a worker's lack of memory: it may pass, and a smaller window may be answered at once.
+  enum class Kind : u8 { invalid, not_found, conflict, too_large, no_room, unavailable };
 
   Kind kind = Kind::unavailable;
   std::string detail;
@@ -65,7 +62,7 @@ struct Refusal {
 
 using Result = std::variant<Refusal, Cells, EpochTable, Records, Done>;
 
-/// Every request gets exactly one answer. Equal queries share theirs.
+/// Every request gets exactly one answer, or at most one if it is cancelled. Equal queries share theirs.
 struct Answer {
   std::vector<RequestId> requests;
   Result result;

@@ -32,7 +32,7 @@ void Gateway::handle(Instant now, Event event) {
     std::visit(Overloaded{
                    [&](Feed& feed) { receive(now, received->from, feed); },
                    [&](Published& published) { receive(now, published); },
-                   [&](QueryPart& part) { queries_.handle(part, answers_); },
+                   [&](QueryPart& part) { queries_.handle(now, part, answers_); },
                    [&](CommandReply& reply) { commands_.handle(reply, answers_); },
                    [&](ChunkPart& part) { archives_.fetcher().handle(now, part); },
                    [&](ChunkMissing& missing) { archives_.fetcher().handle(now, missing); },

@@ -31,6 +31,8 @@ class Gateway : public Machine {
 
   /// Like an event, this must be followed by advance().
   void ask(Instant now, RequestId request, Request what);
+  /// The client has gone. A query is dropped; anything else runs its course, since a command cannot be taken back.
+  void cancel(RequestId request) { queries_.cancel(request); }
   Answers take_answers() { return std::exchange(answers_, {}); }
   std::vector<Publication> take_published() { return ticks_.take_published(); }
 

@@ -19,16 +19,17 @@ constexpr Duration kExpireEvery = 100ms;
 constexpr Duration kFirstResend = 400ms;
 constexpr Duration kResendAfterBreak = 20ms;
 
-constexpr double kFreeScanCells = 512 * 512;
+/// After large windows have delayed a tick, they pause for this many times as long, which leaves them an eighth of the
+/// run's time. The gateway decides that, because a query needs all its owners in the same tick.
+constexpr int kPausePerDelay = 7;
 
 /// How many cells the window would hold if all were active, up to one more than any answer may.
-u64 most_cells_in(const Window& window) { return std::min(window.columns() * window.rows(), kMaxWindowCells + 1); }
+u64 most_cells_in(const Window& window) { return std::min(window.patches(), kMaxWindowCells + 1); }
 
-/// Were each owner allowed a whole answer's worth, one careless query could pull the whole grid to the gateway. So
-/// they start with a fair share, which is raised only while the total may still fit.
+/// How many cells each owner may send before anything has been counted. No owner can tell whether the whole answer is
+/// too large. So if it could be, the owners together copy no more than a small window, and otherwise only count.
 u64 first_share(const Window& window, std::size_t owners) {
-  if (most_cells_in(window) <= kMaxWindowCells) return kMaxWindowCells;
-  return 2 * kMaxWindowCells / std::max<std::size_t>(owners, 2);
+  return window.patches() <= kMaxWindowCells ? kMaxWindowCells : kSmallWindowCells / std::max<std::size_t>(owners, 1);
 }
 
 /// Maxima cost an owner a pass over every cell in the box. So that it makes about one pass in a tick, however many maps
@@ -38,7 +39,7 @@ bool must_take_turns(const Window& a, const Window& b) {
     return w.reduce == Reduce::max ? double(w.box.width) * double(w.box.height) : 0;
   };
   const double smaller = std::min(scanned(a), scanned(b));
-  if (smaller <= kFreeScanCells) return false;
+  if (smaller <= double(kSmallWindowCells)) return false;
   const i64 width = std::min(a.box.x + a.box.width, b.box.x + b.box.width) - std::max(a.box.x, b.box.x);
   const i64 height = std::min(a.box.y + a.box.height, b.box.y + b.box.height) - std::max(a.box.y, b.box.y);
   return width > 0 && height > 0 && double(width) * double(height) > smaller / 4;
@@ -59,6 +60,19 @@ void Queries::ask(Instant now, RequestId request, const AskCells& query, Answers
   ++waiting_;
 }
 
+void Queries::remove_waiters(auto&& leaves) {
+  waiting_ -= std::erase_if(unbound_, leaves);
+  for (auto next = flights_.begin(); next != flights_.end();) {
+    const auto at = next++;
+    waiting_ -= std::erase_if(at->second.waiters, leaves);
+    if (at->second.waiters.empty()) land(at);
+  }
+}
+
+void Queries::cancel(RequestId request) {
+  remove_waiters([request](const Waiter& waiter) { return waiter.request == request; });
+}
+
 std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& run) const {
   const Tick latest = std::min(run.state.schedule().horizon() - 1, run.status.last_tick);
   const Tick earliest = std::max({Tick{0}, waiter.query.min_tick, waiter.earliest, run.status.tick, run.ticks.highest(),
@@ -74,13 +88,14 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
   const std::optional<Tick> tick = choose_tick(waiter, run);
   if (!tick) return false;
   const Window& window = waiter.query.window;
-  const Place place{*tick, window};
+  const Place place{*tick, window, waiter.share_cells};
   if (const auto shared = flights_.find(place); shared != flights_.end()) {
     shared->second.waiters.push_back(waiter);
     return true;
   }
+  if (window.is_large() && now < large_windows_resume_) return false;
   const auto is_rival = [&](const auto& other) {
-    return other.first.first == *tick && must_take_turns(window, other.first.second);
+    return other.first.tick == *tick && must_take_turns(window, other.first.window);
   };
   if (window.reduce == Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
   const u64 bytes = most_cells_in(window) * row_bytes_;
@@ -130,7 +145,12 @@ void Queries::answer(Flights::iterator flight, Result result, Answers& answers) 
   waiting_ -= shared.requests.size();
 }
 
-void Queries::handle(const QueryPart& part, Answers& answers) {
+void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
+  // This counts even if nobody waits for the part any more. An owner that was frozen in mid-capture reports far too
+  // much.
+  const Duration delay = std::clamp<Duration>(part.tick_delay, 0s, kPatience / 2 / kPausePerDelay);
+  large_windows_resume_ = std::max(large_windows_resume_, now + kPausePerDelay * delay);
+
   const auto place = places_.find(part.request);
   if (place == places_.end()) return;
   const auto at = flights_.find(place->second);
@@ -144,11 +164,13 @@ void Queries::handle(const QueryPart& part, Answers& answers) {
       ++waiter.times_late;
     });
   }
-  if (part.outcome == QueryPart::Outcome::no_room)
-    return answer(at, Refusal{Refusal::Kind::unavailable, std::string(kNoRoomForAnswer)}, answers);
+  if (part.outcome == QueryPart::Outcome::no_room) {
+    const char* why = "a worker is too short of memory for so large an answer; narrow the window, or add workers";
+    return answer(at, Refusal{Refusal::Kind::no_room, why}, answers);
+  }
   if (part.outcome == QueryPart::Outcome::too_large) {
-    flight.cells += flight.query.most_cells + 1;
-    flight.over_share = true;
+    flight.cells += part.cells;
+    flight.largest_withheld = std::max(flight.largest_withheld, part.cells);
   } else {
     if (part.epoch != flight.next_epoch || part.rows.size() % row_bytes_ != 0) return;
     flight.cells += part.rows.size() / row_bytes_;
@@ -157,12 +179,13 @@ void Queries::handle(const QueryPart& part, Answers& answers) {
   flight.awaited.erase(part.worker);
 
   if (flight.cells > kMaxWindowCells) {
-    const auto mend =
+    const auto advice =
         fmt::format("the window holds too many active cells (an answer holds at most {}); narrow it, or raise `step`",
                     kMaxWindowCells);
-    answer(at, Refusal{Refusal::Kind::too_large, mend}, answers);
-  } else if (flight.over_share && flight.awaited.empty()) {
-    unbind(at, [share = 4 * flight.query.most_cells](Waiter& waiter) { waiter.share_cells = share; });
+    answer(at, Refusal{Refusal::Kind::too_large, advice}, answers);
+  } else if (flight.largest_withheld > 0 && flight.awaited.empty()) {
+    // The answer fits. The share leaves room for growth and moves, and is rounded so that equal queries still meet.
+    unbind(at, [share = 2 * std::bit_ceil(flight.largest_withheld)](Waiter& waiter) { waiter.share_cells = share; });
   }
 }
 
@@ -223,12 +246,7 @@ void Queries::expire(Instant now, const RunView& run, Answers& answers) {
     answers.push_back(unavailable(waiter.request, "no whole tick came in time for this query" + why));
     return true;
   };
-  waiting_ -= std::erase_if(unbound_, give_up);
-  for (auto next = flights_.begin(); next != flights_.end();) {
-    const auto at = next++;
-    waiting_ -= std::erase_if(at->second.waiters, give_up);
-    if (at->second.waiters.empty()) land(at);
-  }
+  remove_waiters(give_up);
 }
 
 void Queries::send_due(Instant now, Effects& effects) {

@@ -23,7 +23,8 @@ class Queries {
   Queries(std::size_t row_bytes, u64 first_number) : row_bytes_(row_bytes), next_number_(first_number) {}
 
   void ask(Instant now, RequestId request, const AskCells& query, Answers& answers);
-  void handle(const QueryPart& part, Answers& answers);
+  void cancel(RequestId request);
+  void handle(Instant now, const QueryPart& part, Answers& answers);
   void handle(Instant now, const LinkBroken& broken);
   /// Another tick is published.
   void note_progress(Instant now);
@@ -43,7 +44,7 @@ class Queries {
     /// From `late` answers, which hold only for the generation that gave them.
     Tick earliest = 0;
     int times_late = 0;
-    /// How many cells one owner may send; 0 leaves that to bind().
+    /// How many cells one owner may send, once the owners have counted them; 0 until then.
     u64 share_cells = 0;
   };
 
@@ -55,15 +56,22 @@ class Queries {
     std::vector<Waiter> waiters;
     std::map<WorkerId, Address> awaited;
     std::vector<Bytes> parts;
-    /// At least this many are in the window: more than have arrived, if an owner had more than its share.
-    u64 cells = 0;
-    bool over_share = false;
+    u64 cells = 0;  ///< sent or counted so far
+    /// The greatest count of an owner that had more than its share, and so sent nothing; 0 if there is none.
+    u64 largest_withheld = 0;
     u64 reserved_bytes = 0;
     Instant next_send;
     Duration send_every{};
   };
 
-  using Place = std::pair<Tick, Window>;
+  /// Waiters that agree in all of this share a flight.
+  struct Place {
+    Tick tick = 0;
+    Window window;
+    u64 share_cells = 0;
+
+    friend auto operator<=>(const Place&, const Place&) = default;
+  };
   using Flights = std::map<Place, Flight>;
 
   std::optional<Tick> choose_tick(const Waiter& waiter, const RunView& run) const;
@@ -72,6 +80,9 @@ class Queries {
   std::vector<Waiter> land(Flights::iterator flight);
   void unbind(Flights::iterator flight, auto&& amend);
   void answer(Flights::iterator flight, Result result, Answers& answers);
+
+  /// Removes the waiters for which `leaves` returns true, and the flights that nobody waits for any more.
+  void remove_waiters(auto&& leaves);
 
   void unbind_stranded(const RunView& run);
   void release(Tick published, Answers& answers);
@@ -88,6 +99,8 @@ class Queries {
   u64 reserved_bytes_ = 0;
   Instant next_send_ = kNever;
   Instant next_expiry_;
+  /// No large window is bound before this, because the last ones delayed a tick.
+  Instant large_windows_resume_;
   u64 rebound_ = 0;
 };
 

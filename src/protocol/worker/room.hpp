@@ -58,7 +58,7 @@ class Room {
   u64 warm_bytes(u64 tile_bytes, bool paced) const {
     return std::min(2 * tile_bytes + (paced ? tile_bytes / 3 + 4 * MiB : 0), 2 * capacity_bytes());
   }
-  /// For one answer to a query, whose buffer is held more than twice over as it grows.
+  /// For all unsent answers to queries together. Most of what is free is left for the ticks that run meanwhile.
   u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {
     return u64(left_after(double(tile_bytes + weigh_surplus(tile_bytes, received_bytes)) * tile_copies()) / 3) +
            2 * MiB;

@@ -11,8 +11,6 @@ namespace {
 
 /// Sockets are looked at this often while a tick is being stepped.
 constexpr Duration kSlice = 1ms;
-/// Queries may hold up a tick that is due for this long. The rest are answered from a later tick.
-constexpr Duration kMostQueryOvertime = 15ms;
 
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a bulletin is stuck on its way.
 constexpr Tick kShortRunway = 2;
@@ -39,7 +37,7 @@ Stint::Stint(const WorkerContext& context, Room& room, Effects& effects, const L
       departures_(context, shard_.format(), neighbours_, arrivals_, effects),
       reporter_(context, neighbours_, effects),
       saver_(context, effects),
-      desk_(context, effects, tick_),
+      queries_(context, effects, tick_),
       finished_at_(now) {
   limit_memory();
   if (first.first_tick > context.schedule.generation_first_tick()) {
@@ -65,7 +63,7 @@ void Stint::handle(Instant now, const Address& from, Message message) {
                  [&](Receipt& receipt) { departures_.handle(receipt); },
                  [&](Plea& plea) { departures_.handle(now, plea); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
-                 [&](Query& query) { desk_.add(from, query); },
+                 [&](Query& query) { queries_.add(from, query); },
                  [&](ChunkAck& ack) { saver_.handle(now, ack); },
                  [&](LoadOrder& order) { receive(order); },
                  [&](ChunkPart& part) { to_fetcher(part); },
@@ -172,20 +170,14 @@ Instant Stint::advance(Instant now, Resting& resting) {
   }
   if (!std::exchange(resting.surveyed, true) && (tick_ + 1) % context_.survey_every == 0) survey();
 
-  const Stopwatch& stopwatch = context_.options.stopwatch;
-  const Instant began = stopwatch();
-  while (resting.overtime < kMostQueryOvertime &&
-         desk_.answer_one(shard_.tiles(), tick_, room_.answer_bytes(shard_.tiles().bytes(), shard_.mail_bytes()))) {
-    const Duration spent = stopwatch() - began;
-    if (spent < kSlice) continue;
-    if (now >= due) resting.overtime += spent;
+  const u64 answer_bytes = room_.answer_bytes(shard_.tiles().bytes(), shard_.mail_bytes());
+  if (queries_.answer_some(shard_.tiles(), tick_, {answer_bytes, due == kNever ? Duration::max() : due - now}))
     return now;
-  }
   if (due == kNever) timing_.waited_for = Wait::seal;
   if (now < due) {
     if (due != kNever) timing_.waited_for = Wait::nothing;
     // No event says that an answer has left, and has made room for the next.
-    if (desk_.has_query_for(tick_)) return std::min(due, now + kSlice);
+    if (queries_.has_query_for(tick_)) return std::min(due, now + kSlice);
     if (due == kNever) return due;
     return due - now > kTimeToWarm && warm_some_memory() ? now : due;
   }
@@ -219,7 +211,7 @@ void Stint::survey() {
 }
 
 void Stint::begin_tick(Instant now, Instant due) {
-  desk_.leave(tick_++);
+  queries_.leave(tick_++);
   news_ |= short_of_runway();
   neighbours_.find(context_, tick_);
   timing_origin_ = due;

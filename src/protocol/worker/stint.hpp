@@ -6,9 +6,9 @@
 #pragma once
 
 #include "protocol/store/fetcher.hpp"
-#include "protocol/worker/desk.hpp"
 #include "protocol/worker/exchange.hpp"
 #include "protocol/worker/page_fetcher.hpp"
+#include "protocol/worker/pending_queries.hpp"
 #include "protocol/worker/pleader.hpp"
 #include "protocol/worker/reporter.hpp"
 #include "protocol/worker/room.hpp"
@@ -45,8 +45,6 @@ class Stint {
   };
   struct Resting {
     bool surveyed = false;
-    /// Time spent on queries since the next tick could have begun.
-    Duration overtime{};
   };
   struct Stepping {};
   struct Gathering {
@@ -103,7 +101,7 @@ class Stint {
   PleaAllowance plea_allowance_;
   Reporter reporter_;
   Saver saver_;
-  QueryDesk desk_;
+  PendingQueries queries_;
 
   WorkerTick timing_;
   Instant timing_origin_;

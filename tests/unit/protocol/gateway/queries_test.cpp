@@ -22,6 +22,11 @@ class GatewayQueries : public Stage {
                      .rows = Bytes::copy_of("xxxxyyyy")});
     }
   }
+
+  void count(const Query& query, WorkerId owner, u64 cells) {
+    hear(
+        QueryPart{.request = query.request, .worker = owner, .outcome = QueryPart::Outcome::too_large, .cells = cells});
+  }
 };
 
 TEST_F(GatewayQueries, AnAnswerWaitsForAllPartsAndForItsTick) {
@@ -112,17 +117,22 @@ TEST_F(GatewayQueries, AFutureTickIsAwaitedOnlyWhileTheRunMakesProgress) {
 
 TEST_F(GatewayQueries, AHugeWindowIsRefusedOnlyForItsCells) {
   ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
-  hear(QueryPart{.request = take_query().request, .worker = kEast, .outcome = QueryPart::Outcome::too_large});
+  const Query query = take_query();
+  EXPECT_LE(2 * query.most_cells, kSmallWindowCells);
+  count(query, kWest, kMaxWindowCells / 2);
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  count(query, kEast, kMaxWindowCells / 2 + 1);
+  EXPECT_THAT(take_sent<Query>(), IsEmpty());
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::too_large);
 }
 
 TEST_F(GatewayQueries, AWorkerWithoutRoomIsNoFaultOfTheRequest) {
   ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
   hear(QueryPart{.request = take_query().request, .worker = kEast, .outcome = QueryPart::Outcome::no_room});
-  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::no_room);
 }
 
-TEST_F(GatewayQueries, ManyOwnersStartWithAShareOfTheLimitWhichGrowsWhileTheTotalMayFit) {
+TEST_F(GatewayQueries, ManyOwnersStartWithASmallShareWhichGrowsOnceTheTotalIsKnownToFit) {
   Restart many{Generation{2}, Epoch{2}};
   for (u32 id = 0; id < 8; ++id) {
     many.table.rows.push_back({id, WorkerId{id}});
@@ -131,11 +141,49 @@ TEST_F(GatewayQueries, ManyOwnersStartWithAShareOfTheLimitWhichGrowsWhileTheTota
   commit({}, {many, Seal{5, kNoTick}});
   ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
   const Query first = take_sent<Query>().at(0);
-  EXPECT_EQ(first.most_cells, kMaxWindowCells / 4);
-  hear(QueryPart{.request = first.request, .outcome = QueryPart::Outcome::too_large});
+  EXPECT_EQ(first.most_cells, kSmallWindowCells / 8);
+  count(first, WorkerId{0}, kMaxWindowCells / 4);
+  EXPECT_THAT(take_sent<Query>(), IsEmpty());
   for (u32 id = 1; id < 8; ++id) answer(first, {WorkerId{id}});
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
-  EXPECT_EQ(take_sent<Query>().at(0).most_cells, kMaxWindowCells);
+  EXPECT_EQ(take_sent<Query>().at(0).most_cells, kMaxWindowCells / 2);
+}
+
+TEST_F(GatewayQueries, ACountedQueryDoesNotJoinOneThatIsStillToBeCounted) {
+  const AskCells whole_map{{{0, 0, kMapSide, kMapSide}}};
+  ask(whole_map);
+  const Query first = take_query();
+  publish({0});
+  ask(whole_map);
+  take_query();
+  for (const WorkerId owner : {kWest, kEast}) count(first, owner, kSmallWindowCells);
+  EXPECT_GE(take_query().most_cells, kSmallWindowCells);
+}
+
+TEST_F(GatewayQueries, LargeWindowsPauseAfterDelayingATickEvenIfTheirClientHasGone) {
+  const AskCells large{{{0, 0, 1000, 1000}}};
+  ask(large);
+  gateway.cancel(last_request);
+  hear(QueryPart{.request = take_query().request, .worker = kEast, .tick_delay = 40ms});
+  ask(large);
+  ask(AskCells{kBothOwners});
+  wait(279ms);
+  EXPECT_EQ(take_query().window, kBothOwners);
+  wait(1ms);
+  EXPECT_EQ(take_query().window, large.window);
+}
+
+TEST_F(GatewayQueries, ACancelledQueryIsForgottenButThoseThatSharedItAreAnswered) {
+  ask(AskCells{kBothOwners, 50});
+  gateway.cancel(last_request);
+  ask(AskCells{kBothOwners});
+  const RequestId staying = last_request;
+  ask(AskCells{kBothOwners});
+  gateway.cancel(last_request);
+  EXPECT_EQ(gateway.overview().waiting_queries, 1U);
+  answer(take_query(), {kWest, kEast});
+  publish({0});
+  EXPECT_EQ(gateway.take_answers().at(0).requests, std::vector{staying});
 }
 
 TEST_F(GatewayQueries, MapsOfTheSameLandTakeTurns) {

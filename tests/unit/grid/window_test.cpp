@@ -1,0 +1,98 @@
+#include "grid/window.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "grid/tiles.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Cells with one 16-bit field, scattered over the corner where four blocks meet, and a few far away.
+class Windows : public testing::Test {
+ protected:
+  using Value = std::uint16_t;
+  /// By y, then x.
+  using Cells = std::map<std::pair<i64, i64>, Value>;
+
+  Windows() {
+    for (int i = 0; i < 5000; ++i) activate(between(300, 800), between(300, 800));
+    for (int i = 0; i < 50; ++i) activate(between(0, kMapSide - 1), between(0, kMapSide - 1));
+    activate(kMapSide - 1, kMapSide - 1);
+  }
+
+  i64 between(i64 least, i64 most) { return std::uniform_int_distribution(least, most)(random); }
+
+  void activate(i64 x, i64 y) {
+    const Value value = cells[{y, x}] = between(0, 65535);
+    TileRecord& tile = tiles.check_out(key_of({u32(x), u32(y)}));
+    tile.active[y % kTileSide] |= u64{1} << x % kTileSide;
+    std::memcpy(tile.cells() + (y % kTileSide * kTileSide + x % kTileSide) * sizeof value, &value, sizeof value);
+    tiles.check_in(tile);
+  }
+
+  Cells expected_in(const Window& window) const {
+    Cells patches;
+    for (const auto& [place, value] : cells) {
+      const auto [y, x] = place;
+      if (!window.box.overlaps({x, y, 1})) continue;
+      const std::pair corner(y - (y - window.box.y) % window.step, x - (x - window.box.x) % window.step);
+      if (window.reduce == Reduce::max || corner == place) patches[corner] = std::max(patches[corner], value);
+    }
+    return patches;
+  }
+
+  void check(const Window& window) const {
+    const u64 counted = count_rows(tiles, window);
+    const Bytes captured = capture(tiles, schema, window, counted);
+    EXPECT_LE(captured.size(), counted * row_bytes(schema));
+    const Bytes rows = join_rows({&captured, 1}, schema, window);
+    std::vector<Cells::value_type> found;
+    for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += row_bytes(schema)) {
+      const auto point = read_value<Point>(row);
+      found.push_back({{point.y, point.x}, read_value<Value>(row + sizeof point)});
+    }
+    const Cells expected = expected_in(window);
+    EXPECT_TRUE(std::ranges::equal(found, expected));
+    if (window.reduce == Reduce::sample) {
+      EXPECT_EQ(counted, expected.size());
+    }
+  }
+
+  static Schema one_field() {
+    Schema schema;
+    schema.fields.push_back({.name = "value", .number = Number::unsigned_integer, .value_bytes = sizeof(Value)});
+    schema.cells_bytes = sizeof(Plane<Value>);
+    return schema;
+  }
+
+  std::mt19937_64 random{1};
+  Schema schema = one_field();
+  Tiles tiles{schema};
+  Cells cells;
+};
+
+TEST_F(Windows, CountsAndRowsAgreeWithTheCells) {
+  for (int i = 0; i < 400; ++i) {
+    check({{between(-50, 700), between(-50, 700), between(1, 700), between(1, 700)},
+           std::array{1, 2, 3, 7, 64, 100, 513}.at(i % 7),
+           i % 2 == 0 ? Reduce::sample : Reduce::max});
+  }
+}
+
+TEST_F(Windows, AWindowMayBeAsLargeAsTheMapOrReachBeyondIt) {
+  check({{0, 0, kMapSide, kMapSide}});
+  check({{kMapSide - 9, kMapSide - 9, kMapSide, kMapSide}});
+  check({{0, 0, kMapSide, kMapSide}, kMapSide / 128, Reduce::max});
+}
+
+/// An index with an entry for each line or column of these patches would take gigabytes.
+TEST_F(Windows, MaximaTakeNoMemoryForEmptyPatches) {
+  check({{511, 0, 2, kMapSide}, 2, Reduce::max});
+  check({{0, 511, kMapSide, 2}, 2, Reduce::max});
+  check({{0, 0, kMapSide, kMapSide}, 2, Reduce::max});
+}
+
+}  // namespace
+}  // namespace tickgrid

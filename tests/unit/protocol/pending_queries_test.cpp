@@ -1,0 +1,128 @@
+// What queries may cost a worker, on a clock by which every capture takes the same time.
+#include "protocol/worker/pending_queries.hpp"
+
+#include <gmock/gmock.h>
+
+#include "bundled.hpp"
+
+namespace tickgrid {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Outcome = QueryPart::Outcome;
+
+constexpr Window kSmall{{0, 0, 8, 8}};
+constexpr Window kLarge{{0, 0, 1000, 1000}};
+constexpr u64 kCells = kTileSide * kTileSide;
+constexpr Duration kNoNextTick = Duration::max();
+
+/// A worker that holds one full tile of tick 0.
+struct PendingQueriesTest : testing::Test {
+  PendingQueriesTest() {
+    context.schedule.apply(Restart{Generation{1}, Epoch{1}, 0, Table{{{0, WorkerId{}}}}, {Member{}}});
+    context.schedule.apply(Seal{.horizon = 5});
+    TileRecord& tile = tiles.check_out(0);
+    tile.active.fill(~u64{0});
+    tiles.check_in(tile);
+  }
+
+  static std::unique_ptr<Kernel> hotspot() {
+    const std::string text = "model = 'hotspot'\nseed = 0\nticks = 9\n[hotspot]\nember_rate = 1\nember_reach = 9";
+    return read_scenario("test", text, models::bundled(), {}).kernel->clone();
+  }
+
+  void ask(const Window& window, int times = 1, Tick tick = 0) {
+    for (int i = 0; i < times; ++i) queries.add("gateway", {.request = ++last_request, .tick = tick, .window = window});
+  }
+
+  /// Lets it answer all that it will, and returns the parts.
+  std::vector<QueryPart> serve(Duration until_next_tick, u64 budget_bytes = 100 * MiB, Tick tick = 0) {
+    while (queries.answer_some(tiles, tick, {budget_bytes, until_next_tick})) {
+      if (until_next_tick != kNoNextTick) until_next_tick -= capture_time;
+    }
+    std::vector<QueryPart> parts;
+    for (Send& send : std::exchange(effects, {}).sends) parts.push_back(std::get<QueryPart>(std::move(send.message)));
+    return parts;
+  }
+
+  static std::vector<u64> answered(const std::vector<QueryPart>& parts) {
+    std::vector<u64> requests;
+    for (const QueryPart& part : parts) {
+      if (part.outcome == Outcome::rows) requests.push_back(part.request);
+    }
+    return requests;
+  }
+
+  Duration capture_time = 8ms;
+  Instant now;
+  WorkerContext context{.options = {.stopwatch = [this] { return now += capture_time; }}, .kernel = hotspot()};
+  u64 large_bytes = kCells * row_bytes(context.kernel->schema());
+  Tiles tiles{context.kernel->schema()};
+  Effects effects;
+  PendingQueries queries{context, effects, 0};
+  u64 last_request = 0;
+};
+
+TEST_F(PendingQueriesTest, AnOwnerWithMoreThanItsShareSendsOnlyTheCount) {
+  queries.add("gateway", {.window = kLarge, .most_cells = kCells - 1});
+  const QueryPart part = serve(50ms).at(0);
+  EXPECT_EQ(part.outcome, Outcome::too_large);
+  EXPECT_EQ(part.cells, kCells);
+  EXPECT_TRUE(part.rows.empty());
+}
+
+TEST_F(PendingQueriesTest, UnsentAnswersTogetherStayWithinTheBudget) {
+  ask(kLarge, 3);
+  const u64 budget_bytes = 2 * large_bytes + large_bytes / 2;
+  std::vector<QueryPart> unsent = serve(kNoNextTick, budget_bytes);
+  EXPECT_THAT(answered(unsent), ElementsAre(1, 2));
+  ask(kSmall);
+  EXPECT_THAT(answered(serve(kNoNextTick, budget_bytes)), ElementsAre(4));
+  unsent.pop_back();
+  EXPECT_THAT(answered(serve(kNoNextTick, budget_bytes)), ElementsAre(3));
+}
+
+TEST_F(PendingQueriesTest, AnAnswerThatCanNeverFitIsRefused) {
+  ask(kLarge);
+  EXPECT_EQ(serve(50ms, large_bytes - 1).at(0).outcome, Outcome::no_room);
+}
+
+TEST_F(PendingQueriesTest, LargeWindowsComeLastAndGetPartOfTheIdleTimeInEachTick) {
+  ask(kLarge, 5);
+  ask(kSmall, 4);
+  const std::vector<QueryPart> parts = serve(90ms);
+  EXPECT_THAT(answered(parts), ElementsAre(6, 7, 8, 9, 1, 2, 3));
+  EXPECT_EQ(parts.back().outcome, Outcome::late);
+  EXPECT_EQ(parts.back().earliest, 1);
+  for (const QueryPart& part : parts) EXPECT_EQ(part.tick_delay, 0ms);
+
+  queries.leave(0);
+  ask(kLarge, 1, 1);
+  EXPECT_THAT(answered(serve(90ms, large_bytes * 9, 1)), ElementsAre(10));
+}
+
+TEST_F(PendingQueriesTest, ARunAtRestAnswersEverything) {
+  ask(kLarge, 20);
+  EXPECT_EQ(answered(serve(kNoNextTick)).size(), 20);
+}
+
+TEST_F(PendingQueriesTest, ATickThatIsDueWaitsOnlySoLongAndTheGatewayIsToldHowLong) {
+  ask(kSmall);
+  ask(kLarge, 9);
+  const std::vector<QueryPart> parts = serve(2ms);
+  EXPECT_THAT(answered(parts), ElementsAre(1, 2, 3));
+  EXPECT_EQ(parts.front().tick_delay, 0ms);
+  EXPECT_EQ(parts.back().tick_delay, 16ms);
+  queries.leave(0);
+  EXPECT_EQ(effects.sends.size(), 7);
+}
+
+TEST_F(PendingQueriesTest, AQueryThatIsSentAgainWhileItWaitsIsCapturedOnce) {
+  for (int i = 0; i < 3; ++i) queries.add("gateway", {.request = 7, .window = kSmall});
+  EXPECT_THAT(answered(serve(50ms)), ElementsAre(7));
+  EXPECT_THAT(serve(50ms), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tickgrid
