@@ -103,6 +103,12 @@ void SteadyCluster::see_effects(Process& process, Effects& effects) {
   std::erase_if(effects.sends, [&](const Send& send) { return !see_send(process, send); });
   std::erase_if(effects.transactions, [&](const Transaction& one) { return !see_transaction(process, one); });
   std::erase_if(effects.disk_requests, [&](const DiskRequest& one) { return !see_disk_request(process, one); });
+  std::erase_if(effects.jobs, [&](const JobRequest& one) { return !see_job(process, one); });
+  for (const JobId id : effects.cancelled_jobs) {
+    StartedJob& job = jobs_.at({&process, id});
+    job.cancelled = true;
+    record({process.name(), "cancels"}, job.line);
+  }
 }
 
 /// A message that is held may outlive its sender, and goes to whichever life of its receiver it then finds.
@@ -132,7 +138,18 @@ bool SteadyCluster::see_disk_request(Process& process, const DiskRequest& reques
               in_this_life(process, [&process, request] { process.carry_out({.disk_requests = {request}}); }));
 }
 
-/// A message has its line where it is sent, and gets no other where it is received.
+/// A job that is held has not begun. If it is cancelled meanwhile, it ends as soon as it is let go.
+bool SteadyCluster::see_job(Process& process, const JobRequest& request) {
+  const StartedJob& job = jobs_[{&process, request.id}] = {word(request.job)};
+  return pass({process.name(), "->", "threads"}, {job.line}, in_this_life(process, [&process, &job, request] {
+                Effects effects{.jobs = {request}};
+                if (job.cancelled) effects.cancelled_jobs.push_back(request.id);
+                process.carry_out(std::move(effects));
+              }));
+}
+
+/// A job's outputs have no lines, since they must all arrive before its end. A message has its line where it is sent,
+/// and gets no other where it is received.
 bool SteadyCluster::see_event(Process& process, const Event& event) {
   const auto pass_from = [&](const char* source, Line line, const auto& what) {
     return pass({process.name(), "<-", source}, {std::move(line)}, in_this_life(process, [this, &process, what] {
@@ -147,6 +164,11 @@ bool SteadyCluster::see_event(Process& process, const Event& event) {
     Line line = disk_requests_.at({&process, result->id});
     line.words.emplace_back(result->error.empty() ? "done" : "failed");
     return pass_from("disk", std::move(line), *result);
+  }
+  if (const auto* done = std::get_if<JobDone>(&event)) {
+    Line line = jobs_.at({&process, done->job}).line;
+    line.words.emplace_back(done->error ? "failed" : "done");
+    return pass_from("threads", std::move(line), *done);
   }
   return true;
 }

@@ -63,6 +63,11 @@ class SteadyCluster {
     std::function<void()> deliver;
   };
 
+  struct StartedJob {
+    Line line;
+    bool cancelled = false;
+  };
+
   static sim::World& steadied(sim::World& world);
   void watch(sim::Post& post);
   sim::Post& find(const std::string& name);
@@ -78,6 +83,7 @@ class SteadyCluster {
   bool see_send(sim::Process& process, const Send& send);
   bool see_transaction(sim::Process& process, const Transaction& transaction);
   bool see_disk_request(sim::Process& process, const DiskRequest& request);
+  bool see_job(sim::Process& process, const JobRequest& request);
   bool see_event(sim::Process& process, const Event& event);
   void collect_answers();
   /// Wraps an action so that it does nothing once the process's present life has ended.
@@ -96,6 +102,7 @@ class SteadyCluster {
   bool delivering_ = false;
   std::map<const sim::Process*, u64> lives_ended_;
   std::map<std::pair<const sim::Process*, u64>, Line> disk_requests_;
+  std::map<std::pair<const sim::Process*, JobId>, StartedJob> jobs_;
   std::map<gateway::RequestId, gateway::Request> asked_;
   std::optional<std::pair<sim::Etcd::Contents, sim::LogChecker>> etcd_backup_;
 };

@@ -185,7 +185,7 @@ class Writer {
 
 const Words& kinds() {
   static const Words all = [] {
-    Words kinds{"Poll", "Claim", "Touch", "Answer", "Write", "Read", "Remove", "LinkBroken", "Tick", "Status"};
+    Words kinds{"Poll", "Claim", "Touch", "Answer", "Write", "Read", "Remove", "Job", "LinkBroken", "Tick", "Status"};
     add_kinds(kinds, std::type_identity<Message>{});
     add_kinds(kinds, std::type_identity<ScheduleChange>{});
     add_kinds(kinds, std::type_identity<BookChange>{});
@@ -245,6 +245,12 @@ Line word(const DiskRequest& request) {
     line.words.insert(line.words.end(), {"chunk", field("of", name_of(chunk->name.worker))});
   }
   return line;
+}
+
+Line word(const Job& job) {
+  std::string name(job.name);
+  std::ranges::replace(name, ' ', '_');
+  return {{"Job", name}};
 }
 
 Line word(const LinkBroken& broken) {

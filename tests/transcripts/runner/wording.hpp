@@ -17,6 +17,7 @@ Line word(const Message& message, std::string_view sender, const ParcelFormat& f
 std::vector<Line> word(const Transaction& transaction);
 Line word(const TransactionResult& result);
 Line word(const DiskRequest& request);
+Line word(const Job& job);
 Line word(const LinkBroken& broken);
 
 Line word(const gateway::Request& request);
