@@ -79,7 +79,10 @@ std::vector<RangeLoad> Fire::tiles_at(Tick tick) const {
 
 std::vector<RangeLoad> Fire::ignitions_at(Tick tick) const {
   Fire starting = *this;
-  std::erase_if(starting.spots, [&](const Spot& spot) { return spot.keys.front().tick != tick; });
+  std::erase_if(starting.spots, [&](const Spot& spot) {
+    const Tick age = tick - spot.keys.front().tick;
+    return (spot.ignites_every > 0 ? age % spot.ignites_every : age) != 0;
+  });
   std::vector<RangeLoad> tiles = starting.tiles_at(tick);
   for (RangeLoad& tile : tiles) tile.cost_ns = 0;
   return tiles;
@@ -106,6 +109,19 @@ Fire read_fire(const std::filesystem::path& scenario) {
 Fire steady(double tiles) {
   const double r = radius_for(tiles);
   return {.ticks = 400, .spots = {{16, {{0, kHome, kHome, r, 0}}}, {96, {{0, kHome, kHome, r, 0.9 * r}}}}};
+}
+
+Fire with_steady_source(double tiles) {
+  const double r = radius_for(tiles);
+  return {.ticks = 400,
+          .spots = {{32, {{0, kHome, kHome, r / 2, 0}, {300, kHome, kHome, r, 0}}},
+                    {32, {{0, kHome, kHome, r / 2, 0}}, 1}}};
+}
+
+Fire with_pulsing_source(double tiles) {
+  Fire fire = with_steady_source(tiles);
+  fire.spots.back().ignites_every = 2;
+  return fire;
 }
 
 Fire wandering(double tiles) {

@@ -21,6 +21,8 @@ struct Spot {
   /// As in the hotspot model. Tiles with 0 are asleep.
   u32 rounds = 1;
   std::vector<Key> keys;
+  /// If not 0, the model says that the spot ignites every so many ticks, and not only in its first.
+  Tick ignites_every = 0;
 };
 
 struct Fire {
@@ -32,7 +34,7 @@ struct Fire {
 
   /// One piece for each tile, at its cost on a worker of speed 1.
   std::vector<RangeLoad> tiles_at(Tick tick) const;
-  /// The tiles of the spots that start in `tick`, at no known cost.
+  /// The tiles of the spots that ignite in `tick`, at no known cost.
   std::vector<RangeLoad> ignitions_at(Tick tick) const;
 };
 
@@ -46,6 +48,8 @@ Fire scattered(double tiles);
 Fire thin_front(double tiles);
 Fire with_scar(double tiles);
 Fire sudden(double tiles);
+Fire with_steady_source(double tiles);
+Fire with_pulsing_source(double tiles);
 Fire steady(double tiles);
 
 }  // namespace tickgrid::balancing

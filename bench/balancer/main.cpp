@@ -55,6 +55,8 @@ std::vector<Case> cases() {
       {"thin-front", thin_front(10'000), {}},
       {"scar", with_scar(24'000), {.capacity_bytes = 140 * MiB}},
       {"sudden", sudden(24'000), {.capacity_bytes = 52 * MiB}},
+      {"steady-source", with_steady_source(24'000), {}},
+      {"pulsing-source", with_pulsing_source(24'000), {}},
       {"large-peak", brief_peak, {.workers = 400, .survey_every = 4}},
       {"large-peak-off", brief_peak, {.workers = 400, .balance = false, .survey_every = 4}},
       {"large-peak-recut", brief_peak, {.workers = 400, .recut_every = 10}},

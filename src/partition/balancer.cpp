@@ -58,15 +58,16 @@ struct Balancer::State {
   Tick next_merge = 0;
   Tick next_pause = 0;
 
-  Aims take_aims(const Situation& situation);
+  Aims take_aims(const Situation& situation, bool ignites);
 };
 
-Aims Balancer::State::take_aims(const Situation& situation) {
+Aims Balancer::State::take_aims(const Situation& situation, bool ignites) {
   const double caution = situation.sliced ? 1 : kCautionWithPauses;
-  const bool may_move = situation.sliced || situation.tick >= next_pause || !situation.ignitions.empty();
+  const bool may_move = situation.sliced || situation.tick >= next_pause || ignites;
   Aims aims{
       .reach = reach,
       .balance = situation.balance && may_move,
+      .measured = forecast.surveyed(),
       .tolerance = caution * tuning.tolerance + tuning.noise_tolerance * forecast.noise(),
       .negligible_ns = caution * std::max(kNegligibleNs, kNegligibleShare * static_cast<double>(situation.budget_ns)),
       .merge = may_move && situation.tick >= next_merge};
@@ -85,6 +86,8 @@ Balancer::Balancer(Balancer&&) noexcept = default;
 Balancer& Balancer::operator=(Balancer&&) noexcept = default;
 Balancer::~Balancer() = default;
 
+void Balancer::assume(std::span<const RangeLoad> load) { state_->forecast.assume(load); }
+
 void Balancer::observe(const LoadSample& survey) {
   state_->forecast.observe(survey);
   state_->news = true;
@@ -94,8 +97,7 @@ void Balancer::request_repartition() { state_->requested = state_->news = true; 
 
 std::vector<Move> Balancer::plan(const Situation& situation) {
   State& state = *state_;
-  const bool ignites = !situation.ignitions.empty();
-  if (ignites) state.forecast.ignite(situation.tick, situation.ignitions);
+  const bool ignites = state.forecast.ignite(situation.tick, situation.ignitions);
   if (!state.forecast.surveyed() && !ignites) return {};
   std::vector<WorkerCapacity> seats = by_worker(situation.workers);
   const LoadForecast outlook = state.forecast.outlook(situation.tick);
@@ -103,7 +105,7 @@ std::vector<Move> Balancer::plan(const Situation& situation) {
 
   if (std::exchange(state.news, false) || ignites || !same_members(seats, state.seats)) {
     Plan draft(situation.table, seats, state.forecast, outlook);
-    revise(draft, state.take_aims(situation), state.transfers, state.tuning);
+    revise(draft, state.take_aims(situation, ignites), state.transfers, state.tuning);
     state.seats = seats;
     state.transfers = draft.transfers();
     std::ranges::stable_partition(state.transfers, std::not_fn(is_requested));
@@ -117,9 +119,18 @@ std::vector<Move> Balancer::plan(const Situation& situation) {
   return take_slices(state.transfers, seats, outlook);
 }
 
+RangeLoad Balancer::expected_load(Tick tick, std::span<const RangeLoad> ignitions) const {
+  const Forecaster& forecast = state_->forecast;
+  const Load total = forecast.expected_total(tick) + forecast.new_tiles(tick, ignitions).total().level;
+  return {kAllKeys, static_cast<u64>(std::clamp(total.work_ns, 0.0, 1e18)),
+          static_cast<u64>(std::clamp(total.bytes, 0.0, 1e18))};
+}
+
 u32 Balancer::workers_needed(const Situation& situation) const {
-  double bytes = state_->forecast.expected_bytes(situation.tick);
-  for (const RangeLoad& piece : situation.ignitions) bytes += static_cast<double>(piece.bytes);
+  // A guess never halts the run, because a halted run takes no sample that could correct it.
+  const Forecaster& forecast = state_->forecast;
+  double bytes = forecast.expected_total(situation.tick).bytes - forecast.assumed_bytes();
+  bytes += forecast.new_tiles(situation.tick, situation.ignitions).total().level.bytes;
   double room_bytes = 0;
   double seats = 0;
   for (const WorkerCapacity& seat : situation.workers) {

@@ -26,7 +26,7 @@ struct Situation {
   const Table& table;
   /// Every owner in `table`, and any worker that has just joined.
   std::span<const WorkerCapacity> workers;
-  /// Tiles that will appear in `tick`, ascending and disjoint. A cost of 0 is unknown.
+  /// The tiles that may ignite in `tick`, ascending and disjoint. Some may exist already. A cost of 0 is unknown.
   std::span<const RangeLoad> ignitions;
   /// The time between ticks, or 0 when the run goes as fast as it can.
   u64 budget_ns = 0;
@@ -44,6 +44,9 @@ class Balancer {
   Balancer& operator=(Balancer&&) noexcept;
   ~Balancer();
 
+  /// Gives it the best guess at the load, such as a checkpoint's, to use until the first sample comes.
+  void assume(std::span<const RangeLoad> load);
+
   /// Surveys come in ascending order of tick, every few ticks, and some ticks behind the one being sealed.
   void observe(const LoadSample& survey);
 
@@ -53,6 +56,9 @@ class Balancer {
   /// The moves that take effect in `situation.tick`; usually none. Called once for each tick, in order, and every
   /// move returned is carried out. A leaving worker ends up with no range at all.
   std::vector<Move> plan(const Situation& situation);
+
+  /// The cost and the size that the whole grid is expected to have in `tick` and a little after.
+  RangeLoad expected_load(Tick tick, std::span<const RangeLoad> ignitions) const;
 
   /// 0 if the seats that stay can hold the grid as it is expected to be in `situation.tick` and a little after.
   /// Otherwise, how many workers like them it takes in all. Nothing is sealed or planned until it is 0 again.

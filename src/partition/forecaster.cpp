@@ -29,6 +29,11 @@ Estimate updated(Estimate before, Load measured, double ticks, double trend_gain
 
 }  // namespace
 
+void Forecaster::assume(std::span<const RangeLoad> load) {
+  measured_ = LoadMap(load);
+  expected_is_current_ = false;
+}
+
 void Forecaster::observe(const LoadSample& survey) {
   const auto ticks = static_cast<double>(survey.tick - tick_.value_or(survey.tick));
   line_up(survey);
@@ -111,20 +116,31 @@ std::vector<double> Forecaster::slowness_seen(const LoadSample& survey) const {
   return seen;
 }
 
-void Forecaster::ignite(Tick tick, std::span<const RangeLoad> pieces) {
+LoadMap Forecaster::new_tiles(Tick tick, std::span<const RangeLoad> ignitions) const {
   const Load known = measured_.total().level;
   const double ns_per_byte = known.work_ns > 0 && known.bytes > 0 ? known.work_ns / known.bytes : kGuessedNsPerByte;
-  LoadMap map;
-  TileKey done = 0;
-  for (const auto& [range, cost_ns, bytes] : pieces) {
-    if (!follows(range, done)) continue;
-    const double work_ns = cost_ns > 0 ? static_cast<double>(cost_ns) : static_cast<double>(bytes) * ns_per_byte;
-    map.append(range, {{work_ns, static_cast<double>(bytes)}, {}});
-    done = range.end;
+  std::vector<RangeLoad> added;
+  for (RangeLoad load : ignitions) {
+    if (last_ignition_tick_ == tick - 1 && overlaps(last_ignited_, load.range)) continue;
+    if (load.cost_ns == 0)
+      load.cost_ns = static_cast<u64>(std::min(static_cast<double>(load.bytes) * ns_per_byte, 1e18));
+    added.push_back(load);
   }
+  added = not_yet_in(measured_, added);
+  for (const Ignition& earlier : ignitions_) added = not_yet_in(earlier.map, added);
+  return LoadMap(added);
+}
+
+bool Forecaster::ignite(Tick tick, std::span<const RangeLoad> ignitions) {
+  LoadMap added = new_tiles(tick, ignitions);
+  last_ignition_tick_ = tick;
+  last_ignited_.clear();
+  for (const RangeLoad& load : ignitions) extend(last_ignited_, load.range);
+  if (added.total().level.bytes <= 0) return false;
   if (ignitions_.size() == kMostIgnitions) ignitions_.pop_front();
-  ignitions_.push_back({tick, std::move(map)});
+  ignitions_.push_back({tick, std::move(added)});
   expected_is_current_ = false;
+  return true;
 }
 
 LoadForecast Forecaster::outlook_on(const LoadMap& map, Tick tick) const {
@@ -147,10 +163,10 @@ LoadForecast Forecaster::outlook(Tick tick) {
   return outlook_on(expected_, tick);
 }
 
-double Forecaster::expected_bytes(Tick tick) const {
-  double bytes = outlook_on(measured_, tick).expect(measured_.total()).bytes;
-  for (const Ignition& ignition : ignitions_) bytes += ignition.map.total().level.bytes;
-  return bytes;
+Load Forecaster::expected_total(Tick tick) const {
+  Load total = outlook_on(measured_, tick).expect(measured_.total());
+  for (const Ignition& ignition : ignitions_) total = total + ignition.map.total().level;
+  return total;
 }
 
 }  // namespace tickgrid

@@ -14,15 +14,22 @@ class Forecaster {
  public:
   explicit Forecaster(const Tuning& tuning) : tuning_(tuning) {}
 
+  /// Uses `load` in place of a measurement until the first sample comes.
+  void assume(std::span<const RangeLoad> load);
   void observe(const LoadSample& survey);
-  /// Counts tiles that will appear in `tick`, until a survey has measured them.
-  void ignite(Tick tick, std::span<const RangeLoad> pieces);
+  /// The load that `ignitions` add in `tick`. Tiles that exist already, or that also ignited in the tick before, add
+  /// none.
+  LoadMap new_tiles(Tick tick, std::span<const RangeLoad> ignitions) const;
+  /// Counts the new tiles among `ignitions` until a sample has measured them. Returns whether there are any.
+  bool ignite(Tick tick, std::span<const RangeLoad> ignitions);
 
   bool surveyed() const { return tick_.has_value(); }
   /// It lasts until the next observe() or ignite().
   LoadForecast outlook(Tick tick);
-  /// The whole grid's, in `tick` and a little after.
-  double expected_bytes(Tick tick) const;
+  /// The whole grid's load in `tick` and a little after.
+  Load expected_total(Tick tick) const;
+  /// The part of that which is only assumed.
+  double assumed_bytes() const { return surveyed() ? 0 : measured_.total().level.bytes; }
   WorkerSpeed speed_of(const WorkerCapacity& worker) const { return gauges_.speed_of(worker); }
   double noise() const { return gauges_.noise(); }
 
@@ -49,7 +56,9 @@ class Forecaster {
   std::optional<Tick> tick_;  ///< of the last survey
   double work_ticks_ = 8;     ///< how far trends were last followed
   LoadMap measured_;
-  std::deque<Ignition> ignitions_;
+  std::deque<Ignition> ignitions_;  ///< the new tiles that no sample has measured yet
+  Ranges last_ignited_;             ///< all tiles, new or not, that ignite in `last_ignition_tick_`
+  Tick last_ignition_tick_ = 0;
   LoadMap expected_;  ///< with ignitions, and with growth where it will happen
   bool expected_is_current_ = false;
   SpeedEstimator gauges_;

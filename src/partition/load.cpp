@@ -93,6 +93,14 @@ std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<co
   return summary;
 }
 
+void extend(Ranges& ranges, Range range) {
+  if (!ranges.empty() && range.from <= ranges.back().end) {
+    ranges.back().end = std::max(ranges.back().end, range.end);
+  } else {
+    ranges.push_back(range);
+  }
+}
+
 RangeLoad total_of(std::span<const RangeLoad> pieces) {
   RangeLoad total;
   for (const RangeLoad& piece : pieces) {

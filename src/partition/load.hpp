@@ -22,6 +22,9 @@ inline constexpr std::size_t kProfilePieces = 64;
 /// where cost and bytes are. No merged piece spans two of `ranges`, so there may be one more for each of those.
 std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<const Range> ranges, std::size_t limit);
 
+/// Adds a range that starts no earlier than any in `ranges`, and joins it to the last if the two touch.
+void extend(Ranges& ranges, Range range);
+
 /// The pieces' costs and bytes, added up.
 RangeLoad total_of(std::span<const RangeLoad> pieces);
 

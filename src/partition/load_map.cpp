@@ -4,6 +4,13 @@
 
 namespace tickgrid {
 
+LoadMap::LoadMap(std::span<const RangeLoad> loads) {
+  for (const auto& [range, cost_ns, bytes] : loads) {
+    if (range.empty() || range.end > kEndKey || (!patches_.empty() && range.from < patches_.back().range.end)) continue;
+    append(range, {{static_cast<double>(cost_ns), static_cast<double>(bytes)}, {}});
+  }
+}
+
 void LoadMap::clear() {
   patches_.clear();
   total_ = {};
@@ -62,6 +69,16 @@ LoadMap operator+(const LoadMap& a, const LoadMap& b) {
     in_a += done == of_a.end;
     in_b += done == of_b.end;
   }
+}
+
+std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const RangeLoad> ignitions) {
+  constexpr double kRoundingError = 0.01;
+  std::vector<RangeLoad> added;
+  for (const auto& [range, cost_ns, bytes] : ignitions) {
+    const double share = 1 - std::max(existing.in(range).level.bytes, 0.0) / std::max<double>(double(bytes), 1);
+    if (share > kRoundingError) added.push_back({range, u64(double(cost_ns) * share), u64(double(bytes) * share)});
+  }
+  return added;
 }
 
 }  // namespace tickgrid

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <vector>
 
-#include "partition/table.hpp"
+#include "partition/load.hpp"
 
 namespace tickgrid {
 
@@ -41,6 +41,10 @@ constexpr Range part_of(Range range, Side side, TileKey key) {
 /// Patches of load along the curve, each taken to be spread evenly over its keys.
 class LoadMap {
  public:
+  LoadMap() = default;
+  /// Leaves out any load that is empty or does not come after the one before.
+  explicit LoadMap(std::span<const RangeLoad> loads);
+
   /// `range` is not empty, and comes after all that are there.
   void append(Range range, const Estimate& estimate) {
     patches_.push_back({range, total_});
@@ -102,6 +106,10 @@ class LoadMap {
   std::vector<Patch> patches_;
   Estimate total_;
 };
+
+/// A model may say that a tile ignites although the tile exists already. Returns the ignitions without the bytes that
+/// `existing` has on their keys, and with their costs reduced in proportion.
+std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const RangeLoad> ignitions);
 
 LoadMap::Bracket LoadMap::bracket(Range range, Side side, auto&& fits) const {
   const std::size_t first = patch_at(range.from);

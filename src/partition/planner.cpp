@@ -50,6 +50,15 @@ Marks marks_of(const Plan& draft, const Aims& aims) {
           .alarm_fill = std::lerp(ceiling_fill, 1.0, 0.4)};
 }
 
+/// The blocks in which a map has load.
+Ranges blocks_of(const LoadMap& map) {
+  Ranges blocks;
+  map.for_each([&](Range range, const Estimate&) {
+    extend(blocks, {block_of(range.from), block_of(range.end - 1) + kBlockTiles});
+  });
+  return blocks;
+}
+
 /// The passes that make up a plan. Each picks sources and terms, and leaves the rest to a MoveSearch.
 class Planner {
  public:
@@ -59,6 +68,7 @@ class Planner {
   void plan(std::span<const Transfer> unfinished) {
     for (const Transfer& transfer : unfinished) draft_.resume(transfer);
     spread_ignitions();
+    if (!aims_.measured) return;
     relieve_memory();
     drain();
     if (aims_.shuffle != Shuffle::none) shuffle(draft_, pricing_, aims_.shuffle == Shuffle::backwards);
@@ -113,7 +123,8 @@ void Planner::shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason
 
 /// Land that is still empty moves at once and for nothing, so it goes before any tile does.
 void Planner::spread_ignitions() {
-  const Ranges igniting = draft_.outlook().unborn.runs_apart_from(draft_.outlook().map);
+  const LoadMap& unborn = draft_.outlook().unborn;
+  const Ranges igniting = aims_.measured ? unborn.runs_apart_from(draft_.outlook().map) : blocks_of(unborn);
   if (igniting.empty()) return;
   for (const Range land : igniting) draft_.isolate(land);
   if (aims_.balance) relieve_time(MoveReason::ignition);

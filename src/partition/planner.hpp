@@ -11,6 +11,8 @@ enum class Shuffle : u8 { none, forwards, backwards };
 struct Aims {
   u32 reach = 0;
   bool balance = true;
+  /// Until a sample has come, any key may hold tiles that nobody knows of, so only those that ignite change owner.
+  bool measured = true;
   /// A worker is left alone until it is above an even share by this fraction of it, and by this time.
   double tolerance = 0;
   double negligible_ns = 0;

@@ -39,6 +39,13 @@ std::string describe_shortage(u32 workers_needed, std::size_t workers) {
                      workers);
 }
 
+std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved) {
+  std::vector<RangeLoad> load;
+  if (!saved) return load;
+  for (const CheckpointChunk& chunk : saved->chunks) load.insert(load.end(), chunk.load.begin(), chunk.load.end());
+  return load;
+}
+
 std::vector<RangeLoad> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes) {
   const u64 bytes_each = tile_bytes(kernel.schema());
   std::vector<RangeLoad> pieces;

@@ -13,6 +13,9 @@ u64 total_capacity_bytes(std::span<const WorkerCapacity> capacities);
 
 std::string describe_shortage(u32 workers_needed, std::size_t workers);
 
+/// The costs and sizes that a checkpoint recorded. Empty if there is no checkpoint.
+std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved);
+
 /// A piece of unknown cost for each tile that ignites in the tick. Far beyond `capacity_bytes`, the search gives up.
 std::vector<RangeLoad> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes);
 

@@ -223,7 +223,7 @@ void Leader::committed(Instant now, const Entry& entry) {
                              restart->first_tick, restart->roster.size()));
     context_.inherited_ceiling = kNoTick;
     publisher_.restart(now);
-    sealer_.restart();
+    sealer_.restart(recovery_.load_of_cut());
     recovery_.restart();
     checkpoints_.restart(now);
   }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "partition/load_map.hpp"
 #include "protocol/coordinator/spares.hpp"
 
 namespace tickgrid {
@@ -169,12 +170,9 @@ bool Recovery::muster(Instant now) {
 
 std::vector<RangeLoad> Recovery::load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
                                              u64 capacity_bytes) const {
-  std::vector<RangeLoad> held;
-  if (saved) {
-    for (const CheckpointChunk& chunk : saved->chunks) held.insert(held.end(), chunk.load.begin(), chunk.load.end());
-  }
+  std::vector<RangeLoad> held = saved_load(saved);
   if (first_tick > context_.last_tick()) return held;
-  std::vector<RangeLoad> coming = ignitions_in(kernel_, first_tick, capacity_bytes);
+  std::vector<RangeLoad> coming = not_yet_in(LoadMap(held), ignitions_in(kernel_, first_tick, capacity_bytes));
   for (RangeLoad& piece : coming) piece.cost_ns = piece.bytes;
   if (const auto added = added_loads_.find(first_tick); added != added_loads_.end()) {
     // What overflowed includes the tiles that ignite there.
@@ -239,6 +237,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
                                       .first_tick = next.first_tick,
                                       .table = cut(with_writers(next.load, starting_point()), next.capacities),
                                       .roster = std::move(next.roster)});
+  load_of_cut_ = std::move(next.load);
   return true;
 }
 

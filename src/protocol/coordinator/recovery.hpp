@@ -32,6 +32,8 @@ class Recovery {
 
   /// Adds a Restart to the entry, if one is called for and can be made. Returns whether it has.
   bool propose(Instant now, Entry& entry);
+  /// The load for which the table of the last Restart was cut.
+  const std::vector<RangeLoad>& load_of_cut() const { return load_of_cut_; }
 
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
   std::optional<Tick> barrier() const;
@@ -72,6 +74,7 @@ class Recovery {
   Obstacle obstacle_;
   bool chunk_lost_ = false;
   bool outgrown_ = false;
+  std::vector<RangeLoad> load_of_cut_;
   std::optional<Overflow> overflow_;
   /// What the ticks that overflowed would add. One may be started from again after a later one has overflowed too.
   std::map<Tick, std::vector<RangeLoad>> added_loads_;

@@ -29,10 +29,13 @@ Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, Kernel&
       kernel_(kernel),
       balancer_(kernel.schema().reach),
       surveyed_(context.schedule().generation_first_tick()),
-      next_repartition_(now + context.options.repartition_every) {}
+      next_repartition_(now + context.options.repartition_every) {
+  balancer_.assume(saved_load(context.books().saved));
+}
 
-void Sealer::restart() {
+void Sealer::restart(std::span<const RangeLoad> load) {
   balancer_ = Balancer(kernel_.schema().reach);
+  balancer_.assume(load);
   surveys_.clear();
   surveyed_ = context_.schedule().generation_first_tick();
   surveys_seen_ = 0;
@@ -57,9 +60,6 @@ void Sealer::observe(ProfileReport report) {
   if (survey.profiles.size() == schedule.layout_at(report.tick).roster->size()) {
     std::ranges::sort(survey.profiles, {}, &Profile::worker);
     balancer_.observe(survey);
-    std::vector<RangeLoad> loads;
-    for (const Profile& profile : survey.profiles) loads.push_back(total_of(profile.pieces));
-    surveyed_load_ = total_of(loads);
     surveyed_ = report.tick;
     ++surveys_seen_;
   }
@@ -122,9 +122,8 @@ bool Sealer::cutover_prepared() const {
 
 /// As many as the grid is worth of the spare workers that have shown that they can hear the leader.
 std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const WorkerCapacity> capacities,
-                                    std::span<const RangeLoad> ignitions) const {
+                                    RangeLoad load) const {
   const std::size_t staying = std::ranges::count(capacities, false, &WorkerCapacity::leaving);
-  const RangeLoad load = total_of(std::array{surveyed_load_, total_of(ignitions)});
   const std::size_t worth =
       workers_worth_using(context_.options, load, total_capacity_bytes(capacities) / std::max<u64>(staying, 1));
   const bool short_of_room = crowded_ || workers_needed_ > 0;
@@ -162,8 +161,9 @@ bool Sealer::outgrows(double share_of_memory, Situation situation) const {
 std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick) {
   std::vector<WorkerCapacity> capacities = capacities_for(*layout.roster);
   const std::vector<RangeLoad> ignitions = ignitions_in(kernel_, tick, context_.roll.capacity_bytes());
-  Cutover cutover{
-      .epoch = successor(layout.epoch), .first_tick = tick, .joining = joiners(layout, capacities, ignitions)};
+  Cutover cutover{.epoch = successor(layout.epoch),
+                  .first_tick = tick,
+                  .joining = joiners(layout, capacities, balancer_.expected_load(tick, ignitions))};
   if (!cutover.joining.empty()) capacities = capacities_for(*layout.after(cutover).roster);
   const Situation situation{.tick = tick,
                             .table = layout.table,

@@ -12,7 +12,8 @@ class Sealer {
   /// `kernel` has every input in the log.
   Sealer(const LeaderContext& context, const Publisher& publisher, Kernel& kernel, Instant now);
 
-  void restart();
+  /// `load` is what the new generation is expected to start with.
+  void restart(std::span<const RangeLoad> load);
   void observe(const Published& published);
   void observe(ProfileReport report);
   void request_repartition() { balancer_.request_repartition(); }
@@ -29,8 +30,7 @@ class Sealer {
  private:
   Tick lead() const;
   bool cutover_prepared() const;
-  std::vector<Member> joiners(const Layout& layout, std::span<const WorkerCapacity> capacities,
-                              std::span<const RangeLoad> ignitions) const;
+  std::vector<Member> joiners(const Layout& layout, std::span<const WorkerCapacity> capacities, RangeLoad load) const;
   std::vector<WorkerCapacity> capacities_for(const Roster& roster) const;
   bool is_wary() const;
   bool outgrows(double share_of_memory, Situation situation) const;
@@ -44,7 +44,6 @@ class Sealer {
   std::map<Tick, LoadSample> surveys_;
   /// A survey from before a generation's first tick is not used: the next would take that tick's ignitions for growth.
   Tick surveyed_;
-  RangeLoad surveyed_load_;
   Instant next_repartition_;
   u32 workers_needed_ = 0;
   bool room_found_ = false;

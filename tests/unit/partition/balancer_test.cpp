@@ -191,6 +191,43 @@ TEST(Balancer, SpreadsAnIgnitionInItsOwnTickWithoutShippingAnything) {
   for (u32 worker = 0; worker < 4; ++worker) EXPECT_NEAR(cluster.tiles_of(worker).size(), 1000, 100);
 }
 
+TEST(Balancer, MovesNothingButAnIgnitionUntilItHasMeasuredTheLoad) {
+  const Table quarters{{{0, WorkerId{0}}, {100, WorkerId{1}}, {200, WorkerId{2}}, {300, WorkerId{0}}}};
+  Cluster cluster(3, row_of_tiles(0, 400, 50'000), quarters);
+  // The unknown tiles lie between two ignitions, as well as before them.
+  cluster.tiles.push_back({{500'000, 500'001}, 50'000, 32 * KiB});
+  const std::vector<RangeLoad> ignition = overlay(row_of_tiles(4096, 1000, 0), row_of_tiles(1 << 20, 2000, 0));
+  const Table after = quarters.after(cluster.balancer.plan(cluster.situation(ignition)));
+  for (const RangeLoad& tile : cluster.tiles)
+    EXPECT_EQ(after.owner_of(tile.range.from), quarters.owner_of(tile.range.from));
+  cluster.table = after;
+  cluster.tiles = ignition;
+  for (u32 worker = 0; worker < 3; ++worker) EXPECT_NEAR(cluster.tiles_of(worker).size(), 1000, 100);
+}
+
+TEST(Balancer, GivesAnEarlyIgnitionToTheWorkersThatACheckpointLeftRoomOn) {
+  Cluster cluster(2, row_of_tiles(0, 500, 50'000), kHalves);
+  cluster.balancer.assume(cluster.tiles);
+  const std::vector<RangeLoad> ignition = row_of_tiles(1 << 20, 300, 0);
+  cluster.table = kHalves.after(cluster.balancer.plan(cluster.situation(ignition)));
+  cluster.tiles = overlay(cluster.tiles, ignition);
+  EXPECT_NEAR(cluster.tiles_of(0).size(), 400, 40);
+}
+
+TEST(Balancer, KnowsFromACheckpointThatASourceHasItsTilesAlready) {
+  Cluster cluster(2, row_of_tiles(0, 500, 50'000), kHalves);
+  cluster.balancer.assume(cluster.tiles);
+  EXPECT_TRUE(cluster.balancer.plan(cluster.situation(row_of_tiles(0, 500, 0))).empty());
+}
+
+TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) {
+  Cluster cluster(2, row_of_tiles(0, 200, 50'000), kHalves);
+  const std::vector<RangeLoad> promised = row_of_tiles(1 << 20, 1000, 0);
+  for (int tick = 0; tick < 5; ++tick) cluster.advance(promised);
+  for (WorkerCapacity& worker : cluster.seats) worker.capacity_bytes = 200 * 32 * KiB;
+  EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation(promised)), 0u);
+}
+
 TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
   Cluster cluster(2, row_of_tiles(0, 120, 0), kHalves);
   cluster.balance = false;

@@ -31,7 +31,9 @@ TEST_P(EveryFire, IsKeptEvenWithFewRanges) {
 INSTANTIATE_TEST_SUITE_P(Trials, EveryFire,
                          testing::Values(Family{"wandering", wandering}, Family{"costly_specks", with_costly_specks},
                                          Family{"scattered", scattered}, Family{"thin_front", thin_front},
-                                         Family{"scar", with_scar}, Family{"sudden", sudden}));
+                                         Family{"scar", with_scar}, Family{"sudden", sudden},
+                                         Family{"steady_source", with_steady_source},
+                                         Family{"pulsing_source", with_pulsing_source}));
 
 TEST(Trials, NoiseAloneMovesLittleEvenBetweenUnequalWorkers) {
   Conditions conditions = small();
@@ -52,6 +54,16 @@ TEST(Trials, MemoryIsNeverExceededInANearlyFullCluster) {
       EXPECT_EQ(std::ssize(outcome.ticks), fire.ticks);
       EXPECT_LE(outcome.quantile(1, &TickOutcome::fullest, 0), 1);
     }
+  }
+}
+
+TEST(Trials, ASourceThatKeepsIgnitingTakesMemoryOnlyOnce) {
+  for (const Fire& fire : {with_steady_source(kTiles), with_pulsing_source(kTiles)}) {
+    Conditions conditions = small();
+    conditions.capacity_bytes = static_cast<u64>(kTiles / kWorkers * 1.3) * fire.tile_bytes;
+    const Outcome outcome = run_trial(fire, conditions);
+    EXPECT_EQ(std::ssize(outcome.ticks), fire.ticks);
+    EXPECT_LT(outcome.unforced_bytes(), 2 * peak_bytes(outcome));
   }
 }
 
