@@ -87,12 +87,6 @@ def expected_totals(options):
     return "reference", golden.reference(options.scenario, "--ticks", options.ticks, program=options.tickgrid)
 
 
-def check_totals(ticks, against, expected):
-    checked, wrong = golden.compare(ticks, expected)
-    out_of_order = [tick["tick"] for index, tick in enumerate(ticks) if tick["tick"] != index]
-    return {"against": against, "seen": len(ticks), "checked": checked, "wrong": sorted(wrong + out_of_order)}
-
-
 def observe(options):
     with ExitStack() as stack:
         cluster = open_cluster(options, stack)
@@ -117,7 +111,7 @@ def measure(options):
         "usage": observer.usage.by_role(),
         "queries": queries,
         "slow_ticks": slow_ticks,
-        "totals": check_totals(observer.ticks, *expected_totals(options)),
+        "totals": golden.check(observer.ticks, *expected_totals(options)),
     }, ticks
 
 

@@ -29,3 +29,10 @@ def compare(records, expected):
     totals = {record["tick"]: record["totals"] for record in expected}
     checked = [record for record in records if record["tick"] in totals]
     return len(checked), [record["tick"] for record in checked if record["totals"] != totals[record["tick"]]]
+
+
+def check(ticks, against, expected):
+    """The verdict on a run's records, which must be consecutive from tick 0. `against` names the source of `expected`."""
+    checked, wrong = compare(ticks, expected)
+    out_of_order = [tick["tick"] for index, tick in enumerate(ticks) if tick["tick"] != index]
+    return {"against": against, "seen": len(ticks), "checked": checked, "wrong": sorted(wrong + out_of_order)}

@@ -1,0 +1,75 @@
+"""What `prepare` decides and every machine reads, and the files in which the machines leave their results."""
+
+import gzip
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Optional
+
+
+@dataclass
+class Run:
+    """The keys of a run in a series file. In a Plan, the paths are relative to its folder."""
+
+    name: str
+    program: str
+    scenario: str
+    golden: str
+    ticks: int
+    machines: int  # that run workers
+    tick_ms: int = 0
+    init: list = field(default_factory=list)
+    window: Optional[list] = None
+    reach: Optional[int] = None
+    limit_s: float = 300
+    patience_s: float = 90
+
+
+@dataclass
+class Plan:
+    folder: Path
+    identity: str  # random, so that a machine with another copy of the folder is noticed
+    hosts: list  # the timing client, the heads, the worker machines
+    heads: int
+    base_port: int
+    runs: list
+
+    def numbers(self):
+        return range(1, len(self.runs) + 1)
+
+    def run(self, number):
+        return self.runs[number - 1]
+
+    def cluster_folder(self, number):
+        return self.folder / "runs" / str(number)
+
+    def taking_part(self, number):
+        """The indices of the run's heads and worker machines."""
+        return range(1, 1 + self.heads + self.run(number).machines)
+
+    def write(self):
+        contents = asdict(self)
+        del contents["folder"]
+        (self.folder / "plan.json").write_text(json.dumps(contents, indent=1))
+
+    @staticmethod
+    def read(folder):
+        contents = json.loads((folder / "plan.json").read_text())
+        return Plan(folder.resolve(), **{**contents, "runs": [Run(**run) for run in contents["runs"]]})
+
+
+def write_result(out, attempt, host, result):
+    """`attempt` names one execution of one run, and sorts by time. The file appears whole or not at all."""
+    out.mkdir(parents=True, exist_ok=True)
+    partial = out / f"{attempt}-{host}.partial"
+    partial.write_bytes(gzip.compress(json.dumps({"attempt": attempt, "host": host, **result}).encode()))
+    partial.rename(partial.with_suffix(".json.gz"))
+
+
+def read_results(folders):
+    """By attempt, in the order of time, and then by host. A file that was fetched twice counts once."""
+    attempts = {}
+    for path in (path for folder in folders for path in folder.rglob("*-run*.json.gz")):
+        result = json.loads(gzip.decompress(path.read_bytes()))
+        attempts.setdefault(result["attempt"], {})[result["host"]] = result
+    return dict(sorted(attempts.items()))

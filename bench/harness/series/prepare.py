@@ -1,0 +1,110 @@
+"""Writes one folder with all that a machine needs: this tool, the programs, and a cluster folder for each run."""
+
+import dataclasses
+import shutil
+import subprocess
+import sys
+import tomllib
+import uuid
+from pathlib import Path
+
+from .. import golden
+from ..local import ROOT
+from .plan import Plan, Run
+
+LEAST_STORES = 3
+
+
+def read_runs(series, worker_machines):
+    """Keys outside [[runs]] are defaults for every run, and `repeats` repeats the whole list."""
+    defaults = tomllib.loads(series.read_text())
+    listed, repeats = defaults.pop("runs", []), defaults.pop("repeats", 1)
+    if not listed:
+        sys.exit(f"{series}: there are no [[runs]]")
+    runs = []
+    for number, keys in enumerate(listed, 1):
+        try:
+            runs.append(complete({"machines": worker_machines, **defaults, **keys}, worker_machines))
+        except (KeyError, OSError, TypeError, ValueError) as error:
+            sys.exit(f"{series}: run {number}: {'it lacks ' * isinstance(error, KeyError)}{error}")
+    return runs * repeats
+
+
+def complete(keys, worker_machines):
+    scenario = tomllib.loads(Path(keys["scenario"]).read_text())
+    inferred = {
+        "name": keys["program"],
+        "golden": str(golden.golden_file(keys["scenario"])),
+        "ticks": scenario["ticks"],
+        "reach": scenario.get("hotspot", {}).get("ember_reach"),
+    }
+    run = Run(**{**inferred, **keys})
+    if not shutil.which(run.program):
+        raise ValueError(f"{run.program} is not a program")
+    if not LEAST_STORES <= run.machines <= worker_machines:
+        raise ValueError(f"machines must be from {LEAST_STORES} to {worker_machines}, which is what --hosts leaves")
+    if run.window and not 0 <= run.window[0] < run.window[1] < run.ticks:
+        raise ValueError(f"window must be two ascending ticks below {run.ticks}")
+    if all(record["tick"] != run.ticks - 1 for record in golden.read(run.golden)):
+        raise ValueError(f"{run.golden} lacks the last tick, {run.ticks - 1}")
+    return run
+
+
+def copy_program(source, target):
+    """Without its debugging information, which is most of its size."""
+    target.parent.mkdir(parents=True, exist_ok=True)
+    if shutil.which("strip"):
+        if subprocess.run(["strip", "--strip-debug", "-o", target, source], stderr=subprocess.DEVNULL).returncode == 0:
+            return
+    shutil.copy(source, target)
+
+
+def init_cluster(plan, number, run):
+    heads = ",".join(plan.hosts[1 : 1 + plan.heads])
+    options = {
+        "--dir": plan.cluster_folder(number),
+        "--machines": ",".join(plan.hosts[index] for index in plan.taking_part(number)),
+        "--no-workers": heads,
+        "--no-store": heads,
+        "--base-port": plan.base_port,
+        "--ticks": run.ticks,
+        "--tick-ms": run.tick_ms,
+    }
+    command = [run.program, "init", run.scenario, *(word for pair in options.items() for word in pair), *run.init]
+    done = subprocess.run([str(word) for word in command], capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(f"run {number}: init refuses: {done.stderr.strip()}")
+
+
+def fill(plan, etcd):
+    shutil.copy(ROOT / "bench/series.py", plan.folder)
+    shutil.copytree(ROOT / "bench/harness", plan.folder / "harness", ignore=shutil.ignore_patterns("__pycache__"))
+    copy_program(etcd, plan.folder / "programs/etcd")
+    programs = {}
+    for number, run in enumerate(plan.runs, 1):
+        if run.program not in programs:
+            programs[run.program] = f"programs/{len(programs) + 1}/tickgrid"
+            copy_program(shutil.which(run.program), plan.folder / programs[run.program])
+        init_cluster(plan, number, run)
+        totals = Path(shutil.copy(run.golden, plan.cluster_folder(number))).relative_to(plan.folder)
+        plan.runs[number - 1] = dataclasses.replace(run, program=programs[run.program], golden=str(totals))
+    plan.write()
+
+
+def prepare(series, folder, hosts, heads, etcd, base_port):
+    etcd = shutil.which(etcd or "etcd") or sys.exit("etcd is not found; name its program with --etcd")
+    if heads < 3 or len(set(hosts)) < len(hosts):
+        sys.exit("there must be at least three heads, and no host may be named twice")
+    if folder.exists():
+        sys.exit(f"{folder} exists already; remove it, or name another")
+    plan = Plan(folder.resolve(), uuid.uuid4().hex, hosts, heads, base_port, read_runs(series, len(hosts) - 1 - heads))
+    folder.mkdir(parents=True)
+    try:
+        fill(plan, etcd)
+    except BaseException:
+        shutil.rmtree(folder)
+        raise
+    for number, run in enumerate(plan.runs, 1):
+        print(f"{number:3}  {run.name}: {Path(run.scenario).stem}, {run.ticks} ticks on {run.machines} machines")
+    print(f"Copy {folder} to all {len(hosts)} machines, keeping its permissions, and start on each at once:")
+    print(f"    python3 {folder}/series.py run {folder} --index I --data FOLDER --out FOLDER")
