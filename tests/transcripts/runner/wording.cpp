@@ -65,7 +65,7 @@ class Writer {
  private:
   template <class... Alternatives>
   void put(const std::variant<Alternatives...>& value) {
-    std::visit([this](const auto& held) { put(held); }, value);
+    std::visit([this](const auto& held) { this->put(held); }, value);
   }
 
   template <class T>
