@@ -32,6 +32,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 **Faults**
 
 - [When an etcd member may vote](etcd-membership.md), and [when etcd goes back](witness.md)
+- [When a bit flips on an etcd disk](etcd-rot.md), and who may reach a local etcd
 - [Doing without a store](lost-stores.md)
 - [Supervision](supervision.md), its races, and what an idle cluster costs
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)

@@ -52,6 +52,12 @@ groups:
         annotations:
           summary: The busiest worker works {{ $value | humanize }} times as long as the mean.
 
+      - alert: TickgridEtcdDamaged
+        expr: max(tickgrid_run_damaged_etcd_members) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The database of an etcd member is damaged. `tickgrid status` says which.
+
   - name: tickgrid-roles
     rules:
       - alert: TickgridDiskErrors

@@ -7,7 +7,7 @@
 
 namespace tickgrid {
 
-void CredentialsFolder::create(const std::string& cluster, const std::vector<std::string>& servers) const {
+void CredentialsFolder::create_tls(const std::string& cluster, const std::vector<std::string>& servers) const {
   create_writable_folder(path);
   std::filesystem::permissions(path, std::filesystem::perms::owner_all);
   const KeyPair authority = create_authority(cluster);
@@ -15,6 +15,10 @@ void CredentialsFolder::create(const std::string& cluster, const std::vector<std
   replace_file(tls().authority, authority.certificate, Keeping::durable);
   replace_file(tls().certificate, member.certificate, Keeping::durable);
   replace_file(tls().key, member.key, Keeping::secret);
+}
+
+void CredentialsFolder::create(const std::string& cluster, const std::vector<std::string>& servers) const {
+  create_tls(cluster, servers);
   for (const Path& file : {read_token(), operator_token()}) {
     const std::string token = fmt::format("{:016x}{:016x}{:016x}\n", random_word(), random_word(), random_word());
     replace_file(file, token, Keeping::secret);

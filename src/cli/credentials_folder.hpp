@@ -18,6 +18,8 @@ struct CredentialsFolder {
 
   /// `servers` are the machines whose names clients will check. The authority's key is used once and forgotten, so
   /// that there is none to steal.
+  void create_tls(const std::string& cluster, const std::vector<std::string>& servers) const;
+  /// The same, and the gateways' tokens.
   void create(const std::string& cluster, const std::vector<std::string>& servers) const;
 };
 

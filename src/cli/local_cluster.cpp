@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/store/files.hpp"
@@ -58,9 +57,14 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   std::filesystem::remove(folder_.scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
 
-  const std::vector<Address> etcd = start_local_etcd(folder_, etcd_program_, ports_, supervisor_, notify_);
+  const EtcdOptions etcd =
+      start_local_etcd(folder_, etcd_program_, DamagedMember::rejoins, ports_, supervisor_, notify_);
   for (u32 id = 0; id < kCoordinators; ++id) {
-    const CoordinatorArguments coordinator{.role = role(id), .etcd = etcd, .workers = up.workers, .run = up.run};
+    const CoordinatorArguments coordinator{.role = role(id),
+                                           .etcd = etcd.endpoints,
+                                           .etcd_credentials = folder_.etcd_credentials(),
+                                           .workers = up.workers,
+                                           .run = up.run};
     coordinators_.push_back(coordinator.role.listen);
     launcher_.start(coordinator);
   }
@@ -98,9 +102,13 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 }
 
 // A member's disk remembers its peers' addresses, and a port may be taken by the time that the run is resumed. So the
-// members reach each other by Unix sockets in the folder.
-std::vector<Address> start_local_etcd(const RunFolder& run, const Path& program, PortBook& ports,
-                                      Supervisor& supervisor, const Notify& notify) {
+// members reach each other by Unix sockets in the folder, which its permissions protect. The client ports are open to
+// every local user and to any web page, so they need a certificate.
+EtcdOptions start_local_etcd(const RunFolder& run, const Path& program, DamagedMember damaged_member, PortBook& ports,
+                             Supervisor& supervisor, const Notify& notify) {
+  std::filesystem::permissions(create_writable_folder(run.path / "etcd"), std::filesystem::perms::owner_all);
+  const CredentialsFolder credentials{run.etcd_credentials()};
+  credentials.create_tls("local", {});
   std::vector<EtcdSeat> seats;
   std::vector<Address> endpoints;
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
@@ -118,10 +126,12 @@ std::vector<Address> start_local_etcd(const RunFolder& run, const Path& program,
                                 .listen_client = endpoints[id],
                                 .listen_beacon = seats[id].beacon,
                                 .listen_metrics = ports.reserve_any(),
+                                .credentials = credentials.tls(),
+                                .damaged_member = damaged_member,
                                 .notify = notify};
     supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));
   }
-  return endpoints;
+  return {.endpoints = endpoints, .credentials = credentials.tls()};
 }
 
 void LocalCluster::scale(u32 workers) {

@@ -3,6 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
+#include "io/process/etcd_job.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -15,6 +16,7 @@ struct RunFolder {
   Path path;
 
   Path etcd(u32 id) const { return path / "etcd" / std::to_string(id); }
+  Path etcd_credentials() const { return path / "etcd" / "credentials"; }
   Path store(u32 id) const { return path / "stores" / std::to_string(id); }
   /// Each store counts as a machine of its own, or no chunk could have three copies.
   static std::string machine_of_store(u32 id) { return "store-" + std::to_string(id); }
@@ -26,9 +28,9 @@ struct RunFolder {
   void require_running() const;
 };
 
-/// Returns the members' client addresses.
-std::vector<Address> start_local_etcd(const RunFolder& run, const Path& program, PortBook& ports,
-                                      Supervisor& supervisor, const Notify& notify);
+/// Returns how to reach it. Only the owner of the folder can: the credentials are new, and nobody else may read them.
+EtcdOptions start_local_etcd(const RunFolder& run, const Path& program, DamagedMember damaged_member, PortBook& ports,
+                             Supervisor& supervisor, const Notify& notify);
 
 class LocalCluster {
  public:

@@ -114,7 +114,7 @@ std::optional<u32> MachineRoles::number() try {
   EtcdOptions etcd = cluster_.etcd_options();
   for (auto candidate = u32(cluster_.machines.size());; ++candidate) {
     etcd.prefix = fmt::format("/tickgrid-machines/{}/{}/", cluster_.name, candidate);
-    if (EtcdAdmin(etcd).transact({.puts = {{"head", name_}}}).head == name_) return candidate;
+    if (EtcdAdmin(etcd).claim(name_)) return candidate;
   }
 } catch (const EtcdError& error) {
   if (!std::exchange(said_it_waits_, true)) {
@@ -155,6 +155,7 @@ void MachineRoles::start_etcd(u32 seat) {
                          .own_seat = seat,
                          .folder = data_.etcd(),
                          .cluster = cluster_.name,
+                         .prefix = cluster_.etcd_options().prefix,
                          .listen_peer_url = scheme + listen(Port::etcd_peer),
                          .listen_client = listen(Port::etcd_client),
                          .listen_beacon = listen(Port::etcd_beacon),

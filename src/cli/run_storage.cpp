@@ -23,6 +23,16 @@ std::vector<Address> running_etcd(const RunFolder& run) {
   return endpoints;
 }
 
+/// Waits for all the members, but not for long.
+std::vector<std::optional<MemberSample>> sample_members(const EtcdOptions& etcd) {
+  const Instant deadline = std::chrono::steady_clock::now() + kEtcdPatience;
+  for (;; std::this_thread::sleep_for(50ms)) {
+    auto members = EtcdAdmin(etcd).sample();
+    const bool all_answer = std::ranges::all_of(members, &std::optional<MemberSample>::has_value);
+    if (all_answer || std::chrono::steady_clock::now() >= deadline) return members;
+  }
+}
+
 RunFolder existing_run(const Path& dir) {
   if (!std::filesystem::exists(scenario_copy_in(dir))) {
     throw UserError(fmt::format("{}: holds no run; name the --dir of an `up`", dir.string()));
@@ -32,22 +42,40 @@ RunFolder existing_run(const Path& dir) {
 
 }  // namespace
 
+LogReading inspect_log(const EtcdOptions& etcd) {
+  const auto members = sample_members(etcd);
+  LogReading reading;
+  for (std::size_t member = 0; member < members.size(); ++member) {
+    if (!members[member]) {
+      reading.silent.push_back(etcd.endpoints[member]);
+    } else if (const std::string damage = find_damage(members, member); !damage.empty()) {
+      reading.damage.push_back(fmt::format("etcd member {} at {} {}", member, etcd.endpoints[member], damage));
+    } else {
+      reading.sound.push_back(etcd.endpoints[member]);
+    }
+  }
+  if (members.size() - reading.silent.size() < members_needed(members.size()))
+    throw EtcdError(fmt::format("no answer from {}", fmt::join(reading.silent, ", ")));
+  if (const auto readable = readable_log(members))
+    reading.log = StoredLog({}, readable->first, readable->second).state();
+  return reading;
+}
+
 RunState read_log(const EtcdOptions& etcd) {
-  const Instant deadline = std::chrono::steady_clock::now() + kEtcdPatience;
-  while (!EtcdAdmin(etcd).healthy() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(50ms);
-  const TransactionResult read = EtcdAdmin(etcd).transact({.expected_head = "", .read_all = true});
-  return read.head ? StoredLog({}, decode<Head>(*read.head), read.contents).state() : RunState();
+  LogReading reading = inspect_log(etcd);
+  if (!reading.log) throw EtcdError(fmt::format("the log cannot be read: {}", fmt::join(reading.damage, "; ")));
+  return *std::move(reading.log);
 }
 
 RunStorage::RunStorage(const Path& dir, Models models)
     : run_(existing_run(dir)), scenario_(load_scenario(scenario_copy_in(run_.path), models)) {
   if (FolderLock::is_held(run_.path)) {
-    etcd_.endpoints = running_etcd(run_);
+    etcd_ = {.endpoints = running_etcd(run_), .credentials = tls_from(run_.etcd_credentials())};
     return;
   }
   const Notify notify = [](const std::string& text) { fmt::print(stderr, "tickgrid: {}\n", text); };
   supervisor_.emplace(run_.path, lock_.emplace(run_.path), notify);
-  etcd_.endpoints = start_local_etcd(run_, find_etcd(), ports_, *supervisor_, notify);
+  etcd_ = start_local_etcd(run_, find_etcd(), DamagedMember::is_left_alone, ports_, *supervisor_, notify);
 }
 
 StoreFolders RunStorage::folders() const {

@@ -7,7 +7,18 @@
 
 namespace tickgrid {
 
-/// Throws an EtcdError if etcd does not answer.
+struct LogReading {
+  /// Nothing if no member has a sound copy of some part of it.
+  std::optional<RunState> log;
+  /// A sentence for each member that is damaged, and the endpoints of those that could not be checked.
+  std::vector<std::string> damage;
+  std::vector<Address> silent;
+  std::vector<Address> sound;
+};
+
+/// Reads and checks every member's copy. Throws an EtcdError if too few members answer.
+LogReading inspect_log(const EtcdOptions& etcd);
+/// The same, but it also throws if the log cannot be read.
 RunState read_log(const EtcdOptions& etcd);
 
 class RunStorage {

@@ -8,14 +8,25 @@
 namespace tickgrid {
 namespace {
 
-AuditReport audit(const EtcdOptions& etcd, const StoreFolders& folders, const Scenario& scenario) try {
-  // If the same tick is still the saved one after the files are open, then no store had a reason to delete any.
+/// If the same tick is still the saved one after the files are open, then no store had a reason to delete any.
+AuditReport audit_saved(const EtcdOptions& etcd, const StoreFolders& folders, const Scenario& scenario) {
   for (RunState log = read_log(etcd);;) {
     const Audit opened(log, folders);
     const Tick saved = log.saved_tick();
     log = read_log(etcd);
     if (log.saved_tick() == saved) return opened.report(*scenario.kernel);
   }
+}
+
+AuditReport audit(EtcdOptions etcd, const StoreFolders& folders, const Scenario& scenario) try {
+  const LogReading reading = inspect_log(etcd);
+  // Reading one member is quicker, and the log must be read twice before a live run saves again.
+  if (!reading.sound.empty()) etcd.endpoints = {reading.sound.front()};
+  AuditReport report = reading.log ? audit_saved(etcd, folders, scenario) : audit_files(folders);
+  for (const Address& member : reading.silent) report.lines.push_back(fmt::format("not checked: etcd at {}", member));
+  for (const std::string& damage : reading.damage) report.fail("damaged: " + damage);
+  if (!reading.log) report.fail("etcd has no sound copy of the log, so whether any chunk is missing is unknown");
+  return report;
 } catch (const EtcdError& error) {
   AuditReport report = audit_files(folders);
   report.fail(fmt::format("etcd does not answer ({}), so whether any chunk is missing is unknown", error.what()));

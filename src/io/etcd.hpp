@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/tls.hpp"
+#include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/machine.hpp"
 
 namespace tickgrid {
@@ -47,9 +48,19 @@ class EtcdAdmin {
   /// Fails until the learner has caught up.
   void promote(u64 member) const;
   void remove(u64 member) const;
-  TransactionResult transact(const Transaction& transaction) const;
+  /// Has this member lead Raft. A member that joins is sent the database of whichever one leads.
+  void move_leadership(u64 member) const;
+
+  /// Makes `value` the head unless there is one already. Returns whether a majority of the members has it as the head.
+  bool claim(const std::string& value) const;
+  /// Reads every member's head and, unless only one `member` is named, every member's keys. Never throws an EtcdError.
+  std::vector<std::optional<MemberSample>> sample(std::optional<std::size_t> member = std::nullopt) const;
 
  private:
+  /// Each of these asks one member, and returns nothing if it does not answer.
+  std::optional<TransactionResult> transact(std::size_t member, const Transaction& transaction) const;
+  std::optional<LogCopy> read_copy(std::size_t member) const;
+
   EtcdOptions options_;
   Duration patience_;
 };

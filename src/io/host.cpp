@@ -154,7 +154,7 @@ class Host::Loop {
     for (JobRequest& request : effects.jobs) pool_.value().submit(request.id, std::move(request.job));
     for (const JobId job : effects.cancelled_jobs) pool_.value().cancel(job);
     if (!effects.sends.empty()) links_.send(std::move(effects.sends), machine_->haste().shares_memory);
-    for (Transaction& transaction : effects.transactions) etcd_.value().submit(std::move(transaction));
+    for (const Transaction& transaction : effects.transactions) etcd_.value().submit(transaction);
     for (DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
     bool struck = false;
     for (const Note& note : effects.notes) {

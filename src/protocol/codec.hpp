@@ -26,6 +26,7 @@ struct Head {
   LogPosition position;
   /// The entry after which the stored image was taken; 0 if there is none yet.
   LogIndex base{};
+  u64 base_hash = 0;
   u64 scenario = 0;  ///< its fingerprint
 };
 

@@ -34,6 +34,11 @@ struct Transaction {
   std::vector<std::pair<std::string, std::string>> puts;
   std::vector<std::pair<std::string, std::string>> delete_ranges;  ///< from <= key < end
   bool read_all = false;
+  /// The place, among etcd's endpoints, of the one member that is asked and answers from its own database.
+  u32 member = 0;
+
+  /// After this long, the outcome is unknown.
+  Duration timeout() const { return read_all ? 5s : 2s; }
 };
 
 /// An operation on a file in a store's folder. A write replaces the file atomically, and is done when it is synced.
@@ -114,6 +119,8 @@ struct TransactionResult {
   /// Unless the outcome is unknown: the head afterwards and, if asked for, every key with its value.
   std::optional<std::string> head;
   std::map<std::string, std::string> contents;
+  /// etcd's id for the member that answered. A member that rejoins with a fresh disk has a new one.
+  u64 identity = 0;
 };
 
 struct DiskResult {

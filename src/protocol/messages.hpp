@@ -291,6 +291,8 @@ struct Status {
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
   std::vector<Spare> spare;
+  /// The endpoints of the members that the leader has found damaged, and reads around.
+  std::vector<Address> damaged_etcd_members;
 
   friend bool operator==(const Status&, const Status&) = default;
 };
@@ -307,6 +309,12 @@ struct Feed {
   /// Where the log ends. A gateway that cannot reach it with `entries` has missed a feed.
   LogPosition position;
   Status status;
+};
+
+/// A standby's answer to a gateway's heartbeat, while something that an operator must fix keeps it from leading.
+struct CannotLead {
+  std::string reason;
+  std::vector<Address> damaged_etcd_members;
 };
 
 /// From the leader, the moment that a tick is whole. A later entry repeats the record, but not the timings.
@@ -375,6 +383,6 @@ struct QueryPart {
 using Message =
     std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave, StoreBeat,
                  Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat, Feed, Published, Command,
-                 CommandReply, Query, QueryPart, Plea, Detour, PageRequest, PageReply>;
+                 CommandReply, Query, QueryPart, Plea, Detour, PageRequest, PageReply, CannotLead>;
 
 }  // namespace tickgrid

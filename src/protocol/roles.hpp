@@ -38,6 +38,8 @@ struct CoordinatorOptions {
   CoordinatorId id{};
   Incarnation incarnation{};
   Address address;
+  /// The endpoints of etcd's members, in the order in which the host has them.
+  std::vector<Address> etcd_members = {"etcd"};
   /// A start from cold waits for this many workers, though not for long once they stop arriving.
   u32 expected_workers = 1;
   Tick ticks = 0;

@@ -13,13 +13,14 @@ from pathlib import Path
 
 import pytest
 from cluster import TINY, eventually
-from harness.gateway import UNREACHABLE, Gateway
+from harness.gateway import UNREACHABLE
+from local_etcd import OwnersClient
 
 
 def call(member, path, **request):
     """etcd's answer, or None."""
     with suppress(*UNREACHABLE):
-        reply = Gateway(f"http://{member['address']}", patience_s=1).request("POST", f"/v3/{path}", json.dumps(request))
+        reply = OwnersClient(member).request("POST", f"/v3/{path}", json.dumps(request))
         return reply.json() if reply.status == 200 else None
 
 

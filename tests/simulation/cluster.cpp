@@ -21,6 +21,7 @@ Post::Post(World& world, Role its_role, u32 its_id, NodeId node)
       process(world, fmt::format("{}{}", kRoleNames[raw(role)], id), node, drive.get()) {}
 
 Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
+  world.etcd.members.resize(plan.etcd_members);
   for (u32 id = 0; id < plan.coordinators; ++id)
     coordinators_.push_back(add(Role::coordinator, id, kFirstCoordinatorNode + id).process.name());
   for (u32 id = 0; id < plan.stores; ++id) stores_.push_back(&add(Role::store, id, id));
@@ -103,6 +104,8 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
       options.id = CoordinatorId{post.id};
       options.incarnation = incarnation;
       options.address = address;
+      options.etcd_members.clear();
+      for (u32 id = 0; id < plan_.etcd_members; ++id) options.etcd_members.push_back(fmt::format("etcd{}", id));
       return make_coordinator(plan_.scenario, options);
     }
     case Role::store:

@@ -109,6 +109,7 @@ Plan draw_plan(Random& random, bool always_amnesia) {
   plan.stores = random.pick({3u, 3u, 4u, 6u});
   plan.coordinators = random.pick({1u, 2u, 2u, 3u});
   plan.gateways = random.between(1u, 2u);
+  plan.etcd_members = random.pick({3u, 3u, 3u, 5u});
   if (plan.weather >= rough && random.one_in(5)) plan.scarce_memory_bytes = random.between(300 * KiB, 1500 * KiB);
   plan.network.latency = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
   plan.network.jitter = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
@@ -136,6 +137,7 @@ Plan wide_plan(u32 workers) {
       .workers = workers,
       .workers_per_node = 4,
       .stores = std::max(3u, workers / 4),
+      .etcd_members = 3,
       .network = {.latency = 1ms, .node_bytes_per_s = 220e6},
       .clients = false};
   return plan;
@@ -145,11 +147,13 @@ std::string describe(const Plan& plan) {
   constexpr std::array kWeathers{"calm", "gentle", "rough", "amnesia"};
   const CoordinatorOptions& run = plan.run;
   return fmt::format(
-      "{} weather for {:.0f} ms; {} workers, {} stores, {} coordinators, {} gateways; {} ticks of {} at {} ms, "
+      "{} weather for {:.0f} ms; {} workers, {} stores, {} coordinators, {} gateways, {} etcd members; {} ticks of {} "
+      "at {} ms, "
       "cutover {}, balance {}, repartition every {} ms, checkpoint every {} ms, scarce memory {}",
       kWeathers[raw(plan.weather)], in_ms(plan.storm), plan.workers, plan.stores, plan.coordinators, plan.gateways,
-      run.ticks, plan.scenario.model, in_ms(run.period), run.cutover == CutoverMode::pause ? "pause" : "slices",
-      run.balance, in_ms(run.repartition_every), in_ms(run.checkpoint_every), plan.scarce_memory_bytes);
+      plan.etcd_members, run.ticks, plan.scenario.model, in_ms(run.period),
+      run.cutover == CutoverMode::pause ? "pause" : "slices", run.balance, in_ms(run.repartition_every),
+      in_ms(run.checkpoint_every), plan.scarce_memory_bytes);
 }
 
 std::optional<std::string> draw_input(Random& random, const Plan& plan) {

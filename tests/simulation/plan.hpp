@@ -26,6 +26,7 @@ struct Plan {
   u32 stores = 3;
   u32 coordinators = 2;
   u32 gateways = 1;
+  u32 etcd_members = 1;
   /// 0: ample.
   u64 scarce_memory_bytes = 0;
   Duration slowest_step = 100us;

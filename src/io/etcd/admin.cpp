@@ -10,6 +10,9 @@ namespace {
 
 namespace json = boost::json;
 
+/// A member that has just answered twice is given time to send a large log.
+constexpr Duration kCopyTimeout = 20s;
+
 json::object call(const EtcdOptions& options, Duration patience, std::string_view path, const std::string& request) {
   const TlsContext tls = options.credentials ? load_credentials(*options.credentials) : nullptr;
   EtcdAnswer failure{"etcd has no endpoints"};
@@ -24,6 +27,14 @@ json::object call(const EtcdOptions& options, Duration patience, std::string_vie
     if (!failure.refused) failure = std::move(answer);
   }
   throw EtcdError(failure.error);
+}
+
+std::optional<json::object> call_member(EtcdOptions options, std::size_t member, Duration patience,
+                                        std::string_view path, const std::string& request) try {
+  options.endpoints = {options.endpoints.at(member)};
+  return call(options, patience, path, request);
+} catch (const EtcdError&) {
+  return std::nullopt;
 }
 
 template <class T>
@@ -71,11 +82,57 @@ void EtcdAdmin::promote(u64 member) const { call(options_, patience_, "/v3/clust
 
 void EtcdAdmin::remove(u64 member) const { call(options_, patience_, "/v3/cluster/member/remove", naming(member)); }
 
-TransactionResult EtcdAdmin::transact(const Transaction& transaction) const {
-  const auto answer = call(options_, patience_, "/v3/kv/txn", transaction_request(transaction, options_.prefix));
-  auto result = transaction_result(transaction, options_.prefix, answer);
-  if (!result) throw EtcdError("etcd's answer is not one to a transaction");
-  return std::move(*result);
+void EtcdAdmin::move_leadership(u64 member) const {
+  // Only the present leader accepts this, so the others' refusals lead on to it.
+  call(options_, patience_, "/v3/maintenance/transfer-leadership",
+       json::serialize(json::object{{"targetID", std::to_string(member)}}));
+}
+
+bool EtcdAdmin::claim(const std::string& value) const {
+  const std::string head = with_checksum(value);
+  std::map<std::string, std::size_t> votes;
+  for (std::size_t member = 0; member < options_.endpoints.size(); ++member) {
+    const auto answer = transact(member, {.puts = {{"head", head}}});
+    if (!answer || !answer->head || !has_valid_checksum(*answer->head)) continue;
+    if (++votes[*answer->head] == members_needed(options_.endpoints.size())) return answer->head == head;
+  }
+  throw EtcdError("too few of its members answer, or agree");
+}
+
+std::vector<std::optional<MemberSample>> EtcdAdmin::sample(std::optional<std::size_t> member) const {
+  const Transaction poll{.expected_head = ""};
+  std::vector<std::optional<MemberSample>> samples(options_.endpoints.size());
+  const auto ask_those_that_answer = [&](const auto& ask) {
+    for (std::size_t each = 0; each < samples.size(); ++each) {
+      if (samples[each] && !ask(each, *samples[each])) samples[each].reset();
+    }
+  };
+  for (std::size_t each = 0; each < samples.size(); ++each) {
+    if (const auto answer = transact(each, poll))
+      samples[each] = {.first_head = answer->head, .identity = answer->identity};
+  }
+  ask_those_that_answer([&](std::size_t each, MemberSample& sample) {
+    const auto answer = transact(each, poll);
+    if (answer) sample.second_head = answer->head;
+    return answer.has_value();
+  });
+  ask_those_that_answer([&](std::size_t each, MemberSample& sample) {
+    if (member.value_or(each) != each) return true;
+    sample.copy = read_copy(each);
+    return sample.copy.has_value();
+  });
+  return samples;
+}
+
+std::optional<TransactionResult> EtcdAdmin::transact(std::size_t member, const Transaction& transaction) const {
+  const auto answer =
+      call_member(options_, member, patience_, "/v3/kv/txn", transaction_request(transaction, options_.prefix));
+  return answer ? transaction_result(transaction, options_.prefix, *answer) : std::nullopt;
+}
+
+std::optional<LogCopy> EtcdAdmin::read_copy(std::size_t member) const {
+  const auto answer = call_member(options_, member, kCopyTimeout, "/v3/kv/range", copy_request(options_.prefix));
+  return answer ? copy_result(options_.prefix, *answer) : std::nullopt;
 }
 
 }  // namespace tickgrid

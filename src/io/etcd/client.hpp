@@ -9,31 +9,24 @@
 
 namespace tickgrid {
 
-/// Answers each Transaction with exactly one TransactionResult. A request that reaches etcd as its leader dies is lost
-/// without a word, so one that is slow is made again on the next member, and the first answer from any of them counts.
+/// Sends each Transaction to the member that it names, and answers it with exactly one TransactionResult, unchecked.
+/// Retries, and the comparison of members, are the business of EtcdQuorum.
 class EtcdClient {
  public:
   EtcdClient(asio::io_context& context, std::vector<Event>& events, const EtcdOptions& options);
 
-  void submit(Transaction transaction);
+  void submit(const Transaction& transaction);
   void add_metrics(MetricsPage& page) const;
 
  private:
-  struct Pending;
+  TransactionResult interpret(const Transaction& transaction, const EtcdAnswer& answer) const;
 
-  void attempt(const std::shared_ptr<Pending>& pending);
-  void answered(const std::shared_ptr<Pending>& pending, std::size_t member, const EtcdAnswer& answer);
-  void finish(Pending& pending, TransactionResult result);
-
-  asio::io_context& context_;
   std::vector<Event>& events_;
   std::string prefix_;
   std::deque<EtcdEndpoint> members_;
-  std::size_t preferred_ = 0;  ///< the last to answer first
 
   Histogram latency_;
   std::array<u64, 3> outcomes_{};
-  u64 attempts_ = 0;
 };
 
 }  // namespace tickgrid

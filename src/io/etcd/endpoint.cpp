@@ -22,7 +22,8 @@ EtcdAnswer interpret(const http::response<http::string_body>& response) {
   ErrorCode not_json;
   boost::json::value value = boost::json::parse(response.body(), not_json);
   boost::json::object* const body = value.if_object();
-  if (body != nullptr && response.result() == http::status::ok && body->contains("header")) {
+  // Every answer has a header, except the empty one to a transfer of leadership.
+  if (body != nullptr && response.result() == http::status::ok && (body->contains("header") || body->empty())) {
     return {.body = std::move(*body)};
   }
   const boost::json::value* message = body != nullptr ? body->if_contains("message") : nullptr;

@@ -53,9 +53,12 @@ std::map<std::string, std::string> pairs_in(const json::object& range, const std
   if (!range.contains("kvs")) return pairs;
   for (const json::value& pair : range.at("kvs").as_array()) {
     const json::value* value = pair.as_object().if_contains("value");
-    pairs[from_base64(pair.at("key").as_string()).substr(prefix.size())] =
-        value != nullptr ? from_base64(value->as_string()) : "";
+    // A key that has rotted comes back under its new name, wherever that lies.
+    const std::string key = from_base64(pair.at("key").as_string());
+    if (key.starts_with(prefix))
+      pairs[key.substr(prefix.size())] = value != nullptr ? from_base64(value->as_string()) : "";
   }
+  pairs.erase(kScratchKey);
   return pairs;
 }
 
@@ -84,14 +87,28 @@ std::optional<TransactionResult> transaction_result(const Transaction& transacti
                                                     const json::object& answer) try {
   const json::array& responses = answer.at("responses").as_array();
   auto pairs = pairs_in(responses.at(responses.size() - 1).at("response_range").as_object(), prefix);
-  pairs.erase(kScratchKey);
 
   const bool applied = answer.contains("succeeded") && answer.at("succeeded").as_bool();
   TransactionResult result{transaction.id,
                            applied ? TransactionResult::Outcome::applied : TransactionResult::Outcome::refused};
   if (const auto head = pairs.find(kHeadKey); head != pairs.end()) result.head = head->second;
   if (transaction.read_all) result.contents = std::move(pairs);
+  if (const json::value* id = answer.at("header").as_object().if_contains("member_id"))
+    result.identity = std::stoull(std::string(id->as_string()));
   return result;
+} catch (const std::logic_error&) {
+  return std::nullopt;
+}
+
+std::string copy_request(const std::string& prefix) {
+  json::object request = key_range(prefix, end_of(prefix));
+  request["serializable"] = true;
+  return json::serialize(request);
+}
+
+std::optional<std::map<std::string, std::string>> copy_result(const std::string& prefix,
+                                                              const json::object& answer) try {
+  return answer.empty() ? std::nullopt : std::optional(pairs_in(answer, prefix));
 } catch (const std::logic_error&) {
   return std::nullopt;
 }

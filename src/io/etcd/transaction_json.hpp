@@ -14,4 +14,9 @@ std::string transaction_request(const Transaction& transaction, const std::strin
 std::optional<TransactionResult> transaction_result(const Transaction& transaction, const std::string& prefix,
                                                     const boost::json::object& answer);
 
+/// For /v3/kv/range: all of the run's keys as one member has them. Unlike a transaction, it holds up no write.
+std::string copy_request(const std::string& prefix);
+std::optional<std::map<std::string, std::string>> copy_result(const std::string& prefix,
+                                                              const boost::json::object& answer);
+
 }  // namespace tickgrid

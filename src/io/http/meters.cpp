@@ -21,6 +21,11 @@ void add_run(MetricsPage& page, const gateway::Overview& run) {
   page.gauge("tickgrid_run_period_seconds", "A tick's budget; 0 if unpaced.", in_seconds(run.status.period));
   page.counter("tickgrid_run_moves_total", "Moves that this gateway has seen sealed.", double(run.moves));
   page.counter("tickgrid_run_slow_ticks_total", "Slow ticks that this gateway has seen.", double(run.slow_ticks));
+  page.gauge("tickgrid_run_damaged_etcd_members", "How many members of etcd are known to be damaged.",
+             double(run.status.damaged_etcd_members.size()));
+  for (const Address& member : run.status.damaged_etcd_members) {
+    page.gauge("tickgrid_run_etcd_member_damaged", "1 for each of them, by its address.", 1, label("member", member));
+  }
   if (!run.timing) return;
   const gateway::Effort effort = gateway::effort_of(run.timing->workers);
   page.gauge("tickgrid_run_lateness_seconds", "From when the latest tick was due until it was published.",

@@ -97,6 +97,7 @@ std::string_view name_of(RunPhase phase) {
 std::string status_json(const gateway::Overview& run, bool with_workers) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
+  const std::vector<Address>& damaged = run.status.damaged_etcd_members;
   return json_text({{"state", name_of(run.status.phase)},
                     {"reason", run.status.reason},
                     {"tick", json_tick(run.tick)},
@@ -109,6 +110,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
                     {"at_rest", run.status.at_rest},
                     {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
                     {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
+                    {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
                     {"cells", run.cells},
                     {"period_ms", json_ms(run.status.period)},
                     {"gap_ms", json_ms(run.timing ? run.timing->gap : Duration{})},

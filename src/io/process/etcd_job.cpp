@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "io/process/beacon.hpp"
+#include "io/process/etcd_scrubber.hpp"
 #include "io/process/etcd_standing.hpp"
 #include "tickgrid/settings.hpp"
 
@@ -39,6 +40,7 @@ class EtcdJob final : public Service {
         seat_(options_.seats[options_.own_seat]),
         disk_(options_.folder),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
+        scrubber_(every_member(), options_.own_seat),
         cleared_(options_.trusts_disk || memory_.vouches_for(disk_.stamp_ms())),
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
@@ -47,12 +49,14 @@ class EtcdJob final : public Service {
     fs::permissions(options_.folder, fs::perms::owner_all);
     served_ = false;
     looks_left_out_ = 0;
+    const bool is_damaged = std::exchange(is_damaged_, false);
     if (disk_was_swapped()) {
+      scrubber_.start_afresh();
       cleared_ = false;
       stamp(Keeping::durable);
     }
     if (!cleared_ || !disk_.has_data()) return consult_the_others(stop);
-    const bool is_of_no_use = failed_starts_ >= kMostFailedStarts || disk_.is_joining();
+    const bool is_of_no_use = is_damaged || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
     return is_of_no_use && others_have_quorum() ? rejoin() : start_from_disk();
   }
 
@@ -60,10 +64,24 @@ class EtcdJob final : public Service {
     if (disk_was_swapped()) return false;
     if (!served_) served_ = win_vote();
     if (stamp_ms_ || served_) stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
-    return served_ || looks_left_out_ < kMostLooksLeftOut;
+    if (!served_) return looks_left_out_ < kMostLooksLeftOut;
+    is_damaged_ = is_damaged_ || must_rejoin();
+    return !is_damaged_;
   }
 
  private:
+  bool must_rejoin() {
+    if (options_.damaged_member == DamagedMember::is_left_alone) return false;
+    const std::optional<EtcdScrubber::Finding> finding = scrubber_.poll();
+    if (!finding) return false;
+    if (finding->may_rejoin) {
+      say(finding->damage + ", and gives up its data");
+    } else {
+      wait(finding->damage + ", and keeps its data until it can be rebuilt from a sound member");
+    }
+    return finding->may_rejoin;
+  }
+
   bool disk_was_swapped() const { return stamp_ms_ && disk_.stamp_ms() != stamp_ms_; }
 
   void stamp(Keeping keeping) {
@@ -125,6 +143,12 @@ class EtcdJob final : public Service {
     return EtcdAdmin(etcd, kCallPatience);
   }
 
+  EtcdOptions every_member() const {
+    EtcdOptions etcd{.prefix = options_.prefix, .credentials = options_.credentials};
+    for (const EtcdSeat& seat : options_.seats) etcd.endpoints.push_back(seat.client);
+    return etcd;
+  }
+
   bool others_have_quorum() const { return others().healthy(); }
 
   Invocation found(const std::stop_token& stop) const {
@@ -137,6 +161,7 @@ class EtcdJob final : public Service {
     disk_.set_joining(true);
     if (const auto old_self = find_self(others())) others().remove(old_self->id);
     disk_.set_data_aside();
+    scrubber_.start_afresh();
     cleared_ = true;
     stamp(Keeping::durable);
     std::vector<std::string> peers;
@@ -232,6 +257,8 @@ class EtcdJob final : public Service {
   /// What this process last wrote. If the disk says anything else, it is not the disk that the member was running on.
   std::optional<i64> stamp_ms_;
   StampMemory memory_;
+  EtcdScrubber scrubber_;
+  bool is_damaged_ = false;
   u32 failed_starts_ = 0;
   u32 looks_left_out_ = 0;
   std::string waits_for_;

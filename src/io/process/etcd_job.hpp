@@ -1,5 +1,5 @@
-// Runs one member of etcd so that it never votes with less than it once acknowledged. journal/etcd-membership.md has
-// the reasons.
+// Runs one member of etcd so that it never votes with less than it once acknowledged, and so that it rejoins with a
+// fresh disk if its database is damaged. journal/etcd-membership.md and journal/etcd-rot.md have the reasons.
 #pragma once
 
 #include "io/etcd.hpp"
@@ -16,12 +16,16 @@ struct EtcdSeat {
   Address beacon;
 };
 
+enum class DamagedMember : u8 { rejoins, is_left_alone };
+
 struct EtcdJobOptions {
   Path program;
   std::vector<EtcdSeat> seats;
   std::size_t own_seat = 0;
   Path folder;
   std::string cluster;
+  /// Of the run's keys, which are checked for damage.
+  std::string prefix = EtcdOptions().prefix;
   std::string listen_peer_url;
   Address listen_client;
   Address listen_beacon;
@@ -31,6 +35,7 @@ struct EtcdJobOptions {
   bool trusts_disk = false;
   /// Whether the next supervisor on this machine should know the disk too, and so need not wait for all the others.
   bool remembers_disk = false;
+  DamagedMember damaged_member = DamagedMember::rejoins;
   Notify notify;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/etcd_quorum.hpp"
 #include "protocol/coordinator/roll.hpp"
 #include "protocol/coordinator/sidelines.hpp"
 #include "protocol/coordinator/stored_log.hpp"
@@ -12,6 +13,7 @@ struct LeaderContext {
   const CoordinatorOptions& options;
   const Scenario& scenario;
   const Roll& roll;
+  EtcdQuorum& etcd;
   Effects& effects;
   StoredLog log;
   /// The ceiling that this leader found, until it starts a generation. Lost entries may have sealed that far.

@@ -12,7 +12,8 @@ class Coordinator final : public Machine {
   Coordinator(Scenario scenario, CoordinatorOptions options)
       : scenario_(std::move(scenario)),
         options_(std::move(options)),
-        role_(std::in_place_type<Standby>, options_, scenario_.fingerprint, roll_, effects_) {}
+        etcd_(options_.etcd_members, effects_),
+        role_(std::in_place_type<Standby>, options_, scenario_.fingerprint, roll_, etcd_, effects_) {}
 
   void handle(Instant now, Event event) override {
     roll_.pass_time(now);
@@ -21,12 +22,16 @@ class Coordinator final : public Machine {
                    [&](Received& received) {
                      if (const auto* request = std::get_if<PageRequest>(&received.message))
                        return serve(received.from, *request);
+                     if (leader == nullptr && std::holds_alternative<GatewayBeat>(received.message))
+                       report_obstacle(received.from);
                      if (call_roll(received) && leader != nullptr) leader->handle(now, std::move(received));
                    },
                    [&](LinkBroken& broken) {
                      if (leader != nullptr) leader->handle(now, broken);
                    },
-                   [&](TransactionResult& result) { settle(now, result); },
+                   [&](TransactionResult& answer) {
+                     if (const auto result = etcd_.handle(std::move(answer))) settle(now, *result);
+                   },
                    [&](Terminate&) { effects_.exit = true; },
                    [](auto&) {},
                },
@@ -35,8 +40,10 @@ class Coordinator final : public Machine {
 
   Instant advance(Instant now) override {
     roll_.pass_time(now);
+    if (const auto result = etcd_.advance(now)) settle(now, *result);
+    const Instant next = std::visit([&](auto& role) { return role.advance(now); }, role_);
     // The roll takes a long gap between calls for a freeze.
-    return std::min(now + kBeatEvery, std::visit([&](auto& role) { return role.advance(now); }, role_));
+    return std::min({now + kBeatEvery, next, etcd_.next_call()});
   }
 
   std::vector<Reading> readings() const override {
@@ -45,6 +52,11 @@ class Coordinator final : public Machine {
         {"tickgrid_coordinator_leads", "1 for the leader, 0 for a standby.", leader != nullptr ? 1.0 : 0.0},
         {"tickgrid_coordinator_workers_heard", "Workers that it takes to be alive.", double(roll_.workers().size())},
         {"tickgrid_coordinator_stores_heard", "Stores that it takes to be alive.", double(roll_.stores().size())}};
+    const std::vector<Address> damaged = etcd_.damaged_members();
+    for (const Address& member : options_.etcd_members) {
+      readings.push_back({"tickgrid_coordinator_etcd_member_damaged", "1 for a member that it has found damaged.",
+                          double(std::ranges::count(damaged, member)), fmt::format("member=\"{}\"", member)});
+    }
     if (leader != nullptr) leader->add_readings(readings);
     return readings;
   }
@@ -56,6 +68,12 @@ class Coordinator final : public Machine {
     for (const PageNumber number : request.numbers) {
       effects_.send(worker, Lane::tick, PageReply{number, scenario_.kernel->imported->packed(number)});
     }
+  }
+
+  /// Without a leader, nobody else can tell the operator why the run has halted.
+  void report_obstacle(const Address& gateway) {
+    if (etcd_.obstacle().empty()) return;
+    effects_.send(gateway, Lane::control, CannotLead{etcd_.obstacle(), etcd_.damaged_members()});
   }
 
   /// Returns false for a message that should be ignored.
@@ -71,17 +89,18 @@ class Coordinator final : public Machine {
     if (auto* leader = std::get_if<Leader>(&role_)) {
       if (leader->handle(now, result)) return;
       effects_.warn("deposed", "a later term has begun");
-      role_.emplace<Standby>(options_, scenario_.fingerprint, roll_, effects_);
+      role_.emplace<Standby>(options_, scenario_.fingerprint, roll_, etcd_, effects_);
     } else if (std::optional<StoredLog> log = std::get<Standby>(role_).handle(now, result)) {
       effects_.info("leading",
                     fmt::format("term {}, from entry {}", raw(log->term()), raw(log->state().position().index)));
-      role_.emplace<Leader>(LeaderContext{options_, scenario_, roll_, effects_, std::move(*log)}, now);
+      role_.emplace<Leader>(LeaderContext{options_, scenario_, roll_, etcd_, effects_, std::move(*log)}, now);
     }
   }
 
   Scenario scenario_;
   CoordinatorOptions options_;
   Roll roll_;
+  EtcdQuorum etcd_;
   std::variant<Standby, Leader> role_;
 };
 

@@ -140,7 +140,9 @@ Instant Leader::advance(Instant now) {
     if (!context_.log.writing()) write(now);
     herald_.feed(status(now));
   }
-  return std::min({upload, next_review_, context_.log.advance(now, context_.roll, context_.effects)});
+  if (auto transaction = context_.log.next_transaction(context_.roll))
+    context_.etcd.submit(now, *std::move(transaction));
+  return std::min(upload, next_review_);
 }
 
 void Leader::write(Instant now) {

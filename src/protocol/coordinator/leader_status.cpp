@@ -15,6 +15,7 @@ constexpr const char* kTooFewStores = "too few stores are up and able to write";
 
 Status Leader::status(Instant now) const {
   auto [phase, reason] = diagnose(now);
+  if (reason.empty()) reason = context_.etcd.describe_damage();
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
   Status status{.phase = phase,
@@ -24,7 +25,8 @@ Status Leader::status(Instant now) const {
                              publisher_.tick() >= std::min(context_.must_reach(), context_.last_tick()),
                 .at_rest = !recovery_.may_be_cold() && publisher_.tick() == context_.rest_tick() && held,
                 .last_tick = context_.last_tick(),
-                .period = context_.options.period};
+                .period = context_.options.period,
+                .damaged_etcd_members = context_.etcd.damaged_members()};
   for (const auto& [id, heard] : context_.roll.workers()) {
     if (heard.beat.leaving) status.leaving.push_back(id);
     if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back({id, heard.beat.member.machine});
@@ -56,6 +58,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
   if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
+  if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
   if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
   if (!recovery_.cause().empty()) {

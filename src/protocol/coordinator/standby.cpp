@@ -24,8 +24,9 @@ Instant Standby::advance(Instant now) {
   // No head is ever empty, so a poll changes nothing. It is a transaction because a plain read can be stale.
   const Transaction poll{.id = hash_pair(raw(options_.incarnation), now.time_since_epoch().count()),
                          .expected_head = ""};
-  effects_.transactions.push_back(claiming_ ? claim(seen_, *claiming_) : poll);
-  awaited_id_ = effects_.transactions.back().id;
+  Transaction transaction = claiming_ ? claim(seen_, *claiming_) : poll;
+  awaited_id_ = transaction.id;
+  etcd_.submit(now, std::move(transaction));
   return send_at_ = kNever;
 }
 
@@ -33,14 +34,14 @@ std::optional<StoredLog> Standby::handle(Instant now, const TransactionResult& r
   if (result.id != awaited_id_) return std::nullopt;
   send_at_ = now + kPollEvery;
   if (result.outcome == TransactionResult::Outcome::unknown) return std::nullopt;
-  if (claiming_ && result.head == encode(*claiming_)) return StoredLog(now, *claiming_, result.contents);
+  if (claiming_ && result.head == encode_head(*claiming_)) return StoredLog(now, *claiming_, result.contents);
   claiming_.reset();
   consider(now, result.head);
   return std::nullopt;
 }
 
 void Standby::consider(Instant now, const std::optional<std::string>& seen) {
-  const Head head = seen ? decode<Head>(*seen) : Head{.leader = options_.id, .scenario = scenario_};
+  const Head head = seen ? decode_head(*seen).value() : Head{.leader = options_.id, .scenario = scenario_};
   if (head.scenario != scenario_)
     throw UserError("etcd holds a run of another scenario; use that one, or a new cluster");
   const bool silent = silent_.persists(now, std::exchange(seen_, seen) == seen);
@@ -55,6 +56,7 @@ void Standby::consider(Instant now, const std::optional<std::string>& seen) {
                    .heard = roll_.heard_lately(),
                    .position = head.position,
                    .base = head.base,
+                   .base_hash = head.base_hash,
                    .scenario = scenario_};
   silent_ = deaf_ = {};
   send_at_ = now;

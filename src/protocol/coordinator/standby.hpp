@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/etcd_quorum.hpp"
 #include "protocol/coordinator/roll.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 #include "protocol/roles.hpp"
@@ -10,8 +11,8 @@ namespace tickgrid {
 /// A wrong guess costs a moment and nothing else: the swap of the head is what fences the old leader.
 class Standby {
  public:
-  Standby(const CoordinatorOptions& options, u64 scenario, const Roll& roll, Effects& effects)
-      : options_(options), scenario_(scenario), roll_(roll), effects_(effects) {}
+  Standby(const CoordinatorOptions& options, u64 scenario, const Roll& roll, EtcdQuorum& etcd, Effects& effects)
+      : options_(options), scenario_(scenario), roll_(roll), etcd_(etcd), effects_(effects) {}
 
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
@@ -31,6 +32,7 @@ class Standby {
   const CoordinatorOptions& options_;
   u64 scenario_;
   const Roll& roll_;
+  EtcdQuorum& etcd_;
   Effects& effects_;
 
   std::optional<std::string> seen_;

@@ -8,23 +8,13 @@ namespace tickgrid {
 namespace {
 
 constexpr std::size_t kPartBytes = 512 * KiB;
-constexpr Duration kRetryAfter = 20ms;
-
-std::string prefix(std::string_view folder, LogIndex index) { return fmt::format("{}/{:016x}/", folder, raw(index)); }
 
 std::pair<std::string, std::string> through(std::string_view folder, LogIndex index) {
-  return {prefix(folder, LogIndex{}), prefix(folder, successor(index))};
+  return {key_prefix(folder, LogIndex{}), key_prefix(folder, successor(index))};
 }
 
 std::pair<std::string, std::string> beyond(std::string_view folder, LogIndex index) {
-  return {prefix(folder, successor(index)), prefix(folder, LogIndex{UINT64_MAX})};
-}
-
-std::string joined_parts(const std::map<std::string, std::string>& contents, const std::string& key) {
-  std::string value;
-  for (auto part = contents.lower_bound(key); part != contents.end() && part->first.starts_with(key); ++part)
-    value += part->second;
-  return value;
+  return {key_prefix(folder, successor(index)), key_prefix(folder, LogIndex{UINT64_MAX})};
 }
 
 u64 transaction_id(const Head& head) { return hash_text(encode(head)); }
@@ -34,17 +24,16 @@ u64 transaction_id(const Head& head) { return hash_text(encode(head)); }
 Transaction claim(const std::optional<std::string>& seen, const Head& head) {
   return {.id = transaction_id(head),
           .expected_head = seen,
-          .puts = {{"head", encode(head)}},
+          .puts = {{"head", encode_head(head)}},
           .delete_ranges = {beyond("log", head.position.index), beyond("base", head.base)},
           .read_all = true};
 }
 
-StoredLog::StoredLog(Instant now, const Head& head, const std::map<std::string, std::string>& contents)
-    : head_(head), confirmed_at_(now) {
-  if (head.base != LogIndex{}) base_ = decode<RunImage>(joined_parts(contents, prefix("base", head.base)));
+StoredLog::StoredLog(Instant now, const Head& head, const LogCopy& contents) : head_(head), confirmed_at_(now) {
+  if (head.base != LogIndex{}) base_ = decode<RunImage>(joined_parts(contents, key_prefix("base", head.base)));
   state_ = RunState(base_);
   while (state_.position().index < head.position.index) {
-    const std::string encoded = joined_parts(contents, prefix("log", successor(state_.position().index)));
+    const std::string encoded = joined_parts(contents, key_prefix("log", successor(state_.position().index)));
     bytes_after_base_ += encoded.size();
     auto entry = decode<Entry>(encoded);
     state_.apply(entry);
@@ -64,13 +53,15 @@ void StoredLog::append(Entry entry, std::optional<RunImage> new_base) {
   entry.term = head_.term;
   entry.previous_hash = head_.position.hash;
   const std::string encoded = encode(entry);
-  if (new_base) stage("base", new_base->position.index, encode(*new_base));
+  const std::string image = new_base ? encode(*new_base) : "";
+  if (new_base) stage("base", new_base->position.index, image);
   stage("log", entry.index, encoded);
 
   Step& last = steps_.back();
   last.head.position = {entry.index, hash_text(encoded)};
   if (new_base) {
     last.head.base = new_base->position.index;
+    last.head.base_hash = hash_text(image);
     last.transaction.delete_ranges = {through("base", head_.base), through("log", last.head.base)};
     bytes_after_base_ = 0;
   }
@@ -82,37 +73,33 @@ void StoredLog::append(Entry entry, std::optional<RunImage> new_base) {
 void StoredLog::stage(std::string_view folder, LogIndex index, std::string_view value) {
   for (std::size_t part = 0; part * kPartBytes < value.size(); ++part) {
     touch();
-    steps_.back().transaction.puts.emplace_back(fmt::format("{}{:04x}", prefix(folder, index), part),
+    steps_.back().transaction.puts.emplace_back(fmt::format("{}{:04x}", key_prefix(folder, index), part),
                                                 value.substr(part * kPartBytes, kPartBytes));
   }
 }
 
-Instant StoredLog::advance(Instant now, const Roll& roll, Effects& effects) {
-  if (!writing()) return kNever;
-  if (now < send_at_) return send_at_;
+std::optional<Transaction> StoredLog::next_transaction(const Roll& roll) {
+  if (!writing() || std::exchange(awaits_result_, true)) return std::nullopt;
   auto& [head, transaction] = steps_.front();
   // A retry must be the very same transaction, since the first attempt may yet apply.
   if (!transaction.expected_head) {
     head.beat = head_.beat + 1;
     head.heard = roll.heard_lately();
     transaction.id = transaction_id(head);
-    transaction.expected_head = encode(head_);
-    transaction.puts.emplace_back("head", encode(head));
+    transaction.expected_head = encode_head(head_);
+    transaction.puts.emplace_back("head", encode_head(head));
   }
-  effects.transactions.push_back(transaction);
-  return send_at_ = kNever;
+  return transaction;
 }
 
 StoredLog::Progress StoredLog::handle(Instant now, const TransactionResult& result) {
   if (!writing() || result.id != steps_.front().transaction.id) return Progress::none;
-  if (result.outcome == TransactionResult::Outcome::unknown) {
-    send_at_ = now + kRetryAfter;
-    return Progress::none;
-  }
-  if (result.head != encode(steps_.front().head)) return Progress::deposed;
+  awaits_result_ = false;
+  if (result.outcome == TransactionResult::Outcome::unknown) return Progress::none;
+  if (result.head != encode_head(steps_.front().head)) return Progress::deposed;
   head_ = steps_.front().head;
   steps_.pop_front();
-  confirmed_at_ = send_at_ = now;
+  confirmed_at_ = now;
   if (writing() || !entry_) return Progress::confirmed;
   commit(now);
   return Progress::committed;

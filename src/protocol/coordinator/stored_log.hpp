@@ -1,8 +1,4 @@
-// The log as it lies in etcd:
-//
-//   head                  who leads, and where the log ends. Every transaction compares it, and changes it
-//   base/INDEX/PART       the run's image after that entry
-//   log/INDEX/PART        each entry since
+// The log as a leader writes it to etcd. log_copy.hpp has its keys.
 //
 // etcd takes only so much in one request, so a large value is written in parts by several transactions, and means
 // nothing until the last of them moves the head.
@@ -10,7 +6,7 @@
 
 #include <deque>
 
-#include "protocol/codec.hpp"
+#include "protocol/coordinator/log_copy.hpp"
 #include "protocol/coordinator/roll.hpp"
 
 namespace tickgrid {
@@ -30,8 +26,8 @@ class StoredLog {
 
   enum class Progress : u8 { none, confirmed, committed, deposed };
 
-  /// From what a successful claim read. Throws a Violation if that is damaged.
-  StoredLog(Instant now, const Head& head, const std::map<std::string, std::string>& contents);
+  /// From what a successful claim read, once merge_copies has checked it.
+  StoredLog(Instant now, const Head& head, const LogCopy& contents);
 
   const RunState& state() const { return state_; }
   Term term() const { return head_.term; }
@@ -58,8 +54,8 @@ class StoredLog {
   void append(Entry entry, std::optional<RunImage> new_base);
   void touch() { steps_.push_back({.head = head_}); }
 
-  /// Sends the next transaction, if one is ready. Returns when to be called next.
-  Instant advance(Instant now, const Roll& roll, Effects& effects);
+  /// The transaction to send next, unless there is none or the result of one is awaited.
+  std::optional<Transaction> next_transaction(const Roll& roll);
   Progress handle(Instant now, const TransactionResult& result);
 
  private:
@@ -80,7 +76,7 @@ class StoredLog {
   Instant confirmed_at_;
 
   std::deque<Step> steps_;
-  Instant send_at_ = Instant::min();
+  bool awaits_result_ = false;
   std::optional<Entry> entry_;
   std::optional<RunImage> new_base_;
 };

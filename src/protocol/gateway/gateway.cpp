@@ -33,6 +33,7 @@ void Gateway::handle(Instant now, Event event) {
                    [&](Feed& feed) { receive(now, received->from, feed); },
                    [&](Published& published) { receive(now, published); },
                    [&](QueryPart& part) { queries_.handle(now, part, answers_); },
+                   [&](CannotLead& obstacle) { obstacle_.emplace(std::move(obstacle), now); },
                    [&](CommandReply& reply) { commands_.handle(reply, answers_); },
                    [&](ChunkPart& part) { archives_.fetcher().handle(now, part); },
                    [&](ChunkMissing& missing) { archives_.fetcher().handle(now, missing); },
@@ -133,6 +134,7 @@ void Gateway::beat(Instant now) {
 
 Instant Gateway::advance(Instant now) {
   if (!last_fed_) last_fed_ = now;
+  if (obstacle_ && now - obstacle_->second > kLongestSilence) obstacle_.reset();
   if (now - *last_fed_ > kLongestSilence && !std::exchange(out_of_touch_, true)) {
     effects_.warn("out_of_touch", trouble());
   }
@@ -196,6 +198,7 @@ void Gateway::ask_records(Instant now, RequestId request, Tick from) {
 
 std::string Gateway::trouble() const {
   if (!alarm_.empty()) return alarm_;
+  if (out_of_touch_ && obstacle_) return obstacle_->first.reason;
   return out_of_touch_ ? "this gateway hears from no leader: the coordinators are down, cut off, or without etcd" : "";
 }
 
@@ -232,7 +235,8 @@ Overview Gateway::overview() const {
                     .waiting_queries = queries_.waiting(),
                     .rebound_queries = queries_.rebound()};
   overview.status.tick = std::max(status_.tick, ticks_.current());
-  if (!alarm_.empty() || (out_of_touch_ && leader_)) overview.status.phase = RunPhase::halted;
+  if (!alarm_.empty() || (out_of_touch_ && (leader_ || obstacle_))) overview.status.phase = RunPhase::halted;
+  if (out_of_touch_ && obstacle_) overview.status.damaged_etcd_members = obstacle_->first.damaged_etcd_members;
   if (!trouble().empty()) overview.status.reason = trouble();
   return overview;
 }

@@ -66,6 +66,8 @@ class Gateway : public Machine {
   std::optional<CoordinatorId> leader_;  ///< known once a feed has brought the log up to date
   std::optional<Instant> last_fed_;
   bool out_of_touch_ = false;
+  /// What a standby said last, and when. It is forgotten unless it is repeated.
+  std::optional<std::pair<CannotLead, Instant>> obstacle_;
   std::string alarm_;
   Instant last_beat_;
   Instant next_beat_;

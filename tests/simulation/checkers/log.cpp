@@ -1,14 +1,14 @@
 #include "checkers/log.hpp"
 
 #include "checkers/promise.hpp"
-#include "protocol/codec.hpp"
+#include "protocol/coordinator/log_copy.hpp"
 
 namespace tickgrid::sim {
 
 std::optional<Entry> LogChecker::commit(const Transaction& transaction) {
   Head head;
   for (const auto& [key, value] : transaction.puts) {
-    if (key == "head") head = decode<Head>(value);
+    if (key == "head") head = decode_head(value).value();
     // A large entry comes in parts, of which only the last moves the head.
     if (key.starts_with("log/")) unfinished_entry_ = (key.ends_with("/0000") ? "" : unfinished_entry_) + value;
   }

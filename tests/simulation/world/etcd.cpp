@@ -1,6 +1,23 @@
 #include "world/etcd.hpp"
 
 namespace tickgrid::sim {
+namespace {
+
+/// Returns whether the transaction applied.
+bool evaluate(const Transaction& transaction, Etcd::Contents& contents) {
+  if (head_of(contents) != transaction.expected_head) return false;
+  for (const auto& [from, end] : transaction.delete_ranges)
+    if (from < end) contents.erase(contents.lower_bound(from), contents.lower_bound(end));
+  for (const auto& [key, value] : transaction.puts) contents[key] = value;
+  return true;
+}
+
+}  // namespace
+
+std::optional<std::string> head_of(const Etcd::Contents& contents) {
+  const auto found = contents.find("head");
+  return found == contents.end() ? std::nullopt : std::optional(found->second);
+}
 
 void Etcd::submit(std::shared_ptr<const Endpoint> writer, Transaction transaction,
                   std::function<void(TransactionResult)> done) {
@@ -16,38 +33,38 @@ void Etcd::submit(std::shared_ptr<const Endpoint> writer, Transaction transactio
     };
     const auto moody = [&] { return moods > 0 && random_.one_in(6); };
 
-    if (network_.is_cut(writer->node, kNode)) return leave_in_doubt();
+    if (network_.is_cut(writer->node, kNode) || members.at(transaction.member).away) return leave_in_doubt();
     if (outages > 0 || moody()) {
       if (random_.one_in(2)) apply_late();
       return leave_in_doubt();
     }
     TransactionResult result = apply(*writer, transaction);
     if (network_.is_cut(kNode, writer->node) || moody()) return leave_in_doubt();
-    // The host tried a second member, and either attempt may be the one that is answered.
+    // A request may be evaluated twice, and either time may be the one that is answered.
     if (moody()) result = apply(*writer, transaction);
     if (moody()) apply_late();
     answer(random_.scale(200us, slowest_answer / 2), std::move(result));
   });
 }
 
+void Etcd::turn_back(Contents older) {
+  contents_ = std::move(older);
+  for (Member& member : members) member.contents = contents_;
+}
+
 TransactionResult Etcd::apply(const Endpoint& writer, const Transaction& transaction) {
-  const auto head = [this] {
-    const auto found = contents_.find("head");
-    return found == contents_.end() ? std::nullopt : std::optional(found->second);
-  };
-  const bool holds = head() == transaction.expected_head;
-  if (holds) {
-    for (const auto& [from, end] : transaction.delete_ranges)
-      if (from < end) contents_.erase(contents_.lower_bound(from), contents_.lower_bound(end));
-    for (const auto& [key, value] : transaction.puts) {
-      contents_[key] = value;
-      written_.bytes += key.size() + value.size();
-    }
+  if (evaluate(transaction, contents_)) {
+    for (const auto& [key, value] : transaction.puts) written_.bytes += key.size() + value.size();
     ++written_.messages;
     on_commit(writer, transaction);
   }
-  return {transaction.id, holds ? TransactionResult::Outcome::applied : TransactionResult::Outcome::refused, head(),
-          transaction.read_all ? contents_ : Contents{}};
+  const Member& asked = members.at(transaction.member);
+  auto outcome = TransactionResult::Outcome::refused;
+  for (Member& member : members) {
+    if (evaluate(transaction, member.contents) && &member == &asked) outcome = TransactionResult::Outcome::applied;
+  }
+  return {transaction.id, outcome, head_of(asked.contents), transaction.read_all ? asked.contents : Contents{},
+          asked.identity};
 }
 
 }  // namespace tickgrid::sim

@@ -5,6 +5,7 @@
 namespace tickgrid::sim {
 
 /// etcd as a coordinator's host presents it: linearizable, and as unhelpful as it may be about what became of a write.
+/// Every member evaluates each transaction against its own database, which may rot, and answers from that alone.
 class Etcd {
  public:
   using Contents = std::map<std::string, std::string>;
@@ -12,18 +13,27 @@ class Etcd {
   /// Partitions can cut nodes off from this one.
   static constexpr NodeId kNode = ~NodeId{0};
 
+  struct Member {
+    Contents contents;
+    u64 identity = 1;
+    /// It answers nothing, although it misses no write.
+    bool away = false;
+  };
+
   Etcd(Timeline& timeline, Random& random, const Network& network)
       : timeline_(timeline), random_(random), network_(network) {}
 
   void submit(std::shared_ptr<const Endpoint> writer, Transaction transaction,
               std::function<void(TransactionResult)> done);
 
+  /// What a member whose disk never rots would hold. The checkers follow this.
   const Contents& contents() const { return contents_; }
   /// What a member that comes back with an old disk can do.
-  void turn_back(Contents older) { contents_ = std::move(older); }
+  void turn_back(Contents older);
   /// The transactions that applied, and the bytes that they put.
   Traffic written() const { return written_; }
 
+  std::vector<Member> members{1};
   /// While above 0, there is no quorum.
   int outages = 0;
   /// While above 0, answers are lost, and transactions apply late or twice.
@@ -40,5 +50,7 @@ class Etcd {
   Contents contents_;
   Traffic written_;
 };
+
+std::optional<std::string> head_of(const Etcd::Contents& contents);
 
 }  // namespace tickgrid::sim

@@ -5,7 +5,7 @@
 #include <boost/core/demangle.hpp>
 #include <set>
 
-#include "protocol/codec.hpp"
+#include "protocol/coordinator/log_copy.hpp"
 #include "protocol/store/files.hpp"
 
 namespace tickgrid::transcript {
@@ -212,7 +212,7 @@ std::vector<Line> word(const Transaction& transaction) {
   Head head;
   std::string entry;
   for (const auto& [key, value] : transaction.puts) {
-    if (key == "head") head = decode<Head>(value);
+    if (key == "head") head = decode_head(value).value();
     if (key.starts_with("log/")) entry = value;
   }
   if (transaction.read_all) return {{{"Claim", field("term", head.term)}}};

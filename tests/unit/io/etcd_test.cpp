@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "io/sockets.hpp"
+#include "protocol/coordinator/etcd_quorum.hpp"
 #include "unit/io/harness.hpp"
 
 namespace tickgrid {
@@ -98,6 +99,17 @@ TransactionResult transact(Puppet& client, const Transaction& transaction) {
   return result;
 }
 
+/// Through a quorum of the members, as a coordinator makes each try.
+TransactionResult transact_once(Puppet& client, EtcdQuorum& quorum, Effects& effects, const Transaction& transaction) {
+  for (quorum.submit(clock_now(), transaction);; std::this_thread::sleep_for(1ms)) {
+    client.act([requests = std::exchange(effects.transactions, {})](Effects& hosts) {
+      hosts.transactions.insert(hosts.transactions.end(), requests.begin(), requests.end());
+    });
+    auto result = client.has_events() ? quorum.handle(client.next<TransactionResult>()) : quorum.advance(clock_now());
+    if (result) return *result;
+  }
+}
+
 TEST(Etcd, ATransactionAppliesOnlyOnTheExpectedHead) {
   const EtcdCluster etcd(1);
   Puppet client({.etcd = etcd.options()});
@@ -140,17 +152,40 @@ TEST(Etcd, ReadsBackMoreThanOneRequestCouldHold) {
 TEST(Etcd, CarriesOnWithoutAnyOneMemberAndKnowsNothingWithoutAQuorum) {
   EtcdCluster etcd(3);
   Puppet client({.etcd = etcd.options()});
+  Effects effects;
+  EtcdQuorum quorum(etcd.options().endpoints, effects);
   std::optional<std::string> head;
   for (std::size_t member = 0; member < 3; ++member) {
     etcd.signal(member, SIGSTOP);
-    head = transact(client, {0, head, {{"head", std::to_string(member)}}}).head;
-    EXPECT_EQ(head, std::to_string(member));
+    const std::string next = encode_head({.beat = member + 1});
+    TransactionResult result;
+    EXPECT_TRUE(eventually([&] {
+      return (result = transact_once(client, quorum, effects, {0, head, {{"head", next}}})).outcome != Outcome::unknown;
+    }));
+    head = result.head;
+    EXPECT_EQ(head, next);
     etcd.signal(member, SIGCONT);
   }
   etcd.signal(0, SIGKILL);
   etcd.signal(1, SIGKILL);
-  EXPECT_EQ(transact_once(client, {.expected_head = "not the head"}).outcome, Outcome::unknown);
+  EXPECT_EQ(transact_once(client, quorum, effects, {.expected_head = "not the head"}).outcome, Outcome::unknown);
+  Puppet direct({.etcd = etcd.options()});
+  EXPECT_EQ(transact_once(direct, {.expected_head = "not the head", .member = 2}).outcome, Outcome::unknown);
   EXPECT_FALSE(EtcdAdmin(etcd.options(), 200ms).healthy());
+}
+
+TEST(Etcd, OnlyTheFirstClaimOfAKeyHoldsAndADamagedClaimHoldsForNobody) {
+  const EtcdCluster etcd(1);
+  const EtcdAdmin admin(etcd.options(), kTestTimeout);
+  EXPECT_TRUE(admin.claim("node7"));
+  EXPECT_FALSE(admin.claim("node6"));
+  EXPECT_TRUE(admin.claim("node7"));
+
+  Puppet client({.etcd = etcd.options()});
+  std::string damaged = with_checksum("node7");
+  damaged[4] ^= 1;
+  transact(client, {0, with_checksum("node7"), {{"head", damaged}}});
+  EXPECT_THROW(admin.claim("node6"), EtcdError);
 }
 
 TEST(Etcd, TakesOurCertificatesAndNoOthers) {

@@ -70,16 +70,12 @@ struct StoredLogTest : testing::Test {
 
   StoredLog take_over() {
     const auto seen = etcd.contains("head") ? std::optional(etcd["head"]) : std::nullopt;
-    Head head = seen ? decode<Head>(*seen) : Head{};
+    Head head = seen ? decode_head(*seen).value() : Head{};
     head.term = successor(head.term);
     return {now, head, run(claim(seen, head)).contents};
   }
 
-  Transaction next_of(StoredLog& log) {
-    Effects effects;
-    log.advance(now += 1s, roll, effects);
-    return effects.transactions.at(0);
-  }
+  Transaction next_of(StoredLog& log) const { return log.next_transaction(roll).value(); }
 
   static Entry input_of(std::size_t bytes) { return {.schedule = {Input{0, "key", std::string(bytes, 'x')}}}; }
 

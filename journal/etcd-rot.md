@@ -1,0 +1,66 @@
+# When a bit flips on an etcd disk
+
+## The problem
+
+etcd checks its write-ahead log, but not its database. Raft gives every member the same transactions, and each member then
+evaluates them against its own database and answers from it. We had trusted whichever member answered first.
+
+- One flipped bit in the log's base image, on one member, changed an acknowledged input. Wrong ticks were published with no alarm.
+- One flipped bit in an entry killed every new coordinator, because each read from the same member.
+
+The simulator had missed both, since its etcd was one perfect map.
+
+The class is wider than changed values. A member whose head has rotted refuses every write that the others apply. A member
+whose head's *key* has rotted starts again with the revision before: an older head whose checksum is good. Such a member applies a
+deposed leader's write that the others refuse, so no checksum alone can keep the log from forking.
+
+## Options
+
+| option | |
+| --- | --- |
+| etcd's `--experimental-corrupt-check-time` | Not tried. It is periodic, so a coordinator can read the damage first. Its alarm stops all writes, and an etcd that somebody else runs may not have it. |
+| A checksum in every value | It misses a lost key, an outdated value and an older head. |
+| Hashes that lead from the head to every value, and answers from one member | It misses only the older head, but that one forks the log. |
+| **The same hashes, and a result counts only when a majority of the members gives it** | Chosen. It costs a second request for each transaction. |
+
+## What is done
+
+- **Hashes** (`log_copy.hpp`). Entries were chained already. The head now has the base's hash too, and a checksum of its own.
+  A new leader takes each value from any member that has it sound, so it can lead even if every member is damaged somewhere.
+- **A majority** (`etcd_quorum.hpp`). Repeating a transaction was harmless already, so it goes to two members of three, and to the
+  third if they differ. Retries moved from the host into this state machine, where the simulator runs them.
+- **Repair** (`etcd_scrub.hpp`). Each supervisor checks its own member every 5 s. Coordinators give no orders: a `node` takes none
+  from the network, and with two damaged heads there is no leader to give one.
+- **Which member may go.** Damaged members rejoin one at a time, and only while the others have a quorum and one of them is wholly
+  sound. That one is made Raft's leader first, because a new member may be sent the leader's database. A member with a longer log than
+  the sound one is never given up, so that the repair cannot destroy the last good copy, as [an earlier one did](etcd-membership.md#what-failed).
+- **No sound copy.** A standby that cannot read the log tells the gateways why, and tries again every 5 s.
+
+## Who may reach a local etcd
+
+`up`'s etcd listened in plain HTTP on loopback, and etcd's JSON gateway takes requests from any origin, so a web page could delete a run.
+etcd's `--cors` and `--host-whitelist` would not stop another user. Unix sockets would stop both, but need a second transport in our client.
+`up` now uses the mutual TLS that `node` has, with a certificate that is new for each launch. The members already reached each other
+through Unix sockets, whose permissions followed the umask; their folder is now closed to everybody but its owner.
+
+## Measured
+
+Two workers and a tiny fire, the old and the new program side by side for 20 s, on a machine with a load of 100 on 32 cores. The new
+figures include TLS and the supervisors' checks.
+
+| cores used | before | after |
+| --- | --- | --- |
+| etcd, paced at 100 ms | 0.17 | 0.29 |
+| etcd, unpaced | 0.43 | 0.59 |
+| `up` itself, paced | 0.02 | 0.04 |
+
+## What failed
+
+- The first repair never happened. etcd answers a transfer of leadership with `{}`, without the header that we demanded of every
+  answer. The script that showed the defect passed all the same, since the run read around the member. The tests now wait for its new identity.
+
+## What is left open
+
+- Two members that go back to the same sound head outvote the third. That is etcd going back, which [the stores notice](witness.md).
+- Damage that the next base image replaces before a check sees it leaves no trace, and that member keeps its disk.
+- While a member rejoins, both others must answer.

@@ -1,0 +1,141 @@
+#include "protocol/coordinator/etcd_quorum.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+using Outcome = TransactionResult::Outcome;
+
+/// A member that no majority needs is still asked this often, so that its damage and its repair are noticed.
+constexpr Duration kAskEveryMemberEvery = 1s;
+
+/// A request that reaches etcd as its leader dies is lost without an answer, so a slow one is made again. A read of
+/// every key may be many megabytes, and asking again too soon only slows it down.
+Duration retry_interval(const Transaction& transaction) { return transaction.read_all ? 400ms : 100ms; }
+
+}  // namespace
+
+EtcdQuorum::EtcdQuorum(const std::vector<Address>& members, Effects& effects) : effects_(effects) {
+  ensure(!members.empty(), "etcd has no members");
+  for (const Address& address : members)
+    members_.push_back({.address = address, .preferred = members_.size() < members_needed(members.size())});
+}
+
+void EtcdQuorum::submit(Instant now, Transaction transaction) {
+  const Instant retry_at = now + retry_interval(transaction);
+  const Instant deadline = now + transaction.timeout();
+  pending_ = {std::move(transaction), next_request_, now, retry_at, deadline};
+  for (u32 member = 0; member < members_.size(); ++member) {
+    const MemberState& state = members_[member];
+    if (state.preferred || pending_->transaction.read_all || state.asked_at <= now - kAskEveryMemberEvery)
+      ask(now, member);
+  }
+}
+
+void EtcdQuorum::ask(Instant now, u32 member) {
+  Transaction& request = effects_.transactions.emplace_back(pending_->transaction);
+  request.id = next_request_++;
+  request.member = member;
+  requests_[request.id] = {member, request.read_all, agreed_};
+  members_[member].asked_at = now;
+}
+
+std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
+  const auto found = requests_.extract(answer.id);
+  if (!found) return std::nullopt;
+  const Request& request = found.mapped();
+  const bool answered = answer.outcome != Outcome::unknown;
+  if (answered) examine(request, answer);
+  if (!pending_ || answer.id < pending_->first_request) return std::nullopt;
+
+  const bool counts = answered && head_in(answer.head).has_value();
+  if (counts) {
+    if (auto result = decide(pending_->votes[request.member] = std::move(answer))) return result;
+  }
+  if (counts && !votes_differ()) return std::nullopt;
+  // Those that were asked first may not make a majority now, so the rest are asked without waiting.
+  for (u32 member = 0; member < members_.size(); ++member) {
+    if (members_[member].asked_at < pending_->began) ask(pending_->began, member);
+  }
+  return std::nullopt;
+}
+
+std::optional<TransactionResult> EtcdQuorum::advance(Instant now) {
+  if (now < next_call()) return std::nullopt;
+  if (now >= pending_->deadline) {
+    const std::string damage = describe_damage();
+    const std::string obstacle = damage.empty() ? "" : "etcd has too few sound members: " + damage;
+    if (std::exchange(obstacle_, obstacle) != obstacle && !obstacle.empty())
+      effects_.error("etcd_unreadable", obstacle);
+    return TransactionResult{std::exchange(pending_, std::nullopt)->transaction.id, Outcome::unknown};
+  }
+  // Sound members differ if the head changed between their answers. Asked again at the same moment, they will agree.
+  const bool ask_all = votes_differ();
+  for (u32 member = 0; member < members_.size(); ++member) {
+    if (ask_all || !pending_->votes.contains(member)) ask(now, member);
+  }
+  pending_->retry_at = now + retry_interval(pending_->transaction);
+  return std::nullopt;
+}
+
+bool EtcdQuorum::votes_differ() const {
+  const auto& votes = pending_->votes;
+  return std::ranges::any_of(votes, [&](const auto& vote) { return vote.second.head != votes.begin()->second.head; });
+}
+
+std::optional<TransactionResult> EtcdQuorum::decide(const TransactionResult& latest) {
+  const auto agrees = [&](const auto& vote) { return vote.second.head == latest.head; };
+  const auto& votes = pending_->votes;
+  if (std::cmp_less(std::ranges::count_if(votes, agrees), members_needed(members_.size()))) return std::nullopt;
+
+  const Head head = head_in(latest.head).value();
+  TransactionResult result{pending_->transaction.id, latest.outcome, latest.head};
+  if (pending_->transaction.read_all) {
+    std::vector<const LogCopy*> copies;
+    for (const auto& [member, vote] : votes) copies.push_back(&vote.contents);
+    MergedLog merged = merge_copies(head, copies);
+    if (!merged.lost.empty()) return std::nullopt;
+    result.contents = std::move(merged.values);
+  }
+  for (MemberState& member : members_) member.preferred = false;
+  for (const auto& vote : votes) members_[vote.first].preferred = agrees(vote);
+  agreed_ = head;
+  obstacle_.clear();
+  pending_.reset();
+  return result;
+}
+
+// Only the operator is told of what this finds. No decision depends on it.
+void EtcdQuorum::examine(const Request& request, const TransactionResult& answer) {
+  MemberState& member = members_[request.member];
+  const bool was_damaged = !member.damage().empty();
+  const std::optional<Head> head = head_in(answer.head);
+  member.head_damage = !head ? kDamagedHead : is_older(*head, request.agreed) ? kDivergedHead : "";
+  if (head && request.read_all) {
+    member.log_damage = {find_damage(answer.contents), answer.identity, head->position.index};
+  } else if (answer.identity != member.log_damage.identity || (head && head->base > member.log_damage.log_end)) {
+    member.log_damage = {};
+  }
+  if (member.damage().empty() != was_damaged) return;
+  if (was_damaged) return effects_.info("etcd_member_sound", fmt::format("etcd at {} is sound again", member.address));
+  effects_.error("etcd_member_damaged", fmt::format("etcd at {} {}", member.address, member.damage()));
+}
+
+std::vector<Address> EtcdQuorum::damaged_members() const {
+  std::vector<Address> damaged;
+  for (const MemberState& member : members_) {
+    if (!member.damage().empty()) damaged.push_back(member.address);
+  }
+  return damaged;
+}
+
+std::string EtcdQuorum::describe_damage() const {
+  std::vector<std::string> sentences;
+  for (const MemberState& member : members_) {
+    if (!member.damage().empty()) sentences.push_back(fmt::format("etcd at {} {}", member.address, member.damage()));
+  }
+  return fmt::to_string(fmt::join(sentences, "; "));
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,83 @@
+// A coordinator's only way to etcd. Raft gives every member the same transactions, but each member evaluates them
+// against its own database. One whose database has rotted can therefore report a wrong value, refuse a write that the
+// others applied, or apply one that they refused. So a result counts only once a majority of the members has given it.
+#pragma once
+
+#include "protocol/coordinator/log_copy.hpp"
+#include "protocol/machine.hpp"
+
+namespace tickgrid {
+
+/// Makes one transaction at a time, by sending it to several members. That is safe because only the first repeat can
+/// apply, and each of them returns the head.
+class EtcdQuorum {
+ public:
+  EtcdQuorum(const std::vector<Address>& members, Effects& effects);
+
+  /// Gives up any transaction that is under way.
+  void submit(Instant now, Transaction transaction);
+  /// Takes one member's answer. Returns the transaction's result if that is now known, with contents that are checked.
+  std::optional<TransactionResult> handle(TransactionResult answer);
+  /// Asks again if it is time to. Returns an unknown result for a transaction that has taken too long.
+  std::optional<TransactionResult> advance(Instant now);
+  Instant next_call() const { return pending_ ? std::min(pending_->retry_at, pending_->deadline) : kNever; }
+
+  std::vector<Address> damaged_members() const;
+  /// Says what is wrong with each of them. It is empty if there is none.
+  std::string describe_damage() const;
+  /// Why the last transaction failed, if damage may be the cause.
+  const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  /// Damage to the base or to an entry, which only a read of every key shows.
+  struct LogDamage {
+    std::string description;
+    /// It is over once the member has been replaced, or the base has passed this entry.
+    u64 identity = 0;
+    LogIndex log_end{};
+  };
+
+  struct MemberState {
+    Address address;
+    Instant asked_at = Instant::min();
+    /// It was part of the last majority, and so is among the first to be asked.
+    bool preferred = false;
+    std::string_view head_damage;
+    LogDamage log_damage;
+
+    std::string_view damage() const { return head_damage.empty() ? log_damage.description : head_damage; }
+  };
+
+  struct Request {
+    u32 member = 0;
+    bool read_all = false;
+    /// The agreed head when it was sent. A sound member cannot answer with an older one.
+    Head agreed;
+  };
+
+  struct Pending {
+    Transaction transaction;
+    u64 first_request = 0;
+    Instant began;
+    Instant retry_at;
+    Instant deadline;
+    /// Each member's latest answer whose head passed its checksum.
+    std::map<u32, TransactionResult> votes;
+  };
+
+  void ask(Instant now, u32 member);
+  void examine(const Request& request, const TransactionResult& answer);
+  bool votes_differ() const;
+  std::optional<TransactionResult> decide(const TransactionResult& latest);
+
+  Effects& effects_;
+  std::vector<MemberState> members_;
+  /// The host answers every request within a few seconds, which bounds these.
+  std::map<u64, Request> requests_;
+  u64 next_request_ = 1;
+  std::optional<Pending> pending_;
+  Head agreed_;
+  std::string obstacle_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,216 @@
+"""Bits flip in the databases of etcd's members. No answer changes, and the damaged members are named and rebuilt."""
+
+import base64
+import os
+import re
+import signal
+from contextlib import contextmanager
+
+import pytest
+from cluster import assert_published, eventually, tickgrid
+from harness import golden
+from harness.gateway import Gateway
+from harness.local import victim
+from hotspot import spot, steady_fire
+from local_etcd import database_of, flip_a_bit_after
+from test_etcd_members import Etcd, call, encode, freeze
+
+# Each input has a marker, after which comes its radius. A flipped bit there leaves the input valid.
+EARLY, LATE = b"606060,", b"707070,"
+
+
+@pytest.fixture
+def endless(tmp_path):
+    return steady_fire(ticks=1_000_000, radius=20).write(tmp_path)
+
+
+def add_input(cluster, marker):
+    cluster.gateway.add_input({"spot": spot((0, 5000, int(marker[:-1]), 20, 0))}, key=marker.decode()[:2])
+
+
+def pause(cluster):
+    """So that the log stays as it is. Returns the inputs."""
+    tick = cluster.gateway.post("/v1/pause").json()["tick"]
+    cluster.await_tick(tick, "saved_tick")
+    return cluster.gateway.get("/v1/inputs").body
+
+
+def rot(folder, marker, offset=0):
+    eventually("the value to reach the database", lambda: flip_a_bit_after(folder, marker, offset))
+
+
+@contextmanager
+def frozen(*pids):
+    for pid in pids:
+        freeze(pid)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def assert_goes_on_rightly(cluster, scenario, inputs):
+    cluster.gateway.post("/v1/resume")
+    assert cluster.gateway.get("/v1/inputs").body == inputs
+    last = cluster.await_tick(0)["tick"] + 30
+    log = cluster.folder / "inputs"
+    log.write_bytes(inputs)
+    assert_published(cluster.stream(last), golden.reference(scenario, "--ticks", last + 1, "--inputs", log))
+
+
+def restart_readers_of_the_log(cluster):
+    """The new processes know only what the present leader has read from etcd."""
+    for process in cluster.processes("worker") + cluster.processes("gateway"):
+        os.kill(process["pid"], signal.SIGKILL)
+
+
+def await_rebuilt(etcd, before, members):
+    names = {f"etcd-{member['id']}" for member in members}
+    eventually("new identities", lambda: not {before[name] for name in names} & set(etcd.await_whole().values()))
+    assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == names
+    etcd.cluster.await_status("no damage", lambda status: status["leader"] is not None and not damaged(status))
+    result = tickgrid("verify", "--dir", etcd.cluster.run_dir)
+    assert result.returncode == 0, result.stdout
+
+
+def damaged(status):
+    return set(status["damaged_etcd_members"])
+
+
+def coordinators_logs(cluster):
+    return "".join(log.read_text() for log in cluster.run_dir.glob("logs/coordinator-*.log"))
+
+
+@pytest.fixture
+def paused(up, endless):
+    cluster = up(endless, 1, tick_ms=20)
+    cluster.await_tick(0)
+    add_input(cluster, EARLY)
+    cluster.inputs = pause(cluster)
+    return cluster
+
+
+def test_two_members_with_damage_in_different_keys_are_read_around_named_and_rebuilt(up, endless):
+    cluster = up(endless, 1, tick_ms=5)
+    cluster.await_tick(0)
+    add_input(cluster, EARLY)
+    etcd = Etcd(cluster)
+    # The sound member is not Raft's leader, whose database a new member would be sent.
+    before, (_, second, first) = etcd.await_whole(), etcd.leader_last()
+
+    def base():
+        found = call(first, "kv/range", key=encode("/tickgrid/base/"), range_end=encode("/tickgrid/base0")) or {}
+        return b"".join(base64.b64decode(pair["value"]) for pair in found.get("kvs", []))
+
+    eventually("the input to be in a base image", lambda: EARLY in base())
+    add_input(cluster, LATE)
+    inputs = pause(cluster)
+
+    leader = victim(cluster, "coordinator")
+    (standby,) = [process for process in cluster.processes("coordinator") if process != leader]
+    with frozen(cluster.up.pid):  # so that nothing is repaired yet
+        rot(first["data_dir"], EARLY)
+        rot(second["data_dir"], LATE)
+        os.kill(leader["pid"], signal.SIGKILL)
+        addresses = {first["address"], second["address"]}
+        status = cluster.await_status("both to be named", lambda status: damaged(status) == addresses)
+        assert status["leader"] == standby["id"]
+        metrics = cluster.gateway.get("/metrics").body + Gateway(f"http://{standby['metrics']}").get("/metrics").body
+        for address in addresses:
+            assert metrics.count(f'etcd_member_damaged{{member="{address}"}} 1'.encode()) == 2
+            eventually(
+                "a line in the log", lambda: f"etcd at {address} has no sound copy" in coordinators_logs(cluster)
+            )
+        restart_readers_of_the_log(cluster)
+
+    await_rebuilt(etcd, before, [first, second])
+    assert_goes_on_rightly(cluster, endless, inputs)
+
+
+def rot_the_head(member, part):
+    """Flips a bit in the key or the value of the head's last revision. Returns whether the member now serves it so."""
+
+    def read():
+        pairs = (call(member, "kv/range", key=encode("/tickgrid/head")) or {}).get("kvs")
+        return pairs and {name: base64.b64decode(pairs[0][name]) for name in ("key", "value")}
+
+    if not (head := read()):
+        return False
+    if head["key"] != b"/tickgrid/head" or not head["value"][-1:].isascii():
+        return True
+    pattern = head["key"] + b".{1,16}" + re.escape(head["value"])
+    if record := re.search(pattern, database_of(member["data_dir"]).read_bytes(), re.S):
+        offset = -1 if part == "value" else len("/tickgrid/") - len(record[0])
+        flip_a_bit_after(member["data_dir"], record[0], offset, bit=7)
+    return False
+
+
+@pytest.mark.parametrize("part", ["value", "key"])
+def test_a_member_whose_head_rots_is_outvoted_and_rebuilt(paused, endless, part):
+    etcd = Etcd(paused)
+    before, member = etcd.await_whole(), etcd.members()[0]
+    with frozen(paused.up.pid):
+        with frozen(*(process["pid"] for process in paused.processes("coordinator"))):
+            eventually("the head to rot", lambda: rot_the_head(member, part))
+            if part == "key":
+                # When it starts again, the member has the head before this one, with a good checksum.
+                os.kill(member["pid"], signal.SIGKILL)
+        if part == "value":
+            paused.await_status("it to be named", lambda status: damaged(status) == {member["address"]})
+    await_rebuilt(etcd, before, [member])
+    assert_goes_on_rightly(paused, endless, paused.inputs)
+    assert "fatal" not in coordinators_logs(paused)
+
+
+def test_damage_to_every_copy_halts_the_run_until_one_is_restored(paused, up, endless):
+    etcd = Etcd(paused)
+    before, members = etcd.await_whole(), etcd.members()
+    eventually("the databases", lambda: all(EARLY in database_of(each["data_dir"]).read_bytes() for each in members))
+    paused.stop()
+    for member in members:
+        rot(member["data_dir"], EARLY)
+    result = tickgrid("verify", "--dir", paused.run_dir)
+    assert result.returncode == 1 and result.stdout.count("damaged: etcd member") == 3
+
+    etcd.cluster = cluster = up(endless, 1, tick_ms=20)
+    status = cluster.await_status("a halt", lambda status: len(damaged(status)) == 3)
+    assert status["state"] == "halted" and "too few sound members" in status["reason"]
+    assert cluster.gateway.request("GET", "/v1/inputs").status == 503
+    eventually("each member to keep its data", lambda: cluster.complaints().count("keeps its data") == 3)
+    assert etcd.await_whole() == before and "fatal" not in coordinators_logs(cluster)
+
+    *lost, restored = etcd.members()
+    with frozen(restored["pid"]):
+        rot(restored["data_dir"], EARLY)
+    await_rebuilt(etcd, before, lost)
+    assert_goes_on_rightly(cluster, endless, paused.inputs)
+
+
+def test_verify_names_a_damaged_member_and_mends_nothing(paused):
+    folder = paused.run_dir / "etcd" / "1"
+    eventually("the database", lambda: EARLY in database_of(folder).read_bytes())
+    paused.stop()
+    rot(folder, EARLY)
+    for _ in range(2):
+        result = tickgrid("verify", "--dir", paused.run_dir)
+        assert result.returncode == 1 and result.stdout.count("damaged: ") == 1
+        assert "damaged: etcd member 1 at" in result.stdout and "add up to the published digest" in result.stdout
+
+
+def test_a_node_rebuilds_its_damaged_member(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(0)
+    add_input(cluster, EARLY)
+    inputs = pause(cluster)
+    folder = cluster.data(1) / "etcd"
+    rot(folder, EARLY)
+    eventually(
+        "it to rejoin", lambda: re.search("no sound copy.*gives up its data.*votes again", cluster.said(1), re.S)
+    )
+    assert EARLY + b"3" in (folder / "set-aside-1" / "snap" / "db").read_bytes()
+    assert not any("gives up" in cluster.said(number) for number in (0, 2))
+    report = cluster.order("verify", "--data", cluster.data(1))
+    assert "not checked" not in report
+    assert_goes_on_rightly(cluster, endless, inputs)
