@@ -66,6 +66,7 @@ std::string Simulation::outstanding() {
     return fmt::format("the run stays at tick {}, with tick {} saved", state.schedule().recorded(), state.saved_tick());
   for (const Client& client : clients_)
     if (const std::string grievance = client.grievance(); !grievance.empty()) return "a client " + grievance;
+  if (std::string member = storm_.etcd_rot().unrepaired(); !member.empty()) return member;
   return referee_.copies().missing_copy();
 }
 

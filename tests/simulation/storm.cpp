@@ -25,6 +25,10 @@ std::span<const Storm::Kind> Storm::kinds() {
       {"terminate a worker", gentle, &Storm::terminate_worker},
       {"upset etcd", gentle, &Storm::upset_etcd},
       {"stop etcd", gentle, &Storm::stop_etcd},
+      {"rot a value in etcd", gentle, &Storm::rot_etcd_value},
+      {"rot a key in etcd", gentle, &Storm::rot_etcd_key},
+      {"rot a head in etcd", gentle, &Storm::rot_etcd_head},
+      {"turn one etcd member back", gentle, &Storm::turn_etcd_member_back},
       {"fail writes", gentle, &Storm::fail_writes},
       {"slow a disk", gentle, &Storm::slow_disk},
       {"damage a file", gentle, &Storm::damage_file},
@@ -219,6 +223,30 @@ void Storm::turn_etcd_back() {
     world_.etcd.turn_back(contents);
     referee_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
   });
+}
+
+void Storm::rot_etcd_value() {
+  if (etcd_rot_.change_value()) hasten_takeover();
+}
+
+void Storm::rot_etcd_key() {
+  if (etcd_rot_.rename_or_lose_key()) hasten_takeover();
+}
+
+void Storm::rot_etcd_head() {
+  if (etcd_rot_.change_head()) hasten_takeover();
+}
+
+void Storm::turn_etcd_member_back() {
+  world_.timeline.after(random_.scale(10ms, 2s), [this, older = world_.etcd.contents()] {
+    if (etcd_rot_.turn_member_back(older)) hasten_takeover();
+  });
+}
+
+void Storm::hasten_takeover() {
+  if (random_.one_in(2)) return;
+  for (Post* coordinator : cluster_.posts_of(Role::coordinator)) coordinator->process.kill();
+  any_mortal().process.kill();
 }
 
 // ---- Disks ----

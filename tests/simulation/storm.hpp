@@ -1,6 +1,7 @@
 #pragma once
 
 #include "checkers/referee.hpp"
+#include "etcd_rot.hpp"
 
 namespace tickgrid::sim {
 
@@ -12,6 +13,8 @@ class Storm {
 
   /// Some faults strike a process just as it takes a step of the protocol.
   void see_note(Process& process, const Note& note);
+
+  const EtcdRot& etcd_rot() const { return etcd_rot_; }
 
   /// No fault lasts longer, but for the stranding of a chunk and the barring of a worker.
   static constexpr Duration kLongestFault = 6s;
@@ -50,6 +53,12 @@ class Storm {
   void upset_etcd();
   void stop_etcd();
   void turn_etcd_back();
+  void rot_etcd_value();
+  void rot_etcd_key();
+  void rot_etcd_head();
+  void turn_etcd_member_back();
+  /// Only a new leader reads the log, so damage is followed by a takeover more often than chance would have it.
+  void hasten_takeover();
 
   void fail_writes();
   void slow_disk();
@@ -64,6 +73,7 @@ class Storm {
   Cluster& cluster_;
   Referee& referee_;
   const Plan& plan_;
+  EtcdRot etcd_rot_{world_};
   std::vector<Kind> chosen_;
   /// A note whose event hashes to this, modulo a small number, may get its process killed or paused.
   std::optional<u64> ambush_;
