@@ -127,6 +127,17 @@ struct Bulletin {
   bool pass_down = false;
 };
 
+/// What a worker is doing or waiting for. If the tick stands still, the leader tells the operator that of the worker
+/// that is furthest behind.
+struct Activity {
+  /// It has sent all its frames and its report for the ticks through this one.
+  Tick stepped = kNoTick;
+  /// Completes "worker 3 ...". If the worker is waiting, it says for whom and for what.
+  std::string text = "has not taken up its ranges";
+  /// Whether it is waiting for data that should come at once, rather than for its own work or for the schedule.
+  bool is_blocked = false;
+};
+
 /// To every coordinator, four times a second, and to the leader at once when there is news.
 struct WorkerBeat {
   Member member;
@@ -143,8 +154,7 @@ struct WorkerBeat {
   bool uploading = false;
   /// The checkpoint for which its stores have long been silent, if any.
   LogIndex stuck_order{};
-  /// The neighbours whose markers it lacks.
-  std::vector<WorkerId> awaited;
+  Activity activity;
   /// A violation or an error of the model, in `generation`.
   std::string alarm;
   /// While loading: whether it needs a fresh LoadOrder, and whether all stores of some chunk deny having it.

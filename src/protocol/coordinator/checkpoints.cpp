@@ -115,6 +115,16 @@ std::string Checkpoints::trouble(Instant now) const {
   return slow || failures_ > 0 ? "the last checkpoint is not reaching the stores" : "";
 }
 
+std::string Checkpoints::describe_wait() const {
+  if (!current_ || !current_->writers) return {};
+  for (const Member& writer : *current_->writers) {
+    if (!awaits(writer.id)) continue;
+    return fmt::format("the run is waiting for worker {} to send its part of tick {} to the stores", raw(writer.id),
+                       current_->order.tick);
+  }
+  return {};
+}
+
 std::string_view Checkpoints::hopeless(Instant now) const {
   const Roll& roll = context_.roll;
   for (const Copyset& stores : current_->order.copysets) {

@@ -31,6 +31,8 @@ class Checkpoints {
   Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
   /// Why nothing is being saved, for the operator. It stands until something is.
   std::string trouble(Instant now) const;
+  /// The worker for which the checkpoint under way is waiting, in words for the operator. Empty if there is none.
+  std::string describe_wait() const;
 
  private:
   struct UnderWay {

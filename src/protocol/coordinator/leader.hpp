@@ -65,7 +65,6 @@ class Leader {
   // leader_status.cpp
   Status status(Instant now) const;
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
-  std::string describe_stall(Instant now) const;
 
   LeaderContext context_;
   Publisher publisher_;

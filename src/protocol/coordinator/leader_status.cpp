@@ -2,13 +2,12 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/leader.hpp"
+#include "protocol/coordinator/stall.hpp"
 
 namespace tickgrid {
 namespace {
 
 constexpr Duration kEtcdSilence = 1500ms;
-/// Longer than it takes to notice a death, so that a stall is only reported when nobody has died.
-constexpr Duration kStall = kDeadAfter + 1s;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
 
 }  // namespace
@@ -64,7 +63,8 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (!recovery_.cause().empty()) {
     const Recovery::Obstacle& obstacle = recovery_.obstacle();
     if (obstacle.lasting) return {halted, obstacle.reason};
-    return {cold ? starting : recovering, cold ? obstacle.reason : recovery_.cause()};
+    if (!cold) return {recovering, recovery_.cause()};
+    return {starting, obstacle.reason.empty() ? "waiting for the workers to report" : obstacle.reason};
   }
   if (recovery_.may_be_cold()) return {starting, "no worker has been heard yet"};
   if (saved == context_.rest_tick()) {
@@ -73,45 +73,20 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     if (intent_ != Intent::run && schedule.horizon() >= seal_limit())
       return {halted, intent_ == Intent::pause ? "paused by the operator" : "stopped by the operator"};
   }
-  if (publisher_.tick() < context_.rest_tick() || schedule.awaits_commit()) {
-    const bool overdue =
-        now - publisher_.published_at() > kStall + 2 * (context_.options.period + publisher_.interval());
-    if (std::string stall = overdue ? describe_stall(now) : ""; !stall.empty()) return {halted, std::move(stall)};
-  }
-  if (cold) return {starting, saved == kNoTick ? "" : fmt::format("loading tick {}", saved)};
+  const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_);
+  if (stall && stall->is_blocked) return {halted, stall->reason};
+  const auto stall_or = [&](const std::string& usual) { return stall ? stall->reason : usual; };
+  const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);
+  if (cold) return {starting, stall_or(beginning)};
   if (publisher_.tick() < context_.books().replay_through) {
-    return {recovering, fmt::format("replaying from tick {} to tick {}", schedule.generation_first_tick(),
-                                    context_.books().replay_through)};
+    return {recovering, stall_or(fmt::format("replaying from tick {} to tick {}", schedule.generation_first_tick(),
+                                             context_.books().replay_through))};
   }
   std::string trouble = checkpoints_.trouble(now);
-  if (trouble.empty()) return {running, context_.sidelines.describe()};
+  const bool begins = publisher_.tick() < schedule.generation_first_tick();
+  if (trouble.empty()) return {running, stall_or(begins ? beginning : context_.sidelines.describe())};
   return {publisher_.tick() == context_.rest_tick() && schedule.horizon() >= seal_limit() ? halted : running,
           std::move(trouble)};
-}
-
-/// Blames the worker that is furthest behind.
-std::string Leader::describe_stall(Instant now) const {
-  // A recent entry may be on its way, and so may the beat that tells of it.
-  const auto lacks_old_entry = [&](const WorkerBeat& beat) {
-    const auto lacking = context_.log.links_after(beat.position.index);
-    return !lacking.empty() && lacking.front().committed_at < now - kDeadAfter;
-  };
-  const WorkerBeat* last = nullptr;
-  for (const Member& member : *context_.schedule().layout_at(publisher_.tick() + 1).roster) {
-    const WorkerBeat* beat = context_.current_beat(member);
-    if (beat == nullptr || lacks_old_entry(*beat)) {
-      return fmt::format("worker {} does not hear the leader", raw(member.id));
-    }
-    const auto progress = [](const WorkerBeat* one) { return std::pair(one->whole_tick, !one->awaited.empty()); };
-    if (last == nullptr || progress(beat) < progress(last)) last = beat;
-  }
-  const u32 id = raw(last->member.id);
-  if (last->phase == WorkerBeat::Phase::loading)
-    return fmt::format("worker {} is still waiting for the stores to send the saved tick", id);
-  if (!last->awaited.empty()) return fmt::format("worker {} does not hear worker {}", id, raw(last->awaited.front()));
-  if (last->whole_tick > publisher_.tick())
-    return fmt::format("the reports of tick {} do not reach the leader", publisher_.tick() + 1);
-  return {};  // it is still stepping
 }
 
 }  // namespace tickgrid

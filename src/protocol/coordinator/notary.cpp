@@ -14,11 +14,13 @@ std::size_t count_stores(const LeaderContext& context, auto&& counts) {
   return std::ranges::count_if(context.books().stores, counts);
 }
 
-std::size_t count_witnesses(const LeaderContext& context, LogIndex index) {
+bool has_witnessed(const LeaderContext& context, StoreId store, LogIndex index) {
   const auto& heard = context.roll.stores();
-  return count_stores(context, [&](const StoreLocation& store) {
-    return heard.contains(store.id) && heard.at(store.id).beat.witnessed.index >= index;
-  });
+  return heard.contains(store) && heard.at(store).beat.witnessed.index >= index;
+}
+
+std::size_t count_witnesses(const LeaderContext& context, LogIndex index) {
+  return count_stores(context, [&](const StoreLocation& store) { return has_witnessed(context, store.id, index); });
 }
 
 }  // namespace
@@ -46,6 +48,15 @@ bool Notary::has_witnesses() const {
 
 bool Notary::is_witnessed(LogIndex index) const {
   return 2 * count_witnesses(context_, index) > context_.books().stores.size();
+}
+
+std::vector<u32> Notary::stores_behind() const {
+  std::vector<u32> ids;
+  if (claims_.empty()) return ids;
+  for (const StoreLocation& store : context_.books().stores) {
+    if (!has_witnessed(context_, store.id, claims_.front().entry)) ids.push_back(raw(store.id));
+  }
+  return ids;
 }
 
 void Notary::hear(const StoreBeat& beat) {

@@ -17,6 +17,8 @@ class Notary {
   bool has_witnesses() const;
   /// Whether a majority of the stores has synced a position at or after this entry.
   bool is_witnessed(LogIndex index) const;
+  /// The ids of the stores that have not synced the oldest entry that still needs witnesses, if there is one.
+  std::vector<u32> stores_behind() const;
 
   void hear(const StoreBeat& beat);
   void committed(const Entry& entry);

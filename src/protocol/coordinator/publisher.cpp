@@ -43,6 +43,14 @@ std::optional<Published> Publisher::take_next(Instant now) {
   return Published{context_.log.term(), unrecorded_.back(), lateness, sum.workers};
 }
 
+WorkerId Publisher::awaited_reporter() const {
+  const auto next = reports_.find(tick_ + 1);
+  const std::vector<const Member*> top = top_of_tree(*context_.schedule().layout_at(tick_ + 1).roster);
+  const auto is_awaited = [&](const Member* one) { return next == reports_.end() || !next->second.has(one->id); };
+  const auto awaited = std::ranges::find_if(top, is_awaited);
+  return (awaited != top.end() ? *awaited : top.front())->id;
+}
+
 void Publisher::check(const Report& sum) const {
   const auto refuse = [&](std::string_view why) {
     throw Violation(fmt::format("tick {} was not published: {}", sum.tick, why));

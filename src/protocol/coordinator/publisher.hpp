@@ -26,6 +26,8 @@ class Publisher {
   Tick tick() const { return tick_; }
   const Tally& tally() const { return tally_; }
   Instant published_at() const { return published_at_; }
+  /// A worker at the top of the tree whose report the next tick still lacks.
+  WorkerId awaited_reporter() const;
   /// The recent time from one tick to the next.
   Duration interval() const { return interval_; }
 

@@ -51,7 +51,10 @@ void Gateway::handle(Instant now, Event event) {
 
 void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   if (feed.gateway != options_.incarnation || feed.term < term_ || !alarm_.empty()) return;
-  if (feed.term > term_) commands_.send_again(now);
+  if (feed.term > term_) {
+    commands_.send_again(now);
+    if (leader_) ++takeovers_at_this_tick_;
+  }
   term_ = feed.term;
   leader_address_ = from;
 
@@ -66,6 +69,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
 
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
+    if (feed.status.tick != status_.tick) takeovers_at_this_tick_ = 0;
     status_ = std::move(feed.status);
     announced_ = std::max(announced_, status_.tick);
     caught_up_ |= status_.caught_up;
@@ -238,6 +242,11 @@ Overview Gateway::overview() const {
   if (!alarm_.empty() || (out_of_touch_ && (leader_ || obstacle_))) overview.status.phase = RunPhase::halted;
   if (out_of_touch_ && obstacle_) overview.status.damaged_etcd_members = obstacle_->first.damaged_etcd_members;
   if (!trouble().empty()) overview.status.reason = trouble();
+  // A leader explains a stall that it has watched. Leaders that keep deposing each other each watch too briefly.
+  if (overview.status.reason.empty() && status_.phase != RunPhase::finished && takeovers_at_this_tick_ > 1) {
+    overview.status.reason = fmt::format(
+        "the leader has changed {} times since the last tick; see the coordinators' logs", takeovers_at_this_tick_);
+  }
   return overview;
 }
 

@@ -72,6 +72,9 @@ class Gateway : public Machine {
   Instant last_beat_;
   Instant next_beat_;
 
+  /// How often the term has changed since the leader's tick last did.
+  u32 takeovers_at_this_tick_ = 0;
+
   RunState state_;
   Status status_;
   Tick announced_ = kNoTick;  ///< the highest tick in any status

@@ -17,7 +17,9 @@ PageFetcher::PageFetcher(PageCache& cache, std::vector<Address> holders, std::si
 void PageFetcher::handle(const PageReply& reply) {
   if (cache_.supply(reply.number, reply.packed)) {
     std::erase(asked_, reply.number);
+    if (unavailable_ == reply.number) unavailable_.reset();
   } else if (!asked_.empty() && reply.number == asked_.front()) {
+    unavailable_ = reply.number;
     effects_.warn("page_unavailable",
                   fmt::format("a coordinator lacks imported page {}, or has it damaged", reply.number));
   }
@@ -35,6 +37,12 @@ Instant PageFetcher::advance(Instant now) {
   if (asked_.empty()) return kNever;
   effects_.send(holders_.at(holder_ % holders_.size()), Lane::control, PageRequest{asked_});
   return give_up_at_ = now + patience_;
+}
+
+std::string PageFetcher::describe_wait() const {
+  if (asked_.empty()) return "is waiting for a coordinator to send imported pages";
+  return fmt::format("is waiting for a coordinator to send imported page {}{}", asked_.front(),
+                     unavailable_ == asked_.front() ? ", which is damaged or missing in their imported.pages" : "");
 }
 
 }  // namespace tickgrid

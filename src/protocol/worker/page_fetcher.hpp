@@ -13,6 +13,8 @@ class PageFetcher {
 
   void handle(const PageReply& reply);
   Instant advance(Instant now);
+  /// For an Activity: which page it is waiting for, and why that does not come.
+  std::string describe_wait() const;
 
  private:
   PageCache& cache_;
@@ -22,6 +24,8 @@ class PageFetcher {
 
   /// One request is open at a time, which bounds the bytes in flight.
   std::vector<PageNumber> asked_;
+  /// The last page that a holder did not have intact.
+  std::optional<PageNumber> unavailable_;
   Instant give_up_at_;
   Duration patience_;
 };

@@ -338,8 +338,42 @@ void Stint::describe(WorkerBeat& beat) const {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
     beat.chunk_lost = !loading->fetcher->lost().empty();
   }
-  if (std::holds_alternative<Gathering>(phase_)) beat.awaited = arrivals_.missing(neighbours_);
+  beat.activity = activity();
   if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
+}
+
+/// There is no catch-all case, so that a new phase does not compile until it can say what it is waiting for.
+Activity Stint::activity() const {
+  return std::visit(
+      Overloaded{
+          [&](const Loading&) -> Activity {
+            return {tick_, "is still waiting for the stores to send the saved tick", true};
+          },
+          [&](const Resting&) -> Activity {
+            if (context_.schedule.horizon() <= tick_ + 1)
+              return {tick_, fmt::format("is waiting for the leader to seal tick {}", tick_ + 2)};
+            return {tick_, fmt::format("is waiting for tick {} to be due, or is copying a checkpoint", tick_ + 1)};
+          },
+          [&](const Stepping&) -> Activity {
+            if (shard_.starved()) return {tick_ - 1, page_fetcher_.describe_wait(), true};
+            return {tick_ - 1, fmt::format("is still stepping tick {}", tick_)};
+          },
+          [&](const Gathering&) -> Activity {
+            const std::vector<WorkerId> missing = arrivals_.missing(neighbours_);
+            if (missing.empty()) return {tick_, fmt::format("is taking in the messages of tick {}", tick_)};
+            return {
+                tick_,
+                fmt::format("does not hear worker {}, whose messages of tick {} it needs", raw(missing.front()), tick_),
+                true};
+          },
+          [&](const Overflowed&) -> Activity {
+            return {whole_tick_.value_or(tick_), "has no room for the next tick, and is waiting for a rollback"};
+          },
+          [&](const Retired&) -> Activity {
+            return {tick_, "has handed over its ranges"};
+          },
+      },
+      phase_);
 }
 
 void Stint::add_readings(std::vector<Reading>& readings) const {

@@ -66,6 +66,7 @@ class Stint {
   void receive(Frame frame, const Address& from);
   void receive(const LoadOrder& order);
   Fetcher* fetcher() const;
+  Activity activity() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
   Instant bulk_curfew_end(Instant now) const;

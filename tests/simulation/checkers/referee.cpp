@@ -60,8 +60,18 @@ void Referee::turn_back(LogChecker older, std::vector<LogPosition> witnessed) {
 void Referee::see_send(const Send& send) {
   if (const auto* frame = std::get_if<Frame>(&send.message); frame && log()) log_.check_frame(*frame, send.to);
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
-  if (const auto* feed = std::get_if<Feed>(&send.message); feed && feed->status.reason.starts_with("etcd has lost"))
-    see_alarm(feed->status.reason);
+  if (const auto* feed = std::get_if<Feed>(&send.message)) see_status(*feed);
+}
+
+void Referee::see_status(const Feed& feed) {
+  constexpr Duration kLongestUnexplained = 10s;
+  const Status& status = feed.status;
+  if (status.reason.starts_with("etcd has lost")) see_alarm(status.reason);
+  const Duration now = world_.timeline.now();
+  auto& [tick, since] = standing_.try_emplace(feed.term, status.tick, now).first->second;
+  if (std::exchange(tick, status.tick) != status.tick) since = now;
+  demand(!status.reason.empty() || status.phase == RunPhase::finished || now - since < kLongestUnexplained, "explained",
+         "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick, in_ms(now - since));
 }
 
 void Referee::see_entry(const Entry& entry, bool writer_lives) {

@@ -43,6 +43,7 @@ class Referee {
   void see_send(const Send& send);
   void see_entry(const Entry& entry, bool writer_lives);
   void see_published(const Published& published);
+  void see_status(const Feed& feed);
   void see_alarm(std::string_view text);
 
   World& world_;
@@ -62,6 +63,8 @@ class Referee {
   std::set<u64> positions_seen_;
   Tick called_saved_ = kNoTick;
   Duration published_at_{};
+  /// For each leader, the tick in its status, and since when.
+  std::map<Term, std::pair<Tick, Duration>> standing_;
   /// By key: the entry that logged each input, and how many stores the log had then.
   std::map<std::string, std::pair<LogIndex, std::size_t>> logged_;
 };

@@ -52,6 +52,17 @@ TEST_F(GatewayFollows, ADeposedLeaderIsIgnored) {
   EXPECT_EQ(take_stream(), "");
 }
 
+TEST_F(GatewayFollows, LeadersThatKeepDeposingEachOtherAreGivenAsTheReasonForAStall) {
+  for (const char* reason : {"", "the leader has changed 2 times", "the leader has changed 3 times"}) {
+    term = successor(term);
+    feed();
+    EXPECT_EQ(gateway.overview().status.reason.substr(0, 30), reason);
+  }
+  ++status.tick;
+  feed();
+  EXPECT_EQ(gateway.overview().status.reason, "");
+}
+
 TEST_F(GatewayFollows, AMissedFeedPromptsABeat) {
   const LogPosition held = log.position();
   take_sent<GatewayBeat>();
