@@ -21,6 +21,8 @@ int main(int argc, char** argv) try {
   app.add_option("--jobs", sweep.jobs, "How many at once")->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--most-failures", sweep.most_failures, "Stop after this many")->capture_default_str();
   app.add_flag("--amnesia", sweep.amnesia, "Turn etcd back in every seed, not just in one of twelve");
+  app.add_option("--all-faults-from", sweep.all_faults_from, "From this many seeds on, every kind of fault must fire")
+      ->capture_default_str();
   auto* replay = app.add_option("--replay", replayed, "Run this one seed, and print its transcript");
   app.add_flag("--messages", messages, "Put every message in the transcript")->needs(replay);
   app.add_option("--workers", workers, "Measure the control plane at these sizes instead")->check(CLI::PositiveNumber);

@@ -16,6 +16,7 @@ class Simulation {
   /// How often each step of the protocol was taken.
   const std::map<std::string_view, u64>& events() const { return events_; }
 
+  const Storm& storm() const { return storm_; }
   World& world() { return world_; }
   Cluster& cluster() { return cluster_; }
   const Referee& referee() const { return referee_; }

@@ -9,6 +9,9 @@ namespace {
 constexpr u64 kAmbushGroups = 4;
 /// Longer than a leader waits before it gives a store's chunks to another.
 constexpr Duration kStranded = 30s;
+/// These two are not drawn from kinds().
+constexpr std::string_view kAmbush = "ambush";
+constexpr std::string_view kTurnEtcdBack = "turn etcd back";
 
 }  // namespace
 
@@ -45,6 +48,12 @@ std::span<const Storm::Kind> Storm::kinds() {
   return kKinds;
 }
 
+std::set<std::string_view> Storm::fault_names() {
+  std::set names{kAmbush, kTurnEtcdBack};
+  for (const Kind& kind : kinds()) names.insert(kind.name);
+  return names;
+}
+
 Storm::Storm(World& world, Cluster& cluster, Referee& referee, const Plan& plan)
     : world_(world), random_(world.random), cluster_(cluster), referee_(referee), plan_(plan) {
   if (plan.weather == Weather::calm) return;
@@ -63,15 +72,18 @@ void Storm::strike_next() {
     if (!raging()) return;
     const Kind& kind = random_.pick_from(chosen_);
     world_.timeline.trace("FAULT", "{}", kind.name);
-    (this->*kind.strike)();
+    if ((this->*kind.strike)()) count(kind.strike);
     strike_next();
   });
 }
+
+void Storm::count(bool (Storm::*strike)()) { ++fired_[std::ranges::find(kinds(), strike, &Kind::strike)->name]; }
 
 void Storm::see_note(Process& process, const Note& note) {
   if (!raging() || hash_text(note.event) % kAmbushGroups != ambush_ || !random_.one_in(12)) return;
   if (plan_.weather == Weather::gentle && process.name().starts_with("worker")) return;
   world_.timeline.trace("FAULT", "ambush {}", process.name());
+  ++fired_[kAmbush];
   if (random_.one_in(2)) return process.kill();
   world_.timeline.after(random_.between(0ms, 3ms),
                         [this, &process] { random_.one_in(2) ? process.kill() : process.pause(any_length()); });
@@ -89,29 +101,37 @@ Post& Storm::any_mortal() {
 
 // ---- Processes and the network ----
 
-void Storm::kill() { any_mortal().process.kill(); }
+bool Storm::kill() {
+  Process& process = any_mortal().process;
+  const bool was_alive = process.alive();
+  process.kill();
+  return was_alive;
+}
 
-void Storm::pause() {
+bool Storm::pause() {
   Process& process = any_mortal().process;
   const Duration length = any_length();
   world_.timeline.trace(process.name(), "is paused for {:.0f} ms", in_ms(length));
   process.pause(length);
+  return process.alive();
 }
 
 /// Stalls do not run into each other, so none lasts a second.
-void Storm::stall_briefly() {
+bool Storm::stall_briefly() {
   Process& worker = any(Role::worker).process;
-  if (!worker.alive() || world_.timeline.now() < next_stall_at_) return;
+  if (!worker.alive() || world_.timeline.now() < next_stall_at_) return false;
   const Duration length = random_.between(100ms, 990ms);
   next_stall_at_ = world_.timeline.now() + length + 500ms;
   world_.timeline.trace(worker.name(), "stalls for {:.0f} ms", in_ms(length));
   random_.one_in(2) ? worker.pause(length) : world_.network.stall_links(worker.endpoint(), 2, length);
+  return true;
 }
 
-void Storm::break_links() {
+bool Storm::break_links() {
   const u64 one_in = random_.pick<u64>({1, 3, 10});
   for (Post& post : cluster_.posts())
     if (post.process.alive() && random_.one_in(2)) world_.network.break_links(post.process.endpoint(), one_in);
+  return true;
 }
 
 std::vector<NodeId> Storm::nodes() {
@@ -138,15 +158,16 @@ void Storm::cut(std::span<const NodeId> from, std::span<const NodeId> to, bool b
   });
 }
 
-void Storm::cut_off_coordinator() {
+bool Storm::cut_off_coordinator() {
   const std::array one{any(Role::coordinator).process.node()};
   std::vector<NodeId> rest = random_.one_in(4) ? std::vector<NodeId>{} : nodes();
   if (rest.empty() || random_.one_in(2)) rest.push_back(Etcd::kNode);
   const bool both_ways = random_.one_in(2);
   random_.one_in(2) ? cut(one, rest, both_ways) : cut(rest, one, both_ways);
+  return true;
 }
 
-void Storm::partition() {
+bool Storm::partition() {
   std::array<std::vector<NodeId>, 3> sides;  // the third reaches both
   std::vector<NodeId> all = nodes();
   all.push_back(Etcd::kNode);
@@ -155,6 +176,7 @@ void Storm::partition() {
   if (random_.one_in(3)) sides = {std::vector{random_.pick_from(all)}, random_.one_in(2) ? all : sides[1], {}};
   const bool both_ways = random_.one_in(2);
   random_.one_in(2) ? cut(sides[0], sides[1], both_ways) : cut(sides[1], sides[0], both_ways);
+  return true;
 }
 
 void Storm::cut_power(Post& post) {
@@ -162,35 +184,42 @@ void Storm::cut_power(Post& post) {
   if (post.drive) post.drive->lose_power();
 }
 
-void Storm::lose_node() {
+bool Storm::lose_node() {
   const NodeId node = any(Role::worker).process.node();
   for (Post& post : cluster_.posts())
     if (post.process.node() == node) cut_power(post);
+  return true;
 }
 
-void Storm::lose_all_power() {
+bool Storm::lose_all_power() {
   for (Post& post : cluster_.posts()) cut_power(post);
+  return true;
 }
 
-void Storm::terminate_worker() {
+bool Storm::terminate_worker() {
   const std::vector<Post*> workers = cluster_.staying_workers();
   Post& worker = *random_.pick_from(workers);
-  if (workers.size() < 2) return cluster_.add_worker(false);
+  if (workers.size() < 2) {
+    cluster_.add_worker(false);
+    return false;
+  }
   worker.leaving = true;
   worker.process.deliver(Terminate{});
+  return worker.process.alive();
 }
 
-void Storm::destroy_worker() {
+bool Storm::destroy_worker() {
   const std::vector<Post*> workers = cluster_.staying_workers();
   if (workers.size() < 2) cluster_.add_worker(false);
   Post& worker = *random_.pick_from(workers);
   worker.retired = true;
   cut_power(worker);
+  return true;
 }
 
 /// For good, one worker's chunks miss the stores, or all that it says misses the coordinators. The others must finish.
-void Storm::bar_worker() {
-  if (world_.network.swallows || plan_.scarce_memory_bytes > 0) return;
+bool Storm::bar_worker() {
+  if (world_.network.swallows || plan_.scarce_memory_bytes > 0) return false;
   Post& worker = any(Role::worker);
   const bool from_stores = random_.one_in(2);
   world_.timeline.trace(worker.process.name(), "is barred from the {}", from_stores ? "stores" : "coordinators");
@@ -199,54 +228,54 @@ void Storm::bar_worker() {
     if (cluster_.staying_workers().size() < 3) cluster_.add_worker(false);
     return from_stores ? std::holds_alternative<ChunkPart>(send.message) : send.to.starts_with("coordinator");
   };
+  return true;
 }
 
 // ---- etcd ----
 
-void Storm::upset_etcd() {
+bool Storm::upset_etcd() {
   ++world_.etcd.moods;
   world_.etcd.slowest_answer = random_.scale(2ms, 200ms);
   world_.timeline.after(any_length(), [this] {
     if (--world_.etcd.moods == 0) world_.etcd.slowest_answer = 4ms;
   });
+  return true;
 }
 
-void Storm::stop_etcd() {
+bool Storm::stop_etcd() {
   ++world_.etcd.outages;
   world_.timeline.after(any_length(), [this] { --world_.etcd.outages; });
+  return true;
 }
 
 void Storm::turn_etcd_back() {
   world_.timeline.after(any_length(), [this, contents = world_.etcd.contents(), log = referee_.remember()] {
     world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
+    ++fired_[kTurnEtcdBack];
     if (random_.one_in(2)) lose_all_power();
     world_.etcd.turn_back(contents);
     referee_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
   });
 }
 
-void Storm::rot_etcd_value() {
-  if (etcd_rot_.change_value()) hasten_takeover();
-}
+bool Storm::rot_etcd_value() { return hasten_takeover(etcd_rot_.change_value()); }
 
-void Storm::rot_etcd_key() {
-  if (etcd_rot_.rename_or_lose_key()) hasten_takeover();
-}
+bool Storm::rot_etcd_key() { return hasten_takeover(etcd_rot_.rename_or_lose_key()); }
 
-void Storm::rot_etcd_head() {
-  if (etcd_rot_.change_head()) hasten_takeover();
-}
+bool Storm::rot_etcd_head() { return hasten_takeover(etcd_rot_.change_head()); }
 
-void Storm::turn_etcd_member_back() {
+bool Storm::turn_etcd_member_back() {
   world_.timeline.after(random_.scale(10ms, 2s), [this, older = world_.etcd.contents()] {
-    if (etcd_rot_.turn_member_back(older)) hasten_takeover();
+    if (hasten_takeover(etcd_rot_.turn_member_back(older))) count(&Storm::turn_etcd_member_back);
   });
+  return false;
 }
 
-void Storm::hasten_takeover() {
-  if (random_.one_in(2)) return;
+bool Storm::hasten_takeover(bool damaged) {
+  if (!damaged || random_.one_in(2)) return damaged;
   for (Post* coordinator : cluster_.posts_of(Role::coordinator)) coordinator->process.kill();
   any_mortal().process.kill();
+  return true;
 }
 
 // ---- Disks ----
@@ -256,24 +285,26 @@ bool Storm::may_lose(const Post& store, const Drive::Files& remaining) const {
   return referee_.log() != nullptr && referee_.copies().can_spare(StoreId{store.id}, remaining);
 }
 
-void Storm::fail_writes() {
+bool Storm::fail_writes() {
   Drive& drive = *any(Role::store).drive;
   drive.health = random_.pick({Drive::Health::full, Drive::Health::failing_fsync});
   world_.timeline.after(any_length(), [&drive] { drive.health = Drive::Health::good; });
+  return true;
 }
 
-void Storm::slow_disk() {
+bool Storm::slow_disk() {
   Drive& drive = *any(Role::store).drive;
   drive.slowest_request = random_.scale(100ms, 3s);
   world_.timeline.after(any_length(), [&drive] { drive.slowest_request = 5ms; });
+  return true;
 }
 
-void Storm::damage_file() {
+bool Storm::damage_file() {
   Post& store = any(Role::store);
   Drive::Files files = store.drive->durable();
-  if (files.empty()) return;
+  if (files.empty()) return false;
   auto& [name, bytes] = random_.pick_from(files);
-  if (bytes.empty()) return;
+  if (bytes.empty()) return false;
   std::string text(bytes.text());
   const std::size_t at = random_.below(random_.one_in(4) ? std::min(text.size(), kChunkHeaderBytes) : text.size());
   if (random_.one_in(2))
@@ -281,13 +312,14 @@ void Storm::damage_file() {
   else
     text[at] = static_cast<char>(text[at] ^ 1 << random_.below(8));
   bytes = Bytes::copy_of(text);
-  if (!may_lose(store, files)) return;
+  if (!may_lose(store, files)) return false;
   world_.timeline.trace(store.process.name(), "has {} damaged", name);
   store.drive->overwrite(std::move(files));
+  return true;
 }
 
 /// The store comes back with an empty disk, or with the one that it has now.
-void Storm::swap_disk() {
+bool Storm::swap_disk() {
   Post& store = any(Role::store);
   world_.timeline.after(any_length(),
                         [this, &store, older = random_.one_in(2) ? Drive::Files{} : store.drive->durable()] {
@@ -296,22 +328,25 @@ void Storm::swap_disk() {
                           if (!may_lose(store, older)) return;
                           world_.timeline.trace(store.process.name(), "gets a disk with {} files", older.size());
                           store.drive->overwrite(older);
+                          count(&Storm::swap_disk);
                         });
+  return false;
 }
 
-void Storm::destroy_store() {
+bool Storm::destroy_store() {
   Post& store = any(Role::store);
   cut_power(store);
-  if (cluster_.posts_of(Role::store).size() <= kQuorum || !may_lose(store, {})) return;
+  if (cluster_.posts_of(Role::store).size() <= kQuorum || !may_lose(store, {})) return false;
   world_.timeline.trace(store.process.name(), "is gone for good");
   store.retired = true;
   store.drive->overwrite({});
+  return true;
 }
 
 /// More than the design promises to survive. The run must still find its way, from an older tick or from the start.
-void Storm::destroy_checkpoint() {
+bool Storm::destroy_checkpoint() {
   const std::optional<Manifest>& saved = referee_.state().books().saved;
-  if (!saved || saved->tick == plan_.run.ticks - 1 || !random_.one_in(3)) return;
+  if (!saved || saved->tick == plan_.run.ticks - 1 || !random_.one_in(3)) return false;
   const std::string file = chunk_file_name(key_of(random_.pick_from(saved->chunks).ref));
   world_.timeline.trace("stores", "all lose {}", file);
   referee_.checkpoint_destroyed = true;
@@ -321,12 +356,13 @@ void Storm::destroy_checkpoint() {
     files.erase(file);
     store->drive->overwrite(std::move(files));
   }
+  return true;
 }
 
 /// Every store of one saved chunk is out of reach for a long time, and the chunk is needed meanwhile.
-void Storm::strand_chunk() {
+bool Storm::strand_chunk() {
   const std::optional<Manifest>& saved = referee_.state().books().saved;
-  if (!saved || std::exchange(has_stranded_, true)) return;
+  if (!saved || std::exchange(has_stranded_, true)) return false;
   const std::vector<StoreId>& holders = random_.pick_from(saved->chunks).ref.stores;
   for (Post* store : cluster_.posts_of(Role::store)) {
     if (std::ranges::count(holders, StoreId{store->id}) == 0) continue;
@@ -334,6 +370,7 @@ void Storm::strand_chunk() {
     store->process.pause(kStranded);
   }
   any(Role::worker).process.kill();
+  return true;
 }
 
 }  // namespace tickgrid::sim

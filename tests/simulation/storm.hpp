@@ -14,6 +14,10 @@ class Storm {
   /// Some faults strike a process just as it takes a step of the protocol.
   void see_note(Process& process, const Note& note);
 
+  /// Every kind of fault, and how often each of those that did has fired.
+  static std::set<std::string_view> fault_names();
+  const std::map<std::string_view, u64>& fired() const { return fired_; }
+
   const EtcdRot& etcd_rot() const { return etcd_rot_; }
 
   /// No fault lasts longer, but for the stranding of a chunk and the barring of a worker.
@@ -23,11 +27,14 @@ class Storm {
   struct Kind {
     std::string_view name;
     Weather least_weather;
-    void (Storm::*strike)();
+    bool (Storm::*strike)();
   };
   static std::span<const Kind> kinds();
 
   void strike_next();
+  void count(bool (Storm::*strike)());
+  /// Only a new leader reads the log, so damage to it is often followed by a takeover. Returns `damaged`.
+  bool hasten_takeover(bool damaged);
   bool raging() const { return world_.timeline.now() < plan_.storm; }
   Post& any(Role role);
   /// Of the processes that this weather lets die.
@@ -38,35 +45,35 @@ class Storm {
   void cut_power(Post& post);
   bool may_lose(const Post& store, const Drive::Files& remaining) const;
 
-  void kill();
-  void pause();
-  void stall_briefly();
-  void break_links();
-  void cut_off_coordinator();
-  void partition();
-  void lose_node();
-  void lose_all_power();
-  void terminate_worker();
-  void destroy_worker();
-  void bar_worker();
+  // Each returns whether it fired, which it has not if it found nothing to strike. One that strikes later returns
+  // false, and calls count() when it does.
+  bool kill();
+  bool pause();
+  bool stall_briefly();
+  bool break_links();
+  bool cut_off_coordinator();
+  bool partition();
+  bool lose_node();
+  bool lose_all_power();
+  bool terminate_worker();
+  bool destroy_worker();
+  bool bar_worker();
 
-  void upset_etcd();
-  void stop_etcd();
+  bool upset_etcd();
+  bool stop_etcd();
   void turn_etcd_back();
-  void rot_etcd_value();
-  void rot_etcd_key();
-  void rot_etcd_head();
-  void turn_etcd_member_back();
-  /// Only a new leader reads the log, so damage is followed by a takeover more often than chance would have it.
-  void hasten_takeover();
+  bool rot_etcd_value();
+  bool rot_etcd_key();
+  bool rot_etcd_head();
+  bool turn_etcd_member_back();
 
-  void fail_writes();
-  void slow_disk();
-  void damage_file();
-  void swap_disk();
-  void destroy_store();
-  void destroy_checkpoint();
-  void strand_chunk();
+  bool fail_writes();
+  bool slow_disk();
+  bool damage_file();
+  bool swap_disk();
+  bool destroy_store();
+  bool destroy_checkpoint();
+  bool strand_chunk();
 
   World& world_;
   Random& random_;
@@ -75,6 +82,7 @@ class Storm {
   const Plan& plan_;
   EtcdRot etcd_rot_{world_};
   std::vector<Kind> chosen_;
+  std::map<std::string_view, u64> fired_;
   /// A note whose event hashes to this, modulo a small number, may get its process killed or paused.
   std::optional<u64> ambush_;
   Duration next_stall_at_{};

@@ -15,7 +15,7 @@ namespace {
 
 constexpr rlim_t kMostCpuSeconds = 300;
 
-/// The first line says what went wrong, or is empty. Each of the rest is an event and its count.
+/// The first line says what went wrong, or is empty. Each of the rest is "event" or "fault", a count and a name.
 std::string run_seed(u64 seed, bool amnesia, Timeline::Detail detail) {
   Random random(seed);
   Plan plan = draw_plan(random, amnesia);
@@ -29,7 +29,8 @@ std::string run_seed(u64 seed, bool amnesia, Timeline::Detail detail) {
     report = fmt::format("invariant: {}", error.what());
   }
   report += '\n';
-  for (const auto& [event, count] : simulation.events()) report += fmt::format("{} {}\n", event, count);
+  for (const auto& [event, count] : simulation.events()) report += fmt::format("event {} {}\n", count, event);
+  for (const auto& [fault, count] : simulation.storm().fired()) report += fmt::format("fault {} {}\n", count, fault);
   return report;
 }
 
@@ -67,11 +68,30 @@ struct Reach {
   u64 times = 0;
 };
 
+using Reaches = std::map<std::string, Reach>;
+
+void print(std::string_view heading, const Reaches& reaches) {
+  fmt::print("{:<28}{:>8}{:>12}\n", heading, "seeds", "times");
+  for (const auto& [name, reach] : reaches) fmt::print("{:<28}{:>8}{:>12}\n", name, reach.seeds, reach.times);
+}
+
+/// A fault that never fires tests nothing, and no seed would show that.
+bool every_fault_fired(const Reaches& faults) {
+  bool all = true;
+  for (const auto& [name, reach] : faults) {
+    if (reach.seeds == 0) fmt::print("sweep FAILED: coverage: the fault \"{}\" never fired\n", name);
+    all = all && reach.seeds > 0;
+  }
+  return all;
+}
+
 }  // namespace
 
 bool run_sweep(const Sweep& sweep, std::string_view program) {
   std::map<pid_t, Child> children;
-  std::map<std::string, Reach> reached;
+  Reaches events;
+  Reaches faults;
+  for (const std::string_view name : Storm::fault_names()) faults.emplace(name, Reach{});
   u64 begun = 0;
   u64 failures = 0;
   while (true) {
@@ -87,13 +107,16 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
                  sweep.amnesia ? " --amnesia" : "");
       ++failures;
     }
-    for (u64 times = 0; report >> line >> times;)
-      reached[line] = {reached[line].seeds + 1, reached[line].times + times};
+    std::string name;
+    for (u64 times = 0; std::getline(report >> line >> times >> std::ws, name);) {
+      Reach& reach = (line == "fault" ? faults : events)[name];
+      reach = {reach.seeds + 1, reach.times + times};
+    }
   }
-  fmt::print("{:<28}{:>8}{:>12}\n", "event", "seeds", "times");
-  for (const auto& [event, reach] : reached) fmt::print("{:<28}{:>8}{:>12}\n", event, reach.seeds, reach.times);
+  print("event", events);
+  print("fault", faults);
   fmt::print("{} of {} seeds failed\n", failures, begun);
-  return failures == 0;
+  return (begun < sweep.all_faults_from || every_fault_fired(faults)) && failures == 0;
 }
 
 bool replay(u64 seed, bool amnesia, Timeline::Detail detail) {

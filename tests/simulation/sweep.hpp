@@ -12,10 +12,13 @@ struct Sweep {
   u64 most_failures = 10;
   /// Whether etcd goes back in every seed.
   bool amnesia = false;
+  /// A sweep of at least this many seeds fails if some kind of fault has fired in none of them.
+  u64 all_faults_from = 1000;
 };
 
 /// Runs each seed in a process of its own, so that a crash or an endless loop is just a failure like any other. Prints
-/// each failure with the command that replays it, then how often each step of the protocol was reached.
+/// each failure with the command that replays it, then how often each step of the protocol was reached
+/// and each kind of fault fired.
 bool run_sweep(const Sweep& sweep, std::string_view program);
 
 /// Runs one seed in this process, with a transcript.
