@@ -25,7 +25,7 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
-.PHONY: build package demo test test-build test-unit test-spec test-cluster test-slurm asan tsan fuzz format format-check lint bench-packages clean
+.PHONY: build package demo test test-build test-unit test-spec test-cluster test-planted test-slurm asan tsan fuzz format format-check lint bench-packages clean
 .NOTPARALLEL:
 
 build:
@@ -52,6 +52,10 @@ test-unit: test-build
 test-spec:
 	@tools/install gcc $(TEST_PACKAGES)
 	$(PYTHON) -m pytest tests/spec -n $(CLUSTERS)
+
+test-planted:
+	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) git
+	tests/simulation/planted/run.py --jobs $(JOBS)
 
 test-slurm: test-build
 	@tools/install $(SLURM_PACKAGES)

@@ -44,7 +44,7 @@ check of these changes ([replaced-tests.md](replaced-tests.md)) found that the a
 
 ## Planted bugs
 
-`tests/simulation/planted/run` plants each in a copy of the tree. `alarm` is the product's own halt; the last column is
+`tests/simulation/planted/run.py --table` plants each in a copy of the tree. `alarm` is the product's own halt; the last column is
 with the leader's checks taken out too, where what is left of `alarm` is the workers' own invariants.
 
 | bug | caught by, in so many of 500 seeds | without the leader's alarms |
@@ -70,6 +70,19 @@ This found a gap in the product's defences. In its first run, the dropped frame 
 seeds. The ledger counts messages, so a frame of nothing but shipped tiles could vanish unseen. Reports now carry the
 digest of the tiles that a tick began with, which must be the digest that the tick before ended with. It costs nothing,
 as the sum was already kept, and the table above, made afterwards, has no such seed.
+
+Three bugs were added once single members of etcd could [rot](etcd-rot.md):
+
+| bug | caught by, in so many of 500 seeds | without the leader's alarms |
+| --- | --- | --- |
+| The log's base image is read from etcd without checking its hash. | inputs 6, invariant 4, alarm 3 | inputs 6, invariant 4, replay 2 |
+| A coordinator believes the first member of etcd that answers with a sound head. | alarm 38, whole-answer 1 | alarm 38, whole-answer 1 |
+| A damaged member of etcd gives up its vote while another is away. | rot 16 |  |
+
+The bugs were patches at first, and nothing ran them, so one had stopped compiling unnoticed. Each is now a piece of code and its
+replacement, with no file name or line number, and `make test` fails if the code is no longer there. CI plants them all. It stops each
+sweep at the first seed that the named checker fails, and replays that seed without the bug, to show that the bug is the cause.
+That took 2 min 35 s with 16 jobs and a warm ccache, on a machine with a load of 57 on 32 cores.
 
 The hasty death and the missing resend are caught by under 1% of seeds, so 2,000 is not too many.
 

@@ -19,4 +19,8 @@ endif()
 add_test(NAME simulation_replays_alike COMMAND bash -c
   "for seed in $(seq 12); do cmp <($0 --replay $seed --messages) <($0 --replay $seed --messages) || exit; done"
   $<TARGET_FILE:simulate>)
+add_test(NAME simulation_fails_if_a_fault_never_fired COMMAND bash -c
+  "! output=$($0 --seeds 2 --all-faults-from 2) && grep 'never fired' <<<$output" $<TARGET_FILE:simulate>)
+# This builds nothing. `make test-planted` plants them.
+add_test(NAME planted_bugs_still_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run.py --check)
 set_tests_properties(simulation PROPERTIES TIMEOUT 3000 RUN_SERIAL ON)
