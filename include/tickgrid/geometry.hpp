@@ -1,6 +1,7 @@
 // Time and space, as a model sees them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -28,6 +29,25 @@ struct Square {
   std::int64_t x = 0;
   std::int64_t y = 0;
   std::int64_t side = 0;
+};
+
+/// A rectangle of cells, its edges included. It may reach beyond the map, and by default it is the whole map.
+struct Bounds {
+  std::int64_t west = 0;
+  std::int64_t north = 0;
+  std::int64_t east = kMapSide - 1;
+  std::int64_t south = kMapSide - 1;
+
+  static constexpr Bounds of(Square square) {
+    return {square.x, square.y, square.x + square.side - 1, square.y + square.side - 1};
+  }
+  constexpr bool overlaps(const Bounds& other) const {
+    return west <= other.east && other.west <= east && north <= other.south && other.north <= south;
+  }
+  constexpr Bounds hull(const Bounds& other) const {
+    return {std::min(west, other.west), std::min(north, other.north), std::max(east, other.east),
+            std::max(south, other.south)};
+  }
 };
 
 /// The position along the Z-order curve, with x in the even bits. The cells of a Square are one run of the curve.

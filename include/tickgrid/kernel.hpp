@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -72,8 +73,19 @@ struct TileStep {
   const Pages* pages = nullptr;
 };
 
+/// When and where a live input makes cells appear.
+struct IgnitionSite {
+  Tick tick = 0;
+  Bounds bounds;
+};
+
+/// How much of a worker's memory is set aside for the model's form of a live input, once for all the model's copies.
+constexpr std::size_t model_bytes_for_input(std::size_t json_bytes) { return 768 + 6 * json_bytes; }
+
 class PagedFile;
 
+/// One thread uses a kernel at a time, except that any number may call its const functions at once. Its clones are
+/// independent of it and of each other.
 class Kernel {
  public:
   virtual ~Kernel() = default;
@@ -81,7 +93,7 @@ class Kernel {
   virtual const Schema& schema() const = 0;
   virtual Description describe() const = 0;
   virtual std::unique_ptr<Kernel> clone() const = 0;
-  virtual void add_input(const Settings& input, Tick tick) = 0;
+  virtual std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) = 0;
   virtual bool ignites(Square square, Tick tick) = 0;
   virtual bool habitable(Square square, Tick tick) = 0;
   virtual std::vector<PageNumber> pages(Square square) const = 0;

@@ -16,12 +16,16 @@
 //   using Far = ...;  std::uint32_t reach() const;   far messages, and how many cells they fly along each axis
 //   bool habitable(Square, Tick);   might a cell in the square be active in that tick? If not, messages to empty
 //                                   land there are applied with no effect, and without making a tile
-//   void add_input(const Settings&, Tick);   a live input. It may affect that tick and later ones, never earlier ones
+//   void add_input(const Settings&, Tick);   a live input. It may affect that tick and later ones, never earlier ones.
+//                                            An input is refused if what it ignites in that tick cannot fit. To name a
+//                                            later tick, a smaller area or none, return std::optional<IgnitionSite>
 //   std::vector<PageNumber> pages(Square) const;   the imported pages that step() may read for tiles in the square
 //   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
 // Each worker has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
+// The model is copied for every live input, so share what is large between the copies, and never change what is shared:
+// input_index.hpp has a container that does so.
 // Keep libm's exp, pow and the like out of anything that cells depend on, as their results vary with the processor:
 // maths.hpp and random.hpp have what to use instead.
 #pragma once
@@ -95,11 +99,14 @@ class KernelOf final : public Kernel {
     }
   }
 
-  void add_input(const Settings& input, Tick tick) override {
-    if constexpr (requires { model_.add_input(input, tick); }) {
-      model_.add_input(input, tick);
-    } else {
+  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
+    if constexpr (!requires { model_.add_input(input, tick); }) {
       input.refuse("this model takes no live inputs");
+    } else if constexpr (std::is_void_v<decltype(model_.add_input(input, tick))>) {
+      model_.add_input(input, tick);
+      return IgnitionSite{.tick = tick};
+    } else {
+      return model_.add_input(input, tick);
     }
   }
 

@@ -56,7 +56,7 @@ class Hotspot {
     }
   }
 
-  void add_input(const Settings& input, Tick tick) { spots_.add(input["spot"], tick); }
+  IgnitionSite add_input(const Settings& input, Tick tick) { return spots_.add(input["spot"], tick); }
 
   bool ignites(Square square, Tick tick) const { return spots_.ignite(square, tick); }
 

@@ -67,7 +67,15 @@ Ring Spots::Spot::at(Tick tick) const {
   return {shape[0], shape[1], shape[2], shape[3], rounds, tick == keys.front().tick};
 }
 
-void Spots::add(const Settings& spot, Tick offset) {
+/// Between two keys each value is rounded down, which moves a ring by less than the cell that bounds() has to spare.
+Extent Spots::Spot::extent() const {
+  Extent extent{at(keys.front().tick).bounds(), keys.front().tick};
+  for (const Key& key : keys) extent.bounds = extent.bounds.hull(at(key.tick).bounds());
+  if (const Ring last = at(keys.back().tick); last.hole >= last.radius) extent.last = keys.back().tick;
+  return extent;
+}
+
+IgnitionSite Spots::add(const Settings& spot, Tick offset) {
   Spot added{int(spot["rounds"].integer(1, 4096)), {}};
   for (const Settings& key : spot["keys"].list()) {
     const Key read = read_key(key, offset);
@@ -76,8 +84,13 @@ void Spots::add(const Settings& spot, Tick offset) {
     added.keys.push_back(read);
   }
   if (added.keys.empty()) spot["keys"].refuse("needs at least one [tick, x, y, radius, hole]");
-  spots_.insert(std::ranges::upper_bound(spots_, added.rounds, std::greater{}, &Spot::rounds), added);
+  added.keys.shrink_to_fit();
+  const Extent extent = added.extent();
+  const Ring first = added.at(extent.first);
+  ignitions_.add({first.bounds(), extent.first, extent.first}, first);
+  spots_.add(extent, std::move(added));
   rings_tick_ = -1;
+  return {extent.first, first.bounds()};
 }
 
 Spots::Key Spots::read_key(const Settings& key, Tick offset) const {
@@ -94,28 +107,22 @@ Spots::Key Spots::read_key(const Settings& key, Tick offset) const {
 }
 
 const std::vector<Ring>& Spots::near(Square square, Tick tick) {
-  if (tick != rings_tick_) {
-    rings_.clear();
-    for (const Spot& spot : spots_) {
-      if (spot.keys.front().tick <= tick) rings_.push_back(spot.at(tick));
-    }
-    rings_tick_ = tick;
-    district_ = {};
-  }
-  if (square.side > kDistrictSide) return rings_;
-  const Square district{square.x - square.x % kDistrictSide, square.y - square.y % kDistrictSide, kDistrictSide};
-  if (district.x != district_.x || district.y != district_.y || district_.side == 0) {
-    district_ = district;
-    district_rings_.clear();
-    std::ranges::copy_if(rings_, std::back_inserter(district_rings_),
-                         [&](const Ring& ring) { return ring.touches(district); });
-  }
-  return district_rings_;
+  const i64 side = std::max(square.side, kDistrictSide);
+  const Square district{square.x & -side, square.y & -side, side};
+  if (tick == rings_tick_ && district.x == district_.x && district.y == district_.y && side == district_.side)
+    return rings_;
+  rings_tick_ = tick;
+  district_ = district;
+  rings_.clear();
+  spots_.for_each({Bounds::of(district), tick, tick}, [&](const Spot& spot) {
+    if (const Ring ring = spot.at(tick); ring.touches(district)) rings_.push_back(ring);
+  });
+  std::ranges::sort(rings_, std::greater{}, &Ring::rounds);
+  return rings_;
 }
 
 bool Spots::ignite(Square square, Tick tick) const {
-  return std::ranges::any_of(
-      spots_, [&](const Spot& spot) { return spot.keys.front().tick == tick && spot.at(tick).touches(square); });
+  return ignitions_.any_of({Bounds::of(square), tick, tick}, [&](const Ring& ring) { return ring.touches(square); });
 }
 
 }  // namespace tickgrid::models

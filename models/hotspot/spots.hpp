@@ -5,7 +5,8 @@
 #include <array>
 #include <vector>
 
-#include "tickgrid/settings.hpp"
+#include "tickgrid/input_index.hpp"
+#include "tickgrid/kernel.hpp"
 
 namespace tickgrid::models {
 
@@ -21,6 +22,7 @@ struct Ring {
   /// False only if it covers no cell of the square.
   bool touches(Square square) const;
   bool covers_all(Square square) const;
+  Bounds bounds() const { return {x - radius, y - radius, x + radius, y + radius}; }
   Mask cells_in(Square tile) const;
 };
 
@@ -29,7 +31,7 @@ class Spots {
   explicit Spots(std::int64_t ember_reach) : ember_reach_(ember_reach) {}
 
   /// `offset` is added to the tick of each of its keys.
-  void add(const Settings& spot, Tick offset);
+  IgnitionSite add(const Settings& spot, Tick offset);
 
   /// The rings that may touch the square, costliest first. The list lasts until the next call.
   const std::vector<Ring>& near(Square square, Tick tick);
@@ -45,18 +47,20 @@ class Spots {
     std::vector<Key> keys;
 
     Ring at(Tick tick) const;
+    /// All that it ever covers.
+    Extent extent() const;
   };
 
   Key read_key(const Settings& key, Tick offset) const;
 
   std::int64_t ember_reach_;
-  std::vector<Spot> spots_;
+  InputIndex<Spot> spots_;
+  InputIndex<Ring> ignitions_;  ///< each spot as it stands in its first tick
 
-  // Tiles are stepped tick by tick and district by district, so the last answers are kept.
+  // Tiles are stepped tick by tick and district by district, so the last answer is kept.
   Tick rings_tick_ = -1;
-  std::vector<Ring> rings_;
   Square district_;
-  std::vector<Ring> district_rings_;
+  std::vector<Ring> rings_;
 };
 
 }  // namespace tickgrid::models

@@ -1,5 +1,6 @@
 // Conway's Game of Life, from a pattern in the middle of the map. The shortest useful model: read this one first.
 #include <map>
+#include <memory>
 
 #include "bundled.hpp"
 #include "life/rle.hpp"
@@ -23,20 +24,22 @@ class Life {
   explicit Life(const Setup& setup) {
     const Settings path = setup.settings["pattern"];
     const std::string text = setup.read_file(path);
+    Pattern pattern;
     try {
       read_rle(text, [&](std::uint32_t column, std::uint32_t row) {
         const Point tile{kCorner + column / kTileSide * kTileSide, kCorner + row / kTileSide * kTileSide};
-        pattern_[morton(tile)][row % kTileSide] |= std::uint64_t{1} << column % kTileSide;
+        pattern[morton(tile)][row % kTileSide] |= std::uint64_t{1} << column % kTileSide;
       });
     } catch (const UserError& error) {
       path.refuse(path.text() + ", " + error.what());
     }
+    pattern_ = std::make_shared<const Pattern>(std::move(pattern));
   }
 
   // Cells appear from nothing only in tick 0, where the pattern is. After that they spread by themselves.
   bool ignites(Square square, Tick tick) const {
     const std::uint64_t first = morton({std::uint32_t(square.x), std::uint32_t(square.y)});
-    return tick == 0 && pattern_.lower_bound(first) != pattern_.lower_bound(first + square.side * square.side);
+    return tick == 0 && pattern_->lower_bound(first) != pattern_->lower_bound(first + square.side * square.side);
   }
 
   void step(Tile<Life>& tile) const {
@@ -50,10 +53,12 @@ class Life {
   }
 
  private:
+  using Pattern = std::map<std::uint64_t, Mask>;  // by the Morton key of each tile's origin
+
   static constexpr std::uint32_t kCorner = kMapSide / 2;
 
   void place_pattern(Tile<Life>& tile) const {
-    const Mask& pattern = pattern_.at(morton(tile.origin()));
+    const Mask& pattern = pattern_->at(morton(tile.origin()));
     for (int r = 0; r < kTileSide; ++r) for_each_column(pattern[r], [&](int c) { tile.cells().alive[r][c] = 1; });
   }
 
@@ -71,7 +76,7 @@ class Life {
     }
   }
 
-  std::map<std::uint64_t, Mask> pattern_;  // by the Morton key of each tile's origin
+  std::shared_ptr<const Pattern> pattern_;  // shared, so that the model is cheap to copy
 };
 
 }  // namespace

@@ -43,21 +43,16 @@ std::vector<PageNumber> Behaviour::pages(Square square, int margin) const {
                           plot(square.x + square.side + margin) + 1, plot(square.y + square.side + margin) + 1);
 }
 
-void Behaviour::begin_step(const Pages& pages, std::span<const Period> periods) {
+void Behaviour::begin_step(const Pages& pages, const Weather& weather, const Period& present) {
   landscape_.begin_step(pages);
-  periods_ = periods;
+  weather_ = &weather;
+  present_ = present;
   ellipses_.resize(std::size_t{1} << kEllipseBits);
 }
 
 void Behaviour::forget() {
   ellipses_.clear();
   fuel_beds_.clear();
-}
-
-std::size_t Behaviour::period_at(double time_ms) const {
-  std::size_t period = periods_.size() - 1;
-  while (periods_[period].start_ms > time_ms) --period;
-  return period;
 }
 
 std::optional<double> Behaviour::arrival_ms(const Segment& line, double left_ms) {
@@ -86,20 +81,25 @@ std::optional<double> Behaviour::arrival_ms(const Segment& line, double left_ms)
 }
 
 double Behaviour::cross_ms(Ground ground, Vector run, double left_ms) {
-  for (std::size_t period = period_at(left_ms);; ++period) {
-    const double needed_ms = ellipse(ground, periods_[period]).crossing_ms(run);
-    if (period + 1 == periods_.size()) return left_ms + needed_ms;
-    const double change_ms = periods_[period + 1].start_ms;
-    if (left_ms + needed_ms <= change_ms) return left_ms + needed_ms;
-    run = run * (1 - (change_ms - left_ms) / needed_ms);
-    left_ms = change_ms;
-    if (run == Vector{}) return left_ms;
-  }
+  double time_ms = left_ms;
+  const auto arrives_in = [&](const Period& period, double end_ms) {
+    const double needed_ms = ellipse(ground, period).crossing_ms(run);
+    if (time_ms + needed_ms <= end_ms) {
+      time_ms += needed_ms;
+      return true;
+    }
+    run = run * (1 - (end_ms - time_ms) / needed_ms);
+    time_ms = end_ms;
+    return run == Vector{};
+  };
+  if (left_ms < present_.start_ms && weather_->any_past_period(Milliseconds(left_ms), present_.start_ms, arrives_in))
+    return time_ms;
+  return time_ms + ellipse(ground, present_).crossing_ms(run);
 }
 
 double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms) {
   if (!burns(ground(at))) return 0;
-  const Ellipse& shape = ellipse(ground(at), periods_[period_at(at_ms)]);
+  const Ellipse& shape = ellipse(ground(at), at_ms < present_.start_ms ? weather_->at(at_ms) : present_);
   if (direction == Vector{}) return shape.heat_kj_m2 * shape.head_m_s;
   return shape.heat_kj_m2 * shape.length_on_slope(direction) * options_.cell_m * 1000 / shape.crossing_ms(direction);
 }

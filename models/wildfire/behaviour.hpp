@@ -6,8 +6,8 @@
 #include <unordered_map>
 
 #include "wildfire/landscape.hpp"
+#include "wildfire/polyline.hpp"
 #include "wildfire/rothermel.hpp"
-#include "wildfire/shape.hpp"
 #include "wildfire/weather.hpp"
 
 namespace tickgrid::models::fire {
@@ -35,7 +35,7 @@ class Behaviour {
   std::vector<PageNumber> pages(Square square, int margin) const;
 
   /// Must be called in each step before what follows.
-  void begin_step(const Pages& pages, std::span<const Period> periods);
+  void begin_step(const Pages& pages, const Weather& weather, const Period& present);
   /// Must be called when a period is added or changed.
   void forget();
 
@@ -58,7 +58,6 @@ class Behaviour {
   /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
   double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
   std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(in_plots(cells))); }
-  std::size_t period_at(double time_ms) const;
   double cross_ms(Ground ground, Vector run, double left_ms);
   const Ellipse& ellipse(Ground ground, const Period& period);
   Ellipse work_out(Ground ground, const Period& period);
@@ -66,7 +65,8 @@ class Behaviour {
   Landscape landscape_;
   Options options_;
   double plots_per_cell_;
-  std::span<const Period> periods_;
+  const Weather* weather_ = nullptr;
+  Period present_;
   std::vector<Known> ellipses_;  ///< each in the one place that its hash picks
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
 };

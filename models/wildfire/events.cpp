@@ -23,7 +23,7 @@ Vector Events::read_position(const Settings& x, const Settings& y, double cells_
   return Vector{x.number(-side, 2 * side), y.number(-side, 2 * side)} * cells_per_unit;
 }
 
-std::vector<Segment> Events::read_line(const Settings& points, double cells_per_unit) const {
+std::vector<Vector> Events::read_points(const Settings& points, double cells_per_unit) const {
   std::vector<Vector> corners;
   for (const Settings& point : points.list()) {
     const std::vector<Settings> pair = point.list();
@@ -31,32 +31,29 @@ std::vector<Segment> Events::read_line(const Settings& points, double cells_per_
     corners.push_back(read_position(pair[0], pair[1], cells_per_unit));
   }
   if (corners.size() < 2) points.refuse("must have at least two points");
-  std::vector<Segment> line;
-  for (std::size_t n = 1; n < corners.size(); ++n) line.push_back({corners[n - 1], corners[n]});
-  return line;
+  return corners;
 }
 
 Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   const double radius = number_or(table, "radius_m", 0, 0, kWidest_m) / grid_.cell_m;
   if (const auto line = table.find("line")) {
-    return {read_line(*line, cells_per_unit), false, std::max(radius, kThinnestHalfWidth)};
+    return {Polyline({read_points(*line, cells_per_unit)}), false, std::max(radius, kThinnestHalfWidth)};
   }
   if (const auto rings = table.find("perimeter")) {
-    std::vector<Segment> edges;
+    std::vector<std::vector<Vector>> chains;
     for (const Settings& ring : rings->list()) {
-      const std::vector<Segment> line = read_line(ring, cells_per_unit);
-      edges.insert(edges.end(), line.begin(), line.end());
-      edges.push_back({line.back().to, line.front().from});
+      chains.push_back(read_points(ring, cells_per_unit));
+      chains.back().push_back(chains.back().front());
     }
-    if (edges.empty()) rings->refuse("must have at least one ring of points");
-    return {std::move(edges), true, std::max(radius, kThinnestHalfWidth)};
+    if (chains.empty()) rings->refuse("must have at least one ring of points");
+    return {Polyline(chains), true, std::max(radius, kThinnestHalfWidth)};
   }
   const auto cell = [&](std::string_view key, std::int64_t cells) {
     const double at = table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;
     return std::uint32_t(std::min(at, double(cells - 1)));
   };
   const Vector centre = centre_of({cell("x", grid_.width), cell("y", grid_.height)});
-  return {{{centre, centre}}, false, radius};
+  return {Polyline({std::vector{centre, centre}}), false, radius};
 }
 
 void Events::schedule_ignition(const Settings& table, double cells_per_unit) {
@@ -70,18 +67,36 @@ void Events::schedule_ignition(const Settings& table, double cells_per_unit) {
     at_s = std::min(double(*parsed - *start_time_), kLatest_s);
   }
   const auto at_ms = Milliseconds(at_s * 1000);
-  ignitions_.emplace(at_ms / tick_ms_, Ignition{read_shape(table, cells_per_unit), at_ms});
+  add_ignition(read_shape(table, cells_per_unit), at_ms / tick_ms_, at_ms);
 }
 
-void Events::ignite(const Settings& input, Tick tick) {
-  ignitions_.emplace(tick, Ignition{read_shape(input, 1), Milliseconds(tick) * tick_ms_});
+IgnitionSite Events::ignite(const Settings& input, Tick tick) {
+  return add_ignition(read_shape(input, 1), tick, Milliseconds(tick) * tick_ms_);
+}
+
+IgnitionSite Events::add_ignition(Shape shape, Tick tick, Milliseconds at_ms) {
+  const Bounds bounds = shape.bounds();
+  ignitions_.add({bounds, tick, tick}, {std::move(shape), at_ms, ignitions_added_++});
+  return {tick, bounds};
+}
+
+bool Events::ignites(Square square, Tick tick) const {
+  return ignitions_.any_of({surroundings(square, 0), tick, tick},
+                           [&](const Ignition& ignition) { return ignition.shape.may_touch(square); });
+}
+
+std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
+  std::vector<const Ignition*> found;
+  ignitions_.for_each({surroundings(square, 0), tick, tick}, [&](const Ignition& ignition) {
+    if (ignition.shape.may_touch(square)) found.push_back(&ignition);
+  });
+  std::ranges::sort(found, {}, &Ignition::number);
+  return found;
 }
 
 void Events::cut_firebreak(const Settings& input, Tick tick) {
   const double half_width = number_or(input, "width_m", kUsualFirebreak_m, 0, kWidest_m) / grid_.cell_m / 2;
-  for (const Segment& piece : read_line(input["line"], 1)) {
-    firebreaks_.push_back({piece, std::max(half_width, kThinnestHalfWidth), tick});
-  }
+  firebreaks_.add(Polyline({read_points(input["line"], 1)}), std::max(half_width, kThinnestHalfWidth), tick);
 }
 
 }  // namespace tickgrid::models::fire

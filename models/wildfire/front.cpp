@@ -56,15 +56,8 @@ Front::Front(const Options& options, Behaviour& behaviour, const Events& events,
       tick_(tick),
       origin_(origin),
       cells_(cells),
-      conditions_changed_(weather.start_ms == options.start_of(tick)) {
-  for (const Firebreak& firebreak : events.firebreaks()) {
-    const double distance = firebreak.half_width + 2 * kMargin;
-    if (firebreak.from_tick > tick || !may_come_within(firebreak.line, distance, {origin.x, origin.y, kTileSide}))
-      continue;
-    firebreaks_.push_back(firebreak);
-    conditions_changed_ |= firebreak.from_tick == tick;
-  }
-}
+      firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
+      conditions_changed_(weather.start_ms == options.start_of(tick) || firebreaks_.any_is_new()) {}
 
 void Front::receive(Point cell, Path path) {
   if (has_burnt(cell)) return;
@@ -116,15 +109,9 @@ void Front::drop_losers() {
   });
 }
 
-bool Front::is_blocked(const Segment& line) const {
-  return std::ranges::any_of(firebreaks_, [&](const Firebreak& firebreak) {
-    return firebreak.line.distance_to(line.to) <= firebreak.half_width || firebreak.line.crosses(line);
-  });
-}
-
 void Front::offer(Point cell, Vector from, Milliseconds left_ms) {
   const Segment line{from, centre_of(cell)};
-  if (line.from == line.to || is_blocked(line)) return;
+  if (line.from == line.to || firebreaks_.block(line)) return;
   const std::optional<double> due_ms = behaviour_.arrival_ms(line, left_ms);
   if (!due_ms) return;
   const Vector steps = (line.from - line.to) * Path::kStepsInCell;
@@ -154,7 +141,7 @@ void Front::catch_fire(const Letter& letter) {
   const Vector run = centre - start_of(letter);
   const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, letter.path.due_ms);
   // Embers and ignitions come by no line that was checked.
-  if (intensity_kw_m == 0 || is_blocked({centre, centre})) return;
+  if (intensity_kw_m == 0 || firebreaks_.block({centre, centre})) return;
   record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
   caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);

@@ -52,7 +52,6 @@ class Front {
   bool has_burnt(Point cell) const {
     return is_mine(cell) && cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
   }
-  bool is_blocked(const Segment& line) const;
   void offer(Point cell, Vector from, Milliseconds left_ms);
   void route(const Letter& letter);
   void drop_losers();
@@ -68,7 +67,7 @@ class Front {
   Point origin_;
   Cells& cells_;
 
-  std::vector<Firebreak> firebreaks_;  ///< those nearby
+  Firebreaks::Nearby firebreaks_;
   bool conditions_changed_;
   std::priority_queue<Letter, std::vector<Letter>, Later> due_;
   std::vector<Letter> letters_;

@@ -148,14 +148,25 @@ void Landscape::open(PageNumber number) {
   }
   if (!generated_pages_.contains(number)) {
     if (generated_pages_.size() == kMostGeneratedPages) generated_pages_.clear();
-    GroundPage& page = generated_pages_[number];
-    const std::int64_t west = number % pages_across() * kPageSide;
-    const std::int64_t north = number / pages_across() * kPageSide;
-    for (int plot = 0; plot < kPageSide * kPageSide; ++plot) {
-      page[plot] = generated(west + plot % kPageSide, north + plot / kPageSide);
-    }
+    generated_pages_[number] = generate(number);
   }
-  open_page_ = generated_pages_[number].data();
+  open_page_ = generated_pages_[number]->data();
+}
+
+std::shared_ptr<const GroundPage> Landscape::generate(PageNumber number) const {
+  std::unique_lock lock(shared_->mutex);
+  if (const auto known = shared_->pages.find(number); known != shared_->pages.end()) return known->second;
+  lock.unlock();
+
+  auto page = std::make_shared<GroundPage>();
+  const std::int64_t west = number % pages_across() * kPageSide;
+  const std::int64_t north = number / pages_across() * kPageSide;
+  for (int plot = 0; plot < kPageSide * kPageSide; ++plot) {
+    (*page)[plot] = generated(west + plot % kPageSide, north + plot / kPageSide);
+  }
+  lock.lock();
+  if (shared_->pages.size() == kMostGeneratedPages) shared_->pages.clear();
+  return shared_->pages.try_emplace(number, std::move(page)).first->second;
 }
 
 }  // namespace tickgrid::models::fire

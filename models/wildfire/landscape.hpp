@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <variant>
 
 #include "tickgrid/description.hpp"
@@ -44,18 +45,26 @@ class Landscape {
  private:
   using Rasters = std::shared_ptr<const Overview>;
   using Uniform = Ground;
+  using GeneratedPages = std::map<PageNumber, std::shared_ptr<const GroundPage>>;
+  /// The pages that any copy has generated lately, so that a new copy need not generate them again.
+  struct SharedPages {
+    std::mutex mutex;
+    GeneratedPages pages;
+  };
 
   Ground generated(std::int64_t column, std::int64_t row) const;
   std::int64_t pages_across() const { return (place_.width + kPageSide - 1) / kPageSide; }
   PageNumber page_number(std::int64_t x, std::int64_t y) const { return PageNumber(y * pages_across() + x); }
   void open(PageNumber number);
+  std::shared_ptr<const GroundPage> generate(PageNumber number) const;
 
   std::variant<Rasters, Valleys, Uniform> source_;
   Georeference place_;
   double true_north_deg_ = 0;
+  std::shared_ptr<SharedPages> shared_ = std::make_shared<SharedPages>();
 
   const Pages* pages_ = nullptr;
-  std::map<PageNumber, GroundPage> generated_pages_;
+  GeneratedPages generated_pages_;  ///< those that this copy uses, which it reads without the lock
   PageNumber open_number_ = 0;
   const Ground* open_page_ = nullptr;
 };

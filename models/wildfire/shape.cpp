@@ -5,87 +5,105 @@
 namespace tickgrid::models::fire {
 namespace {
 
+/// A tile and one cell around it.
+constexpr int kSide = kTileSide + 2;
+using Row = std::bitset<kSide>;
+using Rows = std::array<Row, kSide>;
+
 Vector middle_of(Square square) {
   return {double(square.x) + double(square.side) / 2, double(square.y) + double(square.side) / 2};
 }
 
-bool is_enclosed(const std::vector<double>& crossings, double x) {
-  return (std::ranges::upper_bound(crossings, x) - crossings.begin()) % 2 == 1;
+double half_diagonal(Square square) { return 0.71 * double(square.side); }
+
+/// The first of the places start, start + 1 and so on that is at least `at`, or kSide if none is.
+int first_from(double at, double start) { return int(std::clamp(std::ceil(at - start), 0.0, double(kSide))); }
+
+Row columns_from(int column) { return ~Row{} << column; }
+
+/// Adds the cells within `radius` of an edge. In each row it tests only those that the edge's capsule spans and that
+/// are not held yet, so a tile's cells are tested about once each, however many edges there are.
+void add_cells_near(const Segment& edge, double radius, Vector corner, Rows& holds) {
+  const Capsule capsule{edge, radius + kSlack};
+  const int end_row = first_from(std::max(edge.from.y, edge.to.y) + capsule.radius, corner.y);
+  for (int r = first_from(std::min(edge.from.y, edge.to.y) - capsule.radius, corner.y); r < end_row; ++r) {
+    if (holds[r].all()) continue;
+    const auto [west, east] = capsule.chord(corner.y + r);
+    const int first = first_from(west, corner.x);
+    Row untested = columns_from(first) & ~columns_from(first_from(east, corner.x)) & ~holds[r];
+    for (int c = first; untested.any(); ++c) {
+      if (untested[c]) holds[r][c] = edge.distance_to(corner + Vector{double(c), double(r)}) <= radius;
+      untested[c] = false;
+    }
+  }
 }
+
+std::uint64_t within_tile(const Row& row) { return (row >> 1 & Row{~std::uint64_t{0}}).to_ullong(); }
 
 }  // namespace
 
-double Segment::distance_to(Vector point) const {
-  const Vector along = to - from;
-  const double share = from == to ? 0 : std::clamp(dot(point - from, along) / dot(along, along), 0.0, 1.0);
-  return length(from + along * share - point);
-}
-
-bool Segment::crosses(const Segment& other) const {
-  const auto parts = [](const Segment& line, const Segment& ends) {
-    const Vector along = line.to - line.from;
-    return (cross(along, ends.from - line.from) > 0) != (cross(along, ends.to - line.from) > 0);
-  };
-  return parts(*this, other) && parts(other, *this);
-}
-
 bool may_come_within(const Segment& segment, double distance, Square square) {
-  return segment.distance_to(middle_of(square)) <= distance + 0.71 * double(square.side);
+  return segment.distance_to(middle_of(square)) <= distance + half_diagonal(square);
 }
 
-Shape::Shape(std::vector<Segment> edges, bool filled, double radius)
-    : edges_(std::move(edges)), filled_(filled), radius_(radius) {}
+bool may_come_within(const Capsule& capsule, double distance, Square square) {
+  return capsule.may_come_within(distance + half_diagonal(square), middle_of(square));
+}
 
-std::vector<double> Shape::crossings(double y) const {
-  std::vector<double> xs;
-  if (!filled_) return xs;
-  for (const auto& [from, to] : edges_) {
-    if ((from.y > y) != (to.y > y)) xs.push_back(from.x + (y - from.y) / (to.y - from.y) * (to.x - from.x));
-  }
-  std::ranges::sort(xs);
-  return xs;
+Bounds surroundings(Square square, double distance) {
+  return Capsule{{middle_of(square), middle_of(square)}, distance + half_diagonal(square)}.bounds();
+}
+
+Shape::Shape(Polyline edges, bool filled, double radius) : edges_(std::move(edges)), filled_(filled), radius_(radius) {}
+
+Bounds Shape::bounds() const { return edges_.bounds(radius_); }
+
+/// A cell is enclosed if an odd number of edges cross its row to the west of it.
+Row Shape::enclosed(Vector start, int count) const {
+  Row cells;
+  if (!filled_) return cells;
+  const auto crosses_among_cells = [&](const Polyline::Run& run) {
+    const auto [west, east] = Capsule{run.hull.axis, run.hull.radius + kSlack}.chord(start.y);
+    if (west > east || west > start.x + count) return false;
+    if (east < start.x && edges_.crosses_oddly(run, start.y)) cells.flip();
+    return east >= start.x;
+  };
+  edges_.for_each_edge(crosses_among_cells, [&](const Segment& edge) {
+    const auto& [from, to] = edge;
+    if ((from.y > start.y) == (to.y > start.y)) return;
+    const double x = from.x + (start.y - from.y) / (to.y - from.y) * (to.x - from.x);
+    const int column = first_from(x, start.x);
+    cells ^= columns_from(start.x + column < x ? column + 1 : column);  // x - start.x may have been rounded down
+  });
+  return cells;
 }
 
 bool Shape::may_touch(Square square) const {
-  return std::ranges::any_of(edges_, [&](const Segment& edge) { return may_come_within(edge, radius_, square); }) ||
-         is_enclosed(crossings(middle_of(square).y), middle_of(square).x);
+  return edges_.any_edge([&](const Polyline::Run& run) { return may_come_within(run.hull, radius_, square); },
+                         [&](const Segment& edge) { return may_come_within(edge, radius_, square); }) ||
+         enclosed(middle_of(square), 1)[0];
 }
 
 Shape::Cover Shape::cover(Point origin) const {
   const Square square{origin.x, origin.y, kTileSide};
-  std::vector<Segment> nearby;
-  std::ranges::copy_if(edges_, std::back_inserter(nearby),
-                       [&](const Segment& edge) { return may_come_within(edge, radius_ + 2, square); });
+  const Vector corner = centre_of(origin) - Vector{1, 1};
+  const auto is_nearby = [&](const auto& part) { return may_come_within(part, radius_ + 2, square); };
+  const auto has_nearby = [&](const Polyline::Run& run) { return is_nearby(run.hull); };
   Cover cover;
-  if (nearby.empty()) {
+  if (!edges_.any_edge(has_nearby, is_nearby)) {
     if (may_touch(square)) cover.all.fill(~std::uint64_t{0});
     return cover;
   }
 
-  // A mapped perimeter has many thousands of edges, of which few are level with this tile.
-  Shape level({}, filled_, radius_);
-  std::ranges::copy_if(edges_, std::back_inserter(level.edges_), [&](const Segment& edge) {
-    return std::max(edge.from.y, edge.to.y) >= origin.y - 1.0 &&
-           std::min(edge.from.y, edge.to.y) <= origin.y + kTileSide + 1.0;
+  Rows holds;
+  for (int r = 0; r < kSide; ++r) holds[r] = enclosed(corner + Vector{0, double(r)}, kSide);
+  edges_.for_each_edge(has_nearby, [&](const Segment& edge) {
+    if (is_nearby(edge)) add_cells_near(edge, radius_, corner, holds);
   });
-
-  // The tile and one cell around it.
-  std::array<std::array<bool, kTileSide + 2>, kTileSide + 2> holds{};
-  for (int r = 0; r < kTileSide + 2; ++r) {
-    const std::vector<double> xs = level.crossings(centre_of(origin).y + r - 1);
-    for (int c = 0; c < kTileSide + 2; ++c) {
-      const Vector centre = centre_of(origin) + Vector{c - 1.0, r - 1.0};
-      const auto is_close = [&](const Segment& edge) { return edge.distance_to(centre) <= radius_; };
-      holds[r][c] = is_enclosed(xs, centre.x) || std::ranges::any_of(nearby, is_close);
-    }
-  }
   for (int r = 0; r < kTileSide; ++r) {
-    for (int c = 0; c < kTileSide; ++c) {
-      if (!holds[r + 1][c + 1]) continue;
-      const bool surrounded = holds[r][c + 1] && holds[r + 2][c + 1] && holds[r + 1][c] && holds[r + 1][c + 2];
-      cover.all[r] |= std::uint64_t{1} << c;
-      cover.rim[r] |= std::uint64_t{!surrounded} << c;
-    }
+    const Row& row = holds[r + 1];
+    cover.all[r] = within_tile(row);
+    cover.rim[r] = within_tile(row & ~(holds[r] & holds[r + 2] & row << 1 & row >> 1));
   }
   return cover;
 }

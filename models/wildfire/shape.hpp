@@ -1,25 +1,19 @@
-// Where a fire is lit or a break is cut.
+// Where a fire is lit.
 #pragma once
 
-#include <vector>
+#include <bitset>
 
-#include "wildfire/vector.hpp"
+#include "wildfire/polyline.hpp"
 
 namespace tickgrid::models::fire {
-
-struct Segment {
-  Vector from;
-  Vector to;
-
-  double distance_to(Vector point) const;
-  bool crosses(const Segment& other) const;
-};
 
 /// All that is within `radius` of some edges and, if they are the rings of a polygon, all that they enclose.
 class Shape {
  public:
-  Shape(std::vector<Segment> edges, bool filled, double radius);
+  Shape(Polyline edges, bool filled, double radius);
 
+  /// The cells that it may hold.
+  Bounds bounds() const;
   /// May be true of a square that it only comes close to.
   bool may_touch(Square square) const;
 
@@ -31,15 +25,19 @@ class Shape {
   Cover cover(Point origin) const;
 
  private:
-  /// Where the edges cross a line of latitude, from west to east.
-  std::vector<double> crossings(double y) const;
+  /// Of `count` cells in a row, the first of which has its centre at `start`, those that the rings enclose.
+  std::bitset<kTileSide + 2> enclosed(Vector start, int count) const;
 
-  std::vector<Segment> edges_;
+  Polyline edges_;
   bool filled_;
   double radius_;
 };
 
 /// Whether any point of the segment may be within `distance` of the square.
 bool may_come_within(const Segment& segment, double distance, Square square);
+/// True of every capsule that holds such a segment.
+bool may_come_within(const Capsule& capsule, double distance, Square square);
+/// Every such segment passes through these cells.
+Bounds surroundings(Square square, double distance);
 
 }  // namespace tickgrid::models::fire

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 #include <regex>
-#include <set>
 
 #include "wildfire/csv.hpp"
 
@@ -52,20 +51,26 @@ Weather::Weather(const Setup& setup, const Options& options, double true_north_d
     if (!start_time_) start->refuse(kTimeMend);
   }
   const Settings source = setup.settings["weather"];
+  std::map<Milliseconds, Row> rows;
   if (source.is_text()) {
-    read_csv(source, setup.read_file(source), options.tick_ms);
+    rows = read_csv(source, setup.read_file(source), options.tick_ms);
   } else {
     const auto [wind, moisture_pct] =
         read_weather([&](std::string_view key) { return source.find(key).has_value(); },
                      [&](std::string_view key, double least, double most) { return source[key].number(least, most); });
-    forecast_[0] = {wind, moisture_pct};
+    rows[0] = {wind, moisture_pct};
   }
   strongest_wind_m_s_ = number_or(setup.settings, "strongest_wind_m_s", kUsualStrongestWind_m_s, 0, kHurricane_m_s);
-  for (const auto& [start_ms, row] : forecast_) strongest_wind_m_s_ = std::max(strongest_wind_m_s_, row.wind.speed_m_s);
-  list_periods();
+  Forecast forecast;
+  for (const auto& [start_ms, row] : rows) {
+    strongest_wind_m_s_ = std::max(strongest_wind_m_s_, row.wind.speed_m_s);
+    forecast[start_ms] = {start_ms, on_map(row.wind), row.moisture_pct};
+  }
+  forecast_ = std::make_shared<const Forecast>(std::move(forecast));
 }
 
-void Weather::read_csv(const Settings& path, const std::string& text, Milliseconds tick_ms) try {
+std::map<Milliseconds, Weather::Row> Weather::read_csv(const Settings& path, const std::string& text,
+                                                       Milliseconds tick_ms) try {
   const Csv csv(text);
   if (csv.rows() == 0) throw UserError("there must be a line of headings and at least one of weather");
   if (!csv.has("time") && !csv.has("hour"))
@@ -79,39 +84,30 @@ void Weather::read_csv(const Settings& path, const std::string& text, Millisecon
     return double(*time - *start_time_);
   };
   if (seconds_at(0) > 0) csv.refuse(0, clock, "is after the start of the run; add the weather at the start");
+  std::map<Milliseconds, Row> rows;
   for (std::size_t row = 0; row < csv.rows(); ++row) {
     if (row > 0 && seconds_at(row) <= seconds_at(row - 1)) csv.refuse(row, clock, "must be later than the line before");
     const auto [wind, moisture_pct] = read_weather(
         [&](std::string_view key) { return csv.has(key); },
         [&](std::string_view key, double least, double most) { return csv.number(row, key, least, most); });
     const double start_ms = std::max(0.0, std::floor(seconds_at(row) * 1000 / tick_ms + 0.5) * tick_ms);
-    if (start_ms < kNeverMs) forecast_[Milliseconds(start_ms)] = {wind, moisture_pct};
+    if (start_ms < kNeverMs) rows[Milliseconds(start_ms)] = {wind, moisture_pct};
   }
+  return rows;
 } catch (const UserError& error) {
   path.refuse(path.text() + ", " + error.what());
 }
 
 void Weather::turn_wind(const Settings& input, Milliseconds from_ms) {
-  live_winds_[from_ms] = {input["speed_m_s"].number(0, strongest_wind_m_s_), input["from_deg"].number(0, 360)};
-  list_periods();
+  const Wind wind{input["speed_m_s"].number(0, strongest_wind_m_s_), input["from_deg"].number(0, 360)};
+  live_winds_.replace({.first = from_ms, .last = from_ms}, {from_ms, on_map(wind)});
 }
 
-void Weather::list_periods() {
-  std::set<Milliseconds> starts;
-  for (const auto& [start_ms, row] : forecast_) starts.insert(start_ms);
-  for (const auto& [start_ms, wind] : live_winds_) starts.insert(start_ms);
-  periods_.clear();
-  for (const Milliseconds start_ms : starts) {
-    const Forecast& forecast = std::prev(forecast_.upper_bound(start_ms))->second;
-    const auto live = live_winds_.upper_bound(start_ms);
-    const Wind wind = live == live_winds_.begin() ? forecast.wind : std::prev(live)->second;
-    periods_.push_back(
-        {start_ms, heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s, forecast.moisture_pct});
-  }
-}
-
-std::span<const Period> Weather::until(Milliseconds now_ms) const {
-  return {periods_.begin(), std::ranges::upper_bound(periods_, now_ms, {}, &Period::start_ms)};
+Period Weather::at(Milliseconds time_ms) const {
+  const Period& forecast = std::prev(forecast_->upper_bound(time_ms))->second;
+  const LiveWind* live = live_winds_.latest_by(time_ms);
+  if (live == nullptr) return forecast;
+  return {std::max(forecast.start_ms, live->start_ms), live->wind_m_s, forecast.moisture_pct};
 }
 
 }  // namespace tickgrid::models::fire

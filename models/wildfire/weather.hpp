@@ -2,10 +2,10 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
-#include <span>
-#include <vector>
 
+#include "tickgrid/input_index.hpp"
 #include "wildfire/fuel_models.hpp"
 #include "wildfire/options.hpp"
 #include "wildfire/vector.hpp"
@@ -35,9 +35,12 @@ class Weather {
   /// From then on this wind blows in place of the forecast's.
   void turn_wind(const Settings& input, Milliseconds from_ms);
 
-  /// The periods that have started by then, in order; the last is the present one. Later ones are kept from the fire,
-  /// as a live input may yet change them.
-  std::span<const Period> until(Milliseconds now_ms) const;
+  /// The period that is under way at that time.
+  Period at(Milliseconds time_ms) const;
+
+  /// Calls ends_in(period, end_ms) for the period at `from_ms` and each after it, until that returns true or the next
+  /// is the one at `now_ms`. Later periods are kept from the fire, as a live input may yet change them.
+  bool any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& ends_in) const;
 
   /// No wind in the run is stronger.
   double strongest_wind_m_s() const { return strongest_wind_m_s_; }
@@ -45,20 +48,49 @@ class Weather {
   std::optional<std::int64_t> start_time() const { return start_time_; }
 
  private:
-  struct Forecast {
+  using Forecast = std::map<Milliseconds, Period>;
+  struct LiveWind {
+    Milliseconds start_ms = 0;
+    Vector wind_m_s;
+  };
+  struct Row {
     Wind wind;
     ByClass moisture_pct;
   };
 
-  void read_csv(const Settings& path, const std::string& text, Milliseconds tick_ms);
-  void list_periods();
+  std::map<Milliseconds, Row> read_csv(const Settings& path, const std::string& text, Milliseconds tick_ms);
+  Vector on_map(Wind wind) const { return heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s; }
 
   double true_north_deg_;
   double strongest_wind_m_s_ = 0;
   std::optional<std::int64_t> start_time_;
-  std::map<Milliseconds, Forecast> forecast_;
-  std::map<Milliseconds, Wind> live_winds_;
-  std::vector<Period> periods_;
+  std::shared_ptr<const Forecast> forecast_;
+  InputIndex<LiveWind> live_winds_;  ///< by their starts, in milliseconds rather than ticks
 };
+
+bool Weather::any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& ends_in) const {
+  Period period = at(from_ms);
+  // Changes at the same time make one period.
+  const auto change_to = [&](const Period& next) {
+    if (next.start_ms > period.start_ms && ends_in(period, next.start_ms)) return true;
+    period = next;
+    return false;
+  };
+  auto row = forecast_->upper_bound(from_ms);
+  bool wind_is_live = live_winds_.latest_by(from_ms) != nullptr;
+  const auto follow_forecast = [&](Milliseconds until_ms) {
+    for (; row != forecast_->end() && row->first <= until_ms; ++row) {
+      const auto& [start_ms, wind_m_s, moisture_pct] = row->second;
+      if (change_to({start_ms, wind_is_live ? period.wind_m_s : wind_m_s, moisture_pct})) return true;
+    }
+    return false;
+  };
+  const auto follow_wind = [&](const LiveWind& live) {
+    if (follow_forecast(live.start_ms)) return true;
+    wind_is_live = true;
+    return change_to({live.start_ms, live.wind_m_s, period.moisture_pct});
+  };
+  return live_winds_.any_of({.first = Tick{from_ms} + 1, .last = now_ms}, follow_wind) || follow_forecast(now_ms);
+}
 
 }  // namespace tickgrid::models::fire

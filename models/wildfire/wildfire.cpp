@@ -67,20 +67,16 @@ class Wildfire {
     return std::uint32_t(std::max(embers, smoke_.reach(weather_.strongest_wind_m_s()))) + Front::kLongestLeap;
   }
 
-  bool ignites(Square square, Tick tick) const {
-    const auto touches = [&](const Ignition& ignition) { return ignition.shape.may_touch(square); };
-    return habitable(square, tick) && std::ranges::any_of(events_.ignitions(tick), touches);
-  }
+  bool ignites(Square square, Tick tick) const { return habitable(square, tick) && events_.ignites(square, tick); }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
 
   std::vector<PageNumber> pages(Square square) const { return behaviour_.pages(square, Front::kMargin); }
 
-  void add_input(const Settings& input, Tick tick) {
+  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) {
     const std::string kind = input["kind"].text();
-    if (kind == "ignite") {
-      events_.ignite(input, tick);
-    } else if (kind == "firebreak") {
+    if (kind == "ignite") return events_.ignite(input, tick);
+    if (kind == "firebreak") {
       events_.cut_firebreak(input, tick);
     } else if (kind == "wind") {
       weather_.turn_wind(input, options_.start_of(tick));
@@ -88,6 +84,7 @@ class Wildfire {
     } else {
       input["kind"].refuse(R"(must be "ignite", "firebreak" or "wind")");
     }
+    return std::nullopt;
   }
 
   Description describe() const {
@@ -100,14 +97,14 @@ class Wildfire {
   }
 
   void step(Tile<Wildfire>& tile) {
-    const std::span<const Period> periods = weather_.until(options_.start_of(tile.tick()));
-    behaviour_.begin_step(tile.pages(), periods);
+    const Period present = weather_.at(options_.start_of(tile.tick()));
+    behaviour_.begin_step(tile.pages(), weather_, present);
     smoke_.begin(tile.origin());
     const bool fire_arrives = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
-    const Catch caught = fire_arrives ? spread(tile, periods.back()) : Catch{};
+    const Catch caught = fire_arrives ? spread(tile, present) : Catch{};
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
-    smoke_.blow(periods.back().wind_m_s);
+    smoke_.blow(present.wind_m_s);
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
     const bool only_scar = show(tile, may_have_burnt);
@@ -154,9 +151,7 @@ class Wildfire {
       const Point cell{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
       if (arrival.message().kind == Kind::path) front.receive(cell, std::bit_cast<Path>(arrival.message()));
     }
-    for (const Ignition& ignition : events_.ignitions(tile.tick())) {
-      if (ignition.shape.may_touch(tile.square())) front.light(ignition);
-    }
+    for (const Ignition* ignition : events_.ignitions(tile.square(), tile.tick())) front.light(*ignition);
     front.advance();
     for (const auto& [to, path] : front.letters()) tile.send(to, std::bit_cast<Message>(path));
     return front.caught();

@@ -56,7 +56,9 @@ class Watched final : public Kernel {
   const Schema& schema() const override { return model_->schema(); }
   Description describe() const override { return model_->describe(); }
   std::unique_ptr<Kernel> clone() const override { return std::make_unique<Watched>(model_->clone(), outputs_); }
-  void add_input(const Settings& input, Tick tick) override { model_->add_input(input, tick); }
+  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
+    return model_->add_input(input, tick);
+  }
   bool ignites(Square square, Tick tick) override { return model_->ignites(square, tick); }
   bool habitable(Square square, Tick tick) override { return model_->habitable(square, tick); }
   std::vector<PageNumber> pages(Square square) const override { return model_->pages(square); }

@@ -59,10 +59,11 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
   return scenario;
 }
 
-void add_input(Kernel& kernel, std::string_view json, Tick tick) {
+std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick) {
   const Document document = Document::from_json("input", json);
-  kernel.add_input(document.root(), tick);
+  const std::optional<IgnitionSite> site = kernel.add_input(document.root(), tick);
   document.refuse_unread_keys();
+  return site;
 }
 
 }  // namespace tickgrid

@@ -36,6 +36,6 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
                        const FileReader& read_file, const Importer& importer = {});
 
 /// Gives a model a live input. After a UserError the model may hold part of it, so try a doubtful input on a clone.
-void add_input(Kernel& kernel, std::string_view json, Tick tick);
+std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick);
 
 }  // namespace tickgrid

@@ -1,0 +1,110 @@
+// Lines of many thousands of edges, such as a mapped perimeter, of which a search looks only at the few that matter.
+#pragma once
+
+#include <vector>
+
+#include "wildfire/vector.hpp"
+
+namespace tickgrid::models::fire {
+
+struct Segment {
+  Vector from;
+  Vector to;
+
+  double distance_to(Vector point) const;
+  bool crosses(const Segment& other) const;
+};
+
+/// In cells, and far more than any rounding error. Searches look this much further than they need to, and leave the
+/// decision to an exact test of each edge, so that no result depends on how the edges are grouped.
+inline constexpr double kSlack = 0.01;
+
+/// All that is within `radius` of a segment.
+struct Capsule {
+  Segment axis;
+  double radius = 0;
+
+  /// Where it meets a line of latitude. If it does not, `west` is greater than `east`.
+  struct Chord {
+    double west = HUGE_VAL;
+    double east = -HUGE_VAL;
+  };
+  Chord chord(double y) const;
+
+  bool may_come_within(double distance, Vector point) const {
+    return axis.distance_to(point) <= radius + distance + kSlack;
+  }
+  bool may_meet(const Segment& line) const;
+  /// The cells that it may touch.
+  Bounds bounds() const;
+};
+
+/// One or more chains of edges. A binary tree over runs of consecutive edges has a capsule around each run, which,
+/// unlike a box, stays tight around a long diagonal.
+class Polyline {
+ public:
+  /// Each chain has at least two points.
+  explicit Polyline(const std::vector<std::vector<Vector>>& chains);
+
+  struct Run {
+    Capsule hull;
+    double shortest_edge = 0;
+    /// Its first and last points.
+    std::uint32_t first = 0;
+    std::uint32_t last = 0;
+  };
+
+  /// The cells that may be within `distance` of it.
+  Bounds bounds(double distance) const;
+
+  /// Whether holds(edge) for any edge. It skips each run for which enter(run) is false.
+  bool any_edge(auto&& enter, auto&& holds) const {
+    return search(1, run(1, 0, std::uint32_t(points_.size() - 1)), enter, holds);
+  }
+  void for_each_edge(auto&& enter, auto&& visit) const {
+    any_edge(enter, [&](const Segment& edge) {
+      visit(edge);
+      return false;
+    });
+  }
+
+  /// Whether an odd number of the run's edges have one end south of `y`, and the other not. The chains must be closed.
+  bool crosses_oddly(const Run& run, double y) const;
+
+ private:
+  static constexpr std::uint32_t kLeafEdges = 8;
+
+  /// A run's hull, whose axis joins two of its points.
+  struct Node {
+    std::uint32_t from = 0;
+    std::uint32_t to = 0;
+    float radius = 0;
+    float shortest_edge = 0;
+  };
+
+  void build(std::size_t node, std::uint32_t first, std::uint32_t last);
+  Run run(std::size_t node, std::uint32_t first, std::uint32_t last) const {
+    const Node& at = nodes_[node];
+    return {{{points_[at.from], points_[at.to]}, at.radius}, at.shortest_edge, first, last};
+  }
+
+  bool search(std::size_t node, const Run& here, auto& enter, auto& holds) const {
+    if (!enter(here)) return false;
+    if (here.last - here.first > kLeafEdges) {
+      const std::uint32_t middle = (here.first + here.last) / 2;
+      return search(2 * node, run(2 * node, here.first, middle), enter, holds) ||
+             search(2 * node + 1, run(2 * node + 1, middle, here.last), enter, holds);
+    }
+    for (std::uint32_t end = here.first + 1; end <= here.last; ++end) {
+      if (!starts_chain_[end] && holds(Segment{points_[end - 1], points_[end]})) return true;
+    }
+    return false;
+  }
+
+  std::vector<Vector> points_;
+  std::vector<bool> starts_chain_;
+  std::vector<std::uint32_t> chain_starts_;
+  std::vector<Node> nodes_;  ///< the children of node n are 2n and 2n + 1
+};
+
+}  // namespace tickgrid::models::fire
