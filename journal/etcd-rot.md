@@ -45,14 +45,21 @@ through Unix sockets, whose permissions followed the umask; their folder is now 
 
 ## Measured
 
-Two workers and a tiny fire, the old and the new program side by side for 20 s, on a machine with a load of 100 on 32 cores. The new
-figures include TLS and the supervisors' checks.
+Two workers and a tiny fire, with the old and the new program side by side, on a machine with a load of 70 to 100 on 32 cores.
+The new figures include TLS and the supervisors' checks. The first three rows are two runs of 20 s.
 
-| cores used | before | after |
+| | before | after |
 | --- | --- | --- |
-| etcd, paced at 100 ms | 0.17 | 0.29 |
-| etcd, unpaced | 0.43 | 0.59 |
-| `up` itself, paced | 0.02 | 0.04 |
+| cores that etcd uses, paced at 100 ms | 0.17, 0.19 | 0.29, 0.31 |
+| the same, unpaced | 0.43, 0.60 | 0.59, 1.03 |
+| ticks a second, unpaced | 817, 3,212 | 621, 2,567 |
+| with 14 MiB of inputs in the log: the gap after the leader is killed, four times | 0.9 to 4.5 s | 1.3 to 2.4 s |
+| the same: the peak memory of an etcd member, and of `up` | 220 to 380 MB, and 12 MB | 660 to 710 MB, and 130 MB |
+
+At most 64 ticks are sealed ahead, so ticks as short as these wait for etcd, and we take the lower rate to be a slower write. We did
+not measure an unpaced run of a real size.
+
+In the simulator, 12,000 fresh seeds passed, and 3,000 more in which etcd also goes back.
 
 ## What failed
 
@@ -63,4 +70,5 @@ figures include TLS and the supervisors' checks.
 
 - Two members that go back to the same sound head outvote the third. That is etcd going back, which [the stores notice](witness.md).
 - Damage that the next base image replaces before a check sees it leaves no trace, and that member keeps its disk.
+- Our tests move Raft's leadership, but their logs are too short for etcd to send a new member a whole database.
 - While a member rejoins, both others must answer.
