@@ -11,38 +11,43 @@ namespace {
 namespace beast = boost::beast;
 namespace http = beast::http;
 
-constexpr std::size_t kMostScrapes = 16;
+constexpr std::size_t kMostScrapes = 64;
 constexpr Duration kScrapeTimeout = 5s;
 constexpr Duration kPageLifetime = 250ms;
-constexpr Duration kAcceptGap = 2ms;
+/// An estimate of a scrape's work, apart from making the page.
+constexpr Duration kScrapeCost = 250us;
 
 }  // namespace
 
 struct MetricsServer::Scrape {
-  explicit Scrape(Tcp::socket socket) : stream(std::move(socket)) {}
+  Scrape(Tcp::socket socket, std::shared_ptr<Admission> issuer)
+      : stream(std::move(socket)), admission(std::move(issuer)) {}
 
   beast::tcp_stream stream;
+  std::shared_ptr<Admission> admission;
+  std::optional<Admission::Ticket> ticket;
   beast::flat_buffer buffer{8 * KiB};
   http::request_parser<http::empty_body> request;
   http::response<http::string_body> response{http::status::not_found, 11};
 };
 
 MetricsServer::MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page)
-    : listener_(context, address), make_page_(std::move(make_page)) {
+    : listener_(context, address),
+      make_page_(std::move(make_page)),
+      admission_(std::make_shared<Admission>(kMostScrapes)) {
   listener_.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
-    return kAcceptGap;
+    return admission_->accept_at() - clock_now();
   });
 }
 
 void MetricsServer::accept(Tcp::socket socket) {
-  std::erase_if(scrapes_, [](const auto& scrape) { return scrape.expired(); });
-  if (scrapes_.size() == kMostScrapes) {
-    scrapes_.front().lock()->stream.close();
-    scrapes_.pop_front();
-  }
-  const auto scrape = std::make_shared<Scrape>(std::move(socket));
-  scrapes_.push_back(scrape);
+  const Instant now = clock_now();
+  const Source source = source_of(socket);
+  const auto scrape = std::make_shared<Scrape>(std::move(socket), admission_);
+  scrape->ticket = admission_->admit(now, source, [&stream = scrape->stream] { stream.close(); });
+  if (!scrape->ticket) return;
+  admission_->charge(*scrape->ticket, now, kScrapeCost);
   scrape->stream.expires_after(kScrapeTimeout);
   http::async_read_header(scrape->stream, scrape->buffer, scrape->request,
                           [this, scrape](ErrorCode error, std::size_t) {

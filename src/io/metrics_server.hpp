@@ -1,14 +1,13 @@
 #pragma once
 
-#include <list>
 #include <memory>
 
-#include "io/sockets.hpp"
+#include "io/admission.hpp"
 
 namespace tickgrid {
 
-/// Answers GET /metrics on the machine's thread, one request to a connection. Anybody may ask, so connections are few,
-/// short and spaced out, and the page is made afresh at most a few times a second.
+/// Answers GET /metrics on the machine's thread, one request to a connection. Anybody may ask, so connections are
+/// short and under an Admission, and the page is made afresh at most a few times a second.
 class MetricsServer {
  public:
   MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page);
@@ -26,7 +25,8 @@ class MetricsServer {
   std::function<std::string()> make_page_;
   std::string page_;
   Instant page_expires_;
-  std::list<std::weak_ptr<Scrape>> scrapes_;  ///< oldest first
+  /// Shared with the scrapes, whose handlers can outlive the server.
+  std::shared_ptr<Admission> admission_;
 };
 
 }  // namespace tickgrid

@@ -2,7 +2,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "base/hash.hpp"
 #include "io/links/chute.hpp"
 
 namespace tickgrid {
@@ -30,8 +29,7 @@ struct Inbound::Connection {
   std::unique_ptr<Channel> channel;
   Connections::iterator place;
   Instant accepted_at = clock_now();
-  std::size_t host = 0;
-  Duration charged{};
+  std::optional<Admission::Ticket> ticket;  ///< until it is a member
   HelloReader hello;
 
   bool member = false;
@@ -42,10 +40,10 @@ struct Inbound::Connection {
   MessageReader chute_messages;
 };
 
-Inbound::Inbound(LinkCommon& common, Listener& listener) : common_(common) {
+Inbound::Inbound(LinkCommon& common, Listener& listener) : common_(common), admission_(kMostStrangers) {
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
-    return all_strangers_.ready_at() - clock_now();
+    return admission_.accept_at() - clock_now();
   });
 }
 
@@ -55,18 +53,14 @@ void Inbound::turn_away_late_strangers(Instant now) {
 
 void Inbound::accept(Tcp::socket socket) {
   const Instant began = clock_now();
-  const HostAndPort remote = remote_end(socket);
-  const std::size_t host = hash_text(remote.host) % strangers_by_host_.size();
-  if (began < strangers_by_host_[host].ready_at()) {
-    socket = Tcp::socket(common_.context);
-    return all_strangers_.spend(began, time_spent_since(began));
-  }
-  if (strangers_.size() == kMostStrangers) strangers_.pop_front();
-  tune_accepted(socket);
-  Connection& stranger = *strangers_.emplace_back(std::make_shared<Connection>(std::move(socket)));
-  stranger.place = std::prev(strangers_.end());
-  stranger.peer = join_address(remote);
-  stranger.host = host;
+  const auto connection = std::make_shared<Connection>(std::move(socket));
+  Connection& stranger = *connection;
+  stranger.ticket =
+      admission_.admit(began, source_of(stranger.socket), [this, &stranger] { strangers_.erase(stranger.place); });
+  if (!stranger.ticket) return;
+  tune_accepted(stranger.socket);
+  stranger.place = strangers_.insert(strangers_.end(), connection);
+  stranger.peer = join_address(remote_end(stranger.socket));
   stranger.channel = common_.make_channel(stranger.socket, Channel::End::listener);
   charge(stranger, began);
   serve(stranger);
@@ -77,8 +71,8 @@ void Inbound::serve(Connection& connection) {
     if (const auto alive = weak.lock()) serve(*alive);
   };
   const Instant began = clock_now();
-  const Instant ready_at = all_strangers_.ready_at();
-  if (!connection.member && began < ready_at) {
+  const Instant ready_at = connection.member ? began : admission_.serve_at(*connection.ticket);
+  if (began < ready_at) {
     // The longer it has waited the longer it waits, so that a crowd does not wake together again and again.
     connection.delay.expires_at(ready_at + (began - connection.accepted_at));
     return connection.delay.async_wait(again);
@@ -135,10 +129,7 @@ void Inbound::set_asleep(bool asleep) {
 }
 
 void Inbound::charge(Connection& stranger, Instant since) {
-  const Duration spent = time_spent_since(since);
-  all_strangers_.spend(since, spent);
-  strangers_by_host_[stranger.host].spend(since, spent);
-  stranger.charged += spent;
+  admission_.charge(*stranger.ticket, since, time_spent_since(since));
 }
 
 /// Whether there may be more to read.
@@ -167,8 +158,7 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
   members_.splice(members_.end(), strangers_, stranger.place);
   if (!theirs.chute.empty()) stranger.chute = Chute::join(theirs.chute, common_.chute_quota);
   if (stranger.chute) with_chutes_.push_back(&stranger);
-  all_strangers_.refund(stranger.charged);
-  strangers_by_host_[stranger.host].refund(stranger.charged);
+  admission_.authenticate(*std::exchange(stranger.ticket, std::nullopt));
 }
 
 /// Whether there may be more to read.

@@ -3,13 +3,13 @@
 #include <list>
 #include <memory>
 
-#include "io/links/allowance.hpp"
+#include "io/admission.hpp"
 #include "io/links/common.hpp"
 
 namespace tickgrid {
 
 /// The connections that others have made to this process. Each is a stranger until its hello has been accepted, and
-/// strangers are bounded in number, in age, and in their share of the thread.
+/// strangers are bounded in age and, by an Admission, in number and in their share of the thread.
 class Inbound {
  public:
   Inbound(LinkCommon& common, Listener& listener);
@@ -40,13 +40,10 @@ class Inbound {
   void charge(Connection& stranger, Instant since);
 
   LinkCommon& common_;
+  Admission admission_;
   Connections strangers_;  ///< oldest first
   Connections members_;
   std::vector<Connection*> with_chutes_;
-  /// Those who prove to be members go free. Beyond the first allowance strangers wait, and beyond their host's they are
-  /// hung up on. Hosts are hashed, which bounds the table.
-  Allowance<5, 2000> all_strangers_;
-  std::array<Allowance<20, 1000>, 256> strangers_by_host_;
   /// For what follows the message being read. Short, because the start of the next body is copied out of it.
   std::array<std::byte, 16 * KiB> overflow_;
 };

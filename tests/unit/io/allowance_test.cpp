@@ -1,4 +1,4 @@
-#include "io/links/allowance.hpp"
+#include "io/allowance.hpp"
 
 #include <gtest/gtest.h>
 

@@ -72,9 +72,14 @@ Credentials TemporaryFolder::add_credentials() const {
           add_file("machine.key", machine.key)};
 }
 
-Stranger::Stranger(const Address& address) : socket_(::socket(AF_INET, SOCK_STREAM, 0)) {
+Stranger::Stranger(const Address& address, const std::string& source) : socket_(::socket(AF_INET, SOCK_STREAM, 0)) {
   const timeval timeout{kTestTimeout / 1s, 0};
   ::setsockopt(socket_, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+  // Leaves the choice of port to connect(), as if the socket had not been bound.
+  const int yes = 1;
+  ::setsockopt(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
+  const Tcp::endpoint from(asio::ip::make_address(source), 0);
+  ensure(::bind(socket_, from.data(), from.size()) == 0, "cannot bind");
   const Tcp::endpoint endpoint(asio::ip::address_v4::loopback(), split_address(address)->port);
   ensure(::connect(socket_, endpoint.data(), endpoint.size()) == 0, "cannot connect");
 }

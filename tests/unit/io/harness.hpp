@@ -73,7 +73,8 @@ class TemporaryFolder {
 /// A blocking connection that says whatever the test likes.
 class Stranger {
  public:
-  explicit Stranger(const Address& address);
+  /// `source` is any address of 127.0.0.0/8.
+  explicit Stranger(const Address& address, const std::string& source = "127.0.0.1");
   Stranger(const Stranger&) = delete;
   ~Stranger();
 

@@ -112,6 +112,17 @@ TEST(Host, ServesMetricsThatPromtoolAcceptsWhateverStrangersDo) {
   EXPECT_EQ(std::system(fmt::format("promtool check metrics < {}", page.string()).c_str()), 0);
 }
 
+TEST(Host, AFloodFromOneAddressDoesNotPushOutASlowScrapeFromAnother) {
+  Puppet puppet({.metrics_listen = "127.0.0.1:0"});
+  const Address address = puppet.host().metrics_address().value();
+  const Stranger prometheus(address);
+  std::deque<Stranger> flood;
+  for (int i = 0; i < 100; ++i) flood.emplace_back(address, "127.0.0.66");
+  EXPECT_EQ(flood.front().listen(), "");
+  prometheus.say("GET /metrics HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(prometheus.listen(), HasSubstr("tickgrid_puppet_strings"));
+}
+
 TEST_F(HostDeathTest, AViolationIsLoggedAndEndsTheProcess) {
   Stepper machine([](Instant, Effects&) -> Instant { throw Violation("a \"range\" has two owners"); });
   EXPECT_EXIT((name_process("worker", 7), std::exit(Host({}).run(machine))), testing::ExitedWithCode(1),

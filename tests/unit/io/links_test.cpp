@@ -127,6 +127,17 @@ TEST_P(LinksTest, StrangersHarmNothing) {
   expect_link_works(sender, receiver);
 }
 
+TEST(Links, AFloodFromOneAddressDoesNotPushOutAMemberThatIsSlowToGreet) {
+  Puppet receiver;
+  const Stranger member(receiver.address());
+  std::deque<Stranger> flood;
+  for (int i = 0; i < 4200; ++i) flood.emplace_back(receiver.address(), "127.0.0.66");
+  EXPECT_EQ(flood.front().listen(), "");
+  member.say(hello_line({.build = build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
+  member.say(put_in_envelope(Receipt{.tick = 7}).head);
+  EXPECT_EQ(receiver.next_message<Receipt>().tick, 7);
+}
+
 TEST(Links, AnotherAuthorityIsRefused) {
   const TemporaryFolder ours;
   const TemporaryFolder theirs;
