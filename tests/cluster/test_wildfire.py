@@ -129,6 +129,16 @@ def test_a_live_grid_too_large_for_one_query_is_exported_whole(up, tmp_path):
     assert exported(tmp_path, "--dir", cluster.run_dir, "--step", 7)["fire"].RasterXSize == 343
 
 
+def test_an_export_asks_for_less_when_a_worker_is_short_of_memory(up, tmp_path):
+    scar = {"perimeter": [[[100, 100], [900, 100], [900, 900], [100, 900]]]}
+    landscape = dict(generate="uniform", fuel=2, side_m=10_000)
+    scenario = write_scenario(tmp_path, 3, landscape=landscape, weather=CALM, ignitions=[scar], cell_m=10, tick_s=5)
+    cluster = up(scenario, 1, worker_memory="72MiB", stay=True)
+    cluster.await_state("finished")
+    assert cluster.gateway.request("GET", "/v1/cells?x=0&y=0&width=1000&height=1000").status == 503
+    assert_same_rasters(exported(tmp_path, "--dir", cluster.run_dir), exported(tmp_path, "--scenario", scenario))
+
+
 def test_the_python_client_carries_on_through_a_gateways_death(up, land):
     cluster = up(land.scenario(land.layers(), ticks=150, tick_s=5), 2, tick_ms=50, stay=True)
     run = client.Run(["http://127.0.0.1:1", cluster.gateway.url], patience_s=480)
