@@ -38,6 +38,9 @@ cores with a load average of about 30. Without the reader the worst gaps were 10
 | 3,000 x 3,000, refused | 448 ms | 117 ms | 151 | 1,063 |
 | 2,000 x 2,000, 64 MB an answer | 364 ms | 172 ms | 167 | 101 |
 
+Unpaced, at a load average of 56 to 83, the second reader slowed the run from 124 ticks a second to 57 before, and from 116 to 73
+after, with 37 and 70 answers. That is still well over an eighth. The pause follows only the time to capture, and not the time to send.
+
 The thin window now raises the worker's peak from 37 MiB to 38.
 
 ## What is left

@@ -70,6 +70,8 @@ the limit of this defence. Links that exist already are not touched.
 The first version charged wall-clock time without a cap. On reading it again, a process paused for 30 s in mid-handshake
 would have turned everybody away for five minutes. No step is now charged more than 2 ms.
 
+Since then the allowances have moved into a class that all listeners share: see [admission](admission.md).
+
 ## Fuzzing
 
 Eight targets ran for 30 to 40 s each, from 100,000 to a million inputs. They found one fault, and not in a decoder of ours:

@@ -125,7 +125,7 @@ void Client::look_at_run() {
   demand(overview.tick == kNoTick || overview.tick >= highest_seen_, "in-order", "the status has tick {} after {}",
          overview.tick, highest_seen_);
   const auto listed = post_.gateway->inputs();
-  if (const auto* inputs = std::get_if<std::vector<Input>>(&listed); inputs != nullptr && !inputs->empty())
+  if (const auto* inputs = std::get_if<std::span<const Input>>(&listed); inputs != nullptr && !inputs->empty())
     referee_.truth().claim_input(inputs->back());
 }
 

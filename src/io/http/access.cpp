@@ -47,8 +47,13 @@ Access::Access(const HttpOptions& options, bool on_loopback)
   }
 }
 
+bool Access::authenticates(const Request& request) const {
+  const std::string_view token = token_in(request);
+  return !has_tokens() || is_token(token, operator_token_) || is_token(token, read_token_);
+}
+
 void Access::check(const Request& request, Right needed) const {
-  if (read_token_.empty() && operator_token_.empty()) return check_without_tokens(request, needed);
+  if (!has_tokens()) return check_without_tokens(request, needed);
   const std::string_view token = token_in(request);
   if (needed == Right::none || is_token(token, operator_token_)) return;
   if (!is_token(token, read_token_)) {

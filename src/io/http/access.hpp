@@ -13,10 +13,13 @@ class Access {
   /// Throws a UserError if these options would leave the gateway open to the network without saying so.
   Access(const HttpOptions& options, bool on_loopback);
 
+  /// Whether the request has any valid token, or none is needed.
+  bool authenticates(const Request& request) const;
   /// Throws a Problem unless the request has the right.
   void check(const Request& request, Right needed) const;
 
  private:
+  bool has_tokens() const { return !read_token_.empty() || !operator_token_.empty(); }
   void check_without_tokens(const Request& request, Right needed) const;
 
   std::string read_token_;

@@ -103,6 +103,7 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
   std::string_view name = "unknown";
   bool is_streaming = false;
   Response response;
+  std::optional<ResponseBudget::Reservation> until_read;
   try {
     const Route& route = find_route(request);
     name = route.path;
@@ -115,6 +116,8 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
       co_return;
     }
     response = co_await route.handle(services, request);
+    // The open routes serve files that are part of the program. They take no memory, and anybody could ask for them.
+    if (route.right != Right::none) until_read.emplace(services.responses, request.source, response.body.size());
   } catch (const Problem& problem) {
     response = problem.response();
   } catch (const std::logic_error& bug) {

@@ -1,10 +1,10 @@
 // The routes of docs/http.md.
 #pragma once
 
-#include <atomic>
-
 #include "io/http/access.hpp"
+#include "io/http/input_log_text.hpp"
 #include "io/http/meters.hpp"
+#include "io/http/response_budget.hpp"
 #include "io/http/tick_streams.hpp"
 
 namespace tickgrid::http {
@@ -14,13 +14,13 @@ struct Services {
   const Scenario& scenario;
   const Description description;
   const Host& host;
-  Desk& desk;
+  GatewayQueue& gateway;
   TickStreams& streams;
   Meters& meters;
   /// For work that would hold up other connections.
   asio::thread_pool& renderers;
-  /// In large responses that are being rendered, or that clients have not read yet.
-  std::atomic<u64> unsent_bytes = 0;
+  ResponseBudget responses;
+  InputLogText input_log;  ///< only within GatewayQueue::inspect()
   std::once_flag backdrop_rendered;
   Response backdrop;
 };

@@ -10,30 +10,10 @@
 namespace tickgrid::http {
 namespace {
 
-/// Smaller answers are rendered on the spot, and are never refused for their size.
+/// Smaller answers are rendered on the connection's own thread.
 constexpr u64 kSmallBytes = 16 * KiB;
-constexpr u64 kMostUnsentBytes = 1024 * MiB;
 /// JSON is at most about this much larger than the rows.
 constexpr u64 kJsonGrowth = 4;
-
-/// A share of kMostUnsentBytes, for as long as a response's body lives.
-class Claim {
- public:
-  Claim(std::atomic<u64>& unsent, u64 bytes) : unsent_(unsent), bytes_(bytes) {
-    const u64 before = unsent_.fetch_add(bytes);
-    if (before == 0 || before + bytes <= kMostUnsentBytes) return;
-    unsent_ -= bytes;
-    throw Problem(kGatewayOverloaded, "too many large answers are waiting to be read");
-  }
-  Claim(const Claim&) = delete;
-  ~Claim() { unsent_ -= bytes_; }
-
-  Bytes body;
-
- private:
-  std::atomic<u64>& unsent_;
-  u64 bytes_;
-};
 
 using Render = std::function<Response(const gateway::Cells&)>;
 
@@ -42,9 +22,10 @@ Task<Response> render_shared(const Reply& reply, std::string_view format, const 
 }
 
 /// Requests for one window that name the same `format` must render it in the same way.
-Task<Response> query(Services& services, gateway::AskCells ask, std::string_view format, const Render& render) {
-  const gateway::Request request = ask;
-  const auto reply = co_await services.desk.ask(request);
+Task<Response> query(Services& services, const Request& request, gateway::AskCells ask, std::string_view format,
+                     const Render& render) {
+  const gateway::Request cells_request = ask;
+  const auto reply = co_await services.gateway.ask(cells_request, request.is_abandoned);
   const auto& cells = reply->get<gateway::Cells>();
   u64 bytes = 0;
   for (const Bytes& part : cells.parts) bytes += part.size();
@@ -53,10 +34,9 @@ Task<Response> query(Services& services, gateway::AskCells ask, std::string_view
   if (bytes <= kSmallBytes && (format == "json" || format == "npy")) {
     response = co_await render_shared(*reply, format, render);
   } else {
-    const auto claim = std::make_shared<Claim>(services.unsent_bytes, format == "json" ? kJsonGrowth * bytes : bytes);
+    const ResponseBudget::Reservation until_rendered(services.responses, request.source,
+                                                     format == "json" ? kJsonGrowth * bytes : bytes);
     response = co_await asio::co_spawn(services.renderers, render_shared(*reply, format, render), asio::use_awaitable);
-    claim->body = response.body;
-    response.body = Bytes(claim, claim->body.span());
   }
   response.headers.emplace_back("Tickgrid-Tick", std::to_string(cells.tick));
   response.headers.emplace_back("Tickgrid-Epoch", std::to_string(raw(cells.epoch)));
@@ -88,7 +68,7 @@ Task<Response> get_cells(Services& services, const Request& request) {
   const Render render = [&](const gateway::Cells& cells) {
     return (format == "json" ? cells_as_json : cells_as_npy)(services.scenario.kernel->schema(), ask.window, cells);
   };
-  co_return co_await query(services, ask, format, render);
+  co_return co_await query(services, request, ask, format, render);
 }
 
 Task<Response> get_map_tile(Services& services, const Request& request) {
@@ -103,7 +83,7 @@ Task<Response> get_map_tile(Services& services, const Request& request) {
 
   const gateway::AskCells ask{*tile.window(), request.find_integer("min_tick", 0, kLastPossibleTick).value_or(0)};
   const Render render = [&](const gateway::Cells& cells) { return map_tile_png(tile, layers, schema, cells.parts); };
-  co_return co_await query(services, ask, request.path, render);
+  co_return co_await query(services, request, ask, request.path, render);
 }
 
 Task<Response> get_backdrop(Services& services, const Request&) {

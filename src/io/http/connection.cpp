@@ -1,8 +1,11 @@
 #include "io/http/connection.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 
+#include <atomic>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/as_tuple.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
@@ -14,20 +17,24 @@ namespace {
 namespace beast = boost::beast;
 using namespace std::chrono_literals;
 using asio::use_awaitable;
+constexpr auto kWithError = asio::as_tuple(use_awaitable);
+using Socket = asio::ip::tcp::socket;
 using Parser = beast::http::request_parser<beast::http::string_body>;
 
 constexpr u32 kMaxHeaderBytes = 16 * KiB;
 constexpr u64 kMaxBodyBytes = 256 * KiB;
+/// How much of a request that was not read is discarded, so that its sender gets to read the refusal.
+constexpr u64 kMaxDiscardedBytes = 2 * MiB;
 
 constexpr Duration kTimeForRequest = 10s;
 constexpr Duration kTimeBetweenRequests = 120s;
-/// For a client to take any more of a response. A stream holds no memory, so its reader may rest for longer.
+/// For a client to take any more of a response. A stream holds little memory, so its reader may rest for longer.
 constexpr Duration kTimeForResponse = 30s;
 constexpr Duration kTimeForEvents = 600s;
 constexpr Duration kTimeToClose = 1s;
 
-Request request_of(Parser::value_type message) {
-  Request request{.method = message.method_string(), .body = std::move(message.body())};
+Request head_of_request(const Parser::value_type& message) {
+  Request request{.method = message.method_string()};
   for (const auto& field : message) {
     request.headers.emplace(boost::to_lower_copy(std::string(field.name_string())), field.value());
   }
@@ -35,41 +42,64 @@ Request request_of(Parser::value_type message) {
   return request;
 }
 
-/// Throws a Problem in place of an error that is the request's fault.
-void blame_request(const beast::error_code& error) {
+/// Throws a Problem for an error that is the request's fault, and a system_error for any other.
+void check_read(const beast::error_code& error) {
   using enum beast::http::error;
+  if (!error) return;
   if (error == body_limit) throw Problem(413, fmt::format("a body may hold {} bytes", kMaxBodyBytes));
   if (error == header_limit) throw Problem(431, fmt::format("the headers may hold {} bytes", kMaxHeaderBytes));
   if (error.category() == make_error_code(bad_method).category() && error != end_of_stream) {
     throw Problem(400, "this is not HTTP/1.1: " + error.message());
   }
+  throw beast::system_error(error);
 }
+
+/// Sets a connection's deadline for as long as it lives.
+class TimeLimit {
+ public:
+  TimeLimit(std::atomic<Instant>& deadline, Duration timeout) : deadline_(deadline) {
+    deadline_ = std::chrono::steady_clock::now() + timeout;
+  }
+  TimeLimit(const TimeLimit&) = delete;
+  ~TimeLimit() { deadline_ = kNever; }
+
+ private:
+  std::atomic<Instant>& deadline_;
+};
 
 template <class Stream>
 class ConnectionOver final : public Connection {
  public:
-  explicit ConnectionOver(Stream stream) : stream_(std::move(stream)) {}
+  explicit ConnectionOver(Stream stream) : stream_(std::move(stream)), descriptor_(socket().native_handle()) {}
 
-  Task<Request> read() override {
-    Parser parser;
-    parser.header_limit(kMaxHeaderBytes);
-    parser.body_limit(kMaxBodyBytes);
+  Task<Request> read_head() override {
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxBodyBytes);
     const bool is_first = !std::exchange(reusable_, false);
     wants_body_ = true;
-    tcp().expires_after(is_first ? kTimeForRequest : kTimeBetweenRequests);
-    if constexpr (!std::is_same_v<Stream, beast::tcp_stream>) {
+    const TimeLimit limit(deadline_, is_first ? kTimeForRequest : kTimeBetweenRequests);
+    if constexpr (kUsesTls) {
       if (is_first) co_await stream_.async_handshake(asio::ssl::stream_base::server, use_awaitable);
     }
-    try {
-      co_await read_into(parser);
-    } catch (const beast::system_error& failure) {
-      blame_request(failure.code());
-      throw;
+    const auto [error, bytes] = co_await beast::http::async_read_header(stream_, buffer_, *parser_, kWithError);
+    check_read(error);
+    chunked_ = parser_->get().version() >= 11;
+    wants_body_ = parser_->get().method() != beast::http::verb::head;
+    co_return head_of_request(parser_->get());
+  }
+
+  Task<std::string> read_body() override {
+    if (!parser_->is_done()) {
+      if (beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) {
+        co_await send(kTimeForRequest, "HTTP/1.1 100 Continue\r\n\r\n", "");
+      }
+      const TimeLimit limit(deadline_, kTimeForRequest);
+      const auto [error, bytes] = co_await beast::http::async_read(stream_, buffer_, *parser_, kWithError);
+      check_read(error);
     }
-    chunked_ = parser.get().version() >= 11;
-    reusable_ = parser.get().keep_alive() && chunked_;
-    wants_body_ = parser.get().method() != beast::http::verb::head;
-    co_return request_of(parser.release());
+    reusable_ = parser_->get().keep_alive() && chunked_;
+    co_return std::move(parser_->release().body());
   }
 
   Task<void> write(const Response& response) override {
@@ -82,11 +112,14 @@ class ConnectionOver final : public Connection {
   bool reusable() const override { return reusable_; }
 
   Task<void> close() override {
-    tcp().expires_after(kTimeToClose);
-    if constexpr (!std::is_same_v<Stream, beast::tcp_stream>) co_await stream_.async_shutdown(use_awaitable);
+    const TimeLimit limit(deadline_, kTimeToClose);
+    if constexpr (kUsesTls) co_await stream_.async_shutdown(kWithError);
     // Closing with bytes unread would reset the connection, and could take the response with it.
-    tcp().socket().shutdown(asio::socket_base::shutdown_send);
-    for (;;) co_await tcp().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
+    socket().shutdown(asio::socket_base::shutdown_send);
+    buffer_.clear();
+    for (u64 discarded = 0; discarded < kMaxDiscardedBytes;) {
+      discarded += co_await socket().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
+    }
   }
 
   Task<void> begin_events() override {
@@ -101,8 +134,21 @@ class ConnectionOver final : public Connection {
     co_await send(kTimeForEvents, framed, "");
   }
 
+  Instant deadline() const override { return deadline_; }
+
+  bool has_hung_up() const override {
+    pollfd watched{descriptor_, POLLRDHUP, 0};
+    return ::poll(&watched, 1, 0) > 0;
+  }
+
+  // Unlike closing the socket, these are safe from any thread, and wake whatever waits on it.
+  void abort() override { ::shutdown(descriptor_, SHUT_RDWR); }
+  void stop_reading() override { ::shutdown(descriptor_, SHUT_RD); }
+
  private:
-  beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
+  static constexpr bool kUsesTls = !std::is_same_v<Stream, Socket>;
+
+  Socket& socket() { return beast::get_lowest_layer(stream_); }
 
   std::string head_of(unsigned status, std::string_view content_type) const {
     return fmt::format(
@@ -111,25 +157,18 @@ class ConnectionOver final : public Connection {
         reusable_ ? "" : "Connection: close\r\n");
   }
 
-  Task<void> read_into(Parser& parser) {
-    co_await beast::http::async_read_header(stream_, buffer_, parser, use_awaitable);
-    if (parser.is_done()) co_return;
-    if (beast::iequals(parser.get()[beast::http::field::expect], "100-continue")) {
-      co_await send(kTimeForRequest, "HTTP/1.1 100 Continue\r\n\r\n", "");
-    }
-    tcp().expires_after(kTimeForRequest);
-    co_await beast::http::async_read(stream_, buffer_, parser, use_awaitable);
-  }
-
-  Task<void> send(Duration patience, std::string_view head, std::string_view body) {
+  Task<void> send(Duration timeout, std::string_view head, std::string_view body) {
     const std::array both{asio::buffer(head.data(), head.size()), asio::buffer(body.data(), body.size())};
     for (beast::buffers_suffix<std::decay_t<decltype(both)>> rest(both); beast::buffer_bytes(rest) > 0;) {
-      tcp().expires_after(patience);
+      const TimeLimit limit(deadline_, timeout);
       rest.consume(co_await stream_.async_write_some(rest, use_awaitable));
     }
   }
 
   Stream stream_;
+  const int descriptor_;
+  std::atomic<Instant> deadline_ = kNever;
+  std::optional<Parser> parser_;
   beast::flat_buffer buffer_{kMaxHeaderBytes + kMaxBodyBytes};
   bool reusable_ = false;
   bool chunked_ = true;
@@ -139,10 +178,9 @@ class ConnectionOver final : public Connection {
 }  // namespace
 
 std::unique_ptr<Connection> Connection::over(asio::ip::tcp::socket socket, asio::ssl::context* tls) {
-  using Secure = beast::ssl_stream<beast::tcp_stream>;
-  beast::tcp_stream stream(std::move(socket));
-  if (tls) return std::make_unique<ConnectionOver<Secure>>(Secure(std::move(stream), *tls));
-  return std::make_unique<ConnectionOver<beast::tcp_stream>>(std::move(stream));
+  using Secure = beast::ssl_stream<Socket>;
+  if (tls) return std::make_unique<ConnectionOver<Secure>>(Secure(std::move(socket), *tls));
+  return std::make_unique<ConnectionOver<Socket>>(std::move(socket));
 }
 
 }  // namespace tickgrid::http

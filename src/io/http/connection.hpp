@@ -19,15 +19,18 @@ namespace asio = boost::asio;
 template <class T>
 using Task = asio::awaitable<T>;
 
-/// Every operation has a time limit, and throws a boost::system::system_error if the connection is of no more use.
+/// Every operation throws a boost::system::system_error if the connection is of no more use. Each also sets a
+/// deadline, which the connection's owner must enforce with abort().
 class Connection {
  public:
   /// `tls` may be null.
   static std::unique_ptr<Connection> over(asio::ip::tcp::socket socket, asio::ssl::context* tls);
   virtual ~Connection() = default;
 
-  /// Throws a Problem for a request that is malformed or too large.
-  virtual Task<Request> read() = 0;
+  /// A request without its body. This and read_body() throw a Problem for one that is malformed or too large.
+  virtual Task<Request> read_head() = 0;
+  /// If this is left out, the response is the connection's last.
+  virtual Task<std::string> read_body() = 0;
   virtual Task<void> write(const Response& response) = 0;
   /// Whether another request may follow.
   virtual bool reusable() const = 0;
@@ -38,6 +41,17 @@ class Connection {
   virtual Task<void> begin_events() = 0;
   /// Writing nothing ends the response.
   virtual Task<void> write_events(std::string_view events) = 0;
+
+  // For any thread. The socket stays open until the connection is destroyed, so these never reach another's.
+
+  /// When the current operation should have finished; kNever between operations.
+  virtual Instant deadline() const = 0;
+  /// Whether the client has closed its end, or the connection has been aborted.
+  virtual bool has_hung_up() const = 0;
+  /// Fails the current operation and all later ones.
+  virtual void abort() = 0;
+  /// The same for reading only, so that a response can still be finished.
+  virtual void stop_reading() = 0;
 };
 
 }  // namespace tickgrid::http

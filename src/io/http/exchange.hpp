@@ -1,6 +1,7 @@
 // A request and its response, free of the library that carries them.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -46,11 +47,15 @@ struct Request {
   std::map<std::string, std::string, std::less<>> parameters;
   std::map<std::string, std::string, std::less<>> headers;  ///< by their names in lower case
   std::string body;
+  /// The client's address, by which limits are shared out.
+  std::string source;
+  /// Whether the client has gone, so that nobody would read the response.
+  std::function<bool()> is_abandoned;
 
   /// Empty if absent.
   std::string_view header(std::string_view name) const;
 
-  // These throw a Problem that names the parameter and the mend.
+  // These throw a Problem that names the parameter and the fix.
   std::optional<i64> find_integer(std::string_view name, i64 least, i64 most) const;
   i64 integer(std::string_view name, i64 least, i64 most) const;
   /// The first choice is the default.

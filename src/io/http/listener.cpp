@@ -1,7 +1,7 @@
 #include "io/http/listener.hpp"
 
 #include <fmt/format.h>
-#include <sys/socket.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -15,11 +15,16 @@
 namespace tickgrid::http {
 namespace {
 
-using asio::ip::tcp;
+constexpr std::size_t kMostAuthenticated = 4096;
+constexpr std::size_t kMostUnauthenticated = 2048;
+/// The work for a connection and its one request is spread over many callbacks, so Admission is charged an estimate in
+/// advance. A later charge would let many idle connections run up a long debt all at once.
+constexpr Duration kPlainConnectionCost = 250us;
+constexpr Duration kTlsConnectionCost = 1ms;
+/// Without this limit the kernel takes megabytes of each response that is not being read, outside the ResponseBudget.
+constexpr int kMostUnsentInKernel = 128 * KiB;
 
-/// Beyond the first bound a client is told to come back later, and beyond the second it is not even told.
-constexpr std::size_t kMostServed = 4096;
-constexpr std::size_t kMostOpen = kMostServed + 256;
+constexpr Duration kCheckDeadlinesEvery = 500ms;
 constexpr Duration kTimeToFinish = 1s;
 constexpr Duration kRestAfterError = 50ms;
 
@@ -34,9 +39,9 @@ asio::ssl::context load_certificate(const HttpOptions& options) try {
                               options.key_file, failure.code().message()));
 }
 
-tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& executor) try {
+Tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& executor) try {
   const auto parts = boost::urls::parse_authority(address).value();
-  const auto found = tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
+  const auto found = Tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
   return {executor, found.begin()->endpoint()};
 } catch (const boost::system::system_error& failure) {
   throw UserError(fmt::format("cannot listen on {}: {}; choose another HOST:PORT", address, failure.code().message()));
@@ -45,13 +50,19 @@ tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& exe
 }  // namespace
 
 Listener::Listener(const HttpOptions& options, std::size_t threads)
-    : threads_(threads), acceptor_(listen_on(options.listen, threads_.front().get_executor())) {
+    : threads_(threads),
+      acceptor_(listen_on(options.listen, threads_.front().get_executor())),
+      deadline_timer_(acceptor_.get_executor()),
+      unauthenticated_(kMostUnauthenticated),
+      authenticated_(kMostAuthenticated) {
   if (!options.certificate_file.empty()) tls_ = load_certificate(options);
 }
 
-void Listener::start(Answerer answerer) {
+void Listener::start(const Access& access, Answerer answerer) {
+  access_ = &access;
   answerer_ = std::move(answerer);
   asio::co_spawn(acceptor_.get_executor(), accept(), asio::detached);
+  asio::co_spawn(acceptor_.get_executor(), enforce_deadlines(), asio::detached);
 }
 
 Task<void> Listener::accept() {
@@ -61,55 +72,97 @@ Task<void> Listener::accept() {
     if (error) {
       asio::steady_timer rest(acceptor_.get_executor(), acceptor_.is_open() ? kRestAfterError : 0ms);
       co_await rest.async_wait(asio::use_awaitable);
-      continue;
+    } else {
+      admit(std::move(socket));
     }
-    const std::scoped_lock lock(mutex_);
-    if (stopping_ || sockets_.size() >= kMostOpen) continue;
-    socket.set_option(tcp::no_delay(true), error);
-    sockets_.insert(socket.native_handle());
-    asio::co_spawn(thread, attend(std::move(socket), sockets_.size() <= kMostServed), asio::detached);
   }
 }
 
-Task<void> Listener::attend(tcp::socket socket, bool has_room) {
-  const int descriptor = socket.native_handle();
-  std::unique_ptr<Connection> connection;
+void Listener::admit(Tcp::socket socket) {
+  const Source source = source_of(socket);
+  const Instant now = clock_now();
+  const std::scoped_lock lock(mutex_);
+  if (stopping_) return;
+  Clients arrived(1);
+  const auto client = arrived.begin();
+  client->ticket = unauthenticated_.admit(now, source, [client] { client->connection->abort(); });
+  if (!client->ticket) return;
+  unauthenticated_.charge(*client->ticket, now, tls_ ? kTlsConnectionCost : kPlainConnectionCost);
+
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
+  const asio::any_io_executor thread = socket.get_executor();
+  client->source = source;
+  client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr);
+  clients_.splice(clients_.end(), arrived);
+  asio::co_spawn(thread, serve(client), asio::detached);
+}
+
+Task<void> Listener::enforce_deadlines() {
+  while (acceptor_.is_open()) {
+    deadline_timer_.expires_after(kCheckDeadlinesEvery);
+    co_await deadline_timer_.async_wait(asio::as_tuple(asio::use_awaitable));
+    const Instant now = clock_now();
+    const std::scoped_lock lock(mutex_);
+    for (const Client& client : clients_) {
+      if (now >= client.connection->deadline()) client.connection->abort();
+    }
+  }
+}
+
+Task<void> Listener::serve(Clients::iterator client) {
   try {
-    connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr);
-    co_await converse(*connection, has_room);
+    do {
+      co_await serve_request(*client);
+    } while (client->connection->reusable());
+    co_await client->connection->close();
   } catch (const boost::system::system_error& failure) {
     write_log(Note::Level::debug, "client_gone", failure.code().message());
   } catch (const std::exception& failure) {
     write_log(Note::Level::error, "request_failed", failure.what());
   }
+  std::unique_ptr<Connection> to_close_unlocked;
   const std::scoped_lock lock(mutex_);
-  sockets_.erase(sockets_.find(descriptor));
-  if (sockets_.empty()) all_ended_.notify_all();
+  to_close_unlocked = std::move(client->connection);
+  clients_.erase(client);
+  if (clients_.empty()) all_ended_.notify_all();
 }
 
-Task<void> Listener::converse(Connection& connection, bool has_room) {
-  do {
-    std::optional<Response> refusal;
-    try {
-      Request request = co_await connection.read();
-      if (!has_room) throw Problem(503, "the gateway has too many connections", {{"Connection", "close"}});
-      co_await answerer_(connection, std::move(request));
-    } catch (const Problem& problem) {
-      refusal = problem.response();
-    }
-    if (refusal) co_await connection.write(*refusal);
-  } while (connection.reusable() && has_room);
-  co_await connection.close();
+Task<void> Listener::serve_request(Client& client) {
+  Connection& connection = *client.connection;
+  std::optional<Response> refusal;
+  try {
+    Request request = co_await connection.read_head();
+    if (authenticate(client, request)) request.body = co_await connection.read_body();
+    request.source = client.source;
+    request.is_abandoned = [&connection] { return connection.has_hung_up(); };
+    co_await answerer_(connection, std::move(request));
+  } catch (const Problem& problem) {
+    refusal = problem.response();
+  }
+  if (refusal) co_await connection.write(*refusal);
+}
+
+bool Listener::authenticate(Client& client, const Request& request) {
+  if (client.ticket && !access_->authenticates(request)) return false;
+  const std::scoped_lock lock(mutex_);
+  if (client.ticket) unauthenticated_.authenticate(*std::exchange(client.ticket, std::nullopt));
+  // A new slot for each request makes a source's oldest connection its least recently used.
+  client.slot.reset();
+  client.slot = authenticated_.add(client.source, [&client] { client.connection->abort(); });
+  return true;
 }
 
 void Listener::stop() {
-  asio::post(acceptor_.get_executor(), [this] { acceptor_.close(); });
+  asio::post(acceptor_.get_executor(), [this] {
+    acceptor_.close();
+    deadline_timer_.cancel();
+  });
   std::unique_lock lock(mutex_);
   stopping_ = true;
-  // Unlike closing, this is safe from any thread, and fails whatever is waiting on the socket.
-  for (const int socket : sockets_) ::shutdown(socket, SHUT_RD);
-  all_ended_.wait_for(lock, kTimeToFinish, [this] { return sockets_.empty(); });
-  for (const int socket : sockets_) ::shutdown(socket, SHUT_RDWR);
+  for (const Client& client : clients_) client.connection->stop_reading();
+  all_ended_.wait_for(lock, kTimeToFinish, [this] { return clients_.empty(); });
+  for (const Client& client : clients_) client.connection->abort();
   lock.unlock();
   for (Thread& thread : threads_) thread.join();
 }

@@ -4,14 +4,19 @@
 #include <boost/asio/thread_pool.hpp>
 #include <condition_variable>
 #include <functional>
-#include <set>
+#include <list>
 
+#include "io/admission.hpp"
+#include "io/http/access.hpp"
 #include "io/http/connection.hpp"
-#include "io/http/server.hpp"
 
 namespace tickgrid::http {
 
-/// Accepts a bounded number of connections, and reads their requests, on threads of its own.
+/// Accepts connections and reads their requests, on threads of its own.
+///
+/// A connection is unauthenticated until a request's head carries a token. Until then it is under an Admission, may
+/// make one request, and has no body read. Authenticated connections are bounded separately: beyond the bound, the
+/// source with the most loses the one whose last request is the oldest.
 class Listener {
  public:
   using Answerer = std::function<Task<void>(Connection&, Request)>;
@@ -21,28 +26,46 @@ class Listener {
 
   bool on_loopback() const { return acceptor_.local_endpoint().address().is_loopback(); }
 
-  void start(Answerer answerer);
+  void start(const Access& access, Answerer answerer);
   /// Gives responses that are under way a moment to finish, and returns when every connection has ended.
   void stop();
 
  private:
-  Task<void> accept();
-  Task<void> attend(asio::ip::tcp::socket socket, bool has_room);
-  Task<void> converse(Connection& connection, bool has_room);
+  struct Client {
+    std::unique_ptr<Connection> connection;
+    Source source;
+    /// It has the ticket until it authenticates, and the slot from then on.
+    std::optional<Admission::Ticket> ticket;
+    ConnectionTable::Slot slot;
+  };
+  using Clients = std::list<Client>;
 
+  Task<void> accept();
+  void admit(Tcp::socket socket);
+  Task<void> enforce_deadlines();
+  Task<void> serve(Clients::iterator client);
+  Task<void> serve_request(Client& client);
+  /// Notes the head of a request, and returns whether the connection is authenticated.
+  bool authenticate(Client& client, const Request& request);
+
+  const Access* access_ = nullptr;
   Answerer answerer_;
   std::optional<asio::ssl::context> tls_;
-  std::mutex mutex_;
-  std::condition_variable all_ended_;
-  std::multiset<int> sockets_;
-  bool stopping_ = false;
   /// A connection stays on one thread. Built by clang 16, a coroutine that wanders among the threads of a pool goes on
   /// using the thread_local allocator of the first, and corrupts it.
   struct Thread : asio::thread_pool {
     Thread() : thread_pool(1) {}
   };
   std::vector<Thread> threads_;
-  asio::ip::tcp::acceptor acceptor_;
+  Tcp::acceptor acceptor_;
+  asio::steady_timer deadline_timer_;
+
+  std::mutex mutex_;  ///< for all that follows
+  Admission unauthenticated_;
+  ConnectionTable authenticated_;
+  Clients clients_;
+  std::condition_variable all_ended_;
+  bool stopping_ = false;
 };
 
 }  // namespace tickgrid::http

@@ -48,7 +48,7 @@ void Meters::count_tick(Instant now) {
   last_tick_ = now;
 }
 
-std::string Meters::page(const gateway::Overview& run) const {
+std::string Meters::page(const gateway::Overview& run, u64 response_bytes) const {
   std::unique_lock lock(mutex_);
   const auto [requests, request_times, gaps] = std::tuple(requests_, request_times_, gaps_);
   lock.unlock();
@@ -57,6 +57,8 @@ std::string Meters::page(const gateway::Overview& run) const {
   add_run(page, run);
   page.histogram("tickgrid_gateway_gap_seconds", "Time between two new ticks.", gaps);
   page.gauge("tickgrid_gateway_waiting_queries", "Queries that have no answer yet.", double(run.waiting_queries));
+  page.gauge("tickgrid_gateway_response_bytes", "Responses that are being rendered or have not been read yet.",
+             double(response_bytes));
   page.counter("tickgrid_gateway_rebound_queries_total", "Times that a query had to be bound to another tick.",
                double(run.rebound_queries));
   for (const auto& [key, count] : requests) {

@@ -15,7 +15,7 @@ class Meters {
   void count_request(std::string_view route, unsigned status, Duration took);
   void count_tick(Instant now);
 
-  std::string page(const gateway::Overview& run) const;
+  std::string page(const gateway::Overview& run, u64 response_bytes) const;
 
  private:
   mutable std::mutex mutex_;

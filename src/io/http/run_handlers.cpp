@@ -15,11 +15,11 @@ constexpr i64 kUsualMoves = 200;
 constexpr i64 kMostMoves = 4096;
 
 Task<gateway::Overview> overview(Services& services) {
-  return services.desk.inspect([](const Gateway& gateway) { return gateway.overview(); });
+  return services.gateway.inspect([](const Gateway& gateway) { return gateway.overview(); });
 }
 
-Task<Response> command(Services& services, gateway::Request action) {
-  const auto reply = co_await services.desk.ask(action);
+Task<Response> command(Services& services, const Request& request, gateway::Request action) {
+  const auto reply = co_await services.gateway.ask(action, request.is_abandoned);
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(reply->get<gateway::Done>().tick)}}));
 }
 
@@ -40,20 +40,20 @@ Task<Response> get_model(Services& services, const Request&) {
 Task<Response> get_table(Services& services, const Request& request) {
   const auto number = request.find_integer("epoch", 0, std::numeric_limits<i64>::max());
   const gateway::Request ask = gateway::AskTable{number ? std::optional(Epoch(*number)) : std::nullopt};
-  const auto reply = co_await services.desk.ask(ask);
+  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
   co_return respond_with_json(table_json(reply->get<gateway::EpochTable>()));
 }
 
 Task<Response> get_moves(Services& services, const Request& request) {
   const i64 limit = request.find_integer("limit", 1, kMostMoves).value_or(kUsualMoves);
   const auto look = [limit](const Gateway& gateway) { return gateway.moves(limit); };
-  const auto moves = co_await services.desk.inspect(look);
+  const auto moves = co_await services.gateway.inspect(look);
   co_return respond_with_json(moves_json(moves));
 }
 
 Task<Response> get_slow_ticks(Services& services, const Request&) {
   const auto look = [](const Gateway& gateway) { return gateway.timings().slow_ticks(); };
-  const auto slow_ticks = co_await services.desk.inspect(look);
+  const auto slow_ticks = co_await services.gateway.inspect(look);
   co_return respond_with_json(slow_ticks_json(slow_ticks));
 }
 
@@ -61,23 +61,28 @@ Task<Response> get_trace(Services& services, const Request& request) {
   const gateway::Overview run = co_await overview(services);
   const Tick tick = request.find_integer("tick", 0, kLastPossibleTick).value_or(run.timing ? run.timing->tick : 0);
   const auto look = [tick](const Gateway& gateway) { return gateway.timings().around(tick); };
-  const gateway::TickTimings timings = co_await services.desk.inspect(look);
+  const gateway::TickTimings timings = co_await services.gateway.inspect(look);
   if (timings.empty()) throw Problem(404, "only recent ticks and those in /v1/slow-ticks have a trace");
   co_return respond_with_json(trace_json(timings, run.status.period));
 }
 
 Task<Response> get_inputs(Services& services, const Request&) {
-  const auto look = [](const Gateway& gateway) { return gateway.inputs(); };
-  const auto inputs = co_await services.desk.inspect(look);
-  if (const auto* refusal = std::get_if<gateway::Refusal>(&inputs)) throw Reply::problem_of(*refusal);
-  co_return respond_with("application/x-ndjson", inputs_json(std::get<std::vector<Input>>(inputs)));
+  const auto look = [&text = services.input_log](const Gateway& gateway) -> std::variant<gateway::Refusal, Bytes> {
+    const auto inputs = gateway.inputs();
+    if (const auto* refusal = std::get_if<gateway::Refusal>(&inputs)) return *refusal;
+    return text.of(std::get<std::span<const Input>>(inputs));
+  };
+  const auto log = co_await services.gateway.inspect(look);
+  if (const auto* refusal = std::get_if<gateway::Refusal>(&log)) throw Reply::problem_of(*refusal);
+  co_return Response{.content_type = "application/x-ndjson", .body = std::get<Bytes>(log)};
 }
 
 Task<Response> get_metrics(Services& services, const Request&) {
   const auto look = [&host = services.host](const Gateway&) { return host.metrics(); };
-  const std::string of_process = co_await services.desk.inspect(look);
+  const std::string of_process = co_await services.gateway.inspect(look);
   const gateway::Overview run = co_await overview(services);
-  co_return respond_with("text/plain; version=0.0.4; charset=utf-8", of_process + services.meters.page(run));
+  const std::string of_gateway = services.meters.page(run, services.responses.reserved_bytes());
+  co_return respond_with("text/plain; version=0.0.4; charset=utf-8", of_process + of_gateway);
 }
 
 Task<Response> post_input(Services& services, const Request& request) {
@@ -85,19 +90,28 @@ Task<Response> post_input(Services& services, const Request& request) {
   if (input.key.size() > kMaxKeyBytes)
     throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
   if (input.json.size() > kMaxInputBytes) throw Problem(413, fmt::format("an input may hold {} bytes", kMaxInputBytes));
-  return command(services, std::move(input));
+  return command(services, request, std::move(input));
 }
 
 Task<Response> post_drain(Services& services, const Request& request) {
-  return command(services, Command::Drain{WorkerId(request.integer("id", 0, std::numeric_limits<u32>::max()))});
+  return command(services, request,
+                 Command::Drain{WorkerId(request.integer("id", 0, std::numeric_limits<u32>::max()))});
 }
 
-Task<Response> post_repartition(Services& services, const Request&) {
-  return command(services, Command::Repartition{});
+Task<Response> post_repartition(Services& services, const Request& request) {
+  return command(services, request, Command::Repartition{});
 }
-Task<Response> post_pause(Services& services, const Request&) { return command(services, Intent::pause); }
-Task<Response> post_resume(Services& services, const Request&) { return command(services, Intent::run); }
-Task<Response> post_save(Services& services, const Request&) { return command(services, Command::Save{}); }
-Task<Response> post_stop(Services& services, const Request&) { return command(services, Intent::stop); }
+Task<Response> post_pause(Services& services, const Request& request) {
+  return command(services, request, Intent::pause);
+}
+Task<Response> post_resume(Services& services, const Request& request) {
+  return command(services, request, Intent::run);
+}
+Task<Response> post_save(Services& services, const Request& request) {
+  return command(services, request, Command::Save{});
+}
+Task<Response> post_stop(Services& services, const Request& request) {
+  return command(services, request, Intent::stop);
+}
 
 }  // namespace tickgrid::http

@@ -20,17 +20,17 @@ class Server final : public gateway::Gateway {
         host_(host),
         listener_(http, threads_for_clients()),
         access_(http, listener_.on_loopback()),
-        desk_(*this, [this] { host_.post([this] { desk_.serve(); }); }),
-        streams_(scenario.kernel->schema(), desk_),
-        services_{scenario, scenario.kernel->describe(), host, desk_, streams_, meters_, renderers_} {
-    listener_.start([this](Connection& connection, Request request) {
+        queue_(*this, [this] { host_.post([this] { queue_.serve(); }); }),
+        streams_(scenario.kernel->schema(), queue_),
+        services_{scenario, scenario.kernel->describe(), host, queue_, streams_, meters_, renderers_} {
+    listener_.start(access_, [this](Connection& connection, Request request) {
       return answer(services_, access_, connection, std::move(request));
     });
   }
 
   ~Server() override {
     streams_.close();
-    desk_.close();
+    queue_.close();
     listener_.stop();
     streams_.join();
     renderers_.join();
@@ -39,7 +39,7 @@ class Server final : public gateway::Gateway {
   Instant advance(Instant now) override {
     publish(now);
     const Instant next = Gateway::advance(now);
-    desk_.deliver(take_answers());
+    queue_.deliver(take_answers());
     return next;
   }
 
@@ -57,7 +57,7 @@ class Server final : public gateway::Gateway {
   Host& host_;
   Listener listener_;
   Access access_;
-  Desk desk_;
+  GatewayQueue queue_;
   TickStreams streams_;
   Meters meters_;
   asio::thread_pool renderers_{threads_for_clients()};

@@ -120,11 +120,11 @@ std::string TickStreams::held_events(Cursor& cursor) const {
 Task<std::string> TickStreams::old_events(Cursor& cursor) {
   cursor.next_event.reset();
   const gateway::Request request = gateway::AskRecords{cursor.next_tick};
-  const auto reply = co_await desk_.ask(request);
+  const auto reply = co_await gateway_.ask(request, nullptr);
   std::string text;
   if (reply->is_refusal()) co_return text;
   for (const TickRecord& record : reply->get<Records>().records) {
-    if (record.tick != cursor.next_tick || record.tick >= first_held_tick_) break;
+    if (record.tick != cursor.next_tick || record.tick >= first_held_tick_ || text.size() >= kBytesAtOnce) break;
     text += render({record});
     ++cursor.next_tick;
   }

@@ -4,7 +4,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <deque>
 
-#include "io/http/desk.hpp"
+#include "io/http/gateway_queue.hpp"
 
 namespace tickgrid::http {
 
@@ -17,7 +17,7 @@ class TickStreams {
     bool replays = false;
   };
 
-  TickStreams(const Schema& schema, Desk& desk) : schema_(schema), desk_(desk) {}
+  TickStreams(const Schema& schema, GatewayQueue& gateway) : schema_(schema), gateway_(gateway) {}
 
   // For any thread.
   void publish(std::vector<gateway::Publication> publications, gateway::StreamHead head);
@@ -57,7 +57,7 @@ class TickStreams {
   Task<void> wait_for_news();
 
   const Schema& schema_;
-  Desk& desk_;
+  GatewayQueue& gateway_;
   asio::thread_pool thread_{1};
   /// Cancelled to wake all streams. It expires only to make them send keep-alives.
   asio::steady_timer news_{thread_};

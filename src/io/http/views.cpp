@@ -165,10 +165,4 @@ std::string slow_ticks_json(const std::deque<gateway::SlowTick>& slow_ticks) {
   return json_text(json::object{{"slow_ticks", std::move(list)}});
 }
 
-std::string inputs_json(std::span<const Input> inputs) {
-  std::string lines;
-  for (const Input& input : inputs) lines += fmt::format("{{\"tick\":{},\"input\":{}}}\n", input.tick, input.json);
-  return lines;
-}
-
 }  // namespace tickgrid::http

@@ -14,8 +14,6 @@ std::string model_json(const Scenario& scenario, const Description& description,
 std::string table_json(const gateway::EpochTable& epoch);
 std::string moves_json(std::span<const gateway::MoveStory> moves);
 std::string slow_ticks_json(const std::deque<gateway::SlowTick>& slow_ticks);
-/// A line for each input.
-std::string inputs_json(std::span<const Input> inputs);
 /// In the Trace Event Format of Chrome and Perfetto.
 std::string trace_json(const gateway::TickTimings& timings, Duration period);
 

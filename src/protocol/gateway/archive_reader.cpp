@@ -78,6 +78,7 @@ Result ArchiveReader::read(const Opened& archive, const Subject& subject) {
   Records found;
   for (auto at = archive.records.find(std::get<Tick>(subject)); at != archive.records.end(); ++at) {
     found.records.push_back(at->second);
+    if (std::ssize(found.records) == kRecordsInAnswer) break;
   }
   if (found.records.empty()) return Refusal{Refusal::Kind::unavailable, "the tick is missing from its archive"};
   return found;

@@ -30,6 +30,8 @@ struct AskRecords {
   Tick from = 0;
 };
 
+inline constexpr Tick kRecordsInAnswer = 128;  ///< at most
+
 /// An action is answered with Done. An input without a key is given one.
 using Request = std::variant<AskCells, AskTable, AskRecords, Command::Action>;
 

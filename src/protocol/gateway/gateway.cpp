@@ -11,7 +11,6 @@ constexpr Duration kLongestSilence = 2500ms;
 /// A feed that leaves a gap prompts a beat, and a beat prompts a feed: this keeps the two from spinning.
 constexpr Duration kLeastBetweenBeats = 10ms;
 constexpr Duration kResendAfterBreak = 50ms;
-constexpr Tick kRecordsInAnswer = 256;
 
 /// Replies that were meant for an earlier process at this address must match no request of this one.
 u64 first_number(Incarnation incarnation) { return hash_pair(raw(incarnation), 1) >> 1; }
@@ -250,11 +249,10 @@ Overview Gateway::overview() const {
   return overview;
 }
 
-std::variant<Refusal, std::vector<Input>> Gateway::inputs() const {
+std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {
   if (!trouble().empty()) return Refusal{Refusal::Kind::unavailable, trouble()};
   if (!leader_) return Refusal{Refusal::Kind::unavailable, status_.reason};
-  const std::span<const Input> inputs = state_.witnessed_inputs();
-  return std::vector(inputs.begin(), inputs.end());
+  return state_.witnessed_inputs();
 }
 
 std::vector<MoveStory> Gateway::moves(std::size_t most) const {

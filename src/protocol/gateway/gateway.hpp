@@ -39,8 +39,8 @@ class Gateway : public Machine {
   /// Nothing until a leader has been heard.
   std::optional<StreamHead> stream_head() const;
   Overview overview() const;
-  /// Holds every input that this gateway has acknowledged.
-  std::variant<Refusal, std::vector<Input>> inputs() const;
+  /// Holds every input that this gateway has acknowledged, and is valid until the next event.
+  std::variant<Refusal, std::span<const Input>> inputs() const;
   std::vector<MoveStory> moves(std::size_t most) const;
   const Timings& timings() const { return timings_; }
 

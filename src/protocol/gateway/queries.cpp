@@ -19,8 +19,8 @@ constexpr Duration kExpireEvery = 100ms;
 constexpr Duration kFirstResend = 400ms;
 constexpr Duration kResendAfterBreak = 20ms;
 
-/// After large windows have delayed a tick, they pause for this many times as long, which leaves them an eighth of the
-/// run's time. The gateway decides that, because a query needs all its owners in the same tick.
+/// After large windows have delayed a tick, they pause for this many times as long, which leaves their capture an
+/// eighth of the run's time. The gateway decides that, because a query needs all its owners in the same tick.
 constexpr int kPausePerDelay = 7;
 
 /// How many cells the window would hold if all were active, up to one more than any answer may.

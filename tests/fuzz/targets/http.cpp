@@ -24,7 +24,9 @@ void examine(const Request& request) {
 
 Task<void> read_requests(Connection& connection) try {
   do {
-    examine(co_await connection.read());
+    Request request = co_await connection.read_head();
+    request.body = co_await connection.read_body();
+    examine(request);
   } while (connection.reusable());
 } catch (const Problem& problem) {
   problem.response();

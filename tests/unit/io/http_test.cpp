@@ -1,11 +1,14 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <list>
 #include <numbers>
 
 #include "io/http/access.hpp"
+#include "io/http/input_log_text.hpp"
 #include "io/http/json.hpp"
 #include "io/http/map_tile.hpp"
+#include "io/http/response_budget.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -25,6 +28,51 @@ TEST(Access, AnAbsentTokenIsNotMatchedByAnEmptyOne) {
   const Access access({.operator_token = "secret"}, true);
   EXPECT_THROW(access.check({.headers = {{"authorization", "Bearer "}}}, Right::read), Problem);
   EXPECT_NO_THROW(access.check({.headers = {{"authorization", "bearer secret"}}}, Right::operate));
+}
+
+using Reservations = std::list<ResponseBudget::Reservation>;
+
+void reserve_until_refused(ResponseBudget& budget, const Source& source, u64 bytes, Reservations& held) {
+  EXPECT_THROW(while (budget.reserved_bytes() <= ResponseBudget::kBytes) held.emplace_back(budget, source, bytes),
+               Problem);
+}
+
+TEST(ResponseBudget, AClientThatReadsNothingLeavesRoomForSmallerResponsesAndForOthers) {
+  for (const u64 bytes : {MiB, 7 * MiB, 60 * MiB}) {
+    ResponseBudget budget;
+    Reservations held;
+    reserve_until_refused(budget, "careless", bytes, held);
+    EXPECT_NO_THROW(ResponseBudget::Reservation(budget, "careless", bytes / 4));
+    EXPECT_NO_THROW(ResponseBudget::Reservation(budget, "other", 2 * bytes));
+    held.clear();
+    EXPECT_EQ(budget.reserved_bytes(), 0);
+    EXPECT_NO_THROW(ResponseBudget::Reservation(budget, "careless", 700 * MiB));
+  }
+}
+
+TEST(ResponseBudget, ManySourcesTogetherStayWithinItAndSmallResponsesAreNeverRefused) {
+  ResponseBudget budget;
+  Reservations held;
+  for (int source = 0; source < 99; ++source) reserve_until_refused(budget, std::to_string(source), 65 * KiB, held);
+  EXPECT_LE(budget.reserved_bytes(), ResponseBudget::kBytes);
+  EXPECT_NO_THROW(ResponseBudget::Reservation(budget, "0", 64 * KiB));
+}
+
+TEST(InputLogText, ReadersShareOneTextWhichLaterInputsDoNotDisturb) {
+  InputLogText text;
+  EXPECT_EQ(text.of({}).text(), "");
+  std::vector<Input> log{{3, "a", "[1]"}};
+  const Bytes first = text.of(log);
+  EXPECT_EQ(text.of(log).data(), first.data());
+  for (Tick tick = 4; tick < 999; ++tick) log.push_back({tick, std::to_string(tick), "{}"});
+  EXPECT_EQ(std::ranges::count(text.of(log).text(), '\n'), 996);
+  EXPECT_TRUE(text.of(log).text().starts_with(first.text()));
+  EXPECT_EQ(first.text(), "{\"tick\":3,\"input\":[1]}\n");
+
+  log.resize(1);
+  EXPECT_EQ(text.of(log).text(), first.text());
+  log = {{3, "b", "[2]"}};
+  EXPECT_EQ(text.of(log).text(), "{\"tick\":3,\"input\":[2]}\n");
 }
 
 /// A grid of 4000 x 3000 cells that is turned and bent against the meridians, as a conic projection's is.

@@ -144,9 +144,9 @@ TEST_F(GatewayFollows, AnInputIsRepeatedUnderOneKeyAndShownOnceItIsWitnessed) {
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
   commit({}, {Input{6, key, "{}"}});
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
-  EXPECT_THAT(std::get<std::vector<Input>>(gateway.inputs()), IsEmpty());
+  EXPECT_THAT(std::get<std::span<const Input>>(gateway.inputs()), IsEmpty());
   commit({Witnessed{.inputs = 1}}, {});
-  EXPECT_EQ(std::get<std::vector<Input>>(gateway.inputs()).size(), 1U);
+  EXPECT_EQ(std::get<std::span<const Input>>(gateway.inputs()).size(), 1U);
   EXPECT_EQ(take_answer<Done>().tick, 6);
 }
 
