@@ -15,7 +15,7 @@ function(tickgrid_unit_tests folder)
 endfunction()
 
 tickgrid_unit_tests(base tickgrid_base)
-tickgrid_unit_tests(grid tickgrid_models tickgrid_grid)
+tickgrid_unit_tests(grid tickgrid_models tickgrid_runtime)
 tickgrid_unit_tests(partition tickgrid_balancing rapidcheck)
 tickgrid_unit_tests(protocol tickgrid_models tickgrid_protocol simulated_world)
 tickgrid_unit_tests(runtime tickgrid_runtime)

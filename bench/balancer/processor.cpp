@@ -30,13 +30,13 @@ double Processor::spend(double work_ns, Dice& dice) {
 
 void Processor::step(double work_ns, TileTimes& times, Dice& dice) {
   const double step_ns = spend(work_ns, dice);
-  timer_.charge(times.cost_ns, times.last_step_ns, step_ns,
-                kDigestNs * digest_bias_ * slowness_ / digest_speed_now_ * (0.8 + 0.4 * dice.uniform()));
+  times_ += core_.charge(timer_, times.cost_ns, times.last_step_ns, step_ns,
+                         kDigestNs * digest_bias_ * slowness_ / digest_speed_now_ * (0.8 + 0.4 * dice.uniform()));
 }
 
 Processor::Busy Processor::end_tick(Dice& dice) {
   spend(kIdleNs + std::exchange(mail_ns_, 0), dice);
-  timer_.end_tick(busy_.ns);
+  timer_.end_tick(std::exchange(times_, {}), busy_.ns);
   return std::exchange(busy_, {});
 }
 

@@ -54,6 +54,8 @@ class Processor {
   double mail_ns_ = 0;
   Busy busy_;
   TileTimer timer_;
+  TileTimer::PerThread core_;
+  TileTimer::Sums times_;
 };
 
 }  // namespace tickgrid::balancing

@@ -116,9 +116,9 @@ class Tile {
   /// The far messages that were sent to this tile in the tick before: by row, then by column, then by the message's
   /// bytes read as one unsigned little-endian integer.
   auto arrivals() const {
-    using Received = Arrival<typename Model::Far>;
+    using Item = Arrival<typename Model::Far>;
     const std::span words = step_.far_received;
-    return std::span(reinterpret_cast<const Received*>(words.data()), words.size_bytes() / sizeof(Received));
+    return std::span(reinterpret_cast<const Item*>(words.data()), words.size_bytes() / sizeof(Item));
   }
 
   /// Sends a far message, which arrives in the next tick. `to` must be within the model's reach of this tile, or the

@@ -15,7 +15,7 @@ Bytes Bytes::copy_of(std::span<const std::byte> bytes) {
 }
 
 Buffer::~Buffer() {
-  if (capacity_ >= kHugePageBytes) {
+  if (capacity_ > 0 && capacity_ % kHugePageBytes == 0) {
     give_back_pages({data_, capacity_});
   } else {
     std::free(data_);
@@ -25,7 +25,7 @@ Buffer::~Buffer() {
 void Buffer::reserve(std::size_t capacity) {
   if (capacity <= capacity_) return;
   Buffer grown;
-  if (capacity >= kHugePageBytes) {
+  if (const std::size_t padding = -capacity % kHugePageBytes; padding <= capacity / 8) {
     const std::span<std::byte> pages = take_pages(capacity);
     grown.data_ = pages.data();
     capacity = pages.size();

@@ -39,8 +39,8 @@ class Bytes {
 
 inline constexpr std::size_t kHugePageBytes = 2 * MiB;
 
-/// A growing run of bytes that, unlike a vector, is not zeroed. Its start is aligned to 16 bytes or, from a capacity of
-/// kHugePageBytes, to that.
+/// A growing run of bytes that, unlike a vector, is not zeroed. Its start is aligned to 16 bytes. If its capacity
+/// nearly fills some huge pages, it takes those, and is aligned to them.
 class Buffer {
  public:
   Buffer() = default;

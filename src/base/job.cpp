@@ -2,6 +2,10 @@
 
 namespace tickgrid {
 
+Stage parallel_stage(std::size_t tasks, std::function<void(const JobThread&, std::size_t task)> run) {
+  return {[tasks](const JobThread&) { return tasks; }, std::move(run)};
+}
+
 Stage serial_stage(std::function<void(const JobThread&)> work) {
   return {.prepare = [work = std::move(work)](const JobThread& thread) -> std::size_t {
     work(thread);

@@ -13,6 +13,9 @@ namespace tickgrid {
 
 enum class JobId : u64 {};
 
+/// A clock that jobs may read in order to measure themselves.
+using Stopwatch = std::function<Instant()>;
+
 /// The thread on which part of a job runs.
 struct JobThread {
   /// Less than the number of threads. No two calls with the same index overlap, so it can select a thread's own data.
@@ -32,6 +35,7 @@ struct Stage {
   bool backwards = false;
 };
 
+Stage parallel_stage(std::size_t tasks, std::function<void(const JobThread&, std::size_t task)> run);
 /// A stage with no tasks.
 Stage serial_stage(std::function<void(const JobThread&)> work);
 
@@ -55,5 +59,12 @@ Job serial_job(std::string_view name, Work work, Job::Priority priority = Job::P
 
 /// Runs a whole job on the calling thread, as thread 0, and returns what it emitted.
 std::vector<std::any> run_inline(const Job& job);
+
+/// For code that starts a job and waits for it, outside the protocol.
+struct JobRunner {
+  u32 threads = 1;
+  /// Returns what the job emitted, or throws its error.
+  std::function<std::vector<std::any>(const Job&)> run = run_inline;
+};
 
 }  // namespace tickgrid

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <new>
 #include <vector>
@@ -13,112 +14,128 @@
 namespace tickgrid {
 namespace {
 
-/// A mapping is huge pages, and then a tail of these.
-constexpr std::size_t kTailPieceBytes = 128 * KiB;
+using Pages = std::span<std::byte>;
 
-/// Pieces of one size, each still mapped where it was last used.
+/// A checkpoint's chunk takes two consecutive pages, so spares are warmed in pairs.
+constexpr std::size_t kWarmedAtOnce = 2 * kHugePageBytes;
+
+/// A best-fit allocator over the pages that have been given back.
 class Spares {
  public:
-  explicit Spares(std::size_t piece_bytes) : piece_bytes_(piece_bytes) {}
-
-  void keep(std::span<std::byte> pages) {
+  void keep(Pages pages) {
     const std::lock_guard lock(mutex_);
-    for (std::size_t at = 0; at < pages.size(); at += piece_bytes_) pieces_.push_back(&pages[at]);
+    bytes_ += pages.size();
+    auto run = runs_.emplace(pages.data(), pages.size()).first;
+    if (run != runs_.begin() && end_of(*std::prev(run)) == run->first) --run;
+    for (auto next = std::next(run); next != runs_.end() && next->first == end_of(*run); next = runs_.erase(next))
+      run->second += next->second;
   }
 
-  /// As far as they go.
-  void move_into(std::span<std::byte> pages) {
+  /// Empty if no run is long enough.
+  Pages take(std::size_t size) {
     const std::lock_guard lock(mutex_);
-    for (std::size_t at = 0; at < pages.size() && !pieces_.empty(); at += piece_bytes_) {
-      if (mremap(pieces_.back(), piece_bytes_, piece_bytes_, MREMAP_MAYMOVE | MREMAP_FIXED, &pages[at]) == MAP_FAILED)
-        throw std::bad_alloc();
-      pieces_.pop_back();
+    auto best = runs_.end();
+    for (auto run = runs_.begin(); run != runs_.end(); ++run) {
+      if (run->second >= size && (best == runs_.end() || run->second < best->second)) best = run;
+      if (run->second == size) break;
     }
-    idle_ = std::min(idle_, pieces_.size());
+    return best != runs_.end() ? split_off(best, size) : Pages{};
   }
 
-  void release_idle() {
+  /// Up to so many bytes, from the shortest runs.
+  std::vector<Pages> take_any(std::size_t size) {
     const std::lock_guard lock(mutex_);
-    for (std::byte* piece : std::span(pieces_).first(idle_)) munmap(piece, piece_bytes_);
-    pieces_.erase(pieces_.begin(), pieces_.begin() + std::ptrdiff_t(idle_));
-    idle_ = pieces_.size();
+    std::vector<Pages> taken;
+    for (std::size_t left = size; left > 0 && !runs_.empty(); left -= taken.back().size()) {
+      const auto shortest = std::ranges::min_element(runs_, {}, &Runs::value_type::second);
+      taken.push_back(split_off(shortest, std::min(left, shortest->second)));
+    }
+    return taken;
   }
 
-  std::size_t bytes() {
+  /// How many bytes have not been needed since the last call.
+  std::size_t begin_period() {
     const std::lock_guard lock(mutex_);
-    return pieces_.size() * piece_bytes_;
+    const std::size_t idle = idle_bytes_;
+    idle_bytes_ = bytes_;
+    return idle;
   }
+
+  std::size_t bytes() const { return bytes_; }
 
  private:
-  const std::size_t piece_bytes_;
-  std::mutex mutex_;
-  std::vector<std::byte*> pieces_;
-  std::size_t idle_ = 0;  ///< this many at the front have lain there since the last release
-};
+  using Runs = std::map<std::byte*, std::size_t>;
 
-struct AllSpares {
-  Spares huge{kHugePageBytes};
-  Spares tails{kTailPieceBytes};
-  std::atomic<std::size_t> taken_bytes = 0;
+  static std::byte* end_of(const Runs::value_type& run) { return run.first + run.second; }
+
+  Pages split_off(Runs::iterator run, std::size_t size) {
+    run->second -= size;
+    const Pages pages(end_of(*run), size);
+    if (run->second == 0) runs_.erase(run);
+    bytes_ -= size;
+    idle_bytes_ = std::min<std::size_t>(idle_bytes_, bytes_);
+    return pages;
+  }
+
+  std::mutex mutex_;
+  Runs runs_;
+  std::atomic<std::size_t> bytes_ = 0;
+  std::size_t idle_bytes_ = 0;  ///< the least that there has been in this period
 };
 
 /// Never destroyed, because a buffer may outlive main().
-AllSpares& spares() {
-  static auto* const all = new AllSpares;
+Spares& spares() {
+  static auto* const all = new Spares;
   return *all;
 }
 
-std::size_t huge_part(std::size_t size) { return size - size % kHugePageBytes; }
+/// Taken or spare.
+std::atomic<std::size_t> mapped_bytes = 0;
 
-std::span<std::byte> map_aligned(std::size_t size) {
+Pages map_aligned(std::size_t size) {
   void* mapped = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();
   const std::size_t before = -reinterpret_cast<std::uintptr_t>(mapped) % kHugePageBytes;
   std::byte* start = static_cast<std::byte*>(mapped) + before;
   if (before > 0) munmap(mapped, before);
   munmap(start + size, kHugePageBytes - before);
-  madvise(start, huge_part(size), MADV_HUGEPAGE);
+  madvise(start, size, MADV_HUGEPAGE);
+  mapped_bytes += size;
   return {start, size};
+}
+
+void release(std::size_t size) {
+  for (const Pages pages : spares().take_any(size)) {
+    munmap(pages.data(), pages.size());
+    mapped_bytes -= pages.size();
+  }
 }
 
 }  // namespace
 
 std::span<std::byte> take_pages(std::size_t size) {
-  const std::span<std::byte> pages = map_aligned(size + -size % kTailPieceBytes);
-  spares().taken_bytes += pages.size();
-  spares().huge.move_into(pages.first(huge_part(pages.size())));
-  spares().tails.move_into(pages.subspan(huge_part(pages.size())));
-  return pages;
+  size += -size % kHugePageBytes;
+  if (const Pages spare = spares().take(size); !spare.empty()) return spare;
+  // Spares that are too scattered to serve make way, so that the process never holds more than it has needed at once.
+  release(size);
+  return map_aligned(size);
 }
 
-void give_back_pages(std::span<std::byte> pages) {
-  spares().taken_bytes -= pages.size();
-  spares().huge.keep(pages.first(huge_part(pages.size())));
-  spares().tails.keep(pages.subspan(huge_part(pages.size())));
-}
+void give_back_pages(std::span<std::byte> pages) { spares().keep(pages); }
 
 bool warm_pages(std::size_t total_bytes) {
   constexpr std::size_t kSmallPageBytes = 4 * KiB;
-  const std::size_t size = kHugePageBytes + kTailPieceBytes;
-  if (spares().taken_bytes + spare_page_bytes() + size > total_bytes) return false;
-  const std::span<std::byte> pages = map_aligned(size);
-  for (std::size_t at = 0; at < size; at += kSmallPageBytes) pages[at] = std::byte{1};
-  spares().taken_bytes += size;
+  if (mapped_bytes + kWarmedAtOnce > total_bytes) return false;
+  const Pages pages = map_aligned(kWarmedAtOnce);
+  for (std::size_t at = 0; at < pages.size(); at += kSmallPageBytes) pages[at] = std::byte{1};
   give_back_pages(pages);
   return true;
 }
 
-void release_idle_pages() {
-  spares().huge.release_idle();
-  spares().tails.release_idle();
-}
+void release_idle_pages() { release(spares().begin_period()); }
 
-void release_spare_pages() {
-  // After the first call, all that are left count as idle.
-  release_idle_pages();
-  release_idle_pages();
-}
+void release_spare_pages() { release(SIZE_MAX); }
 
-std::size_t spare_page_bytes() { return spares().huge.bytes() + spares().tails.bytes(); }
+std::size_t spare_page_bytes() { return spares().bytes(); }
 
 }  // namespace tickgrid

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "grid/shard.hpp"
+#include "grid/snapshot.hpp"
 #include "protocol/store/files.hpp"
 
 namespace tickgrid {
@@ -17,13 +17,6 @@ bool covers_every_key_once(const Manifest& manifest) {
     if (range.from != std::exchange(end, range.end)) return false;
   }
   return end == kEndKey;
-}
-
-/// Loads a chunk as a worker would, and adds it up.
-Snapshot reload(Kernel& model, const Bytes& parcels, Range range) {
-  Shard shard(model, [] { return Instant{}; });
-  shard.load(parcels, {&range, 1});
-  return shard.snapshot(range, UINT64_MAX);
 }
 
 /// Nothing, and a failure in the report, unless the file holds exactly this chunk.
@@ -82,14 +75,15 @@ void Audit::check_checkpoint(const Manifest& manifest, bool needed, const Kernel
   const std::string name = fmt::format("{} tick {}", needed ? "saved" : "previous", manifest.tick);
   if (!covers_every_key_once(manifest)) report.fail(name + ": its chunks do not cover every key exactly once");
   const auto kernel = model.clone();
-  Snapshot sum;
+  Snapshot::Chunk sum;
   u64 bytes = 0;
   std::size_t unread = 0;
   for (const CheckpointChunk& chunk : manifest.chunks) {
     bytes += chunk.ref.size;
     if (chunk.ref.size == 0) continue;
-    if (const auto parcels = check_chunk(chunk.ref, needed, report)) {
-      const Snapshot part = reload(*kernel, *parcels, chunk.range);
+    if (const auto batches = check_chunk(chunk.ref, needed, report)) {
+      // It is loaded as a worker would load it, and added up again.
+      const Snapshot::Chunk part = copy_range(*load_range(kernel->schema(), *batches, chunk.range), chunk.range);
       sum.digest += part.digest;
       sum.pending += part.pending;
     } else {

@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/input_log.hpp"
+#include "runtime/thread_pool.hpp"
 #include "tickgrid/simd.hpp"
 
 namespace tickgrid {
@@ -14,6 +15,8 @@ int run(const CheckArguments& check, Models models) {
   const std::shared_ptr<const Kernel> model = model_with_inputs(scenario, check.inputs);
 
   std::vector<Check::Twin> twins;
+  for (const u32 threads : {2, 7})
+    twins.push_back({fmt::format("on {} threads", threads), model, blocking_pool(threads)});
   const simd::Level best = simd::level();
   for (const auto& [level, name] : {std::pair(simd::Level::avx2, "avx2"), std::pair(simd::Level::sse2, "sse2")}) {
     if (level >= best) continue;

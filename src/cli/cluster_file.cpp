@@ -8,6 +8,7 @@
 
 #include "base/document.hpp"
 #include "cli/commands.hpp"
+#include "cli/worker_layout.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -79,6 +80,7 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   if (const auto workers = table.find("workers_per_machine")) {
     cluster.workers_per_machine = workers->integer(1, kMostWorkersOnAMachine);
   }
+  if (const auto threads = table.find("threads")) cluster.threads = threads->integer(1, kMostThreads);
   if (const auto memory = table.find("worker_memory"))
     cluster.worker_memory_bytes = reading(*memory, parse_worker_memory);
 }
@@ -134,7 +136,8 @@ std::string ClusterFile::text() const {
       name, base_port, insecure, open_metrics, machines, etcd, coordinators, gateways, no_workers, no_store,
       run.tick_ms, name_of(run.cutover), run.balance, run.repartition_every_s, run.checkpoint_every_s);
   text += line(run.ticks.has_value(), "ticks", run.ticks.value_or(1000));
-  text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(4));
+  text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(1));
+  text += line(threads.has_value(), "threads", threads.value_or(4));
   text += line(worker_memory_bytes != 0, "worker_memory", fmt::format("\"{}MiB\"", memory_mib));
   if (external_etcd.empty()) return text;
   return text + fmt::format("\n[external_etcd]\nendpoints = {}\n", external_etcd) +

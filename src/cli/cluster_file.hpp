@@ -39,6 +39,7 @@ struct ClusterFile {
   Path external_etcd_credentials;
 
   std::optional<u32> workers_per_machine;
+  std::optional<u32> threads;   ///< in each worker
   u64 worker_memory_bytes = 0;  ///< 0: a share of the machine's
   RunOptions run;
 

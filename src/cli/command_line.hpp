@@ -7,6 +7,7 @@
 
 #include "cli/run_options.hpp"
 #include "cli/scenario_files.hpp"
+#include "cli/worker_layout.hpp"
 
 namespace tickgrid {
 
@@ -50,5 +51,9 @@ void add_memory(CLI::App& command, const std::string& name, u64& bytes);
 CLI::Validator whole_number(i64 least, i64 most);
 CLI::Validator number(double least, double most);
 CLI::Validator host_and_port();
+
+CLI::Option* add_threads(CLI::App& command, auto& threads, const char* summary) {
+  return command.add_option("--threads", threads, summary)->type_name("N")->transform(whole_number(1, kMostThreads));
+}
 
 }  // namespace tickgrid

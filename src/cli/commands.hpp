@@ -13,13 +13,19 @@ struct ReferenceArguments {
   Path scenario;
   std::optional<Tick> ticks;
   Path inputs;
+  u32 threads = 1;
 };
 
-struct CheckArguments : ReferenceArguments {};
+struct CheckArguments {
+  Path scenario;
+  std::optional<Tick> ticks;
+  Path inputs;
+};
 
 struct UpArguments {
   Path scenario;
-  u32 workers = 0;
+  std::optional<u32> workers;
+  std::optional<u32> threads;
   Path dir;
   Address listen = "127.0.0.1:8700";
   RunOptions run;

@@ -8,7 +8,7 @@
 #include "cli/raster_writer.hpp"
 #include "cli/run_storage.hpp"
 #include "grid/reference.hpp"
-#include "grid/shard.hpp"
+#include "grid/snapshot.hpp"
 #include "io/http/problem_types.hpp"
 #include "io/http/views.hpp"
 #include "io/process.hpp"
@@ -73,9 +73,8 @@ Tick export_saved(const ExportArguments& arguments, Models models) {
   RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
   for (const CheckpointChunk& chunk : log.books().saved->chunks) {
     if (chunk.ref.size == 0) continue;
-    Shard shard(*kernel, [] { return Instant{}; });
-    shard.load(files.read(chunk.ref), {&chunk.range, 1});
-    writer.add(capture(shard.tiles(), kernel->schema(), whole).text());
+    const auto shard = load_range(kernel->schema(), files.read(chunk.ref), chunk.range);
+    writer.add(capture(shard->tiles(), kernel->schema(), whole).text());
   }
   writer.finish();
   return log.saved_tick();

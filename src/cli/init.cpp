@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/worker_layout.hpp"
 #include "io/process/resources.hpp"
 
 namespace tickgrid {
@@ -25,7 +26,7 @@ ClusterFile complete(ClusterFile cluster) {
   return cluster;
 }
 
-/// For Prometheus's discovery by file. Workers are listed only if the cluster file says how many there are.
+/// For Prometheus's discovery by file. Unless the cluster file says otherwise, each machine has one worker.
 void write_prometheus_targets(const ClusterFile& cluster) {
   boost::json::array roles;
   const auto add = [&](const char* role, const Names& machines, const Names& but, Port port, u32 count) {
@@ -40,7 +41,7 @@ void write_prometheus_targets(const ClusterFile& cluster) {
     add("etcd", cluster.etcd, {}, Port::etcd_client, 1);
     add("coordinator", cluster.coordinators, {}, Port::coordinator, 1);
     add("store", cluster.machines, cluster.no_store, Port::store, 1);
-    add("worker", cluster.machines, cluster.no_workers, Port::first_worker, cluster.workers_per_machine.value_or(0));
+    add("worker", cluster.machines, cluster.no_workers, Port::first_worker, cluster.workers_per_machine.value_or(1));
   }
   boost::json::array gateways;
   gateways.push_back(
@@ -55,6 +56,8 @@ void write_prometheus_targets(const ClusterFile& cluster) {
 int run(const InitArguments& init, Models models) {
   const Scenario scenario = load_scenario(init.scenario, models);
   ticks_to_run(scenario, init.cluster.run.ticks);
+  if (init.cluster.threads && init.cluster.worker_memory_bytes != 0)
+    require_room_for_threads(init.cluster.worker_memory_bytes, *init.cluster.threads);
   const Path file = init.dir / kClusterFileName;
   const std::string text = complete(init.cluster).text();
   const ClusterFile cluster = ClusterFile::parse(file, text);

@@ -16,8 +16,11 @@ constexpr int kStoreNiceness = 5;
 Launcher::Launcher(Supervisor& supervisor) : supervisor_(supervisor), executable_(own_executable()) {}
 
 void Launcher::start(const WorkerArguments& worker) {
-  start({"worker"}, worker.role,
-        {fmt::format("--memory={}", worker.memory_bytes), fmt::format("--sharers={}", worker.sharers)});
+  std::vector<std::string> more{fmt::format("--memory={}", worker.memory_bytes),
+                                fmt::format("--sharers={}", worker.sharers),
+                                fmt::format("--threads={}", worker.threads)};
+  if (worker.numa_node) more.push_back(fmt::format("--numa-node={}", *worker.numa_node));
+  start({"worker"}, worker.role, std::move(more));
 }
 
 void Launcher::start(const CoordinatorArguments& coordinator) {

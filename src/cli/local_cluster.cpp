@@ -32,6 +32,11 @@ void require_our_format(const RunFolder& run) {
   }
 }
 
+/// A quarter of the cores is left to etcd, the stores, the gateway and its clients.
+WorkerLayout local_workers(const WorkerLayout::Wishes& wishes) {
+  return WorkerLayout::choose(wishes, usable_cores() - usable_cores() / 4, usable_numa_nodes());
+}
+
 }  // namespace
 
 void RunFolder::require_running() const {
@@ -42,6 +47,7 @@ void RunFolder::require_running() const {
 LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Notify notify)
     : up_(up),
       notify_(std::move(notify)),
+      workers_(local_workers({up.workers, up.workers && !up.threads ? 1 : up.threads, up.worker_memory_bytes})),
       etcd_program_(find_etcd()),
       folder_{create_writable_folder(up.dir)},
       lock_(folder_.path),
@@ -63,7 +69,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
     const CoordinatorArguments coordinator{.role = role(id),
                                            .etcd = etcd.endpoints,
                                            .etcd_credentials = folder_.etcd_credentials(),
-                                           .workers = up.workers,
+                                           .workers = workers_.count,
                                            .run = up.run};
     coordinators_.push_back(coordinator.role.listen);
     launcher_.start(coordinator);
@@ -137,10 +143,8 @@ EtcdOptions start_local_etcd(const RunFolder& run, const Path& program, DamagedM
 void LocalCluster::scale(u32 workers) {
   const std::vector<u32> running = supervisor_.workers();
   for (std::size_t i = workers; i < running.size(); ++i) supervisor_.drain(running[i]);
-  const u64 memory_bytes = up_.worker_memory_bytes != 0 ? up_.worker_memory_bytes : default_worker_memory(workers);
-  for (std::size_t i = running.size(); i < workers; ++i) {
-    launcher_.start(WorkerArguments{role(next_worker_++), memory_bytes, workers});
-  }
+  const WorkerLayout layout = local_workers({workers, workers_.threads, up_.worker_memory_bytes});
+  for (auto i = u32(running.size()); i < workers; ++i) launcher_.start(layout.worker(i, role(next_worker_++)));
 }
 
 void LocalCluster::serve_scale_request() {

@@ -3,6 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
+#include "cli/worker_layout.hpp"
 #include "io/process/etcd_job.hpp"
 #include "io/process/ports.hpp"
 
@@ -41,6 +42,7 @@ class LocalCluster {
   bool resumes() const { return resumes_; }
   const std::string& url() const { return url_; }
 
+  void start_workers() { scale(workers_.count); }
   void scale(u32 workers);
   void serve_scale_request();
 
@@ -50,6 +52,7 @@ class LocalCluster {
 
   const UpArguments& up_;
   Notify notify_;
+  const WorkerLayout workers_;  ///< at the start
   Path etcd_program_;
   RunFolder folder_;
   FolderLock lock_;

@@ -27,8 +27,10 @@ std::string own_name(const NodeArguments& node, const ClusterFile& cluster) {
   return host;
 }
 
-u32 workers_on_a_machine(const ClusterFile& cluster) {
-  return cluster.workers_per_machine.value_or(std::min(usable_cores(), kMostWorkersOnAMachine));
+WorkerLayout own_workers(const NodeArguments& node, const ClusterFile& cluster, const std::string& name) {
+  const std::optional<u32> in_file = place_of(name, cluster.no_workers) ? 0 : cluster.workers_per_machine;
+  return WorkerLayout::choose({node.workers ? node.workers : in_file, cluster.threads, cluster.worker_memory_bytes},
+                              usable_cores(), usable_numa_nodes());
 }
 
 }  // namespace
@@ -50,7 +52,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
     : cluster_(cluster),
       notify_(std::move(notify)),
       name_(own_name(node, cluster)),
-      workers_(node.workers.value_or(place_of(name_, cluster.no_workers) ? 0 : workers_on_a_machine(cluster))),
+      workers_(own_workers(node, cluster, name_)),
       etcd_program_(place_of(name_, cluster.etcd) ? find_etcd() : Path()),
       trusts_etcd_disk_(node.trust_etcd_disk),
       data_{create_writable_folder(node.data)},
@@ -81,7 +83,7 @@ void MachineRoles::reserve_ports() {
   }
   if (place_of(name_, cluster_.coordinators)) reserve_role(Port::coordinator);
   if (!place_of(name_, cluster_.no_store)) reserve_role(Port::store);
-  for (u32 i = 0; i < workers_; ++i) reserve_role(Port::first_worker, i);
+  for (u32 i = 0; i < workers_.count; ++i) reserve_role(Port::first_worker, i);
 }
 
 bool MachineRoles::start() {
@@ -93,14 +95,10 @@ bool MachineRoles::start() {
     launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)});
   }
   if (!place_of(name_, cluster_.no_store)) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
-  const u64 memory_bytes =
-      cluster_.worker_memory_bytes != 0 ? cluster_.worker_memory_bytes : default_worker_memory(workers_);
-  for (u32 i = 0; i < workers_; ++i) {
-    launcher_.start(
-        WorkerArguments{role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i), memory_bytes, workers_});
-  }
-  notify_(fmt::format("{} is machine {} of {}, with {} workers; its logs are in {}", name_, *machine, cluster_.name,
-                      workers_, (data_.path / "logs").string()));
+  for (u32 i = 0; i < workers_.count; ++i)
+    launcher_.start(workers_.worker(i, role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i)));
+  notify_(fmt::format("{} is machine {} of {}, with {}; its logs are in {}", name_, *machine, cluster_.name,
+                      workers_.describe(), (data_.path / "logs").string()));
   return true;
 }
 
@@ -175,11 +173,12 @@ void MachineRoles::start_etcd(u32 seat) {
 void MachineRoles::start_coordinator(u32 id) {
   const EtcdOptions etcd = cluster_.etcd_options();
   const auto working_machines = u32(cluster_.machines.size() - cluster_.no_workers.size());
+  const u32 workers_each = cluster_.workers_per_machine.value_or(u32(usable_numa_nodes().size()));
   launcher_.start(CoordinatorArguments{.role = role(id, Port::coordinator),
                                        .etcd = etcd.endpoints,
                                        .etcd_prefix = etcd.prefix,
                                        .etcd_credentials = cluster_.etcd_credentials(),
-                                       .workers = std::max(1U, working_machines * workers_on_a_machine(cluster_)),
+                                       .workers = std::max(1U, working_machines * workers_each),
                                        .run = cluster_.run});
 }
 

@@ -3,6 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
+#include "cli/worker_layout.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -43,7 +44,7 @@ class MachineRoles {
   const ClusterFile& cluster_;
   Notify notify_;
   std::string name_;
-  u32 workers_;
+  WorkerLayout workers_;
   Path etcd_program_;
   bool trusts_etcd_disk_;
   DataFolder data_;

@@ -38,6 +38,9 @@ void add_worker(CommandLine& line) {
   auto [command, worker] = line.add<WorkerArguments>(kGroup, "worker", "Step tiles, until drained by SIGTERM");
   add_follower(command, worker.role);
   add_memory(command, "--memory", worker.memory_bytes);
+  add_threads(command, worker.threads, "How many threads step its tiles")->capture_default_str();
+  command.add_option("--numa-node", worker.numa_node, "Run only on the cores of this NUMA node")
+      ->transform(whole_number(0, kMostId));
   command.add_option("--sharers", worker.sharers, "How many workers share this machine's memory and link")
       ->transform(whole_number(1, kMostId))
       ->capture_default_str();

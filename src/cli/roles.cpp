@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/credentials_folder.hpp"
+#include "cli/worker_layout.hpp"
 #include "io/host.hpp"
 #include "io/http/server.hpp"
 #include "io/log.hpp"
@@ -47,20 +48,23 @@ int run(const WorkerArguments& worker, Models models) {
   const RoleArguments& role = worker.role;
   const Scenario scenario = become("worker", role, models);
   HostOptions hosting = host_options(role, scenario);
-  hosting.workers_here = worker.sharers;
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
-  hosting.shared_bytes = worker.sharers > 1 ? std::min(memory_bytes / 64, 12 * MiB) : 0;
-  SpareMemory spare(memory_bytes);
+  require_room_for_threads(memory_bytes, worker.threads);
+  SpareMemory spare(memory_bytes, worker.threads);
+  hosting.threads = worker.threads;
+  // One core is left to the other roles.
+  hosting.cores = (usable_cores() - 1) / worker.sharers;
+  hosting.shed_memory = [&] { spare.shed(); };
+  if (worker.numa_node) bind_to_numa_node(*worker.numa_node);
   Host host(hosting);
-  return host.run(
-      *make_worker(scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role)},
-                              .coordinators = role.coordinators,
-                              .memory_bytes = memory_bytes - hosting.shared_bytes,
-                              .bulk_sharers = worker.sharers,
-                              .stopwatch = [] { return std::chrono::steady_clock::now(); },
-                              .resident_bytes = resident_bytes,
-                              .warm_memory = [&](u64 bytes) { return spare.warm(bytes); },
-                              .shed_memory = [&] { spare.shed(); }}));
+  return host.run(*make_worker(
+      scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role), worker.threads},
+                 .coordinators = role.coordinators,
+                 .memory_bytes = memory_bytes,
+                 .bulk_sharers = worker.sharers,
+                 .stopwatch = [] { return std::chrono::steady_clock::now(); },
+                 .resident_bytes = resident_bytes,
+                 .warm_memory = [&](u64 bytes) { return spare.warm(bytes); }}));
 }
 
 int run(const CoordinatorArguments& coordinator, Models models) {

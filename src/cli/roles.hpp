@@ -24,6 +24,8 @@ struct WorkerArguments {
   RoleArguments role;
   u64 memory_bytes = 0;  ///< 0: a share of the machine's
   u32 sharers = 1;
+  u32 threads = 1;
+  std::optional<u32> numa_node;
 };
 
 struct CoordinatorArguments {

@@ -57,16 +57,16 @@ u64 parse_worker_memory(const std::string& text) {
   if (error != std::errc{} || unit == units.end() || !(number * unit->second < 0x1p60)) {
     throw UserError(fmt::format("\"{}\" is not a size; write one such as 256MiB or 4GiB", text));
   }
-  if (number * unit->second < kLeastWorkerMemory) {
-    throw UserError(
-        fmt::format("{} leaves no room for cells; give a worker at least {}MiB", text, kLeastWorkerMemory / MiB));
+  if (number * unit->second < least_worker_memory_bytes(1)) {
+    throw UserError(fmt::format("{} leaves no room for cells; give a worker at least {}MiB", text,
+                                least_worker_memory_bytes(1) / MiB));
   }
   return u64(number * unit->second);
 }
 
 u64 default_worker_memory(u32 workers) {
   // The last quarter is for the other roles, for the stores' writes on their way to disk, and for the system.
-  return std::max(usable_memory_bytes() / 4 * 3 / std::max(workers, 1U), kLeastWorkerMemory);
+  return std::max(usable_memory_bytes() / 4 * 3 / std::max(workers, 1U), least_worker_memory_bytes(1));
 }
 
 }  // namespace tickgrid

@@ -42,7 +42,7 @@ class Up {
       if (const auto signal = signals_.wait(20ms)) return 128 + *signal;
     }
     if (up_.json) printer_.emplace(HttpServer{cluster_.url()}, status_);
-    cluster_.scale(up_.workers);
+    cluster_.start_workers();
     while (true) {
       if (const auto signal = signals_.wait(kPollEvery)) return interrupt(*signal);
       if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);

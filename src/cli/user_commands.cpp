@@ -26,12 +26,15 @@ void add_one_process(CommandLine& line, const char* name, const char* summary) {
   add_scenario(command, arguments.scenario);
   add_ticks(command, arguments.ticks);
   add_path(command, "--inputs", "FILE", arguments.inputs, "Live inputs, as GET /v1/inputs gives them");
+  if constexpr (std::is_same_v<Arguments, ReferenceArguments>)
+    add_threads(command, arguments.threads, "How many threads step the tiles")->capture_default_str();
 }
 
 void add_up(CommandLine& line) {
   auto [command, up] = line.add<UpArguments>(kLocal, "up", "Start a whole cluster, or resume one");
   add_scenario(command, up.scenario);
-  add_workers(command, "--workers", up.workers, 1, "How many workers to start")->required();
+  add_workers(command, "--workers", up.workers, 1, "How many workers to start; by default one for each NUMA node");
+  add_threads(command, up.threads, "In each worker; by default 1 with --workers, or else a share of the cores");
   add_path(command, "--dir", "DIR", up.dir, "Where the run keeps everything")->required();
   command.add_option("--listen", up.listen, "The gateway; port 0 is any")
       ->type_name("HOST:PORT")
@@ -73,7 +76,8 @@ void add_init(CommandLine& line) {
       ->type_name("PORT")
       ->transform(whole_number(ClusterFile::kLeastBasePort, ClusterFile::kMostBasePort))
       ->capture_default_str();
-  add_workers(command, "--workers-per-machine", cluster.workers_per_machine, 1, "By default one for each core");
+  add_workers(command, "--workers-per-machine", cluster.workers_per_machine, 1, "By default one for each NUMA node");
+  add_threads(command, cluster.threads, "In each worker; by default the workers share all of the machine's cores");
   add_memory(command, "--worker-memory", cluster.worker_memory_bytes);
   add_run_options(command, cluster.run);
   command.add_flag("--open-metrics", cluster.open_metrics, "Serve each role's /metrics to the network");

@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
 #include <ranges>
 #include <set>
 
-#include "grid/shard.hpp"
+#include "grid/shard_stepper.hpp"
 
 namespace tickgrid {
 namespace {
@@ -19,7 +20,11 @@ struct Output {
   friend bool operator==(const Output&, const Output&) = default;
 };
 
-using Outputs = std::map<TileKey, Output>;
+struct Outputs {
+  std::mutex mutex;  ///< held while a thread adds one
+  std::map<TileKey, Output> by_tile;
+};
+
 using TileIndex = std::map<TileKey, const TileRecord*>;
 
 constexpr int kTileCells = kTileSide * kTileSide;
@@ -67,11 +72,13 @@ class Watched final : public Kernel {
     model_->step(step);
     refuse_leftovers(step);
     refuse_false_blanks(step);
-    Output& output = outputs_[key_of(step.origin)] = {.totals = step.totals, .sleeps = step.sleeps};
+    Output output{.totals = step.totals, .sleeps = step.sleeps};
     const std::size_t words = 2 + schema().far_words;
     for (std::size_t at = 0; at < step.far_sent_words; at += words) {
       output.far_messages += hash_bytes(std::as_bytes(std::span(step.far_sent).subspan(at, words)));
     }
+    const std::lock_guard lock(outputs_.mutex);
+    outputs_.by_tile[key_of(step.origin)] = output;
   }
 
  private:
@@ -97,8 +104,8 @@ class Watched final : public Kernel {
   Outputs& outputs_;
 };
 
-/// Deals runs of tiles out to the shards in turn, and collects what they send each other.
-class Deal final : public Carrier {
+/// Deals runs of tiles out to the shards in turn.
+class Deal {
  public:
   /// Each tick has runs of another length, so that every tile keeps meeting other owners and other orders.
   Deal(const TileIndex& tiles, u32 shards, Tick tick) : shards_(shards) {
@@ -109,19 +116,16 @@ class Deal final : public Carrier {
     ends_.push_back(kEndKey);
   }
 
-  Route route(TileKey key) const override {
+  Route route(TileKey key) const {
     const auto end = std::ranges::upper_bound(ends_, key);
     return {u32(end - ends_.begin()) % shards_, *end};
   }
-  void carry(Sack sack) override { sacks.push_back(std::move(sack)); }
 
   Ranges ranges_of(u32 shard) const {
     Ranges ranges;
     for (std::size_t i = shard; i < ends_.size(); i += shards_) ranges.push_back({i == 0 ? 0 : ends_[i - 1], ends_[i]});
     return ranges;
   }
-
-  std::vector<Sack> sacks;
 
  private:
   u32 shards_;
@@ -169,28 +173,35 @@ class Check::Way {
  public:
   enum class Memory : u8 { kept, lost };
 
-  Way(Twin twin, u32 shards, Memory memory) : twin_(std::move(twin)), memory_(memory) {
+  Way(Twin twin, u32 shards, Memory memory)
+      : twin_(std::move(twin)), memory_(memory), model_(std::make_shared<Watched>(twin_.model->clone(), outputs_)) {
     const Deal first({}, shards, 0);
-    for (u32 i = 0; i < shards; ++i) seats_.push_back(new_seat(first.ranges_of(i)));
+    for (u32 i = 0; i < shards; ++i) workers_.push_back(new_worker(first.ranges_of(i)));
   }
 
   const std::string& how() const { return twin_.how; }
 
   void step(Tick tick) {
-    outputs_.clear();
-    if (memory_ == Memory::lost) std::ranges::for_each(seats_, [&](Seat& seat) { reload(seat); });
-    Deal deal(tiles_, u32(seats_.size()), tick);
-    for (auto i = u32(seats_.size()); i-- > 0;) {
-      Seat& seat = seats_[i];
-      seat.shard->begin({.tick = tick, .owned = seat.owned, .owned_next = deal.ranges_of(i)});
-      seat.shard->step_until(kNever, deal);
-      seat.owned = deal.ranges_of(i);
+    outputs_.by_tile.clear();
+    if (memory_ == Memory::lost) std::ranges::for_each(workers_, [&](Worker& worker) { reload(worker); });
+    const Deal deal(tiles_, u32(workers_.size()), tick);
+    std::vector<SendBuffer> sent;
+    for (auto i = u32(workers_.size()); i-- > 0;) {
+      Worker& worker = workers_[i];
+      const TickPlan plan{tick, model_, worker.owned, deal.ranges_of(i), [&](TileKey key) { return deal.route(key); },
+                          i};
+      std::ranges::move(step_and_wait(*worker.stepper, plan, twin_.runner).sent, std::back_inserter(sent));
+      worker.owned = plan.owned_next;
     }
-    if (seats_.size() > 1 && tick % 2 == 0) std::ranges::reverse(deal.sacks);
-    for (const Carrier::Sack& sack : deal.sacks) seats_[sack.destination].shard->accept(sack.parcels);
+    if (tick % 2 == 0) std::ranges::reverse(sent);
+    for (const SendBuffer& buffer : sent) {
+      Shard& shard = *workers_[buffer.destination].shard;
+      if (buffer.tile_bytes > 0) run_inline(shard.adopt_tiles({buffer.batches}));
+      if (buffer.tile_bytes == 0) shard.accept_messages(buffer.batches);
+    }
     tiles_.clear();
-    for (const Seat& seat : seats_) {
-      seat.shard->tiles().for_each(kAllKeys, [&](const TileRecord& tile) { tiles_[tile.key] = &tile; });
+    for (const Worker& worker : workers_) {
+      worker.shard->tiles().for_each(kAllKeys, [&](const TileRecord& tile) { tiles_[tile.key] = &tile; });
     }
   }
 
@@ -198,7 +209,7 @@ class Check::Way {
   std::optional<std::string> compare(const Way& other) const {
     std::set<TileKey> stepped;
     for (const Way* way : {this, &other}) {
-      for (const TileKey key : std::views::keys(way->outputs_)) stepped.insert(key);
+      for (const TileKey key : std::views::keys(way->outputs_.by_tile)) stepped.insert(key);
     }
     for (const TileKey key : stepped) {
       const TileRecord* ours = value_or_default(tiles_, key);
@@ -206,8 +217,8 @@ class Check::Way {
       const bool alike = ours != nullptr && theirs != nullptr && ours->digest == theirs->digest;
       auto difference = alike ? std::nullopt : compare_cells(twin_.model->schema(), origin_of(key), ours, theirs);
       if (!difference) {
-        difference =
-            compare_outputs(origin_of(key), value_or_default(outputs_, key), value_or_default(other.outputs_, key));
+        difference = compare_outputs(origin_of(key), value_or_default(outputs_.by_tile, key),
+                                     value_or_default(other.outputs_.by_tile, key));
       }
       if (difference) return fmt::format("{} {}", *difference, other.how());
     }
@@ -215,28 +226,28 @@ class Check::Way {
   }
 
  private:
-  struct Seat {
-    std::unique_ptr<Kernel> model;
-    std::unique_ptr<Shard> shard;
+  struct Worker {
+    std::shared_ptr<Shard> shard;
+    std::shared_ptr<ShardStepper> stepper;
     Ranges owned;
   };
 
-  Seat new_seat(Ranges owned) {
-    auto model = std::make_unique<Watched>(twin_.model->clone(), outputs_);
-    auto shard = std::make_unique<Shard>(*model, [] { return Instant{}; });
-    return {std::move(model), std::move(shard), std::move(owned)};
+  Worker new_worker(Ranges owned) const {
+    const auto shard = Shard::create(model_->schema(), twin_.runner.threads);
+    return {shard, ShardStepper::create(shard), std::move(owned)};
   }
 
-  void reload(Seat& seat) {
-    Seat fresh = new_seat(seat.owned);
-    fresh.shard->load(seat.shard->snapshot(kAllKeys, UINT64_MAX).parcels, fresh.owned);
-    std::swap(seat, fresh);
+  void reload(Worker& worker) const {
+    Worker fresh = new_worker(worker.owned);
+    run_inline(fresh.shard->load({copy_range(*worker.shard).batches}, fresh.owned));
+    std::swap(worker, fresh);
   }
 
   Twin twin_;
   Memory memory_;
   Outputs outputs_;
-  std::vector<Seat> seats_;
+  std::shared_ptr<const Kernel> model_;
+  std::vector<Worker> workers_;
   TileIndex tiles_;
 };
 

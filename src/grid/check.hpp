@@ -7,16 +7,18 @@
 #include <string>
 #include <vector>
 
+#include "base/job.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid {
 
 class Check {
  public:
-  /// The same model, made in another way that must not matter, such as for another instruction set.
+  /// The same model, made or run in another way that must not matter, such as on several threads.
   struct Twin {
     std::string how;  ///< such as "with sse2 instructions"
     std::shared_ptr<const Kernel> model;
+    JobRunner runner;
   };
 
   Check(const std::shared_ptr<const Kernel>& model, const std::vector<Twin>& twins);

@@ -16,7 +16,7 @@ using TileKey = u64;
 inline constexpr int kCellBits = 12;
 inline constexpr TileKey kEndKey = TileKey{1} << (62 - kCellBits);
 
-/// Mail is sorted into blocks of 8 x 8 tiles. A block goes by the key of its first tile.
+/// Messages are sorted into blocks of 8 x 8 tiles. A block goes by the key of its first tile.
 inline constexpr TileKey kBlockTiles = 64;
 inline constexpr int kBlockSide = 8 * kTileSide;
 
@@ -49,6 +49,8 @@ struct Range {
 };
 
 inline constexpr Range kAllKeys{0, kEndKey};
+
+constexpr Range whole_block(TileKey block) { return {block, block + kBlockTiles}; }
 
 /// Ranges in ascending order, none empty, none touching another.
 using Ranges = std::vector<Range>;

@@ -7,21 +7,22 @@
 namespace tickgrid {
 namespace {
 
-/// Mail leaves in mid-tick once there is this much, so that the network works while the processor does.
+/// Messages leave in mid-tick once there are this many bytes of them, so that the network works while the processor
+/// does.
 constexpr u64 kSendEarlyBytes = 640 * KiB;
-/// But mail that is spread thinly over many blocks waits longer, or it would be mostly headers.
-constexpr u64 kLeastMeanParcelBytes = 128;
+/// But messages that are spread thinly over many blocks wait longer, or they would be mostly headers.
+constexpr u64 kLeastMeanBatchBytes = 128;
 constexpr std::size_t kMostBuckets = 16'384;
 constexpr std::size_t kMostUnsortedWords = 48 * KiB;
 constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
 
 /// One side or corner of a tile: where its neighbour lies, and which of its own cells face it.
-struct Rim {
+struct Edge {
   int dx, dy;
   int first_cell, stride, cells;
 };
 constexpr int kLast = kTileSide - 1;
-constexpr std::array<Rim, kDirections> kRims{{
+constexpr std::array<Edge, kDirections> kEdges{{
     {-1, 0, 0, kTileSide, kTileSide},
     {1, 0, kLast, kTileSide, kTileSide},
     {0, -1, 0, 1, kTileSide},
@@ -53,17 +54,17 @@ void copy_column(const std::byte* from, std::byte* to) {
   for (std::size_t r = 0; r < kTileSide; ++r) std::memcpy(to + r * Size, from + r * kTileSide * Size, Size);
 }
 
-void copy_rim(const std::byte* plane, std::size_t value_bytes, const Rim& rim, std::byte* to) {
-  const std::byte* from = plane + rim.first_cell * value_bytes;
-  if (rim.stride == 1) {
-    std::memcpy(to, from, rim.cells * value_bytes);
+void copy_edge(const std::byte* plane, std::size_t value_bytes, const Edge& edge, std::byte* to) {
+  const std::byte* from = plane + edge.first_cell * value_bytes;
+  if (edge.stride == 1) {
+    std::memcpy(to, from, edge.cells * value_bytes);
     return;
   }
   constexpr std::array kBySize{copy_column<1>, copy_column<2>, copy_column<4>, copy_column<8>};
   kBySize[std::countr_zero(value_bytes)](from, to);
 }
 
-std::array<u64, kDirections> active_rims(const Mask& active) {
+std::array<u64, kDirections> active_edges(const Mask& active) {
   u64 west = 0;
   u64 east = 0;
   for (int r = kLast; r >= 0; --r) {
@@ -81,21 +82,21 @@ std::array<u64, kDirections> active_rims(const Mask& active) {
 
 }  // namespace
 
-Outbox::Outbox(const ParcelFormat& format) : format_(format) {}
+Outbox::Outbox(const BatchFormat& format) : format_(format) {}
 
 void Outbox::post_strips(const TileRecord& tile) {
   if (format_.near_bytes() == 0) return;
   const std::size_t directions = format_.schema().neighbourhood == Neighbourhood::four ? 4 : kDirections;
-  const auto senders = active_rims(tile.active);
+  const auto senders = active_edges(tile.active);
   for (std::size_t towards = 0; towards < directions; ++towards) {
     if (senders[towards] != 0) post_strip(tile, Direction(towards), senders[towards]);
   }
 }
 
 void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) {
-  const Rim& rim = kRims[raw(towards)];
+  const Edge& edge = kEdges[raw(towards)];
   const Point origin = origin_of(tile.key);
-  const Point target{origin.x + rim.dx * kTileSide, origin.y + rim.dy * kTileSide};
+  const Point target{origin.x + edge.dx * kTileSide, origin.y + edge.dy * kTileSide};
   if (!on_map(target)) return;
 
   const Contents contents = strips_from(towards);
@@ -106,8 +107,8 @@ void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) 
   std::byte* values = strip.data() + sizeof header;
   for (const FieldLayout& field : format_.schema().fields) {
     if (field.visibility != Visibility::near) continue;
-    copy_rim(tile.cells() + field.offset, field.value_bytes, rim, values);
-    values += rim.cells * field.value_bytes;
+    copy_edge(tile.cells() + field.offset, field.value_bytes, edge, values);
+    values += edge.cells * field.value_bytes;
   }
   std::fill(values, strip.data() + strip.size(), std::byte{0});
   sent_ += format_.ledger_of_strip(block_of(key_of(target)), strip);
@@ -120,27 +121,27 @@ Buffer& Outbox::strips_for(const TileRecord& sender, Point target, Contents cont
   }
   if (inner_sides_.empty()) {
     inner_block_ = block_of(sender.key);
-    inner_sides_.reserve(sizeof(ParcelHeader) + kInnerSides * format_.item_bytes(contents));
-    inner_sides_.extend(sizeof(ParcelHeader));
+    inner_sides_.reserve(sizeof(BatchHeader) + kInnerSides * format_.item_bytes(contents));
+    inner_sides_.extend(sizeof(BatchHeader));
   }
   return inner_sides_;
 }
 
-void Outbox::pass_on_inner_sides(Carrier& carrier) {
+void Outbox::pass_on_inner_sides(Router& router) {
   if (inner_sides_.empty()) return;
-  const std::span sides = inner_sides_.span().subspan(sizeof(ParcelHeader));
-  const Carrier::Route route = carrier.route(inner_block_);
+  const std::span sides = inner_sides_.span().subspan(sizeof(BatchHeader));
+  const Route route = router.route(inner_block_);
   if (route.end >= inner_block_ + kBlockTiles && sides.size() >= inner_sides_.capacity() * 3 / 4) {
-    const ParcelHeader header{inner_block_, Contents::sides, u32(sides.size())};
+    const BatchHeader header{inner_block_, Contents::sides, u32(sides.size())};
     std::memcpy(inner_sides_.data(), &header, sizeof header);
-    return carrier.carry({route.destination, inner_sides_.share()});
+    return router.send({route.destination, inner_sides_.share()});
   }
   bucket_at(origin_of(inner_block_)).sides.append(sides);
   bytes_ += sides.size();
   inner_sides_.clear();
 }
 
-void Outbox::post_letters(const TileStep& step) {
+void Outbox::post_far_messages(const TileStep& step) {
   const u32 reach = format_.schema().reach;
   const Point corner{step.origin.x - reach, step.origin.y - reach};
   const u64 span = 2 * u64{reach} + kTileSide;
@@ -151,28 +152,28 @@ void Outbox::post_letters(const TileStep& step) {
       refuse_flight(step, target, reach);
   }
   unsorted_.insert(unsorted_.end(), sent.begin(), sent.end());
-  if (unsorted_.size() >= kMostUnsortedWords) sort_letters();
+  if (unsorted_.size() >= kMostUnsortedWords) sort_far_messages();
 }
 
-void Outbox::sort_letters() {
-  if (!unsorted_.empty()) with_letter_type(format_.schema(), [&]<class L>(L) { sort_letters_as<L>(); });
+void Outbox::sort_far_messages() {
+  if (!unsorted_.empty()) with_far_message_type(format_.schema(), [&]<class L>(L) { sort_far_messages_as<L>(); });
   unsorted_.clear();
 }
 
 template <class L>
-void Outbox::sort_letters_as() {
+void Outbox::sort_far_messages_as() {
   Ledger sent;
   const u32* end = unsorted_.data() + unsorted_.size();
   for (const u32* words = unsorted_.data(); words < end; words += 1 + sizeof(L) / sizeof(u32)) {
     const Point target{words[0], words[1]};
     if (!on_map(target)) [[unlikely]]
       continue;
-    L letter{place_of(target), {}};
-    std::memcpy(letter.payload.data(), words + 2, sizeof letter.payload);
+    L message{place_of(target), {}};
+    std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
     Bucket& bucket = bucket_at(target);
-    sent += {1, letter.hash(bucket.block)};
-    std::byte* to = bucket.letters.extend(sizeof letter);
-    std::memcpy(to, &letter, sizeof letter);
+    sent += {1, message.hash(bucket.block)};
+    std::byte* to = bucket.far_messages.extend(sizeof message);
+    std::memcpy(to, &message, sizeof message);
     __builtin_prefetch(to + 64, 1);
   }
   sent_ += sent;
@@ -186,20 +187,20 @@ Outbox::Bucket& Outbox::find_bucket(Point target) {
   return *bucket;
 }
 
-void Outbox::pass_on(Carrier& carrier) {
-  pass_on_inner_sides(carrier);
-  if (bytes_ >= std::max(kSendEarlyBytes, kLeastMeanParcelBytes * buckets_.size())) empty_into(carrier);
+void Outbox::pass_on(Router& router) {
+  pass_on_inner_sides(router);
+  if (bytes_ >= std::max(kSendEarlyBytes, kLeastMeanBatchBytes * buckets_.size())) empty_into(router);
 }
 
-void Outbox::shed_buckets(Carrier& carrier) {
+void Outbox::shed_buckets(Router& router) {
   if (buckets_.size() <= kMostBuckets) return;
-  empty_into(carrier);
+  empty_into(router);
   buckets_.clear();
   shortcuts_.fill({});
 }
 
-void Outbox::empty_into(Carrier& carrier) {
-  sort_letters();
+void Outbox::empty_into(Router& router) {
+  sort_far_messages();
   struct Share {
     const Bucket* bucket;
     TileSet tiles;
@@ -208,35 +209,34 @@ void Outbox::empty_into(Carrier& carrier) {
   for (const auto& [block, bucket] : buckets_) {
     if (bucket->bytes() == 0) continue;
     for (Range part{block, block}; part.end < block + kBlockTiles;) {
-      const Carrier::Route route = carrier.route(part.end);
+      const Route route = router.route(part.end);
       part = {part.end, route.end};
       shares[route.destination].push_back({bucket.get(), tiles_within(block, {&part, 1})});
     }
   }
   for (const auto& [destination, list] : shares) {
     std::size_t most_bytes = 0;
-    for (const auto& [bucket, tiles] : list) most_bytes += 3 * sizeof(ParcelHeader) + bucket->bytes();
-    Buffer parcels(most_bytes);
+    for (const auto& [bucket, tiles] : list) most_bytes += 3 * sizeof(BatchHeader) + bucket->bytes();
+    Buffer batches(most_bytes);
     for (const auto& [bucket, tiles] : list) {
-      format_.append({bucket->block, Contents::letters, bucket->letters.span()}, tiles, parcels);
-      format_.append({bucket->block, Contents::sides, bucket->sides.span()}, tiles, parcels);
-      format_.append({bucket->block, Contents::corners, bucket->corners.span()}, tiles, parcels);
+      format_.append({bucket->block, Contents::far_messages, bucket->far_messages.span()}, tiles, batches);
+      format_.append({bucket->block, Contents::sides, bucket->sides.span()}, tiles, batches);
+      format_.append({bucket->block, Contents::corners, bucket->corners.span()}, tiles, batches);
     }
-    if (!parcels.empty()) carrier.carry({destination, parcels.share()});
+    if (!batches.empty()) router.send({destination, batches.share()});
   }
   for (auto& [block, bucket] : buckets_) {
     bucket->used |= bucket->bytes() > 0;
-    bucket->letters.clear();
+    bucket->far_messages.clear();
     bucket->sides.clear();
     bucket->corners.clear();
   }
   bytes_ = 0;
 }
 
-Ledger Outbox::close_tick() {
+void Outbox::free_unused_buckets() {
   const auto unused = [](const auto& entry) { return !std::exchange(entry.second->used, false); };
   if (boost::unordered::erase_if(buckets_, unused) > 0) shortcuts_.fill({});
-  return std::exchange(sent_, {});
 }
 
 }  // namespace tickgrid

@@ -4,39 +4,42 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <utility>
 
-#include "grid/carrier.hpp"
-#include "grid/parcel.hpp"
+#include "grid/batch.hpp"
+#include "grid/router.hpp"
 
 namespace tickgrid {
 
 class Outbox {
  public:
-  explicit Outbox(const ParcelFormat& format);
+  explicit Outbox(const BatchFormat& format);
 
   /// Sends the near fields of the tile's outermost active cells to the tiles around it.
   void post_strips(const TileRecord& tile);
   /// Sends a step's far messages. Throws a Violation if one flies beyond the model's reach.
-  void post_letters(const TileStep& step);
+  void post_far_messages(const TileStep& step);
 
-  /// Called after each block. Hands the carrier what is worth sending before the tick ends.
-  void pass_on(Carrier& carrier);
-  /// Called after each tile. Mail for very many blocks is sent at once, since its buckets would outweigh it.
-  void shed_buckets(Carrier& carrier);
-  /// Hands all that is waiting to the carrier, in one sack for each destination.
-  void empty_into(Carrier& carrier);
-  /// Returns the ledger of all that was posted since the last call, and frees the buckets that were not used.
-  Ledger close_tick();
+  /// Called after each block. Hands the router what is worth sending before the tick ends.
+  void pass_on(Router& router);
+  /// Called after each tile. Messages for very many blocks are sent at once, since their buckets would outweigh them.
+  void shed_buckets(Router& router);
+  /// Hands all that is waiting to the router, in one buffer for each destination.
+  void empty_into(Router& router);
+  /// Returns the ledger of all that has been sent since the last call.
+  Ledger take_ledger() { return std::exchange(sent_, {}); }
+  /// Frees the buckets that have not been used since the last call. The outbox must be empty.
+  void free_unused_buckets();
 
  private:
   struct Bucket {
-    Buffer letters;
+    Buffer far_messages;
     TileKey block = 0;
     Buffer sides;
     Buffer corners;
     bool used = false;
 
-    std::size_t bytes() const { return letters.size() + sides.size() + corners.size(); }
+    std::size_t bytes() const { return far_messages.size() + sides.size() + corners.size(); }
   };
   struct Shortcut {
     u64 position = ~u64{0};
@@ -55,18 +58,18 @@ class Outbox {
   }
   Bucket& find_bucket(Point target);
   Buffer& strips_for(const TileRecord& sender, Point target, Contents contents);
-  void pass_on_inner_sides(Carrier& carrier);
+  void pass_on_inner_sides(Router& router);
   void post_strip(const TileRecord& tile, Direction towards, u64 senders);
-  void sort_letters();
+  void sort_far_messages();
   template <class L>
-  void sort_letters_as();
+  void sort_far_messages_as();
 
-  const ParcelFormat& format_;
+  const BatchFormat& format_;
   boost::unordered_flat_map<TileKey, std::unique_ptr<Bucket>> buckets_;
   std::array<Shortcut, kShortcutSide * kShortcutSide> shortcuts_;
   /// Far messages as they were sent. Hundreds of buckets do not stay in the cache from one tile to the next.
   std::vector<u32> unsorted_;
-  /// Most sides face another tile of the same block. Those of the block in hand make a parcel here, header first, which
+  /// Most sides face another tile of the same block. Those of the block in hand make a batch here, header first, which
   /// can leave without being copied.
   Buffer inner_sides_;
   TileKey inner_block_ = 0;

@@ -1,45 +1,55 @@
-// The imported pages that one shard has at hand.
+// The imported pages that a worker has at hand, and how one of its threads reads them.
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "grid/paged_file.hpp"
 
 namespace tickgrid {
 
-class PageCache final : public Pages {
+/// Compressed pages.
+using PageSet = std::map<PageNumber, Bytes>;
+
+/// Decides which pages to keep within a budget, and which to ask for.
+class PageCache {
  public:
-  /// With a budget, pages come only through supply(). Without one they are read from the file, which may be null if the
-  /// model has imported nothing.
-  PageCache(std::shared_ptr<const PagedFile> file, std::optional<u64> budget_bytes);
+  /// The file is null if the model has imported nothing.
+  PageCache(std::shared_ptr<const PagedFile> file, u64 budget_bytes);
 
-  /// Whether anything will ever have to be supplied.
-  bool fetches() const { return file_ && budget_bytes_; }
-
-  /// The pages that will be needed soon, the soonest first. It wants as many of them as fit.
-  void expect(std::span<const PageNumber> numbers);
-
-  /// Whether all these can be read until the next call. If not they are wanted first, even if they overrun the budget.
-  bool hold(std::span<const PageNumber> numbers);
-
+  /// The pages that will be needed soon, the soonest first. It wants as many of them as fit, and the first `required`
+  /// even if they overrun the budget.
+  void expect(std::span<const PageNumber> numbers, std::size_t required = 0);
   /// Those that it lacks, the most urgent first.
   const std::vector<PageNumber>& wanted() const { return wanted_; }
   /// Returns false for a page that is not what the index says. One that is not wanted is ignored.
   bool supply(PageNumber number, const Bytes& packed);
   u64 bytes() const { return bytes_; }
 
+  /// An immutable copy of what it holds, for a job to read.
+  std::shared_ptr<const PageSet> contents();
+
+ private:
+  std::shared_ptr<const PagedFile> file_;
+  u64 budget_bytes_;
+  PageSet packed_;
+  u64 bytes_ = 0;
+  std::vector<PageNumber> wanted_;
+  std::shared_ptr<const PageSet> contents_;  ///< null if it is out of date
+};
+
+/// One thread's view of the pages. It keeps those that it has decompressed lately.
+class PageReader final : public Pages {
+ public:
+  /// Without a set, pages are read from the file itself.
+  void use(std::shared_ptr<const PagedFile> file, std::shared_ptr<const PageSet> set);
+  /// Whether all these pages can be read. Those that were read before the call are no longer valid after it.
+  bool can_read(std::span<const PageNumber> numbers);
+
   std::span<const std::byte> page(PageNumber number) const override;
 
  private:
-  /// Drops other pages until `needed_bytes` more would fit.
-  void make_room(u64 needed_bytes, std::span<const PageNumber> kept);
-
   std::shared_ptr<const PagedFile> file_;
-  std::optional<u64> budget_bytes_;
-  std::map<PageNumber, Bytes> packed_;
-  u64 bytes_ = 0;
-  std::vector<PageNumber> wanted_;
+  std::shared_ptr<const PageSet> set_;
   mutable std::map<PageNumber, Bytes> unpacked_;
 };
 

@@ -2,18 +2,19 @@
 
 #include <memory>
 
+#include "base/job.hpp"
 #include "grid/tally.hpp"
 #include "grid/window.hpp"
 
 namespace tickgrid {
 
 class Shard;
+class ShardStepper;
 
 /// The single-machine run, which defines what every cluster must publish: one shard that owns all keys.
 class Reference {
  public:
-  explicit Reference(const Kernel& model);
-  ~Reference();
+  explicit Reference(const Kernel& model, JobRunner runner = {});
 
   /// The input's tick must not have been stepped yet.
   void add_input(std::string_view json, Tick tick);
@@ -25,8 +26,10 @@ class Reference {
   Bytes capture(const Window& window) const;
 
  private:
-  std::unique_ptr<Kernel> kernel_;
-  std::unique_ptr<Shard> shard_;
+  JobRunner runner_;
+  std::shared_ptr<const Kernel> model_;
+  std::shared_ptr<Shard> shard_;
+  std::shared_ptr<ShardStepper> stepper_;
   Tick next_tick_ = 0;
 };
 

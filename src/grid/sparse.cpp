@@ -12,7 +12,7 @@ constexpr std::array<std::byte, kStretchBytes> kZeros{};
 
 /// Then a byte for each stretch, 1 if it is kept, and then those that are.
 struct Header {
-  u64 mark = UINT64_MAX;  ///< where parcels have the key of a block
+  u64 mark = UINT64_MAX;  ///< where batches have the key of a block
   u64 dense_bytes = 0;
 };
 
@@ -22,20 +22,20 @@ std::size_t size_of_stretch(std::size_t n, u64 bytes) { return std::min(kStretch
 
 }  // namespace
 
-Bytes make_sparse(const Bytes& parcels) {
+Bytes make_sparse(const Bytes& batches) {
   const auto stretch = [&](std::size_t n) {
-    return parcels.span().subspan(n * kStretchBytes, size_of_stretch(n, parcels.size()));
+    return batches.span().subspan(n * kStretchBytes, size_of_stretch(n, batches.size()));
   };
-  std::vector<u8> kept(stretches_in(parcels.size()));
+  std::vector<u8> kept(stretches_in(batches.size()));
   std::size_t size = sizeof(Header) + kept.size();
-  for (std::size_t n = 0; n < kept.size() && size <= parcels.size() / 2; ++n) {
+  for (std::size_t n = 0; n < kept.size() && size <= batches.size() / 2; ++n) {
     kept[n] = std::memcmp(stretch(n).data(), kZeros.data(), stretch(n).size()) != 0 ? 1 : 0;
     size += kept[n] * stretch(n).size();
   }
-  if (size > parcels.size() / 2) return parcels;
+  if (size > batches.size() / 2) return batches;
 
   Buffer sparse(size);
-  sparse.append_value(Header{.dense_bytes = parcels.size()});
+  sparse.append_value(Header{.dense_bytes = batches.size()});
   sparse.append(std::as_bytes(std::span(kept)));
   for (std::size_t n = 0; n < kept.size(); ++n) {
     if (kept[n] != 0) sparse.append(stretch(n));
@@ -53,7 +53,7 @@ Bytes make_dense(const Bytes& bytes) {
   for (std::size_t n = 0; n < kept.size(); ++n) {
     const std::size_t size = size_of_stretch(n, dense_bytes);
     const bool is_kept = kept.data()[n] != std::byte{0};
-    ensure(!is_kept || size <= rest.size(), "sparse parcels are cut short");
+    ensure(!is_kept || size <= rest.size(), "sparse batches are cut short");
     dense.append({is_kept ? rest.data() : kZeros.data(), size});
     if (is_kept) rest = rest.subspan(size);
   }

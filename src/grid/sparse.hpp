@@ -1,4 +1,4 @@
-// Parcels without their runs of zeros. A model with several fields leaves most of them empty in most tiles, and
+// Batches without their runs of zeros. A model with several fields leaves most of them empty in most tiles, and
 // dropping those costs no more than a copy, where a real compressor would not fit between two ticks.
 #pragma once
 
@@ -6,10 +6,10 @@
 
 namespace tickgrid {
 
-/// Returns the parcels themselves unless that would at least halve them.
-Bytes make_sparse(const Bytes& parcels);
+/// Returns the batches themselves unless that would at least halve them.
+Bytes make_sparse(const Bytes& batches);
 
-/// The parcels again, from either form. Throws a Violation if the bytes are damaged.
+/// The batches again, from either form. Throws a Violation if the bytes are damaged.
 Bytes make_dense(const Bytes& bytes);
 
 }  // namespace tickgrid

@@ -10,11 +10,9 @@ namespace {
 /// The usual time for a digest is the one that this share of the recent ticks stayed under.
 constexpr std::size_t kRecentTicks = 160;
 constexpr double kUsualShare = 0.87;
-constexpr std::size_t kSpellTicks = 5;
-constexpr double kSpellShare = 0.5;
 /// That of the moment follows the median of the tiles', by one such step for each.
 constexpr double kDigestStep = 1.03;
-/// Measured: a spell that makes digests 10% faster makes steps 8% faster.
+/// Measured: contention that makes digests 10% slower makes steps 8% slower.
 constexpr double kStepsFollowDigests = 0.8;
 /// A change by this factor is the tile's own.
 constexpr double kJump = 2;
@@ -31,25 +29,32 @@ double TileTimer::slowdown_at(double digest_ns) const {
                               : 1;
 }
 
-void TileTimer::charge(u32& cost_ns, u32& last_step_ns, double step_ns, double digest_ns) {
+TileTimer::Sums& TileTimer::Sums::operator+=(const Sums& other) {
+  step_ns += other.step_ns;
+  spike_ns += other.spike_ns;
+  cost_ns += other.cost_ns;
+  tiles += other.tiles;
+  digest_ns += other.digest_ns;
+  return *this;
+}
+
+TileTimer::Sums TileTimer::PerThread::charge(const TileTimer& timer, u32& cost_ns, u32& last_step_ns, double step_ns,
+                                             double digest_ns) {
   if (digest_now_ns_ == 0) digest_now_ns_ = digest_ns;
   digest_now_ns_ = std::max(std::clamp(digest_ns, digest_now_ns_ / kDigestStep, digest_now_ns_ * kDigestStep), 1.0);
-  const double sample_ns = step_ns / slowdown_at(digest_now_ns_);
+
+  const double sample_ns = step_ns / timer.slowdown_at(digest_now_ns_);
   const double before_ns = cost_ns == 0 ? sample_ns : cost_ns;
   const double steady_ns = std::min(sample_ns, kSpike * std::max<double>(before_ns, last_step_ns));
   const bool jumps = steady_ns > before_ns * kJump || steady_ns < before_ns / kJump;
   cost_ns = whole_ns(jumps ? steady_ns : (before_ns + steady_ns) / 2);
   last_step_ns = whole_ns(sample_ns);
 
-  tick_.step_ns += step_ns;
-  if (sample_ns - steady_ns > kLeastPreemptionNs) tick_.spike_ns += sample_ns - steady_ns;
-  tick_.cost_ns += cost_ns;
-  tick_.tiles += 1;
-  tick_.digest_ns += digest_now_ns_;
+  const double spike_ns = sample_ns - steady_ns > kLeastPreemptionNs ? sample_ns - steady_ns : 0;
+  return {step_ns, spike_ns, double(cost_ns), 1, digest_now_ns_};
 }
 
-void TileTimer::end_tick(double busy_ns) {
-  const Sums tick = std::exchange(tick_, {});
+void TileTimer::end_tick(const Sums& tick, double busy_ns) {
   const double digest_ns = tick.tiles > 0 ? tick.digest_ns / tick.tiles : usual_digest_ns_;
   const double outside_ns = std::max(busy_ns - tick.step_ns, 0.0) / slowdown_at(digest_ns);
   outside_ns_ += std::min(outside_ns - outside_ns_, tick.cost_ns / 8 + 1e6) / 4;
@@ -58,9 +63,8 @@ void TileTimer::end_tick(double busy_ns) {
 
   if (recent_digests_ns_.size() == kRecentTicks) recent_digests_ns_.erase(recent_digests_ns_.begin());
   recent_digests_ns_.push_back(digest_ns);
-  const std::size_t ticks = std::min(follows_spells_ ? kSpellTicks : kRecentTicks, recent_digests_ns_.size());
-  std::vector<double> ranked(recent_digests_ns_.end() - std::ptrdiff_t(ticks), recent_digests_ns_.end());
-  const auto usual = ranked.begin() + std::lround((follows_spells_ ? kSpellShare : kUsualShare) * double(ticks - 1));
+  std::vector<double> ranked = recent_digests_ns_;
+  const auto usual = ranked.begin() + std::lround(kUsualShare * double(ranked.size() - 1));
   std::ranges::nth_element(ranked, usual);
   usual_digest_ns_ = *usual;
 }

@@ -9,42 +9,48 @@ namespace tickgrid {
 
 /// A core's speed jumps by half from one moment to the next, as its other hardware thread starts and stops. That is
 /// usually over before a move could answer it, and the slowest worker sets the pace. So a tile's cost is its time at
-/// the slow end of this worker's recent speeds, however fast the core happened to be when it was stepped.
+/// the slow end of this worker's recent speeds, however fast the core happened to be when it was stepped. The more
+/// threads a worker has, the closer that is to its mean speed.
 ///
 /// The speed of the moment shows in the time for a tile's digest, which is the same work whatever the tile holds.
 class TileTimer {
  public:
-  /// Updates a tile's two figures, which start at 0. `digest_ns` is the part of `step_ns` that is alike for all tiles.
-  void charge(u32& cost_ns, u32& last_step_ns, double step_ns, double digest_ns);
-
-  /// `busy_ns` is all the time spent on the tick, in tiles and outside them.
-  void end_tick(double busy_ns);
-
-  /// Where moves are quick and cheap enough to answer a spell, only the last few ticks count as recent.
-  void follow_spells(bool follow) { follows_spells_ = follow; }
-
-  /// The usual time for a tick beyond the tiles' costs: mail, and what other processes take.
-  double overhead_ns() const { return outside_ns_ + stolen_ns_; }
-  /// Digests a second, at the usual speed; 0 until a tick has had one.
-  double speed() const { return usual_digest_ns_ > 0 ? 1e9 / usual_digest_ns_ : 0; }
-
- private:
+  /// Over some tiles in one tick.
   struct Sums {
     double step_ns = 0;
     double spike_ns = 0;
     double cost_ns = 0;
     double tiles = 0;
     double digest_ns = 0;
+
+    Sums& operator+=(const Sums& other);
   };
 
+  /// Follows the speed of one thread's core.
+  class PerThread {
+   public:
+    /// Updates a tile's two figures, which start at 0. `digest_ns` is the part of `step_ns` that is alike for all
+    /// tiles.
+    Sums charge(const TileTimer& timer, u32& cost_ns, u32& last_step_ns, double step_ns, double digest_ns);
+
+   private:
+    double digest_now_ns_ = 0;
+  };
+
+  /// `busy_ns` is all the threads' time in the tick, in tiles and outside them. No thread may be charging meanwhile.
+  void end_tick(const Sums& tick, double busy_ns);
+
+  /// The usual time for a tick beyond the tiles' costs: messages, and what other processes take.
+  double overhead_ns() const { return outside_ns_ + stolen_ns_; }
+  /// Digests a second on one thread, at the usual speed; 0 until a tick has had one.
+  double speed() const { return usual_digest_ns_ > 0 ? 1e9 / usual_digest_ns_ : 0; }
+
+ private:
   /// How many times longer than usual a step takes, when a digest takes this long.
   double slowdown_at(double digest_ns) const;
 
-  bool follows_spells_ = false;
-  double digest_now_ns_ = 0;
   std::vector<double> recent_digests_ns_;  ///< one for each tick
   double usual_digest_ns_ = 0;
-  Sums tick_;
   double outside_ns_ = 0;
   double stolen_ns_ = 0;
 };

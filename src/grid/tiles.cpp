@@ -8,12 +8,6 @@
 namespace tickgrid {
 namespace {
 
-/// Marks a slot whose tile has been dropped.
-constexpr TileKey kHole = kEndKey;
-constexpr std::size_t kLeastTilesPerSlab = 16;
-
-constexpr TileSet bit_of(TileKey key) { return TileSet{1} << key % kBlockTiles; }
-
 /// The first x86-64 processors cannot count bits in one instruction, so the compiler will not unless it is told.
 [[TICKGRID_AVX2, gnu::flatten]] int count_quickly(const Mask& mask) { return count(mask); }
 
@@ -22,15 +16,8 @@ u32 active_cells_of(const TileRecord& tile) {
   return quick ? count_quickly(tile.active) : count(tile.active);
 }
 
-void copy_tile(std::span<const std::byte> tile, std::size_t blank_bytes, void* to) {
-  const std::size_t used = tile.size() - blank_bytes;
-  std::memcpy(to, tile.data(), used);
-  std::memset(static_cast<std::byte*>(to) + used, 0, blank_bytes);
-}
-
-std::size_t slab_bytes(std::size_t bytes_each) {
-  return (kLeastTilesPerSlab * bytes_each + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
-}
+std::byte* slot_of(TileRecord& tile) { return reinterpret_cast<std::byte*>(&tile); }
+TileRecord* tile_in(std::byte* slot) { return reinterpret_cast<TileRecord*>(slot); }
 
 }  // namespace
 
@@ -45,100 +32,107 @@ TileSet tiles_within(TileKey block, std::span<const Range> ranges) {
   return tiles;
 }
 
-Tiles::Tiles(const Schema& schema)
-    : bytes_each_(tile_bytes(schema)), tiles_per_slab_(slab_bytes(bytes_each_) / bytes_each_) {}
-
-TileRecord& Tiles::check_out(TileKey key) {
-  if (TileRecord* tile = blocks_[block_of(key)].tiles[key % kBlockTiles]) {
-    sum_ -= share_of(*tile);
-    return *tile;
-  }
-  TileRecord& tile = allocate(key);
-  std::memset(static_cast<void*>(&tile), 0, bytes_each_);
-  tile.key = key;
-  return tile;
+TileRecord& Tiles::Writer::make(TileKey key) {
+  std::byte* slot = tiles_.arena_.take(thread_);
+  std::memset(slot, 0, tiles_.bytes_each_);
+  tile_in(slot)->key = key;
+  return *tile_in(slot);
 }
 
-bool Tiles::check_in(TileRecord& tile) {
+bool Tiles::Writer::measure(TileRecord& tile) const {
   tile.active_cells = active_cells_of(tile);
-  if (tile.active_cells == 0) {
-    release(tile.key);
-    return false;
+  tile.digest = tile.active_cells > 0 ? tiles_.digest_of(tile) : 0;
+  return tile.active_cells > 0;
+}
+
+void Tiles::Writer::check_in(TileRecord& tile, Block* block) {
+  sum_ += share_of(tile);
+  const TileSet bit = bit_of(tile.key);
+  if (block != nullptr && (block->present & bit) != 0 && ((block->awake & bit) == 0) == (tile.asleep != 0)) {
+    tiles_.note_measurements(tile, *block);
+  } else {
+    changes_.push_back({tile.key, &tile});
   }
-  tile.digest = digest_of(tile);
-  enlist(tile);
-  return true;
 }
 
-void Tiles::adopt(std::span<const std::byte> bytes) {
-  ensure(bytes.size() == bytes_each_, "a tile has the wrong size");
-  const auto key = read_value<TileKey>(bytes.data() + offsetof(TileRecord, key));
-  ensure(key < kEndKey, "a tile lies beyond the map");
-  const auto blank_bytes = read_value<u32>(bytes.data() + offsetof(TileRecord, blank_bytes));
-  ensure(blank_bytes <= bytes_each_ - sizeof(TileRecord), "a tile is more than blank");
-  TileRecord& tile = allocate(key);
-  copy_tile(bytes, blank_bytes, &tile);
-  ensure(tile.digest == digest_of(tile) && tile.active_cells == active_cells_of(tile), "a tile was damaged on its way");
-  enlist(tile);
+void Tiles::Writer::drop(TileRecord& tile) {
+  changes_.push_back({tile.key, nullptr});
+  tiles_.arena_.give_back(slot_of(tile));
 }
 
-void Tiles::copy(const TileRecord& tile, std::byte* to) const {
-  copy_tile({reinterpret_cast<const std::byte*>(&tile), bytes_each_}, tile.blank_bytes, to);
+void Tiles::Writer::adopt(std::span<const std::byte> stored) {
+  const std::size_t whole = tiles_.bytes_each_;
+  ensure(stored.size() >= sizeof(TileRecord), "a tile has the wrong size");
+  const auto header = read_value<TileRecord>(stored.data());
+  ensure(header.key < kEndKey, "a tile lies beyond the map");
+  ensure(header.blank_bytes <= whole - sizeof(TileRecord), "a tile is more than blank");
+  ensure(stored.size() == stored_bytes(whole, header.blank_bytes), "a tile has the wrong size");
+  std::byte* slot = tiles_.arena_.take(thread_);
+  std::memcpy(slot, stored.data(), stored.size());
+  std::memset(slot + whole - header.blank_bytes, 0, header.blank_bytes);
+  TileRecord& tile = *tile_in(slot);
+  ensure(measure(tile) && tile.digest == header.digest && tile.active_cells == header.active_cells,
+         "a tile was damaged on its way");
+  check_in(tile, nullptr);
 }
 
-void Tiles::drop(TileKey key) { release(check_out(key).key); }
+void Tiles::Writer::relocate(TileRecord& tile) {
+  std::byte* slot = tiles_.arena_.take(thread_);
+  std::memcpy(slot, slot_of(tile), tiles_.bytes_each_);
+  tiles_.find(block_of(tile.key))->tiles[tile.key % kBlockTiles] = tile_in(slot);
+  tiles_.arena_.give_back(slot_of(tile));
+}
 
-void Tiles::compact() {
-  if (holes_.size() < tiles_per_slab_) return;
-  for (std::size_t hole = 0; slots_used_ > count_;) {
-    const TileRecord* last = slot(--slots_used_);
-    if (last->key == kHole) continue;
-    while (slot(hole)->key != kHole) ++hole;
-    std::memcpy(static_cast<void*>(slot(hole)), last, bytes_each_);
-    blocks_.at(block_of(last->key)).tiles[last->key % kBlockTiles] = slot(hole);
+Tiles::Tiles(const Schema& schema, u32 threads) : bytes_each_(tile_bytes(schema)), arena_(bytes_each_, threads) {
+  for (u32 thread = 0; thread < threads; ++thread) writers_.emplace_back(*this, thread);
+}
+
+Tiles::Block* Tiles::find(TileKey block) {
+  const auto found = blocks_.find(block);
+  return found != blocks_.end() ? &found->second : nullptr;
+}
+
+void Tiles::commit() {
+  for (Writer& writer : writers_) {
+    sum_ += std::exchange(writer.sum_, {});
+    for (const Writer::Change& change : writer.changes_) apply(change);
+    writer.changes_.clear();
   }
-  holes_.clear();
-  slabs_.resize((count_ + tiles_per_slab_ - 1) / tiles_per_slab_);
+}
+
+void Tiles::apply(const Writer::Change& change) {
+  const TileSet bit = bit_of(change.key);
+  if (change.tile == nullptr) {
+    Block* block = find(block_of(change.key));
+    if (block == nullptr) return;
+    block->tiles[change.key % kBlockTiles] = nullptr;
+    block->present &= ~bit;
+    block->awake &= ~bit;
+    if (block->present == 0) blocks_.erase(block_of(change.key));
+    return;
+  }
+  Block& block = blocks_[block_of(change.key)];
+  const TileRecord* before = std::exchange(block.tiles[change.key % kBlockTiles], change.tile);
+  ensure(before == nullptr || before == change.tile, "a tile has two owners");
+  block.present |= bit;
+  block.awake = change.tile->asleep != 0 ? block.awake & ~bit : block.awake | bit;
+  note_measurements(*change.tile, block);
+}
+
+void Tiles::note_measurements(const TileRecord& tile, Block& block) const {
+  block.cost_ns[tile.key % kBlockTiles] = tile.asleep != 0 ? 0 : tile.cost_ns;
+  block.stored_bytes[tile.key % kBlockTiles] = u32(stored_bytes(bytes_each_, tile.blank_bytes));
+}
+
+std::vector<TileRecord*> Tiles::begin_compaction() {
+  std::vector<TileRecord*> tiles;
+  std::ranges::transform(arena_.begin_compaction(), std::back_inserter(tiles), tile_in);
+  return tiles;
 }
 
 u64 Tiles::digest_of(const TileRecord& tile) const {
   const std::span used(reinterpret_cast<const std::byte*>(&tile), bytes_each_ - tile.blank_bytes);
   return hash_bytes(used.subspan(offsetof(TileRecord, key)));
-}
-
-TileRecord& Tiles::allocate(TileKey key) {
-  Block& block = blocks_[block_of(key)];
-  ensure((block.present & bit_of(key)) == 0, "a tile has two owners");
-  if (holes_.empty()) {
-    if (slots_used_ == slabs_.size() * tiles_per_slab_) slabs_.emplace_back(slab_bytes(bytes_each_));
-    holes_.push_back(slot(slots_used_++));
-  }
-  TileRecord* tile = holes_.back();
-  holes_.pop_back();
-  ++count_;
-  block.tiles[key % kBlockTiles] = tile;
-  block.present |= bit_of(key);
-  return *tile;
-}
-
-void Tiles::release(TileKey key) {
-  Block& block = blocks_.at(block_of(key));
-  holes_.push_back(std::exchange(block.tiles[key % kBlockTiles], nullptr));
-  holes_.back()->key = kHole;
-  --count_;
-  block.present &= ~bit_of(key);
-  block.awake &= ~bit_of(key);
-  if (block.present == 0) blocks_.erase(block_of(key));
-}
-
-void Tiles::enlist(const TileRecord& tile) {
-  sum_ += share_of(tile);
-  TileSet& awake = blocks_.at(block_of(tile.key)).awake;
-  awake = tile.asleep != 0 ? awake & ~bit_of(tile.key) : awake | bit_of(tile.key);
-}
-
-TileRecord* Tiles::slot(std::size_t index) {
-  return reinterpret_cast<TileRecord*>(slabs_[index / tiles_per_slab_].data() + index % tiles_per_slab_ * bytes_each_);
 }
 
 }  // namespace tickgrid

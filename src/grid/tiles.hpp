@@ -8,6 +8,7 @@
 #include "base/bytes.hpp"
 #include "grid/keys.hpp"
 #include "grid/tally.hpp"
+#include "grid/tile_arena.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid {
@@ -39,67 +40,109 @@ constexpr std::size_t tile_bytes(const Schema& schema) {
 /// A set of the tiles in one block: bit n is the tile whose key is the block's plus n.
 using TileSet = u64;
 
+constexpr TileSet bit_of(TileKey key) { return TileSet{1} << key % kBlockTiles; }
+
 /// The tiles of a block that lie in the ranges.
 TileSet tiles_within(TileKey block, std::span<const Range> ranges);
 
-class Tiles {
- public:
-  struct Block {
-    std::array<TileRecord*, kBlockTiles> tiles = {};
-    TileSet present = 0;
-    TileSet awake = 0;
-  };
-
-  explicit Tiles(const Schema& schema);
-
-  const std::map<TileKey, Block>& blocks() const { return blocks_; }
-  std::size_t bytes_each() const { return bytes_each_; }
-  u64 bytes() const { return count_ * bytes_each_; }
-  /// Writes all bytes_each() of a tile.
-  void copy(const TileRecord& tile, std::byte* to) const;
-  /// The totals, cells and digest of all the tiles that are not checked out.
-  const Tally& sum() const { return sum_; }
-
-  /// Takes a tile out to change it; a missing one is made, all zeros. It must be checked in before any other call.
-  TileRecord& check_out(TileKey key);
-  /// Takes the tile back with its new digest, or drops it if it has no active cell. Returns whether it was kept.
-  bool check_in(TileRecord& tile);
-
-  /// Copies in a tile from another process. Throws a Violation if it is damaged, or already here.
-  void adopt(std::span<const std::byte> bytes);
-  void drop(TileKey key);
-
-  /// Moves tiles together, to give back the memory of dropped ones. No reference to a tile survives it.
-  void compact();
-
-  /// Calls visit(tile) for each tile in the range, in key order.
-  void for_each(Range range, auto&& visit) const {
-    for (auto at = blocks_.lower_bound(block_of(range.from)); at != blocks_.end() && at->first < range.end; ++at) {
-      const auto& [key, block] = *at;
-      for_each_column(block.present & tiles_within(key, {&range, 1}), [&](int n) { visit(*block.tiles[n]); });
-    }
-  }
-
- private:
-  u64 digest_of(const TileRecord& tile) const;
-  TileRecord& allocate(TileKey key);
-  void release(TileKey key);
-  void enlist(const TileRecord& tile);
-  TileRecord* slot(std::size_t index);
-
-  std::size_t bytes_each_;
-  std::size_t tiles_per_slab_;
-  std::vector<Buffer> slabs_;
-  std::vector<TileRecord*> holes_;
-  std::size_t slots_used_ = 0;  ///< tiles and holes together
-  std::size_t count_ = 0;
-  std::map<TileKey, Block> blocks_;
-  Tally sum_;
-};
+/// The bytes of a tile before its blank end. Only these are shipped and saved.
+inline std::size_t stored_bytes(std::size_t tile_bytes, std::size_t blank_bytes) {
+  return tile_bytes - blank_bytes / 8 * 8;
+}
 
 /// What one tile adds to its tick's tally.
 inline Tally share_of(const TileRecord& tile) {
   return {.totals = tile.totals, .cells = tile.active_cells, .digest = tile.digest};
 }
+
+/// Calls visit(key, block) for each tile of an index that lies in the range, in key order.
+void for_each_indexed(const auto& index, Range range, auto&& visit) {
+  for (auto at = index.lower_bound(block_of(range.from)); at != index.end() && at->first < range.end; ++at) {
+    const TileSet tiles = at->second.present & tiles_within(at->first, {&range, 1});
+    for_each_column(tiles, [&](int n) { visit(at->first + n, at->second); });
+  }
+}
+
+/// A shard's tiles. Any number of threads may read them. They are changed through Writers, one for each thread.
+class Tiles {
+ public:
+  /// The index of one block. It repeats what is needed to plan a tick or a snapshot without reading every tile.
+  struct Block {
+    std::array<TileRecord*, kBlockTiles> tiles = {};
+    TileSet present = 0;
+    TileSet awake = 0;
+    std::array<u32, kBlockTiles> cost_ns = {};
+    std::array<u32, kBlockTiles> stored_bytes = {};
+  };
+  using Index = std::map<TileKey, Block>;
+
+  /// One thread's changes. Several writers may work at once, each on different tiles. The index learns of tiles that
+  /// appear, go, fall asleep or wake only in commit(), so that the threads can read it without a lock meanwhile.
+  class alignas(64) Writer {
+   public:
+    Writer(Tiles& tiles, u32 thread) : tiles_(tiles), thread_(thread) {}
+
+    /// A new tile, all zeros, which is checked out.
+    TileRecord& make(TileKey key);
+    /// Takes a tile out of the sums, in order to change it or to drop it.
+    void check_out(const TileRecord& tile) { sum_ -= share_of(tile); }
+    /// Brings a changed tile's count and digest up to date. Returns whether it has any active cell.
+    bool measure(TileRecord& tile) const;
+    /// Takes back a tile that is checked out and measured. `block` is its entry in the index, if there is one.
+    void check_in(TileRecord& tile, Block* block);
+    /// Frees a tile that is checked out.
+    void drop(TileRecord& tile);
+
+    /// Copies in a tile from another process. Throws a Violation if it is damaged.
+    void adopt(std::span<const std::byte> stored);
+    /// Moves a tile to another slot, for compaction.
+    void relocate(TileRecord& tile);
+
+   private:
+    friend class Tiles;
+    struct Change {
+      TileKey key = 0;
+      TileRecord* tile = nullptr;  ///< null if it was dropped
+    };
+
+    Tiles& tiles_;
+    u32 thread_;
+    Tally sum_;
+    std::vector<Change> changes_;
+  };
+
+  Tiles(const Schema& schema, u32 threads);
+  Tiles(const Tiles&) = delete;
+
+  const Index& blocks() const { return blocks_; }
+  Block* find(TileKey block);
+  std::size_t bytes_each() const { return bytes_each_; }
+  /// Unlike the rest, this may be called while writers are at work.
+  u64 bytes() const { return arena_.slots_in_use() * bytes_each_; }
+  /// The totals, cells and digest of all the tiles.
+  const Tally& sum() const { return sum_; }
+
+  Writer& writer(u32 thread) { return writers_.at(thread); }
+  /// Applies all the writers' changes, while none of them is at work. Throws a Violation if a tile came twice.
+  void commit();
+  /// The tiles that must now be relocated, to give back the memory of dropped ones.
+  std::vector<TileRecord*> begin_compaction();
+
+  /// Calls visit(tile) for each tile in the range, in key order.
+  void for_each(Range range, auto&& visit) const {
+    for_each_indexed(blocks_, range, [&](TileKey key, const Block& block) { visit(*block.tiles[key % kBlockTiles]); });
+  }
+
+ private:
+  u64 digest_of(const TileRecord& tile) const;
+  void note_measurements(const TileRecord& tile, Block& block) const;
+  void apply(const Writer::Change& change);
+
+  std::size_t bytes_each_;
+  TileArena arena_;
+  Index blocks_;
+  Tally sum_;
+  std::vector<Writer> writers_;
+};
 
 }  // namespace tickgrid

@@ -1,7 +1,6 @@
 #include "io/host.hpp"
 
 #include <fmt/format.h>
-#include <immintrin.h>
 
 #include "io/sockets.hpp"
 
@@ -16,7 +15,6 @@
 #include "io/log.hpp"
 #include "io/metrics_server.hpp"
 #include "io/process.hpp"
-#include "io/process/resources.hpp"
 #include "io/strike.hpp"
 #include "runtime/thread_pool.hpp"
 
@@ -25,7 +23,6 @@ namespace {
 
 /// While both have more to do, I/O and the machine take turns of about this length.
 constexpr Duration kTurn = 1ms;
-constexpr Duration kSpinBetweenPolls = 50us;
 /// How long a process that is about to exit or be struck goes on writing its last messages.
 constexpr Duration kLinger = 200ms;
 /// Longer than the usual time between checkpoints, so that each finds the memory of the one before.
@@ -36,7 +33,10 @@ constexpr Duration kReleaseEvery = 12s;
 class Host::Loop {
  public:
   explicit Loop(const HostOptions& options)
-      : links_(context_, events_, options), may_spin_(options.workers_here < usable_cores()) {
+      : links_(context_, events_, options),
+        pool_may_poll_(options.cores >= options.threads),
+        loop_may_poll_(options.cores > options.threads),
+        shed_memory_(options.shed_memory) {
     if (options.etcd) etcd_.emplace(context_, events_, *options.etcd);
     if (options.folder) disk_.emplace(context_, events_, *options.folder);
     if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
@@ -92,13 +92,13 @@ class Host::Loop {
             .done =
                 [report](JobId job, std::exception_ptr error) {
                   report(JobDone{job, std::move(error)});
-                }};
+                },
+            .after_task = shed_memory_};
   }
 
   void take_turns() {
-    if (events_.empty() && clock_now() < due_ && !spin()) sleep();
+    if (events_.empty() && clock_now() < due_ && !busy_poll()) sleep();
     const Instant began = clock_now();
-    links_.empty_chutes();
     do {
       deliver_events();
     } while (clock_now() < began + kTurn && context_.poll_one() > 0);
@@ -109,17 +109,14 @@ class Host::Loop {
       due_ = machine_->advance(now);
       carry_out(machine_->take_effects());
     }
+    if (shed_memory_) shed_memory_();
     turns_.observe(clock_now() - began);
   }
 
-  /// For as long as the machine wants to stay awake. Returns whether something has happened, or the machine is due.
-  bool spin() {
-    for (const Instant end = may_spin_ ? machine_->haste().awake_until : Instant::min(); clock_now() < end;) {
+  /// For as long as the machine asks for it. Returns whether something has happened, or the machine is due.
+  bool busy_poll() {
+    for (const Instant end = loop_may_poll_ ? machine_->busy_poll_until() : Instant::min(); clock_now() < end;) {
       if (context_.poll_one() > 0 || clock_now() >= due_) return true;
-      for (const Instant look_again = clock_now() + kSpinBetweenPolls; clock_now() < look_again;) {
-        if (links_.empty_chutes()) return true;
-        for (int i = 0; i < 16; ++i) _mm_pause();  // for the core's other thread
-      }
       std::this_thread::yield();
     }
     return false;
@@ -135,9 +132,7 @@ class Host::Loop {
         if (!cancelled) alarm_at_ = kNever;
       });
     }
-    links_.set_asleep(true);
-    if (!links_.empty_chutes()) context_.run_one();
-    links_.set_asleep(false);
+    context_.run_one();
   }
 
   void deliver_events() {
@@ -151,9 +146,10 @@ class Host::Loop {
   void wake() { due_ = Instant::min(); }
 
   void carry_out(Effects effects) {
+    if (pool_ && pool_may_poll_) pool_->busy_poll_until(machine_->busy_poll_until());
     for (JobRequest& request : effects.jobs) pool_.value().submit(request.id, std::move(request.job));
     for (const JobId job : effects.cancelled_jobs) pool_.value().cancel(job);
-    if (!effects.sends.empty()) links_.send(std::move(effects.sends), machine_->haste().shares_memory);
+    if (!effects.sends.empty()) links_.send(std::move(effects.sends));
     for (const Transaction& transaction : effects.transactions) etcd_.value().submit(transaction);
     for (DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
     bool struck = false;
@@ -201,7 +197,9 @@ class Host::Loop {
   asio::io_context context_{1};
   std::vector<Event> events_;
   Links links_;
-  const bool may_spin_;
+  const bool pool_may_poll_;
+  const bool loop_may_poll_;
+  const std::function<void()> shed_memory_;
   std::optional<EtcdClient> etcd_;
   std::optional<DiskThreads> disk_;
   std::optional<ThreadPool> pool_;

@@ -29,12 +29,12 @@ struct HostOptions {
   u64 scenario_fingerprint = 0;
   /// For mutual TLS on every link. Without them, links are plain TCP.
   std::optional<Credentials> credentials;
-  /// For a worker: how many there are on this machine. With cores to spare, they do not sleep through short waits.
-  u32 workers_here = 0;
-  /// The most memory through which it may exchange frames with them.
-  u64 shared_bytes = 0;
   /// How many threads run the machine's jobs.
   u32 threads = 0;
+  /// The cores that this process can count on. Threads busy-poll only as far as that leaves each of them one.
+  u32 cores = 0;
+  /// If set, it is called on every thread between pieces of work, to give back freed memory.
+  std::function<void()> shed_memory;
   /// For a machine that makes Transactions.
   std::optional<EtcdOptions> etcd;
   /// For a machine that makes DiskRequests. It is created if need be, and belongs to this process alone.

@@ -163,9 +163,9 @@ class Reader {
 Bytes* body_of(Message& message) {
   if (auto* detour = std::get_if<Detour>(&message)) {
     auto* frame = std::get_if<Frame>(&detour->message);
-    return frame != nullptr ? &frame->parcels : nullptr;
+    return frame != nullptr ? &frame->batches : nullptr;
   }
-  if (auto* frame = std::get_if<Frame>(&message)) return &frame->parcels;
+  if (auto* frame = std::get_if<Frame>(&message)) return &frame->batches;
   if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;

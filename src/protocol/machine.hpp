@@ -164,14 +164,8 @@ class Machine {
   /// more to do. It must also be called after each batch of events.
   virtual Instant advance(Instant now) = 0;
 
-  /// How much it is prepared to spend for speed.
-  struct Haste {
-    /// Memory, to pass frames to workers on the same machine without a system call.
-    bool shares_memory = false;
-    /// A core, to hear of the next event at once: a sleeping one takes a while to wake.
-    Instant awake_until = Instant::min();
-  };
-  virtual Haste haste() const { return {}; }
+  /// Until then it is worth keeping idle cores busy-polling, since a sleeping core takes a while to wake.
+  virtual Instant busy_poll_until() const { return Instant::min(); }
 
   virtual std::vector<Reading> readings() const { return {}; }
 

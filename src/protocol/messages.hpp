@@ -27,7 +27,7 @@ struct Frame {
   /// The end-of-tick marker: the sender has sent frames 0 .. sequence, and will send no more.
   bool last = false;
   bool ships_tiles = false;
-  Bytes parcels;
+  Bytes batches;
 };
 
 /// A frame that ships tiles has arrived. It serves only to time the link.
@@ -55,7 +55,7 @@ struct WorkerTick {
   Duration began{};
   Duration finished{};
   /// What it was still waiting for when it could otherwise have begun.
-  enum class Wait : u8 { nothing, neighbour, seal, snapshot } waited_for = Wait::nothing;
+  enum class Wait : u8 { nothing, neighbour, seal, inputs } waited_for = Wait::nothing;
   WorkerId neighbour{};  ///< the one whose marker came last
   std::vector<Delivery> deliveries;
 };

@@ -6,29 +6,25 @@
 
 #include "grid/scenario.hpp"
 #include "protocol/machine.hpp"
+#include "protocol/memory/budget.hpp"
 
 namespace tickgrid {
 
 struct WorkerOptions {
+  /// Its jobs must run on `self.threads` threads.
   Member self;
   std::vector<Address> coordinators;
   /// The process's resident size stays below this.
   u64 memory_bytes = 0;
   /// How many processes share this machine's budget for bulk bytes.
   u32 bulk_sharers = 1;
-  /// Measurements, on which no answer depends: the clock that times tiles, and the process's resident size.
-  std::function<Instant()> stopwatch;
+  /// Measurements, on which no answer depends: the clock that times tiles, which jobs read too, and the process's
+  /// resident size.
+  Stopwatch stopwatch;
   std::function<u64()> resident_bytes;
-  /// If set, it is called in spare time, until it returns false, with the memory that will soon be needed.
+  /// If set, jobs call it in spare time with the memory that will soon be needed, until it returns false.
   std::function<bool(u64 bytes)> warm_memory;
-  /// If set, it is called between pieces of work, to give back freed memory before that passes the limit.
-  std::function<void()> shed_memory;
 };
-
-/// Of a worker's memory, this much is for the program, its sockets, and tiles on their way in or out.
-inline constexpr u64 kWorkerReserveBytes = 32 * MiB;
-/// The least --worker-memory that leaves room for any tiles.
-inline constexpr u64 kLeastWorkerMemory = 48 * MiB;
 
 std::unique_ptr<Machine> make_worker(const Scenario& scenario, WorkerOptions options);
 

@@ -16,6 +16,39 @@ void pause_briefly() {
   for (int i = 0; i < 8; ++i) _mm_pause();
 }
 
+class BlockingPool {
+ public:
+  explicit BlockingPool(u32 threads)
+      : pool_(threads, {.output = [this](JobId, std::any output) { add(std::move(output)); },
+                        .done = [this](JobId, std::exception_ptr error) { end(std::move(error)); }}) {}
+
+  std::vector<std::any> run(const Job& job) {
+    pool_.submit(JobId{}, job);
+    std::unique_lock lock(mutex_);
+    ended_.wait(lock, [&] { return outcome_.has_value(); });
+    std::vector<std::any> outputs = std::exchange(outputs_, {});
+    if (const std::exception_ptr error = *std::exchange(outcome_, std::nullopt)) std::rethrow_exception(error);
+    return outputs;
+  }
+
+ private:
+  void add(std::any output) {
+    const std::lock_guard lock(mutex_);
+    outputs_.push_back(std::move(output));
+  }
+  void end(std::exception_ptr error) {
+    const std::lock_guard lock(mutex_);
+    outcome_ = std::move(error);
+    ended_.notify_one();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable ended_;
+  std::vector<std::any> outputs_;
+  std::optional<std::exception_ptr> outcome_;
+  ThreadPool pool_;
+};
+
 }  // namespace
 
 ThreadPool::ThreadPool(u32 threads, Callbacks callbacks) : callbacks_(std::move(callbacks)), size_(threads) {
@@ -45,7 +78,8 @@ ThreadPool::Lock ThreadPool::lock_soon() {
 void ThreadPool::submit(JobId id, Job job) {
   ensure(!job.stages.empty(), "a job has no stages");
   const Lock lock = lock_soon();
-  const auto later = std::ranges::find_if(jobs_, [&](const Running& one) { return one.job.priority > job.priority; });
+  const auto later =
+      std::ranges::find_if(jobs_, [&](const Running& one) { return !one.stopped && one.job.priority > job.priority; });
   jobs_.emplace(later, id, std::move(job), size_);
   announce(1);
 }
@@ -53,7 +87,10 @@ void ThreadPool::submit(JobId id, Job job) {
 void ThreadPool::cancel(JobId id) {
   const Lock lock = lock_soon();
   const auto found = std::ranges::find(jobs_, id, &Running::id);
-  if (found != jobs_.end()) found->stopped = true;
+  if (found == jobs_.end()) return;
+  found->stopped = true;
+  // It may hold much memory, so it does not wait its turn to end.
+  jobs_.splice(jobs_.begin(), jobs_, found);
 }
 
 void ThreadPool::announce(std::size_t tasks) {
@@ -154,26 +191,9 @@ void ThreadPool::leave(Running& running, Lock& lock) {
   lock = lock_soon();
 }
 
-BlockingPool::BlockingPool(u32 threads)
-    : pool_(threads, {.output =
-                          [this](JobId, std::any output) {
-                            const std::lock_guard lock(mutex_);
-                            outputs_.push_back(std::move(output));
-                          },
-                      .done =
-                          [this](JobId, std::exception_ptr error) {
-                            const std::lock_guard lock(mutex_);
-                            outcome_ = std::move(error);
-                            ended_.notify_one();
-                          }}) {}
-
-std::vector<std::any> BlockingPool::run(Job job) {
-  pool_.submit(JobId{}, std::move(job));
-  std::unique_lock lock(mutex_);
-  ended_.wait(lock, [&] { return outcome_.has_value(); });
-  std::vector<std::any> outputs = std::exchange(outputs_, {});
-  if (const std::exception_ptr error = *std::exchange(outcome_, std::nullopt)) std::rethrow_exception(error);
-  return outputs;
+JobRunner blocking_pool(u32 threads) {
+  if (threads == 1) return {};
+  return {threads, [pool = std::make_shared<BlockingPool>(threads)](const Job& job) { return pool->run(job); }};
 }
 
 }  // namespace tickgrid

@@ -75,19 +75,6 @@ class ThreadPool {
 };
 
 /// Runs one job at a time on a pool of its own, for programs that have nothing else to do meanwhile.
-class BlockingPool {
- public:
-  explicit BlockingPool(u32 threads);
-
-  /// Returns what the job emitted, or throws its error.
-  std::vector<std::any> run(Job job);
-
- private:
-  std::mutex mutex_;
-  std::condition_variable ended_;
-  std::vector<std::any> outputs_;
-  std::optional<std::exception_ptr> outcome_;
-  ThreadPool pool_;
-};
+JobRunner blocking_pool(u32 threads);
 
 }  // namespace tickgrid

@@ -32,10 +32,12 @@ Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
 void Cluster::add_worker(bool ample_memory) {
   const u32 id = workers_added_++;
   const bool ample = ample_memory || plan_.scarce_memory_bytes == 0;
-  const u64 bytes = ample ? kAmpleMemoryBytes : kWorkerReserveBytes + plan_.scarce_memory_bytes;
+  const u32 threads = plan_.most_threads > 1 ? world_.random.between(1u, plan_.most_threads) : 1;
+  const u64 bytes = ample ? kAmpleMemoryBytes : worker_headroom_bytes(threads) + plan_.scarce_memory_bytes;
+  Post& post = add(Role::worker, id, id / plan_.workers_per_node);
+  post.process.threads.count = threads;
   // A sixteenth of the whole goes to imported pages.
-  add(Role::worker, id, id / plan_.workers_per_node).memory_bytes =
-      bytes + (plan_.scenario.kernel->imported ? bytes / 15 : 0);
+  post.memory_bytes = bytes + (plan_.scenario.kernel->imported ? bytes / 15 : 0);
 }
 
 void Cluster::replace_lost_stores() {
@@ -93,12 +95,13 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
   const std::string node = fmt::format("node{}", post.process.node());
   switch (post.role) {
     case Role::worker:
-      return make_worker(plan_.scenario, {.self = {WorkerId{post.id}, incarnation, address, node},
-                                          .coordinators = coordinators_,
-                                          .memory_bytes = post.memory_bytes,
-                                          .bulk_sharers = plan_.workers_per_node,
-                                          .stopwatch = [&post] { return post.process.stopwatch(); },
-                                          .resident_bytes = [] { return kWorkerReserveBytes; }});
+      return make_worker(plan_.scenario,
+                         {.self = {WorkerId{post.id}, incarnation, address, node, post.process.threads.count},
+                          .coordinators = coordinators_,
+                          .memory_bytes = post.memory_bytes,
+                          .bulk_sharers = plan_.workers_per_node,
+                          .stopwatch = [&post] { return post.process.stopwatch(); },
+                          .resident_bytes = [] { return worker_headroom_bytes(1); }});
     case Role::coordinator: {
       CoordinatorOptions options = plan_.run;
       options.id = CoordinatorId{post.id};

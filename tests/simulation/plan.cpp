@@ -105,6 +105,7 @@ Plan draw_plan(Random& random, bool always_amnesia) {
   plan.weather = random.pick({calm, gentle, gentle, gentle, rough, rough, rough, rough, rough, rough, rough, amnesia});
   if (always_amnesia) plan.weather = amnesia;
   plan.workers = random.one_in(16) ? random.between(20u, 45u) : random.between(1u, 7u);
+  plan.most_threads = random.pick({1u, 2u, 5u});
   plan.workers_per_node = random.pick({1u, 1u, 2u, 4u});
   plan.stores = random.pick({3u, 3u, 4u, 6u});
   plan.coordinators = random.pick({1u, 2u, 2u, 3u});
@@ -147,11 +148,11 @@ std::string describe(const Plan& plan) {
   constexpr std::array kWeathers{"calm", "gentle", "rough", "amnesia"};
   const CoordinatorOptions& run = plan.run;
   return fmt::format(
-      "{} weather for {:.0f} ms; {} workers, {} stores, {} coordinators, {} gateways, {} etcd members; {} ticks of {} "
-      "at {} ms, "
-      "cutover {}, balance {}, repartition every {} ms, checkpoint every {} ms, scarce memory {}",
-      kWeathers[raw(plan.weather)], in_ms(plan.storm), plan.workers, plan.stores, plan.coordinators, plan.gateways,
-      plan.etcd_members, run.ticks, plan.scenario.model, in_ms(run.period),
+      "{} weather for {:.0f} ms; {} workers of up to {} threads, {} stores, {} coordinators, {} gateways, {} etcd "
+      "members; {} ticks of {} at {} ms, cutover {}, balance {}, repartition every {} ms, checkpoint every {} ms, "
+      "scarce memory {}",
+      kWeathers[raw(plan.weather)], in_ms(plan.storm), plan.workers, plan.most_threads, plan.stores, plan.coordinators,
+      plan.gateways, plan.etcd_members, run.ticks, plan.scenario.model, in_ms(run.period),
       run.cutover == CutoverMode::pause ? "pause" : "slices", run.balance, in_ms(run.repartition_every),
       in_ms(run.checkpoint_every), plan.scarce_memory_bytes);
 }

@@ -23,6 +23,8 @@ struct Plan {
 
   u32 workers = 1;
   u32 workers_per_node = 1;
+  /// Each worker has from one thread to this many.
+  u32 most_threads = 1;
   u32 stores = 3;
   u32 coordinators = 2;
   u32 gateways = 1;

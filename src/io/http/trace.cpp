@@ -36,7 +36,7 @@ class Trace {
 
 std::string name_of_wait(const WorkerTick& worker) {
   if (worker.waited_for == WorkerTick::Wait::neighbour) return fmt::format("wait for worker {}", raw(worker.neighbour));
-  return worker.waited_for == WorkerTick::Wait::seal ? "wait for the seal" : "wait for the snapshot";
+  return worker.waited_for == WorkerTick::Wait::seal ? "wait for the seal" : "wait for the inputs";
 }
 
 }  // namespace

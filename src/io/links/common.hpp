@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "io/links/channel.hpp"
-#include "io/links/chute.hpp"
 #include "io/links/wire.hpp"
 #include "io/sockets.hpp"
 
@@ -21,7 +20,6 @@ struct LaneCounts {
   u64 sent_bytes = 0;
   u64 received_messages = 0;
   u64 received_bytes = 0;
-  u64 chute_bytes = 0;  ///< of those sent
   u64 breaks = 0;
 };
 
@@ -31,7 +29,6 @@ struct LinkCommon {
   std::vector<Event>& events;
   Hello self;
   TlsContext tls;  ///< none: plain TCP
-  ChuteQuota chute_quota;
 
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;

@@ -2,7 +2,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "io/links/chute.hpp"
 
 namespace tickgrid {
 namespace {
@@ -36,8 +35,6 @@ struct Inbound::Connection {
   Address peer;  ///< where it dialled from, until its hello says where it listens
   Lane lane = Lane::control;
   MessageReader messages;
-  std::unique_ptr<Chute> chute;
-  MessageReader chute_messages;
 };
 
 Inbound::Inbound(LinkCommon& common, Listener& listener) : common_(common), admission_(kMostStrangers) {
@@ -88,44 +85,9 @@ void Inbound::serve(Connection& connection) {
 }
 
 void Inbound::close(Connection& connection, const LinkError& error) {
-  if (const auto* refusal = dynamic_cast<const Refusal*>(&error)) {
+  if (const auto* refusal = dynamic_cast<const Refusal*>(&error))
     common_.note_refusal("from", connection.peer, *refusal);
-  } else if (connection.chute) {
-    // A worker that leaves hangs up straight after its last frames.
-    try {
-      empty_chute(connection);
-    } catch (const Refusal& spoilt) {
-      common_.note_refusal("from", connection.peer, spoilt);
-    }
-  }
-  std::erase(with_chutes_, &connection);
   (connection.member ? members_ : strangers_).erase(connection.place);
-}
-
-bool Inbound::empty_chutes() {
-  bool any = false;
-  for (std::size_t n = with_chutes_.size(); n-- > 0;) {
-    try {
-      any |= empty_chute(*with_chutes_[n]);
-    } catch (const Refusal& refusal) {
-      close(*with_chutes_[n], refusal);
-    }
-  }
-  return any;
-}
-
-/// What it holds now is in two pieces at most, since it is a ring.
-bool Inbound::empty_chute(Connection& member) {
-  int pieces = 0;
-  for (std::span<const std::byte> bytes; pieces < 2 && !(bytes = member.chute->peek()).empty(); ++pieces) {
-    copy_in(member, member.chute_messages, bytes);
-    member.chute->consume(bytes.size());
-  }
-  return pieces > 0;
-}
-
-void Inbound::set_asleep(bool asleep) {
-  for (Connection* member : with_chutes_) member->chute->set_asleep(asleep);
 }
 
 void Inbound::charge(Connection& stranger, Instant since) {
@@ -138,7 +100,7 @@ bool Inbound::greet(Connection& stranger) {
   std::span<const std::byte> bytes(overflow_.data(), transfer.bytes);
   if (const std::optional<Hello> theirs = stranger.hello.feed(bytes)) {
     admit(stranger, *theirs);
-    copy_in(stranger, stranger.messages, bytes);
+    copy_in(stranger, bytes);
   }
   return !transfer.blocked;
 }
@@ -156,8 +118,6 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
   stranger.member = true;
   stranger.lane = theirs.lane;
   members_.splice(members_.end(), strangers_, stranger.place);
-  if (!theirs.chute.empty()) stranger.chute = Chute::join(theirs.chute, common_.chute_quota);
-  if (stranger.chute) with_chutes_.push_back(&stranger);
   admission_.authenticate(*std::exchange(stranger.ticket, std::nullopt));
 }
 
@@ -170,28 +130,28 @@ bool Inbound::receive(Connection& member) {
     const Channel::Transfer transfer =
         member.channel->read(space, std::span(overflow_).first(rest_fits ? overflow_.size() : 0));
     const std::size_t direct = std::min(transfer.bytes, space.size());
-    take(member, member.messages, direct);
-    copy_in(member, member.messages, std::span(overflow_).first(transfer.bytes - direct));
+    take(member, direct);
+    copy_in(member, std::span(overflow_).first(transfer.bytes - direct));
     if (transfer.blocked) return false;
     total += transfer.bytes;
   }
   return true;
 }
 
-void Inbound::copy_in(Connection& member, MessageReader& reader, std::span<const std::byte> bytes) {
+void Inbound::copy_in(Connection& member, std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
-    const std::span<std::byte> space = reader.space();
+    const std::span<std::byte> space = member.messages.space();
     const std::size_t count = std::min(space.size(), bytes.size());
     std::memcpy(space.data(), bytes.data(), count);
     bytes = bytes.subspan(count);
-    take(member, reader, count);
+    take(member, count);
   }
 }
 
-void Inbound::take(Connection& member, MessageReader& reader, std::size_t count) {
+void Inbound::take(Connection& member, std::size_t count) {
   LaneCounts& counts = common_.lanes.at(raw(member.lane));
   counts.received_bytes += count;
-  if (std::optional<Message> message = reader.filled(count)) {
+  if (std::optional<Message> message = member.messages.filled(count)) {
     ++counts.received_messages;
     common_.events.emplace_back(Received{member.peer, std::move(*message)});
   }

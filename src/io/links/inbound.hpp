@@ -17,11 +17,6 @@ class Inbound {
   /// To be called every second or so.
   void turn_away_late_strangers(Instant now);
 
-  /// Takes what has come through chutes, of which no socket gives notice. Returns whether there was anything.
-  bool empty_chutes();
-  /// While it is asleep, whoever writes to a chute knocks on the link as well.
-  void set_asleep(bool asleep);
-
   std::size_t members() const { return members_.size(); }
 
  private:
@@ -33,9 +28,8 @@ class Inbound {
   bool greet(Connection& stranger);
   void admit(Connection& stranger, const Hello& theirs);
   bool receive(Connection& member);
-  bool empty_chute(Connection& member);
-  void copy_in(Connection& member, MessageReader& reader, std::span<const std::byte> bytes);
-  void take(Connection& member, MessageReader& reader, std::size_t count);
+  void copy_in(Connection& member, std::span<const std::byte> bytes);
+  void take(Connection& member, std::size_t count);
   void close(Connection& connection, const LinkError& error);
   void charge(Connection& stranger, Instant since);
 
@@ -43,7 +37,6 @@ class Inbound {
   Admission admission_;
   Connections strangers_;  ///< oldest first
   Connections members_;
-  std::vector<Connection*> with_chutes_;
   /// For what follows the message being read. Short, because the start of the next body is copied out of it.
   std::array<std::byte, 16 * KiB> overflow_;
 };

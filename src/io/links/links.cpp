@@ -10,7 +10,7 @@ namespace tickgrid {
 namespace {
 
 /// Long enough for the probes to have found a peer that fell silent just after the last message.
-constexpr Duration kDozeAfter = 6s;
+constexpr Duration kStopProbingAfter = 6s;
 constexpr Duration kIdleTimeout = 60s;
 
 Hello hello_of(const HostOptions& options, HostAndPort bound) {
@@ -26,14 +26,13 @@ Hello hello_of(const HostOptions& options, HostAndPort bound) {
 Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOptions& options)
     : listener_(context, options.listen),
       common_{context, events, hello_of(options, listener_.bound()),
-              options.credentials ? load_credentials(*options.credentials) : nullptr,
-              ChuteQuota(options.shared_bytes, options.workers_here)},
+              options.credentials ? load_credentials(*options.credentials) : nullptr},
       inbound_(common_, listener_),
       sweep_timer_(context) {
   sweep();
 }
 
-void Links::send(std::vector<Send> sends, bool use_chutes) {
+void Links::send(std::vector<Send> sends) {
   const Instant now = clock_now();
   std::array<std::vector<Outbound*>, kLanes> touched;
   for (auto& [to, lane, message] : sends) {
@@ -43,9 +42,7 @@ void Links::send(std::vector<Send> sends, bool use_chutes) {
     }
     std::shared_ptr<Outbound>& link = outbound_.at(raw(lane))[to];
     if (!link) link = std::make_shared<Outbound>(common_, to, lane);
-    // Frames are numbered, and so may pass each other.
-    const bool by_chute = use_chutes && std::holds_alternative<Frame>(message);
-    link->push(std::move(message), now, by_chute);
+    link->push(std::move(message), now);
     touched.at(raw(lane)).push_back(link.get());
   }
   for (Outbound* link : touched | std::views::join) link->flush();
@@ -63,7 +60,7 @@ void Links::sweep() {
       return !entry.second->sending() && now - entry.second->last_used() > kIdleTimeout;
     });
     for (const auto& [peer, link] : links) {
-      if (!link->sending() && now - link->last_used() > kDozeAfter) link->doze();
+      if (!link->sending() && now - link->last_used() > kStopProbingAfter) link->stop_probing();
     }
   }
   sweep_timer_.expires_after(1s);
@@ -80,8 +77,6 @@ void Links::add_metrics(MetricsPage& page) const {
   };
   count("tickgrid_link_sent_messages_total", "Messages given to links.", &LaneCounts::sent_messages);
   count("tickgrid_link_sent_bytes_total", "Bytes written to links, before TLS.", &LaneCounts::sent_bytes);
-  count("tickgrid_link_shared_memory_bytes_total", "Those of them that went through shared memory.",
-        &LaneCounts::chute_bytes);
   count("tickgrid_link_received_messages_total", "Messages read from links.", &LaneCounts::received_messages);
   count("tickgrid_link_received_bytes_total", "Bytes read from links, after TLS.", &LaneCounts::received_bytes);
   count("tickgrid_link_breaks_total", "Links that broke or could not be made.", &LaneCounts::breaks);

@@ -17,10 +17,8 @@ class Links {
   const Address& address() const { return common_.self.address; }
 
   /// Writes at once what it can: a system call for each link, the urgent lanes first.
-  void send(std::vector<Send> sends, bool use_chutes);
+  void send(std::vector<Send> sends);
   bool sending() const;
-  bool empty_chutes() { return inbound_.empty_chutes(); }
-  void set_asleep(bool asleep) { inbound_.set_asleep(asleep); }
 
   void add_metrics(MetricsPage& page) const;
 

@@ -20,8 +20,6 @@ void check(ErrorCode error) {
   if (error) throw LinkError(error.message());
 }
 
-std::string host_of(const Address& address) { return split_address(address).value_or(HostAndPort{}).host; }
-
 }  // namespace
 
 Outbound::Outbound(LinkCommon& common, Address peer, Lane lane)
@@ -40,24 +38,16 @@ auto Outbound::in_this_attempt(Step step) {
   };
 }
 
-void Outbound::push(Message message, Instant now, bool by_chute) {
+void Outbound::push(Message message, Instant now) {
   if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_))) fail(LinkError("far too much is waiting to be sent"));
-  EncodedMessage enveloped = put_in_envelope(std::move(message));
-  LaneCounts& counts = common_.lanes.at(raw(lane_));
-  if (by_chute && chute_ && chute_->put(enveloped)) {
-    counts.sent_bytes += enveloped.head.size() + enveloped.body.size();
-    counts.chute_bytes += enveloped.head.size() + enveloped.body.size();
-    if (chute_->take_call_to_wake()) queue_.push(knock());
-  } else {
-    queue_.push(std::move(enveloped));
-  }
-  ++counts.sent_messages;
+  queue_.push(put_in_envelope(std::move(message)));
+  ++common_.lanes.at(raw(lane_)).sent_messages;
   last_used_ = now;
-  if (std::exchange(dozing_, false) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+  if (std::exchange(unprobed_, false) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-void Outbound::doze() {
-  if (!std::exchange(dozing_, true) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
+void Outbound::stop_probing() {
+  if (!std::exchange(unprobed_, true) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
 }
 
 void Outbound::flush() {
@@ -97,9 +87,6 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
 void Outbound::greet() {
   Hello hello = common_.self;
   hello.lane = lane_;
-  const bool next_door = host_of(peer_) == host_of(hello.address);
-  if (lane_ == Lane::tick && next_door) chute_ = Chute::create(common_.chute_quota);
-  if (chute_) hello.chute = chute_->offer();
   queue_.push_hello(hello);
   channel_ = common_.make_channel(socket_, Channel::End::dialler);
   answer_.emplace();
@@ -174,7 +161,6 @@ void Outbound::fail(const LinkError& error) {
   attempting_ = write_scheduled_ = false;
   queue_ = {};
   channel_.reset();
-  chute_.reset();
   timer_.cancel();
   // With a reset, so that the kernel does not go on sending what has been given up.
   ErrorCode ignored;

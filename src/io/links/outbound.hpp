@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "io/links/chute.hpp"
 #include "io/links/common.hpp"
 
 namespace tickgrid {
@@ -14,10 +13,10 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   Outbound(LinkCommon& common, Address peer, Lane lane);
 
   /// Nothing is written to the socket until flush().
-  void push(Message message, Instant now, bool by_chute);
+  void push(Message message, Instant now);
   void flush();
   /// Stops probing the peer until the next push(). In a large cluster most links are idle, and their probes add up.
-  void doze();
+  void stop_probing();
 
   bool connected() const { return channel_ != nullptr; }
   /// Whether it has anything that the kernel has not taken yet.
@@ -51,10 +50,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   asio::steady_timer timer_;
   Tcp::socket socket_;
   std::unique_ptr<Channel> channel_;
-  std::unique_ptr<Chute> chute_;
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
   bool write_scheduled_ = false;
-  bool dozing_ = false;
+  bool unprobed_ = false;
 };
 
 }  // namespace tickgrid

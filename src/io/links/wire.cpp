@@ -25,7 +25,6 @@ Hello parse_hello(const std::string& line) {
   if (hello.version != kWireVersion) return hello;
   std::string lane;
   words >> hello.build >> std::hex >> hello.cluster >> hello.scenario >> lane >> hello.address;
-  if (!words.eof()) words >> hello.chute;
   const auto* named = std::ranges::find(kLaneNames, lane);
   require_hello(!words.fail() && words.eof() && named != kLaneNames.end());
   hello.lane = static_cast<Lane>(named - kLaneNames.begin());
@@ -35,8 +34,8 @@ Hello parse_hello(const std::string& line) {
 }  // namespace
 
 std::string hello_line(const Hello& hello) {
-  return fmt::format("{}{} {} {:x} {:x} {} {}{}{}\n", kMagic, hello.version, hello.build, hello.cluster, hello.scenario,
-                     kLaneNames.at(raw(hello.lane)), hello.address, hello.chute.empty() ? "" : " ", hello.chute);
+  return fmt::format("{}{} {} {:x} {:x} {} {}\n", kMagic, hello.version, hello.build, hello.cluster, hello.scenario,
+                     kLaneNames.at(raw(hello.lane)), hello.address);
 }
 
 void require_alike(const Hello& ours, const Hello& theirs) {
@@ -83,7 +82,6 @@ std::optional<Message> MessageReader::filled(std::size_t count) {
 
 void MessageReader::begin_contents() {
   size_bytes_read_ = 0;
-  if (sizes_.head == 0 && sizes_.body == 0) return;  // a knock
   if (sizes_.head == 0 || sizes_.head > kMaxPartBytes || sizes_.body > kMaxPartBytes) {
     throw Refusal("it sent a message of an impossible size");
   }
@@ -108,8 +106,6 @@ EncodedMessage put_in_envelope(Message message) {
   item.head.insert(0, reinterpret_cast<const char*>(sizes.data()), sizeof sizes);
   return item;
 }
-
-EncodedMessage knock() { return {std::string(2 * sizeof(u32), '\0')}; }
 
 void SendQueue::push(EncodedMessage enveloped) { held_bytes_ += weight(queue_.emplace_back(std::move(enveloped))); }
 

@@ -40,7 +40,6 @@ struct Hello {
   u64 scenario = 0;
   Lane lane = Lane::control;
   Address address;
-  std::string chute;  ///< its offer, if there is one
 };
 
 std::string hello_line(const Hello& hello);
@@ -82,8 +81,6 @@ class MessageReader {
 
 /// The head then begins with the two sizes.
 EncodedMessage put_in_envelope(Message message);
-/// An envelope with nothing in it, which only wakes the other end.
-EncodedMessage knock();
 
 /// Messages on their way out. Their bodies stay where they are.
 class SendQueue {

@@ -36,6 +36,21 @@ bool is_program(const Path& path) {
   return std::filesystem::is_regular_file(path, error) && ::access(path.c_str(), X_OK) == 0;
 }
 
+/// Those of our cores that are on a NUMA node, which Linux lists in the form "0-3,8,10-11".
+cpu_set_t own_cores_on(u32 node, const Path& sysfs) {
+  cpu_set_t listed{};
+  std::istringstream list(read_file(sysfs / fmt::format("node{}", node) / "cpulist").value_or(""));
+  for (u32 first = 0; list >> first; list.ignore()) {
+    u32 last = first;
+    if (list.peek() == '-') list.ignore() >> last;
+    for (u32 core = first; core <= last && core < CPU_SETSIZE; ++core) CPU_SET(core, &listed);
+  }
+  cpu_set_t own{};
+  ::sched_getaffinity(0, sizeof own, &own);
+  CPU_AND(&own, &own, &listed);
+  return own;
+}
+
 }  // namespace
 
 u64 usable_memory_bytes() {
@@ -56,6 +71,25 @@ u32 usable_cores() {
     if (u64 quota = 0, period = 0; std::istringstream(text) >> quota >> period) cores = std::min(cores, quota / period);
   }
   return u32(std::max<u64>(cores, 1));
+}
+
+std::vector<u32> usable_numa_nodes(const Path& sysfs) {
+  std::vector<u32> nodes;
+  std::error_code no_numa;
+  for (const auto& entry : std::filesystem::directory_iterator(sysfs, no_numa)) {
+    const std::string name = entry.path().filename();
+    u32 node = 0;
+    if (!name.starts_with("node") || !(std::istringstream(name.substr(4)) >> node)) continue;
+    if (const cpu_set_t cores = own_cores_on(node, sysfs); CPU_COUNT(&cores) > 0) nodes.push_back(node);
+  }
+  std::ranges::sort(nodes);
+  return nodes.empty() ? std::vector<u32>{0} : nodes;
+}
+
+void bind_to_numa_node(u32 node, const Path& sysfs) {
+  const cpu_set_t cores = own_cores_on(node, sysfs);
+  if (::sched_setaffinity(0, sizeof cores, &cores) != 0)
+    throw UserError(fmt::format("--numa-node: this process may use no core of node {}; name another", node));
 }
 
 std::string host_name() {

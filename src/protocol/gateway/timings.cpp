@@ -29,8 +29,8 @@ std::string explain_wait(const WorkerTick& worker, const TickTiming& before) {
       return "with nothing to wait for, so it was behind already or was not being run";
     case WorkerTick::Wait::seal:
       return "waiting for the leader to seal the next tick";
-    case WorkerTick::Wait::snapshot:
-      return "waiting for its checkpoint to be set aside";
+    case WorkerTick::Wait::inputs:
+      return "waiting for live inputs to be added to its model";
     case WorkerTick::Wait::neighbour:
       break;
   }

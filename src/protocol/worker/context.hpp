@@ -8,7 +8,8 @@ namespace tickgrid {
 /// What a worker knows across generations, and all its parts may read.
 struct WorkerContext {
   WorkerOptions options;
-  std::unique_ptr<Kernel> kernel;
+  /// The model without any live input.
+  std::shared_ptr<const Kernel> kernel;
 
   Term term{};
   Address leader;
@@ -20,6 +21,7 @@ struct WorkerContext {
   Tick survey_every = 1;
 
   WorkerId id() const { return options.self.id; }
+  u32 threads() const { return options.self.threads; }
   /// The part of its memory that is for imported pages.
   u64 page_bytes() const { return kernel->imported ? options.memory_bytes / 16 : 0; }
 

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "grid/carrier.hpp"
-#include "grid/parcel.hpp"
+#include "grid/batch.hpp"
+#include "grid/router.hpp"
 #include "partition/load.hpp"
 #include "protocol/worker/context.hpp"
 
@@ -18,30 +18,34 @@ struct Neighbours {
   Ranges owned_next;
   std::vector<WorkerId> senders;    ///< owners in the tick, within reach of what it owns in the next
   std::vector<WorkerId> receivers;  ///< owners in the next tick, within reach of what it owns in this one
-  bool on_one_machine = false;      ///< the whole roster
+  /// The next tick's table, in a form that a job can keep.
+  std::shared_ptr<const Table> next_table;
 
   /// Brings these up to date for a tick whose successor is sealed.
   void find(const WorkerContext& context, Tick tick);
 };
 
 /// Collects the frames of each tick until all its markers are in.
-class Arrivals {
+class FrameReceiver {
  public:
   /// Frames of ticks before this one are repeats.
-  Arrivals(const ParcelFormat& format, Tick first_tick) : format_(format), awaited_tick_(first_tick) {}
+  FrameReceiver(const BatchFormat& format, Tick first_tick) : format_(format), awaited_tick_(first_tick) {}
 
-  /// From now on, a tick's mail beyond this much is weighed and thrown away.
-  void limit_mail(u64 bytes) { most_mail_bytes_ = bytes; }
+  /// From now on, a tick's messages beyond this many bytes are measured and dropped.
+  void limit_messages(u64 bytes) { most_message_bytes_ = bytes; }
 
   void add(Frame frame);
-  void add_own(Bytes parcels) { own_.push_back(admit(awaited_tick_, std::move(parcels))); }
+  /// The worker's messages to itself count against the limit too, though they are never dropped.
+  void count_local(u64 bytes);
 
   /// The senders whose frames for the awaited tick are not all taken.
   std::vector<WorkerId> missing(const Neighbours& neighbours) const;
-  /// What was thrown away of the awaited tick's mail, by where it was going.
-  std::vector<RangeLoad> spilt() { return intakes_[awaited_tick_].spilt; }
-  /// The awaited tick's parcels that have come since the last call. Throws a Violation if any were wrongly addressed.
-  std::vector<Bytes> take_parcels(const Neighbours& neighbours);
+  /// Whether the awaited tick's messages have passed the limit.
+  bool over_limit() { return received_[awaited_tick_].over_limit; }
+  /// What was dropped of the awaited tick's messages, by where it was going.
+  std::vector<RangeLoad> dropped() { return received_[awaited_tick_].dropped; }
+  /// The awaited tick's batches that have come since the last call. Throws a Violation if any were wrongly addressed.
+  std::vector<Bytes> take_batches(const Neighbours& neighbours);
   /// Once none is missing and all are taken, awaits the next tick.
   void close_tick();
   /// The first of the sender's frames for the awaited tick that is not taken.
@@ -56,46 +60,35 @@ class Arrivals {
     bool complete = false;
   };
 
-  struct Intake {
-    u64 mail_bytes = 0;
-    std::vector<RangeLoad> spilt;
+  struct Received {
+    u64 message_bytes = 0;
+    bool over_limit = false;
+    std::vector<RangeLoad> dropped;
   };
 
-  /// Returns the mail, or nothing if it is spilt.
-  Bytes admit(Tick tick, Bytes mail);
+  /// Returns whether they are within the limit.
+  bool count(Tick tick, u64 message_bytes);
+  /// Returns the batches, or nothing if they are dropped.
+  Bytes admit(Tick tick, Bytes batches);
 
-  const ParcelFormat& format_;
+  const BatchFormat& format_;
   Tick awaited_tick_;
-  u64 most_mail_bytes_ = UINT64_MAX;
-  std::map<Tick, Intake> intakes_;
+  u64 most_message_bytes_ = UINT64_MAX;
+  std::map<Tick, Received> received_;
   std::map<Tick, std::map<WorkerId, FromSender>> ticks_;
-  std::vector<Bytes> own_;
   WorkerId last_sender_{};
 };
 
-/// Sends a tick's sacks as frames, and keeps them for as long as a broken link might have lost them.
-class Departures final : public Carrier {
+/// Sends a tick's buffers as frames, and keeps them for as long as a broken link might have lost them.
+class FrameSender {
  public:
-  struct Counts {
-    u64 cross_worker = 0;
-    u64 moved_bytes = 0;
-    u64 mail_bytes = 0;
-    /// Some mail was over the limit and was not sent, so the tick cannot be finished.
-    bool spilt = false;
-  };
-
-  Departures(const WorkerContext& context, const ParcelFormat& format, const Neighbours& neighbours, Arrivals& arrivals,
-             Effects& effects)
-      : context_(context), format_(format), neighbours_(neighbours), arrivals_(arrivals), effects_(effects) {}
+  FrameSender(const WorkerContext& context, const Neighbours& neighbours, Effects& effects)
+      : context_(context), neighbours_(neighbours), effects_(effects) {}
 
   void begin(Tick tick);
-  void limit_mail(u64 bytes) { most_mail_bytes_ = bytes; }
-  Route route(TileKey key) const override;
-  void carry(Sack sack) override;
-  /// So far in this tick.
-  const Counts& counts() const { return counts_; }
+  void send(SendBuffer buffer);
   /// Sends the end-of-tick markers.
-  Counts finish();
+  void finish();
 
   void resend_to(const Address& peer);
   void handle(Instant now, const Plea& plea);
@@ -129,17 +122,13 @@ class Departures final : public Carrier {
   void note_deliveries();
 
   const WorkerContext& context_;
-  const ParcelFormat& format_;
   const Neighbours& neighbours_;
-  Arrivals& arrivals_;
   Effects& effects_;
 
   Tick tick_ = kNoTick;
   Tick finished_tick_ = kNoTick;
   /// Detours may add only a share to what is sent anyway, or a link that is merely slow would get slower.
   u64 detour_bytes_ = 0;
-  u64 most_mail_bytes_ = UINT64_MAX;
-  Counts counts_;
   std::map<WorkerId, u32> sequences_;
   std::map<std::pair<WorkerId, Tick>, Sent> kept_;
   std::map<std::pair<Tick, WorkerId>, Shipment> shipments_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "grid/shard_stepper.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -12,7 +14,28 @@ constexpr Duration kMostPatience = 1s;
 }  // namespace
 
 PageFetcher::PageFetcher(PageCache& cache, std::vector<Address> holders, std::size_t first, Effects& effects)
-    : cache_(cache), holders_(std::move(holders)), holder_(first), effects_(effects), patience_(kLeastPatience) {}
+    : cache_(cache),
+      holders_(std::move(holders)),
+      holder_(first),
+      effects_(effects),
+      job_(effects),
+      patience_(kLeastPatience) {}
+
+void PageFetcher::require(const PagesNeeded& needed) {
+  job_.cancel();
+  prefetched_blocks_.clear();
+  cache_.expect(needed.numbers, needed.required);
+}
+
+void PageFetcher::prefetch(std::shared_ptr<const Kernel> model, const std::vector<TileKey>& blocks) {
+  if (job_.running() || blocks == prefetched_blocks_) return;
+  prefetched_blocks_ = blocks;
+  job_.start(serial_job("list_pages", [model = std::move(model), blocks] { return pages_around(*model, blocks); }));
+}
+
+void PageFetcher::handle(JobOutput& output) {
+  if (const auto* numbers = job_.output<std::vector<PageNumber>>(output)) cache_.expect(*numbers);
+}
 
 void PageFetcher::handle(const PageReply& reply) {
   if (cache_.supply(reply.number, reply.packed)) {

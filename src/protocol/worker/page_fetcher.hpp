@@ -1,8 +1,8 @@
 // Fetches the imported pages that a shard wants from the coordinators, any of which may be down or lack the file.
 #pragma once
 
-#include "grid/page_cache.hpp"
-#include "protocol/machine.hpp"
+#include "grid/tick_plan.hpp"
+#include "protocol/job_handle.hpp"
 
 namespace tickgrid {
 
@@ -11,7 +11,14 @@ class PageFetcher {
   /// `first` spreads the workers over the holders.
   PageFetcher(PageCache& cache, std::vector<Address> holders, std::size_t first, Effects& effects);
 
+  /// Fetches what a step cannot go on without.
+  void require(const PagesNeeded& needed);
+  /// Fetches the pages in and around the blocks of the last tick. A job asks the model which those are.
+  void prefetch(std::shared_ptr<const Kernel> model, const std::vector<TileKey>& blocks);
+
   void handle(const PageReply& reply);
+  void handle(JobOutput& output);
+  void handle(const JobDone& done) { job_.ends(done); }
   Instant advance(Instant now);
   /// For an Activity: which page it is waiting for, and why that does not come.
   std::string describe_wait() const;
@@ -21,6 +28,8 @@ class PageFetcher {
   std::vector<Address> holders_;
   std::size_t holder_;
   Effects& effects_;
+  JobHandle job_;
+  std::vector<TileKey> prefetched_blocks_;
 
   /// One request is open at a time, which bounds the bytes in flight.
   std::vector<PageNumber> asked_;

@@ -5,9 +5,71 @@ namespace {
 
 /// As many as one gateway lets wait, which is about 2 MiB of the worker's reserve.
 constexpr std::size_t kMostWaiting = 8192;
-constexpr Duration kSlice = 1ms;
+/// A job starts no capture after this long, so that it can be told in time of a tick that has become due.
+constexpr Duration kJobTime = 2ms;
+constexpr std::size_t kMostCapturesPerThread = 64;
 
 using Outcome = QueryPart::Outcome;
+
+struct Capture {
+  Query query;
+  std::optional<u64> rows;
+  std::optional<QueryPart> answer;
+  Duration done_after{};  ///< the start of the job
+};
+
+/// What the threads of one job share. They take the queries in order, whichever task they were given.
+class Captures {
+ public:
+  std::shared_ptr<const Shard> shard;
+  Stopwatch stopwatch;
+  std::shared_ptr<std::atomic<u64>> unsent_bytes;
+  u64 budget_bytes = 0;
+  Epoch epoch{};
+  std::vector<Capture> captures;
+
+  std::size_t begin() {
+    began_ = stopwatch();
+    return captures.size();
+  }
+
+  void capture_next() {
+    if (stopped_) return;
+    Capture& next = captures[next_++];
+    next.answer = answer(next);
+    next.done_after = stopwatch() - began_;
+    if (!next.answer || next.done_after >= kJobTime) stopped_ = true;
+  }
+
+ private:
+  /// Nothing if the query has to wait until earlier answers have been sent.
+  std::optional<QueryPart> answer(Capture& capture) const {
+    const Query& query = capture.query;
+    const Schema& schema = shard->format().schema();
+    if (!capture.rows) capture.rows = count_rows(shard->tiles(), query.window);
+    const u64 rows = *capture.rows;
+    const u64 bytes = rows * row_bytes(schema);
+    if (rows > std::min(query.most_cells, kMaxWindowCells))
+      return QueryPart{.outcome = Outcome::too_large, .cells = rows};
+    if (bytes > budget_bytes) return QueryPart{.outcome = Outcome::no_room};
+    for (u64 unsent = *unsent_bytes; unsent + bytes <= budget_bytes;) {
+      if (unsent_bytes->compare_exchange_weak(unsent, unsent + bytes))
+        return QueryPart{.epoch = epoch,
+                         .rows = track(tickgrid::capture(shard->tiles(), schema, query.window, rows), bytes)};
+    }
+    return std::nullopt;
+  }
+
+  /// The same rows, for which `bytes` count as unsent for as long as anybody holds them.
+  Bytes track(const Bytes& rows, u64 bytes) const {
+    const auto release = [rows, bytes, unsent = unsent_bytes](const void*) { *unsent -= bytes; };
+    return {std::shared_ptr<const void>(rows.data(), release), rows.span()};
+  }
+
+  Instant began_;
+  std::atomic<std::size_t> next_ = 0;
+  std::atomic<bool> stopped_ = false;
+};
 
 }  // namespace
 
@@ -17,54 +79,63 @@ void PendingQueries::add(const Address& from, const Query& query) {
   waiting_.try_emplace(std::move(key), Waiting{query});
 }
 
-bool PendingQueries::answer_some(const Tiles& tiles, Tick tick, Budget budget) {
-  if (!has_query_for(tick)) return false;
-  const bool has_next_tick = budget.until_next_tick != Duration::max();
-  const Instant began = context_.options.stopwatch();
-  for (Duration elapsed{}; elapsed < kSlice;) {
-    if (!has_query_for(tick) || (has_next_tick && spent_.tick_delay >= kMostTickDelay)) return false;
-    auto& [key, waiting] = *waiting_.begin();
-    if (key.large && has_next_tick && spent_.on_large_windows >= kMostLargeWindowTime) {
-      reply_late(key, tick + 1);
-    } else {
-      std::optional<QueryPart> part = answer(waiting, tiles, budget.unsent_bytes);
-      const Duration before = std::exchange(elapsed, context_.options.stopwatch() - began);
-      if (has_next_tick) charge(key.large, elapsed - before, budget.until_next_tick - before);
-      if (!part) return false;
-      if (key.large) part->tick_delay = spent_.tick_delay_by_large_windows;
-      reply(key, *std::move(part));
-    }
-    waiting_.erase(waiting_.begin());
+bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tick, Budget budget) {
+  if (job_.running()) return true;
+  until_next_tick_ = budget.until_next_tick;
+  if (until_next_tick_ != Duration::max()) {
+    if (spent_.tick_delay >= kMostTickDelay) return false;
+    while (has_query_for(tick) && waiting_.begin()->first.large && spent_.on_large_windows >= kMostLargeWindowTime)
+      reply_late(waiting_.extract(waiting_.begin()).key(), tick + 1);
   }
+  if (!has_query_for(tick)) return false;
+  const auto& [first_key, first] = *waiting_.begin();
+  const u64 first_bytes = first.rows.value_or(0) * row_bytes(shard->format().schema());
+  if (first.rows && first_bytes <= budget.unsent_bytes && *unsent_bytes_ + first_bytes > budget.unsent_bytes)
+    return false;
+
+  const auto job = std::make_shared<Captures>();
+  job->shard = shard;
+  job->stopwatch = context_.options.stopwatch;
+  job->unsent_bytes = unsent_bytes_;
+  job->budget_bytes = budget.unsent_bytes;
+  job->epoch = context_.schedule.layout_at(tick + 1).epoch;
+  // A job has either small windows or large ones, so that its time can be booked to one kind.
+  capturing_.clear();
+  for (auto at = waiting_.begin();
+       at != waiting_.end() && capturing_.size() < kMostCapturesPerThread * shard->threads(); ++at) {
+    if (at->first.tick != tick || at->first.large != first_key.large) break;
+    capturing_.push_back(at);
+    job->captures.push_back({at->second.query, at->second.rows});
+  }
+  job_.start({"capture",
+              {{[job](const JobThread&) { return job->begin(); },
+                [job](const JobThread&, std::size_t) { job->capture_next(); }},
+               serial_stage([job](const JobThread& thread) { thread.emit(std::move(job->captures)); })}});
   return true;
 }
 
-std::optional<QueryPart> PendingQueries::answer(Waiting& waiting, const Tiles& tiles, u64 budget_bytes) {
-  const Query& query = waiting.query;
-  const Schema& schema = context_.kernel->schema();
-  if (!waiting.rows) waiting.rows = count_rows(tiles, query.window);
-  const u64 rows = *waiting.rows;
-  const u64 bytes = rows * row_bytes(schema);
-  if (rows > std::min(query.most_cells, kMaxWindowCells))
-    return QueryPart{.outcome = Outcome::too_large, .cells = rows};
-  if (bytes > budget_bytes) return QueryPart{.outcome = Outcome::no_room};
-  if (*unsent_bytes_ + bytes > budget_bytes) return std::nullopt;
-  return QueryPart{.epoch = context_.schedule.layout_at(query.tick + 1).epoch,
-                   .rows = track(capture(tiles, schema, query.window, rows), bytes)};
+void PendingQueries::handle(JobOutput& output) {
+  auto* captures = job_.output<std::vector<Capture>>(output);
+  if (captures == nullptr) return;
+  const bool large = capturing_.front()->first.large;
+  if (until_next_tick_ != Duration::max())
+    charge(large, std::ranges::max(*captures, {}, &Capture::done_after).done_after);
+  for (std::size_t n = 0; n < capturing_.size(); ++n) {
+    Capture& capture = (*captures)[n];
+    capturing_[n]->second.rows = capture.rows;
+    if (!capture.answer) continue;
+    if (large) capture.answer->tick_delay = spent_.tick_delay_by_large_windows;
+    reply(capturing_[n]->first, *std::move(capture.answer));
+    waiting_.erase(capturing_[n]);
+  }
 }
 
-void PendingQueries::charge(bool large, Duration took, Duration until_next_tick) {
-  const Duration delay = took - std::clamp(until_next_tick, Duration{}, took);
+void PendingQueries::charge(bool large, Duration took) {
+  const Duration delay = took - std::clamp(until_next_tick_, Duration{}, took);
   spent_.tick_delay += delay;
   if (!large) return;
   spent_.on_large_windows += took;
   spent_.tick_delay_by_large_windows += delay;
-}
-
-Bytes PendingQueries::track(Bytes rows, u64 bytes) {
-  *unsent_bytes_ += bytes;
-  const auto release = [rows, bytes, unsent_bytes = unsent_bytes_](const void*) { *unsent_bytes -= bytes; };
-  return {std::shared_ptr<const void>(rows.data(), release), rows.span()};
 }
 
 void PendingQueries::leave(Tick tick) {

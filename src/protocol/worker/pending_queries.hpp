@@ -1,18 +1,21 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
-#include "grid/tiles.hpp"
+#include "grid/shard.hpp"
+#include "protocol/job_handle.hpp"
 #include "protocol/worker/context.hpp"
 
 namespace tickgrid {
 
-/// Holds queries until the worker is at the boundary after their tick, and bounds what they cost it there.
+/// Holds queries until the worker is at the boundary after their tick, has jobs capture their windows
+/// there, and bounds what that costs.
 ///
 /// Memory: a window is counted before it is copied, and all unsent answers together fit in the budget.
 /// Time: queries may use the time until the next tick is due, and kMostTickDelay beyond it. Large windows come last,
 /// and get only kMostLargeWindowTime of that. A capture is never interrupted, so either limit can be passed by one
-/// capture. A query that gets no time is told that it is late, and the gateway binds it to a later tick.
+/// capture on each thread. A query that gets no time is told that it is late, and the gateway binds it to a later tick.
 class PendingQueries {
  public:
   static constexpr Duration kMostTickDelay = 15ms;
@@ -25,12 +28,14 @@ class PendingQueries {
   };
 
   PendingQueries(const WorkerContext& context, Effects& effects, Tick earliest)
-      : context_(context), effects_(effects), earliest_(earliest) {}
+      : context_(context), effects_(effects), job_(effects), earliest_(earliest) {}
 
   void add(const Address& from, const Query& query);
-  /// Answers queries of `tick`, which the tiles hold whole, for about a millisecond. Returns false if it has stopped
-  /// sooner, for lack of queries, time or memory.
-  bool answer_some(const Tiles& tiles, Tick tick, Budget budget);
+  /// Starts a job that answers queries of `tick`, which the shard holds whole, unless there are no queries, no time or
+  /// no memory for one. Returns whether a job is running. The shard must not be changed until none is.
+  bool capture(const std::shared_ptr<const Shard>& shard, Tick tick, Budget budget);
+  void handle(JobOutput& output);
+  void handle(const JobDone& done) { job_.ends(done); }
   bool has_query_for(Tick tick) const { return !waiting_.empty() && waiting_.begin()->first.tick == tick; }
   /// The worker is about to overwrite this tick. Queries that still wait for it are told so.
   void leave(Tick tick);
@@ -58,21 +63,23 @@ class PendingQueries {
     Duration tick_delay_by_large_windows{};
   };
 
-  /// Nothing if the query has to wait until earlier answers have been sent.
-  std::optional<QueryPart> answer(Waiting& waiting, const Tiles& tiles, u64 budget_bytes);
-  /// Books `took`, which began when the next tick was due in `until_next_tick`.
-  void charge(bool large, Duration took, Duration until_next_tick);
-  /// The same rows, for which `bytes` count as unsent for as long as anybody holds them.
-  Bytes track(Bytes rows, u64 bytes);
+  using WaitingMap = std::map<Key, Waiting>;
+
+  /// Books a job that took so long.
+  void charge(bool large, Duration took);
   void reply(const Key& key, QueryPart part);
   void reply_late(const Key& key, Tick earliest);
 
   const WorkerContext& context_;
   Effects& effects_;
+  JobHandle job_;
   Tick earliest_;
-  std::map<Key, Waiting> waiting_;
+  WaitingMap waiting_;
+  /// The running job's queries, and how long after its start the next tick was due.
+  std::vector<WaitingMap::iterator> capturing_;
+  Duration until_next_tick_{};
   Spent spent_;
-  std::shared_ptr<u64> unsent_bytes_ = std::make_shared<u64>(0);
+  std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
 };
 
 }  // namespace tickgrid

@@ -47,8 +47,8 @@ Pleader::Pleader(const WorkerContext& context, PleaAllowance& allowance, Tick ti
   }
 }
 
-Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arrivals& arrivals, Effects& effects) {
-  const std::vector<WorkerId> missing = arrivals.missing(neighbours);
+Instant Pleader::advance(Instant now, const Neighbours& neighbours, const FrameReceiver& receiver, Effects& effects) {
+  const std::vector<WorkerId> missing = receiver.missing(neighbours);
   if (std::exchange(missing_, missing.size()) > missing.size())
     next_ = std::max(next_, now + std::min<Duration>((now - began_) / kSilenceShare, kLongestBetweenPleas));
   if (now < next_) return next_;
@@ -64,7 +64,7 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arriva
     for (std::size_t way = 0; way < std::min(kRelaysAtOnce, relays.size()); ++way) {
       const u64 turn = hash_pair(raw(id), raw(context_->id())) + attempts_ * kRelaysAtOnce + way;
       const Address& relay = relays[turn % relays.size()]->address;
-      const Plea plea{context_->schedule.generation(), tick_, context_->id(), arrivals.first_missing_from(id), relay};
+      const Plea plea{context_->schedule.generation(), tick_, context_->id(), receiver.first_missing_from(id), relay};
       effects.send(relay, Lane::tick, Detour{sender.address, Lane::tick, plea});
     }
   }
@@ -77,10 +77,10 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const Arriva
   return next_ = now + std::min(pause, kLongestBetweenPleas);
 }
 
-void Pleader::note(const Frame& frame, const Address& from, const Arrivals& arrivals) {
+void Pleader::note(const Frame& frame, const Address& from, const FrameReceiver& receiver) {
   if (attempts_ == 0 || frame.tick != tick_ || !frame.last) return;
   const Member* sender = find_member(*context_->schedule.layout_at(tick_).roster, frame.sender);
-  const bool is_news = frame.sequence >= arrivals.first_missing_from(frame.sender);
+  const bool is_news = frame.sequence >= receiver.first_missing_from(frame.sender);
   if (sender != nullptr && sender->address != from && is_news) allowance_->credit_rescue();
 }
 

@@ -32,9 +32,9 @@ class Pleader {
   Pleader(const WorkerContext& context, PleaAllowance& allowance, Tick tick, Instant now);
 
   /// Returns when to be called next, if any sender is still missing then.
-  Instant advance(Instant now, const Neighbours& neighbours, const Arrivals& arrivals, Effects& effects);
+  Instant advance(Instant now, const Neighbours& neighbours, const FrameReceiver& receiver, Effects& effects);
   /// A frame has come, and is not taken yet.
-  void note(const Frame& frame, const Address& from, const Arrivals& arrivals);
+  void note(const Frame& frame, const Address& from, const FrameReceiver& receiver);
 
  private:
   std::vector<const Member*> relays_to(const Member& sender, const Neighbours& neighbours) const;

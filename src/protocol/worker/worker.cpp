@@ -1,9 +1,7 @@
-// The worker: it follows the leader's schedule, and serves one stint in each generation that has it in its roster.
+// The worker: it follows the leader's schedule, and runs one tick loop in each generation that has it in its roster.
 #include <fmt/format.h>
 
-#include <ranges>
-
-#include "protocol/worker/stint.hpp"
+#include "protocol/worker/tick_loop.hpp"
 
 namespace tickgrid {
 namespace {
@@ -23,15 +21,24 @@ std::optional<Generation> generation_of(const Message& message) {
 class Worker final : public Machine {
  public:
   Worker(const Scenario& scenario, WorkerOptions options)
-      : context_{.options = std::move(options), .kernel = scenario.kernel->clone()},
-        room_(context_.options.memory_bytes - context_.page_bytes()) {}
+      : context_{.options = std::move(options), .kernel = scenario.kernel},
+        budget_(context_.options.memory_bytes - context_.page_bytes(), context_.threads()),
+        model_(scenario.kernel, context_.schedule, effects_) {}
 
   void handle(Instant now, Event event) override {
     guarded([&] {
       std::visit(Overloaded{
                      [&](Received& received) { receive(now, std::move(received)); },
                      [&](LinkBroken& broken) {
-                       if (stint_) stint_->handle(now, broken);
+                       if (loop_) loop_->handle(now, broken);
+                     },
+                     [&](JobOutput& output) {
+                       model_.handle(output);
+                       if (loop_) loop_->handle(now, output);
+                     },
+                     [&](JobDone& done) {
+                       model_.handle(done);
+                       if (loop_) loop_->handle(done);
                      },
                      [&](Terminate&) { terminate(); },
                      [](auto&) {},
@@ -43,9 +50,9 @@ class Worker final : public Machine {
   Instant advance(Instant now) override {
     Instant next = kNever;
     guarded([&] {
-      if (!stint_) return;
-      next = stint_->advance(now);
-      news_ |= stint_->take_news();
+      if (!loop_) return;
+      next = loop_->advance(now);
+      news_ |= loop_->take_news();
     });
     if (now >= next_beat_) {
       next_beat_ = now + kBeatEvery;
@@ -58,13 +65,14 @@ class Worker final : public Machine {
     return std::min(next, next_beat_);
   }
 
-  Haste haste() const override { return stint_ ? stint_->haste() : Haste{}; }
+  Instant busy_poll_until() const override { return loop_ ? loop_->busy_poll_until() : Instant::min(); }
 
   std::vector<Reading> readings() const override {
     std::vector<Reading> readings{
-        {"tickgrid_worker_room_bytes", "The most tiles that it may hold.", double(room_.most_tile_bytes())},
+        {"tickgrid_worker_threads", "The threads that step its tiles.", double(context_.threads())},
+        {"tickgrid_worker_room_bytes", "The most tiles that it may hold.", double(budget_.most_tile_bytes())},
         {"tickgrid_worker_horizon", "The last tick that it knows to be sealed.", double(context_.schedule.horizon())}};
-    if (stint_) stint_->add_readings(readings);
+    if (loop_) loop_->add_readings(readings);
     return readings;
   }
 
@@ -78,7 +86,7 @@ class Worker final : public Machine {
     } catch (const std::exception& error) {
       alarm_ = error.what();
       effects_.error("alarm", alarm_);
-      stint_.reset();
+      loop_.reset();
       news_ = true;
     }
   }
@@ -93,8 +101,8 @@ class Worker final : public Machine {
 
     const Generation current = context_.schedule.generation();
     const std::optional<Generation> generation = generation_of(received.message);
-    if (stint_ && generation.value_or(current) == current) {
-      stint_->handle(now, received.from, std::move(received.message));
+    if (loop_ && generation.value_or(current) == current) {
+      loop_->handle(now, received.from, std::move(received.message));
     } else if (generation >= current && early_.size() < kMostEarlyMessages) {
       effects_.debug("message_held", received.from);
       early_.push_back(std::move(received));
@@ -126,7 +134,7 @@ class Worker final : public Machine {
       if (bulletin.pass_down) pass_down(now, bulletin);
       take_up_schedule(now);
     }
-    if (new_leader && stint_) stint_->leader_changed();
+    if (new_leader && loop_) loop_->leader_changed();
     news_ |= new_leader;
   }
 
@@ -150,7 +158,7 @@ class Worker final : public Machine {
       context_.position = update.position;
     }
     if (context_.schedule.generation() != generation) {
-      stint_.reset();
+      loop_.reset();
       alarm_.clear();
     }
     return context_.position.index > before;
@@ -171,30 +179,25 @@ class Worker final : public Machine {
 
   void take_up_schedule(Instant now) {
     const Schedule& schedule = context_.schedule;
-    // The kernel cannot forget an input, and etcd might until the horizon has passed it.
-    for (const Input& input : schedule.inputs() | std::views::drop(inputs_added_)) {
-      if (input.tick >= schedule.horizon()) break;
-      add_input(*context_.kernel, input.json, input.tick);
-      ++inputs_added_;
-    }
+    if (alarm_.empty()) model_.add_sealed_inputs();
     const auto first =
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
     // One that has handed over without asking to is a spare again. One that is leaving still has chunks to deliver.
-    if (first == schedule.layouts().end() && !leaving_) stint_.reset();
-    if (stint_) return stint_->schedule_changed();
+    if (first == schedule.layouts().end() && !leaving_) loop_.reset();
+    if (loop_) return loop_->schedule_changed();
     if (first != schedule.layouts().end() && alarm_.empty()) {
-      effects_.info("stint_begun",
+      effects_.info("tick_loop_begun",
                     fmt::format("generation {}, tick {}", raw(schedule.generation()), first->first_tick));
-      stint_ = std::make_unique<Stint>(context_, room_, effects_, *first, now);
+      loop_ = std::make_unique<TickLoop>(context_, model_, budget_, effects_, *first, now);
     }
     std::erase_if(early_, [&](const Received& early) { return generation_of(early.message) < schedule.generation(); });
-    if (!stint_) return;
+    if (!loop_) return;
     for (Received& early : std::exchange(early_, {})) receive(now, std::move(early));
   }
 
   WorkerBeat describe(Instant now) const {
     WorkerBeat beat{.member = context_.options.self,
-                    .capacity_bytes = room_.capacity_bytes(),
+                    .capacity_bytes = budget_.capacity_bytes(),
                     .term = context_.term,
                     .position = context_.position,
                     .missed_bulletin = missed_bulletin_,
@@ -202,16 +205,16 @@ class Worker final : public Machine {
                     .pace = context_.metronome.pace(now),
                     .leaving = leaving_,
                     .alarm = alarm_};
-    if (stint_) stint_->describe(beat);
+    if (loop_) loop_->describe(beat);
     return beat;
   }
 
   WorkerContext context_;
-  Room room_;
-  std::unique_ptr<Stint> stint_;
-  /// Messages for a stint that has not begun yet.
+  MemoryBudget budget_;
+  LiveModel model_;
+  std::unique_ptr<TickLoop> loop_;
+  /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
-  std::size_t inputs_added_ = 0;
   std::string alarm_;
   bool leaving_ = false;
   bool news_ = false;

@@ -7,7 +7,7 @@ namespace tickgrid::fuzz {
 std::vector<std::string> seeds() {
   SendQueue queue;
   queue.push_hello({.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = Lane::tick, .address = "[::1]:9000"});
-  queue.push(put_in_envelope(Frame{.tick = 5, .parcels = Bytes::copy_of("some parcels")}));
+  queue.push(put_in_envelope(Frame{.tick = 5, .batches = Bytes::copy_of("some batches")}));
   queue.push(put_in_envelope(Receipt{.tick = 4}));
   std::array<iovec, 8> pieces{};
   std::string seed = "\7";

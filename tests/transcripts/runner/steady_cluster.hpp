@@ -93,7 +93,7 @@ class SteadyCluster {
   sim::World world_;
   sim::Cluster cluster_;
   sim::Referee referee_;
-  ParcelFormat format_;
+  BatchFormat format_;
 
   std::vector<Line> lines_;
   std::vector<Rule> rules_;

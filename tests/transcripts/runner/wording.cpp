@@ -55,7 +55,7 @@ std::string list(std::string_view name, const auto& workers) {
 /// says. So a new message needs nothing here, unless a story is about its other members.
 class Writer {
  public:
-  explicit Writer(const ParcelFormat* format = nullptr) : format_(format) {}
+  explicit Writer(const BatchFormat* format = nullptr) : format_(format) {}
 
   Line write(const auto& value) && {
     put(value);
@@ -93,7 +93,7 @@ class Writer {
   void add(const Frame& frame) {
     say("tiles", frame.ships_tiles);
     say("marker", frame.last);
-    detail(field("messages", format_->messages_in(frame.parcels.span())));
+    detail(field("messages", format_->messages_in(frame.batches.span())));
   }
   void add(const Detour& detour) {
     say(field("for", detour.to));
@@ -177,7 +177,7 @@ class Writer {
     line_.remark = refusal.detail;
   }
 
-  const ParcelFormat* format_;
+  const BatchFormat* format_;
   Line line_;
 };
 
@@ -197,7 +197,7 @@ const Words& kinds() {
   return all;
 }
 
-Line word(const Message& message, std::string_view sender, const ParcelFormat& format) {
+Line word(const Message& message, std::string_view sender, const BatchFormat& format) {
   const auto is_anothers = [&](const auto& held) {
     if constexpr (requires { name_of(held.sender); }) return name_of(held.sender) != sender;
     return false;

@@ -2,7 +2,7 @@
 // sizes, durations and positions in the log are left out, so that unrelated changes do not disturb the transcripts.
 #pragma once
 
-#include "grid/parcel.hpp"
+#include "grid/batch.hpp"
 #include "line.hpp"
 #include "protocol/gateway/gateway.hpp"
 
@@ -12,7 +12,7 @@ namespace tickgrid::transcript {
 const Words& kinds();
 
 /// Each of these gives lines that start with their kind. The caller puts the sender and the receiver in front.
-Line word(const Message& message, std::string_view sender, const ParcelFormat& format);
+Line word(const Message& message, std::string_view sender, const BatchFormat& format);
 /// A line for each change that the transaction appends to the log, or one line if it appends none.
 std::vector<Line> word(const Transaction& transaction);
 Line word(const TransactionResult& result);

@@ -2,10 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <random>
 
-#include "grid/outbox.hpp"
 #include "grid/reference.hpp"
+#include "grid/shard_stepper.hpp"
+#include "runtime/thread_pool.hpp"
 #include "tickgrid/model.hpp"
 
 namespace tickgrid {
@@ -57,64 +59,69 @@ struct Drizzle {
   u32 flight;
 };
 
-std::unique_ptr<Kernel> drizzle(u32 flight = 200) {
+std::shared_ptr<const Kernel> drizzle(u32 flight = 200) {
   return model<Drizzle>().create({.seed = flight, .settings = Settings(nullptr)});
 }
 
-Instant no_time() { return {}; }
-
 /// Shards that own random ranges of the wet land, cut anew for every tick.
-class Cluster : public Carrier {
+class Cluster {
  public:
   static constexpr u32 kShards = 3;
 
-  Cluster() {
-    for (auto& shard : shards_) shard = std::make_unique<Shard>(*kernel_, no_time);
+  explicit Cluster(u32 threads) : runner_(blocking_pool(threads)) {
     cut();
+    replace_shards();
   }
 
   Tally step() {
     const auto owned = owned_;
     cut();
     Tally tally;
+    std::vector<SendBuffer> sent;
     for (u32 i = 0; i < kShards; ++i) {
-      shards_[i]->begin({tick_, owned[i], owned_[i]});
-      std::optional<TickOutcome> outcome;
-      while (!outcome) outcome = shards_[i]->step_until(no_time(), *this);
-      tally += outcome->tally;
+      const TickPlan plan{tick_, model_, owned[i], owned_[i], [this](TileKey key) { return route(key); }, i};
+      SteppedTick stepped = step_and_wait(*steppers_[i], plan, runner_);
+      tally += stepped.outcome.tally;
+      std::ranges::move(stepped.sent, std::back_inserter(sent));
     }
-    std::ranges::shuffle(sacks_, random_);
-    for (const Sack& sack : std::exchange(sacks_, {})) shards_[sack.destination]->accept(sack.parcels);
+    std::ranges::shuffle(sent, random_);
+    std::array<std::vector<Bytes>, kShards> tiles;
+    for (const auto& [to, batches, tile_bytes] : sent)
+      tile_bytes > 0 ? tiles[to].push_back(batches) : shards_[to]->accept_messages(batches);
+    for (u32 i = 0; i < kShards; ++i) runner_.run(shards_[i]->adopt_tiles(tiles[i]));
     ++tick_;
     return tally;
   }
 
-  /// Replaces the shards by new ones, with other ranges, from small snapshots. Returns what those say that they hold.
-  Tally save_and_load() {
-    std::vector<Snapshot> snapshots;
-    for (u32 i = 0; i < kShards; ++i) {
-      for (Range left : owned_[i]) {
-        for (; !left.empty(); left.from = snapshots.back().range.end)
-          snapshots.push_back(shards_[i]->snapshot(left, 1));
-      }
-    }
-    cut();
-    for (u32 i = 0; i < kShards; ++i) {
-      shards_[i] = std::make_unique<Shard>(*kernel_, no_time);
-      for (const Snapshot& snapshot : snapshots) shards_[i]->load(snapshot.parcels, owned_[i]);
-    }
-    Tally held;
-    for (const Snapshot& snapshot : snapshots) held += {.digest = snapshot.digest, .sent = snapshot.pending};
-    return held;
+  std::vector<std::shared_ptr<Snapshot>> snapshots(u64 chunk_bytes) {
+    std::vector<std::shared_ptr<Snapshot>> all;
+    for (u32 i = 0; i < kShards; ++i) all.push_back(shards_[i]->snapshot(owned_[i], chunk_bytes));
+    return all;
   }
 
-  Route route(TileKey key) const override {
+  /// Replaces the shards by new ones, with other ranges, that go on after `tick`.
+  void load(const std::vector<Snapshot::Chunk>& chunks, Tick tick) {
+    std::vector<Bytes> contents;
+    for (const Snapshot::Chunk& chunk : chunks) contents.push_back(chunk.batches);
+    cut();
+    replace_shards();
+    for (u32 i = 0; i < kShards; ++i) runner_.run(shards_[i]->load(contents, owned_[i]));
+    tick_ = tick + 1;
+  }
+
+ private:
+  Route route(TileKey key) const {
     const auto next = std::ranges::upper_bound(cuts_, key);
     return {u32(next - cuts_.begin()) % kShards, *next};
   }
-  void carry(Sack sack) override { sacks_.push_back(std::move(sack)); }
 
- private:
+  void replace_shards() {
+    for (u32 i = 0; i < kShards; ++i) {
+      shards_[i] = Shard::create(model_->schema(), runner_.threads);
+      steppers_[i] = ShardStepper::create(shards_[i]);
+    }
+  }
+
   void cut() {
     cuts_.clear();
     owned_ = {};
@@ -125,17 +132,36 @@ class Cluster : public Carrier {
   }
 
   std::mt19937_64 random_{1};
-  std::unique_ptr<Kernel> kernel_ = drizzle();
-  std::array<std::unique_ptr<Shard>, kShards> shards_;
+  JobRunner runner_;
+  std::shared_ptr<const Kernel> model_ = drizzle();
+  std::array<std::shared_ptr<Shard>, kShards> shards_;
+  std::array<std::shared_ptr<ShardStepper>, kShards> steppers_;
   std::vector<TileKey> cuts_;
   std::array<Ranges, kShards> owned_;
-  std::vector<Sack> sacks_;
   Tick tick_ = 0;
 };
 
-TEST(Shard, EveryTickIsTheReferencesWhateverMovesOrIsReloaded) {
+std::vector<Snapshot::Chunk> pack(const std::vector<std::shared_ptr<Snapshot>>& snapshots) {
+  std::vector<Snapshot::Chunk> chunks;
+  for (const auto& snapshot : snapshots) {
+    for (std::size_t n = 0; n < snapshot->chunk_count(); ++n) chunks.push_back(snapshot->pack(n));
+  }
+  return chunks;
+}
+
+/// What chunks say that they hold, in the form of the tally that they should match.
+Tally sum_of(const std::vector<Snapshot::Chunk>& chunks) {
+  Tally held;
+  for (const Snapshot::Chunk& chunk : chunks) held += {.digest = chunk.digest, .sent = chunk.pending};
+  return held;
+}
+
+class OnThreads : public testing::TestWithParam<u32> {};
+INSTANTIATE_TEST_SUITE_P(Shard, OnThreads, testing::Values(1, 2, 7));
+
+TEST_P(OnThreads, EveryTickIsTheReferencesWhateverMovesOrIsReloaded) {
   Reference reference(*drizzle());
-  Cluster cluster;
+  Cluster cluster(GetParam());
   Tally before;
   for (Tick tick = 0; tick < 60; ++tick) {
     const Tally tally = reference.step();
@@ -144,65 +170,86 @@ TEST(Shard, EveryTickIsTheReferencesWhateverMovesOrIsReloaded) {
     ASSERT_EQ(tally.cells, tally.totals[0]);
     before = tally;
     if (tick % 7 != 0) continue;
-    ASSERT_EQ(cluster.save_and_load(), (Tally{.digest = tally.digest, .sent = tally.sent}));
+    const std::vector<Snapshot::Chunk> chunks = pack(cluster.snapshots(1));
+    ASSERT_EQ(sum_of(chunks), (Tally{.digest = tally.digest, .sent = tally.sent}));
+    cluster.load(chunks, tick);
   }
   EXPECT_GT(before.cells, 500);
 }
 
-struct OneShard : testing::Test, Carrier {
-  Route route(TileKey /*key*/) const override { return {0, kEndKey}; }
-  void carry(Sack sack) override { sacks.push_back(std::move(sack.parcels)); }
-
-  TickOutcome step(TickPlan plan) {
-    for (const Bytes& parcels : std::exchange(sacks, {})) shard.accept(parcels);
-    shard.begin(std::move(plan));
-    return shard.step_until(kNever, *this).value();
+TEST_P(OnThreads, ASnapshotKeepsItsTickWhileItIsPackedBesideLaterTicks) {
+  Reference reference(*drizzle());
+  std::vector<Tally> expected(64);
+  std::ranges::generate(expected, [&] { return reference.step(); });
+  Cluster cluster(GetParam());
+  for (Tick tick = 0; tick < 60; ++tick) {
+    ASSERT_EQ(cluster.step(), expected[tick]);
+    const auto snapshots = cluster.snapshots(200 * KiB);
+    // In turn, the chunks are packed at the same time as the next ticks, and only after them.
+    auto packed = std::async(tick % 2 == 0 ? std::launch::async : std::launch::deferred, pack, snapshots);
+    for (Tick later = tick + 1; later <= tick + 3; ++later) ASSERT_EQ(cluster.step(), expected[later]);
+    const std::vector<Snapshot::Chunk> chunks = packed.get();
+    ASSERT_EQ(sum_of(chunks), (Tally{.digest = expected[tick].digest, .sent = expected[tick].sent}));
+    for (const Snapshot::Chunk& chunk : chunks) ASSERT_LE(chunk.batches.size(), 400 * KiB);
+    cluster.load(chunks, tick);
   }
+}
 
-  std::unique_ptr<Kernel> kernel = drizzle();
-  Shard shard{*kernel, no_time};
-  std::vector<Bytes> sacks;
-  const Ranges all{kAllKeys};
+struct OneShard : testing::Test, Router {
+  Route route(TileKey /*key*/) const override { return {0, kEndKey}; }
+  void send(SendBuffer buffer) override { buffers.push_back(std::move(buffer.batches)); }
+
+  TickOutcome step(TickPlan plan) { return step_and_wait(*stepper, std::move(plan)).outcome; }
+
+  std::shared_ptr<const Kernel> model = drizzle();
+  std::shared_ptr<Shard> shard = Shard::create(model->schema(), 1);
+  std::shared_ptr<ShardStepper> stepper = ShardStepper::create(shard);
+  std::vector<Bytes> buffers;
 };
 
-TEST_F(OneShard, RefusesMailForKeysThatItDoesNotOwn) {
-  ASSERT_GT(step({0, all, all}).tally.sent.count, 0);
+TEST_F(OneShard, RefusesMessagesForKeysThatItDoesNotOwn) {
+  ASSERT_GT(step({0, model}).tally.sent.count, 0);
   const Ranges first_tile{{0, 1}};
-  EXPECT_THROW(step({1, first_tile, first_tile}), Violation);
+  EXPECT_THROW(step({1, model, first_tile, first_tile}), Violation);
 }
 
 TEST_F(OneShard, RefusesATileTwiceOrDamaged) {
-  step({0, all, all});
-  const Bytes tile = shard.snapshot(kAllKeys, MiB).parcels;
-  EXPECT_THROW(shard.accept(tile), Violation);
+  step({0, model});
+  const Bytes state = copy_range(*shard).batches;
+  EXPECT_THROW(run_inline(shard->load({state}, {kAllKeys})), Violation);
 
   Buffer damaged;
-  damaged.append(tile.span());
-  damaged.data()[tile.size() / 2] ^= std::byte{1};
-  EXPECT_THROW(Shard(*kernel, no_time).accept(damaged.share()), Violation);
+  damaged.append(state.span());
+  damaged.data()[shard->tiles().bytes_each() / 2] ^= std::byte{1};
+  EXPECT_THROW(load_range(model->schema(), damaged.share()), Violation);
 }
 
 TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
-  shard.limit_tiles(1);
-  EXPECT_TRUE(step({0, all, all}).overflowed);
-  EXPECT_THAT(shard.made(), testing::ElementsAre(0));
-  EXPECT_EQ(shard.tiles().bytes(), 0);
+  const TickOutcome outcome = step({.tick = 0, .model = model, .most_tile_bytes = [](u64) { return 1; }});
+  EXPECT_TRUE(outcome.overflowed);
+  EXPECT_THAT(outcome.made, testing::ElementsAre(0));
+  EXPECT_EQ(shard->tiles().bytes(), 0);
 }
 
-TEST_F(OneShard, MailForVeryManyBlocksDoesNotWaitInItsBuckets) {
-  Schema schema = kernel->schema();
+TEST_F(OneShard, OverflowsIfItsMessagesDoNotFit) {
+  EXPECT_TRUE(step({.tick = 0, .model = model, .most_sent_bytes = [](u64) { return 1; }}).overflowed);
+  EXPECT_EQ(shard->inbox().bytes(), 0);
+}
+
+TEST_F(OneShard, MessagesForVeryManyBlocksDoNotWaitInTheirBuckets) {
+  Schema schema = model->schema();
   schema.reach = kMapSide / 2;
-  const ParcelFormat format(schema);
+  const BatchFormat format(schema);
   Outbox outbox(format);
   TileStep step;
   for (u32 block = 0; block < 20'000; ++block)
     step.far_sent.insert(step.far_sent.end(), {block * kBlockSide, 0, 1, 2, 3});
   step.far_sent_words = step.far_sent.size();
-  outbox.post_letters(step);
+  outbox.post_far_messages(step);
   outbox.shed_buckets(*this);
-  ASSERT_EQ(sacks.size(), 1);
-  EXPECT_EQ(format.messages_in(sacks[0].span()), 20'000);
-  EXPECT_EQ(outbox.close_tick().count, 20'000);
+  ASSERT_EQ(buffers.size(), 1);
+  EXPECT_EQ(format.messages_in(buffers[0].span()), 20'000);
+  EXPECT_EQ(outbox.take_ledger().count, 20'000);
 }
 
 TEST(Shard, RefusesAMessageThatFliesBeyondTheReach) {
@@ -213,26 +260,38 @@ TEST(Shard, RefusesAMessageThatFliesBeyondTheReach) {
   EXPECT_THAT(run, testing::ThrowsMessage<Violation>(testing::HasSubstr("beyond the model's reach of 200")));
 }
 
-TEST(Tiles, CompactingKeepsEveryTile) {
-  const auto kernel = drizzle();
-  Tiles tiles(kernel->schema());
+TEST(Tiles, CompactingKeepsEveryTileAndFreesTheHoles) {
+  Tiles tiles(drizzle()->schema(), 1);
+  Tiles::Writer& writer = tiles.writer(0);
+  std::vector<TileRecord*> made;
   for (TileKey key = 0; key < 300; ++key) {
-    TileRecord& tile = tiles.check_out(key);
+    TileRecord& tile = *made.emplace_back(&writer.make(key));
     tile.active[0] = key + 1;
-    tiles.check_in(tile);
+    writer.measure(tile);
+    writer.check_in(tile, nullptr);
   }
-  for (TileKey key = 0; key < 300; ++key) {
-    if (key % 10 != 9) tiles.drop(key);
+  tiles.commit();
+  for (TileRecord* tile : made) {
+    if (tile->key % 10 == 9) continue;
+    writer.check_out(*tile);
+    writer.drop(*tile);
   }
+  tiles.commit();
   const Tally sum = tiles.sum();
-  tiles.compact();
+  for (std::vector<TileRecord*> moving; !(moving = tiles.begin_compaction()).empty();) {
+    for (TileRecord* tile : moving) writer.relocate(*tile);
+  }
+
   Tally found;
+  std::set<std::uintptr_t> huge_pages;
   tiles.for_each(kAllKeys, [&](const TileRecord& tile) {
     EXPECT_EQ(tile.active[0], tile.key + 1);
     found += share_of(tile);
+    huge_pages.insert(reinterpret_cast<std::uintptr_t>(&tile) / kHugePageBytes);
   });
   EXPECT_EQ(found, sum);
   EXPECT_EQ(tiles.bytes(), 30 * tiles.bytes_each());
+  EXPECT_LE(huge_pages.size(), 2);
 }
 
 }  // namespace

@@ -19,11 +19,13 @@ class TileTimerTest : public testing::Test {
   void run(int ticks, double slowdown = 1) {
     while (ticks-- > 0) {
       double busy_ns = 1e6;
+      TileTimer::Sums sums;
       for (Tile& tile : tiles) {
-        timer.charge(tile.cost_ns, tile.last_step_ns, tile.work_ns * slowdown, 1000 * (1 + (slowdown - 1) / 0.8));
+        sums += thread.charge(timer, tile.cost_ns, tile.last_step_ns, tile.work_ns * slowdown,
+                              1000 * (1 + (slowdown - 1) / 0.8));
         busy_ns += tile.work_ns;
       }
-      timer.end_tick(busy_ns * slowdown);
+      timer.end_tick(sums, busy_ns * slowdown);
     }
   }
 
@@ -35,19 +37,14 @@ class TileTimerTest : public testing::Test {
 
   std::vector<Tile> tiles{1000};
   TileTimer timer;
+  TileTimer::PerThread thread;
 };
 
-TEST_F(TileTimerTest, AFastSpellChangesNothing) {
+TEST_F(TileTimerTest, ABriefChangeOfSpeedChangesNothing) {
   const double speed = timer.speed();
   run(10, 0.6);
   EXPECT_NEAR(total_ms(), 21, 0.7);
   EXPECT_NEAR(timer.speed() / speed, 1, 0.03);
-}
-
-TEST_F(TileTimerTest, AFastSpellShowsAtOnceIfSpellsAreFollowed) {
-  timer.follow_spells(true);
-  run(10, 0.6);
-  EXPECT_NEAR(total_ms(), 0.6 * 21, 0.7);
 }
 
 TEST_F(TileTimerTest, ALastingChangeOfSpeedShows) {
@@ -57,7 +54,7 @@ TEST_F(TileTimerTest, ALastingChangeOfSpeedShows) {
   EXPECT_NEAR(total_ms(), 0.8 * 21, 1);
 }
 
-TEST_F(TileTimerTest, ATileThatChangesShowsWithinTwoTicksEvenInASpell) {
+TEST_F(TileTimerTest, ATileThatChangesShowsWithinTwoTicksEvenWhileTheCoreIsFaster) {
   tiles[500].work_ns = 100'000;
   tiles[600].work_ns = 5000;
   run(2, 0.6);
@@ -65,7 +62,7 @@ TEST_F(TileTimerTest, ATileThatChangesShowsWithinTwoTicksEvenInASpell) {
   EXPECT_NEAR(tiles[600].cost_ns, 5000, 250);
 }
 
-TEST_F(TileTimerTest, ARegionThatGrowsCostlierByDegreesIsNoSlowSpell) {
+TEST_F(TileTimerTest, ARegionThatGrowsCostlierByDegreesIsNotTakenForASlowCore) {
   for (int tick = 0; tick < 10; ++tick) {
     for (std::size_t tile = 0; tile < 500; ++tile) tiles[tile].work_ns += 2000;
     run(1);

@@ -26,10 +26,15 @@ class Windows : public testing::Test {
 
   void activate(i64 x, i64 y) {
     const Value value = cells[{y, x}] = between(0, 65535);
-    TileRecord& tile = tiles.check_out(key_of({u32(x), u32(y)}));
+    const TileKey key = key_of({u32(x), u32(y)});
+    Tiles::Writer& writer = tiles.writer(0);
+    Tiles::Block* block = tiles.find(block_of(key));
+    TileRecord* known = block != nullptr ? block->tiles[key % kBlockTiles] : nullptr;
+    TileRecord& tile = known != nullptr ? *known : writer.make(key);
     tile.active[y % kTileSide] |= u64{1} << x % kTileSide;
     std::memcpy(tile.cells() + (y % kTileSide * kTileSide + x % kTileSide) * sizeof value, &value, sizeof value);
-    tiles.check_in(tile);
+    writer.check_in(tile, block);
+    tiles.commit();
   }
 
   Cells expected_in(const Window& window) const {
@@ -69,7 +74,7 @@ class Windows : public testing::Test {
 
   std::mt19937_64 random{1};
   Schema schema = one_field();
-  Tiles tiles{schema};
+  Tiles tiles{schema, 1};
   Cells cells;
 };
 

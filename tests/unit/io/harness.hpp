@@ -46,7 +46,6 @@ class Puppet : private Machine {
  private:
   void handle(Instant now, Event event) override;
   Instant advance(Instant /*now*/) override { return kNever; }
-  Haste haste() const override { return {.shares_memory = true}; }
   std::vector<Reading> readings() const override { return {{"tickgrid_puppet_strings", "Always 4.", 4}}; }
 
   Host host_;

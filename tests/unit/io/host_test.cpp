@@ -62,7 +62,7 @@ TEST(Host, ABusyMachineAndAFloodOfMessagesBothGetTheirTurns) {
   std::jthread flood([&, to = host.address()] {
     const Bytes shared = patterned(64 * KiB);
     Stepper sender([&](Instant now, Effects& effects) {
-      effects.send(to, Lane::tick, Frame{.parcels = shared});
+      effects.send(to, Lane::tick, Frame{.batches = shared});
       effects.exit = over;
       return now;
     });

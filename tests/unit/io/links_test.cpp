@@ -46,14 +46,14 @@ TEST_P(LinksTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   for (const Lane lane : {Lane::tick, Lane::bulk}) {
     sender.act([&](Effects& effects) {
       for (u32 i = 0; i < sizes.size(); ++i) {
-        effects.send(receiver.address(), lane, Frame{.sequence = i, .parcels = patterned(sizes[i], i)});
+        effects.send(receiver.address(), lane, Frame{.sequence = i, .batches = patterned(sizes[i], i)});
       }
     });
     for (u32 i = 0; i < sizes.size(); ++i) {
       const auto frame = receiver.next_message<Frame>();
       ASSERT_EQ(frame.sequence, i);
-      ASSERT_TRUE(frame.parcels.text() == patterned(sizes[i], i).text()) << i;
-      ASSERT_EQ(reinterpret_cast<std::uintptr_t>(frame.parcels.data()) % 16, 0);
+      ASSERT_TRUE(frame.batches.text() == patterned(sizes[i], i).text()) << i;
+      ASSERT_EQ(reinterpret_cast<std::uintptr_t>(frame.batches.data()) % 16, 0);
     }
   }
   EXPECT_FALSE(sender.has_events());
@@ -86,8 +86,8 @@ TEST_P(LinksTest, APeerThatStopsReadingForASecondLosesNothing) {
   Puppet sender(options());
   Puppet receiver(options());
   receiver.act([](Effects&) { std::this_thread::sleep_for(1s); });
-  sender.send(receiver.address(), Lane::tick, Frame{.parcels = patterned(32 * MiB)});
-  EXPECT_EQ(receiver.next_message<Frame>().parcels.size(), 32 * MiB);
+  sender.send(receiver.address(), Lane::tick, Frame{.batches = patterned(32 * MiB)});
+  EXPECT_EQ(receiver.next_message<Frame>().batches.size(), 32 * MiB);
   EXPECT_FALSE(sender.has_events());
 }
 
@@ -233,7 +233,7 @@ TEST(Links, ALinkBreaksRatherThanQueueWithoutBound) {
   const Bytes shared = patterned(MiB);
   sender.act([&](Effects& effects) {
     for (int i = 0; i < 200; ++i)
-      effects.send(join_address(never_reads.bound()), Lane::control, Frame{.parcels = shared});
+      effects.send(join_address(never_reads.bound()), Lane::control, Frame{.batches = shared});
   });
   sender.next<LinkBroken>();
   EXPECT_LT(sender.metric("tickgrid_link_waiting_bytes{lane=\"control\"}"), 128.0 * MiB);

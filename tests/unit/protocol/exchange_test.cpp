@@ -2,9 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "bundled.hpp"
+#include "protocol/worker/checkpoint_writer.hpp"
 #include "protocol/worker/pleader.hpp"
 #include "protocol/worker/reporter.hpp"
-#include "protocol/worker/saver.hpp"
+#include "unit/protocol/jobs.hpp"
 
 namespace tickgrid {
 namespace {
@@ -30,82 +31,83 @@ struct Exchange : testing::Test {
 
   Exchange() {
     neighbours.find(context, 0);
-    departures.begin(0);
+    sender.begin(0);
   }
 
-  std::size_t take_sends() { return std::exchange(effects, {}).sends.size(); }
+  std::size_t take_sends() { return std::exchange(effects.sends, {}).size(); }
 
-  static Bytes parcel_of(Contents contents, std::size_t bytes) {
-    Buffer parcel;
-    parcel.append_value(ParcelHeader{0, contents, u32(bytes)});
-    std::fill_n(parcel.extend(bytes), bytes, std::byte{1});
-    return parcel.share();
+  static Bytes batch_of(Contents contents, std::size_t bytes) {
+    Buffer batch;
+    batch.append_value(BatchHeader{0, contents, u32(bytes)});
+    std::fill_n(batch.extend(bytes), bytes, std::byte{1});
+    return batch.share();
   }
 
   void post_to(u32 worker, std::size_t bytes) {
-    departures.carry({.destination = worker, .parcels = parcel_of(Contents::letters, bytes)});
+    sender.send({.destination = worker, .batches = batch_of(Contents::far_messages, bytes)});
   }
 
   void hear_marker_of(u32 worker) {
-    arrivals.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .last = true});
-    arrivals.take_parcels(neighbours);
+    receiver.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .last = true});
+    receiver.take_batches(neighbours);
   }
 
   Instant now;
   WorkerContext context = first_worker(now);
-  ParcelFormat format{context.kernel->schema()};
+  BatchFormat format{context.kernel->schema()};
   Effects effects;
   PleaAllowance allowance;
   Neighbours neighbours;
-  Arrivals arrivals{format, 0};
-  Departures departures{context, format, neighbours, arrivals, effects};
+  FrameReceiver receiver{format, 0};
+  FrameSender sender{context, neighbours, effects};
 };
 
-TEST_F(Exchange, LittleMailWaitsForMoreOrForTheMarker) {
+TEST_F(Exchange, AFewMessagesWaitForMoreOrForTheMarker) {
   post_to(1, 30 * KiB);
   post_to(2, 30 * KiB);
   EXPECT_EQ(take_sends(), 0);
   post_to(1, 30 * KiB);
   EXPECT_EQ(take_sends(), 2);
-  departures.finish();
+  sender.finish();
   EXPECT_EQ(take_sends(), 1 + (kWorkers - 1));
 }
 
-TEST_F(Exchange, TilesThatComeByADetourTakeNoRoomFromMail) {
+TEST_F(Exchange, TilesThatComeByARelayTakeNoRoomFromMessages) {
   const auto hear = [&](u32 worker, Contents contents, std::size_t bytes) {
-    arrivals.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .parcels = parcel_of(contents, bytes)});
+    receiver.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .batches = batch_of(contents, bytes)});
   };
-  arrivals.limit_mail(10 * KiB);
-  hear(1, Contents::tiles, format.item_bytes(Contents::tiles));
-  hear(2, Contents::letters, 8 * KiB);
-  EXPECT_TRUE(arrivals.spilt().empty());
-  hear(3, Contents::letters, 8 * KiB);
-  EXPECT_FALSE(arrivals.spilt().empty());
+  receiver.limit_messages(10 * KiB);
+  hear(1, Contents::tile, format.item_bytes(Contents::tile));
+  hear(2, Contents::far_messages, 8 * KiB);
+  EXPECT_TRUE(receiver.dropped().empty());
+  hear(3, Contents::far_messages, 8 * KiB);
+  EXPECT_FALSE(receiver.dropped().empty());
 }
 
 TEST_F(Exchange, AWorkerThatNeverWaitsAsksItsStoresBeforeItCallsThemSilent) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   context.schedule.apply(CheckpointOrder{LogIndex{1}, 4, {stores}, 1h});
-  Shard shard(*context.kernel, context.options.stopwatch);
-  shard.accept(parcel_of(Contents::letters, 1 * MiB));
-  Saver saver(context, effects);
-  while (saver.copy_some(shard, Room(1024 * MiB), 4, {kAllKeys})) {
-  }
+  const auto shard = Shard::create(context.kernel->schema(), 1);
+  shard->accept_messages(batch_of(Contents::far_messages, 1 * MiB));
+  const MemoryBudget budget(1024 * MiB, 1);
+  CheckpointWriter writer(context, budget, effects);
+  writer.begin_if_ordered(*shard, 4, {kAllKeys});
+  run_jobs(effects, writer);
   while (take_sends() == 0) {
-    ASSERT_EQ(saver.stuck_order(), LogIndex{});
-    saver.advance(now += 100ms, !saver.behind());
+    ASSERT_EQ(writer.stuck_order(), LogIndex{});
+    writer.advance(now += 100ms, false);
   }
 }
 
 TEST_F(Exchange, NobodyIsPleadedWithUntilFramesStopComing) {
   Pleader pleader(context, allowance, 0, now);
-  Instant next = pleader.advance(now, neighbours, arrivals, effects);
+  Instant next = pleader.advance(now, neighbours, receiver, effects);
   for (u32 worker = 1; worker < kWorkers - 1; ++worker) {
     hear_marker_of(worker);
-    next = pleader.advance(now += 50ms, neighbours, arrivals, effects);
+    next = pleader.advance(now += 50ms, neighbours, receiver, effects);
   }
   EXPECT_EQ(take_sends(), 0);
-  pleader.advance(next, neighbours, arrivals, effects);
+  pleader.advance(next, neighbours, receiver, effects);
   ASSERT_EQ(effects.sends.size(), 2);
   for (const Send& send : effects.sends) EXPECT_EQ(std::get<Detour>(send.message).to, "7");
 }
@@ -115,7 +117,7 @@ TEST_F(Exchange, PleasInVainDwindleAndThoseThatBringFramesDoNot) {
   Pleader pleader(context, allowance, 0, now);
   const auto senders_asked = [&] {
     for (const Instant end = now + 2s; effects.sends.empty() && now < end;)
-      pleader.advance(now += 1ms, neighbours, arrivals, effects);
+      pleader.advance(now += 1ms, neighbours, receiver, effects);
     return take_sends() / 2;
   };
   EXPECT_EQ(senders_asked(), 4);
@@ -123,9 +125,9 @@ TEST_F(Exchange, PleasInVainDwindleAndThoseThatBringFramesDoNot) {
   EXPECT_EQ(senders_asked(), 1);
 
   const Frame marker{.epoch = Epoch{1}, .sender = WorkerId{1}, .last = true};
-  pleader.note(marker, "1", arrivals);
+  pleader.note(marker, "1", receiver);
   EXPECT_EQ(senders_asked(), 1);
-  pleader.note(marker, "2", arrivals);
+  pleader.note(marker, "2", receiver);
   EXPECT_EQ(senders_asked(), 4);
 }
 

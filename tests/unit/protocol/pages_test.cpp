@@ -41,6 +41,13 @@ struct FetchingPages : testing::Test {
     asked = std::get<PageRequest>(effects.sends.at(0).message).numbers;
     return effects.sends[0].to;
   }
+  /// As a step does: whether these can be read, and if not they are required.
+  bool hold(const Numbers& numbers) {
+    reader.use(index_only(), cache.contents());
+    if (reader.can_read(numbers)) return true;
+    fetcher.require({numbers, numbers.size()});
+    return false;
+  }
   void answer() {
     for (const PageNumber number : asked) fetcher.handle({number, holder.packed(number)});
   }
@@ -49,48 +56,55 @@ struct FetchingPages : testing::Test {
   Effects effects;
   PageCache cache;
   PageFetcher fetcher;
+  PageReader reader;
   Instant now;
   Instant wake;
   Numbers asked;
 };
 
 TEST_F(FetchingPages, AsksForWhatIsNeededFirstAndNoMoreThanFits) {
-  cache.expect(Numbers{1, 2, 2, 3, 4, 5, 6, 7});
-  EXPECT_FALSE(cache.hold(Numbers{3}));
+  EXPECT_FALSE(hold(Numbers{3}));
+  fetcher.require({{3, 1, 2, 2, 3, 4, 5, 6, 7}, 1});
   EXPECT_EQ(ask(), "a");
   EXPECT_THAT(asked, ElementsAre(3, 1, 2, 4, 5));
   answer();
-  EXPECT_TRUE(cache.hold(Numbers{3, 5}));
-  EXPECT_EQ(read_value<u64>(cache.page(5).data()), 5);
-  EXPECT_THROW(cache.page(6), Violation);
+  EXPECT_TRUE(hold(Numbers{3, 5}));
+  EXPECT_EQ(read_value<u64>(reader.page(5).data()), 5);
+  EXPECT_THROW(reader.page(6), Violation);
   EXPECT_EQ(ask(), "");
   EXPECT_EQ(wake, kNever);
+}
+
+TEST_F(FetchingPages, WhatOneBlockRequiresMayOverrunTheBudget) {
+  fetcher.require({{0, 1, 2, 3, 4, 5, 6, 7, 8}, 7});
+  ask();
+  EXPECT_THAT(asked, ElementsAre(0, 1, 2, 3, 4, 5, 6));
 }
 
 TEST_F(FetchingPages, StaysWithinItsBudgetAsTheFireMoves) {
   for (PageNumber first = 0; first + 2 < kPages; ++first) {
     const Numbers needed{first, first + 1, first + 2};
-    ASSERT_FALSE(cache.hold(needed));
+    ASSERT_FALSE(hold(needed));
     ask();
     answer();
-    ASSERT_TRUE(cache.hold(needed));
+    ASSERT_TRUE(hold(needed));
     ASSERT_LE(cache.bytes(), 5 * kPageBytes + 200);
   }
 }
 
 TEST_F(FetchingPages, TurnsToAnotherHolderAfterSilenceOrDamage) {
-  cache.hold(Numbers{7});
+  hold(Numbers{7});
   EXPECT_EQ(ask(), "a");
   EXPECT_EQ(ask(), "");
   now = wake;
   EXPECT_EQ(ask(), "b");
   fetcher.handle({7, holder.packed(8)});
   fetcher.handle({7, {}});
-  EXPECT_FALSE(cache.hold(Numbers{7}));
+  EXPECT_FALSE(hold(Numbers{7}));
   now = wake;
   EXPECT_EQ(ask(), "a");
   answer();
-  EXPECT_TRUE(cache.hold(Numbers{7}));
+  EXPECT_TRUE(hold(Numbers{7}));
 }
 
 TEST(PagedFile, RefusesDamage) {

@@ -3,7 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "bundled.hpp"
+#include "grid/shard_stepper.hpp"
+#include "tickgrid/model.hpp"
+#include "unit/protocol/jobs.hpp"
 
 namespace tickgrid {
 namespace {
@@ -22,15 +24,23 @@ struct PendingQueriesTest : testing::Test {
   PendingQueriesTest() {
     context.schedule.apply(Restart{Generation{1}, Epoch{1}, 0, Table{{{0, WorkerId{}}}}, {Member{}}});
     context.schedule.apply(Seal{.horizon = 5});
-    TileRecord& tile = tiles.check_out(0);
-    tile.active.fill(~u64{0});
-    tiles.check_in(tile);
+    step_and_wait(*ShardStepper::create(shard), {0, context.kernel});
   }
 
-  static std::unique_ptr<Kernel> hotspot() {
-    const std::string text = "model = 'hotspot'\nseed = 0\nticks = 9\n[hotspot]\nember_rate = 1\nember_reach = 9";
-    return read_scenario("test", text, models::bundled(), {}).kernel->clone();
-  }
+  /// A model that fills the first tile.
+  struct OneTile {
+    static constexpr std::string_view name = "one tile";
+    struct Cells {
+      Plane<u64> value;
+    };
+    static constexpr std::tuple fields{Field{"value", &Cells::value}};
+    static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+    static constexpr std::array totals{Total{"none"}};
+
+    explicit OneTile(const tickgrid::Setup& /*setup*/) {}
+    static bool ignites(Square square, Tick /*tick*/) { return square.x == 0 && square.y == 0; }
+    static void step(Tile<OneTile>& tile) { tile.active().fill(~u64{0}); }
+  };
 
   void ask(const Window& window, int times = 1, Tick tick = 0) {
     for (int i = 0; i < times; ++i) queries.add("gateway", {.request = ++last_request, .tick = tick, .window = window});
@@ -38,11 +48,12 @@ struct PendingQueriesTest : testing::Test {
 
   /// Lets it answer all that it will, and returns the parts.
   std::vector<QueryPart> serve(Duration until_next_tick, u64 budget_bytes = 100 * MiB, Tick tick = 0) {
-    while (queries.answer_some(tiles, tick, {budget_bytes, until_next_tick})) {
+    while (queries.capture(shard, tick, {budget_bytes, until_next_tick})) {
+      run_jobs(effects, queries);
       if (until_next_tick != kNoNextTick) until_next_tick -= capture_time;
     }
     std::vector<QueryPart> parts;
-    for (Send& send : std::exchange(effects, {}).sends) parts.push_back(std::get<QueryPart>(std::move(send.message)));
+    for (Send& send : std::exchange(effects.sends, {})) parts.push_back(std::get<QueryPart>(std::move(send.message)));
     return parts;
   }
 
@@ -56,9 +67,10 @@ struct PendingQueriesTest : testing::Test {
 
   Duration capture_time = 8ms;
   Instant now;
-  WorkerContext context{.options = {.stopwatch = [this] { return now += capture_time; }}, .kernel = hotspot()};
+  WorkerContext context{.options = {.stopwatch = [this] { return now += capture_time; }},
+                        .kernel = model<OneTile>().create({.settings = Settings(nullptr)})};
   u64 large_bytes = kCells * row_bytes(context.kernel->schema());
-  Tiles tiles{context.kernel->schema()};
+  std::shared_ptr<Shard> shard = Shard::create(context.kernel->schema(), 1);
   Effects effects;
   PendingQueries queries{context, effects, 0};
   u64 last_request = 0;

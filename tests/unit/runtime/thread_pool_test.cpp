@@ -11,10 +11,6 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 
-Stage loop(std::size_t tasks, std::function<void(const JobThread&, std::size_t)> run) {
-  return {[tasks](const JobThread&) { return tasks; }, std::move(run)};
-}
-
 /// A pool whose jobs' ends can be waited for.
 class WatchedPool {
  public:
@@ -44,12 +40,12 @@ TEST(TaskRuns, AThiefTakesTheFarHalfOfTheLongestRun) {
 
 TEST(ThreadPool, RunsEachTaskOnceAndFlushesBeforeTheNextStage) {
   for (const u32 threads : {1U, 2U, 7U}) {
-    BlockingPool pool(threads);
+    const JobRunner pool = blocking_pool(threads);
     for (std::size_t tasks = 0; tasks < 3000; tasks = tasks * 9 / 8 + 1) {
       std::vector<int> runs(tasks);
       std::vector<std::size_t> unflushed(threads);
       std::atomic<std::size_t> flushed = 0;
-      Stage stage = loop(tasks, [&](const JobThread& thread, std::size_t task) {
+      Stage stage = parallel_stage(tasks, [&](const JobThread& thread, std::size_t task) {
         ++runs[task];
         ++unflushed[thread.index];
       });
@@ -66,17 +62,18 @@ TEST(ThreadPool, RunsEachTaskOnceAndFlushesBeforeTheNextStage) {
 TEST(ThreadPool, OtherThreadsStealAllThatIsQueuedBehindASlowTask) {
   constexpr std::size_t kTasks = 100;
   std::atomic<std::size_t> begun = 0;
-  BlockingPool(3).run({"test", {loop(kTasks, [&](const JobThread&, std::size_t) {
-                         const bool first = begun++ == 0;
-                         while (first && begun < kTasks) std::this_thread::yield();
-                       })}});
+  blocking_pool(3).run({"test", {parallel_stage(kTasks, [&](const JobThread&, std::size_t) {
+                          const bool first = begun++ == 0;
+                          while (first && begun < kTasks) std::this_thread::yield();
+                        })}});
   EXPECT_EQ(begun, kTasks);
 }
 
 TEST(ThreadPool, AnExceptionEndsItsJobAndLeavesThePoolUsable) {
-  BlockingPool pool(4);
+  const JobRunner pool = blocking_pool(4);
   bool went_on = false;
-  const Stage failing = loop(1000, [](const JobThread&, std::size_t task) { ensure(task != 700, "planted"); });
+  const Stage failing =
+      parallel_stage(1000, [](const JobThread&, std::size_t task) { ensure(task != 700, "planted"); });
   EXPECT_THROW(pool.run({"test", {failing, serial_stage([&](const JobThread&) { went_on = true; })}}), Violation);
   EXPECT_FALSE(went_on);
   EXPECT_EQ(std::any_cast<int>(pool.run(serial_job("test", [] { return 5; })).at(0)), 5);
@@ -85,7 +82,7 @@ TEST(ThreadPool, AnExceptionEndsItsJobAndLeavesThePoolUsable) {
 TEST(ThreadPool, ABackgroundJobGivesWayBetweenTasks) {
   WatchedPool watched(1);
   std::vector<std::size_t> order;
-  const Stage background = loop(3, [&](const JobThread&, std::size_t task) {
+  const Stage background = parallel_stage(3, [&](const JobThread&, std::size_t task) {
     order.push_back(task);
     if (task == 0) watched.pool.submit(JobId{1}, serial_job("urgent", [&] { return order.emplace_back(9); }));
   });
@@ -97,7 +94,7 @@ TEST(ThreadPool, ABackgroundJobGivesWayBetweenTasks) {
 TEST(ThreadPool, ACancelledJobSkipsItsTasksAndReleasesWhatItHolds) {
   WatchedPool watched(1);
   const auto ran = std::make_shared<int>(0);
-  watched.pool.submit(JobId{0}, {"test", {loop(10, [&, ran](const JobThread&, std::size_t) {
+  watched.pool.submit(JobId{0}, {"test", {parallel_stage(10, [&, ran](const JobThread&, std::size_t) {
                                    ++*ran;
                                    watched.pool.cancel(JobId{0});
                                  })}});

@@ -1,30 +1,31 @@
 #pragma once
 
-#include "grid/shard.hpp"
+#include "grid/snapshot.hpp"
+#include "protocol/job_handle.hpp"
+#include "protocol/memory/budget.hpp"
 #include "protocol/store/uploader.hpp"
 #include "protocol/worker/context.hpp"
-#include "protocol/worker/room.hpp"
 
 namespace tickgrid {
 
-/// A worker's part of a checkpoint: copied while the worker rests between two ticks, and trickled out afterwards.
-class Saver {
+/// A worker's part of a checkpoint. A snapshot freezes it at a tick boundary, jobs pack its chunks while the ticks go
+/// on, and the chunks are then uploaded evenly over the time that the order allows.
+class CheckpointWriter {
  public:
-  Saver(const WorkerContext& context, Effects& effects)
-      : context_(context), effects_(effects), uploader_(context.options.bulk_sharers) {}
+  CheckpointWriter(const WorkerContext& context, const MemoryBudget& budget, Effects& effects)
+      : context_(context), budget_(budget), effects_(effects), job_(effects), uploader_(context.options.bulk_sharers) {}
 
-  /// If a checkpoint of `tick` is ordered and not all copied yet, copies one more chunk and returns true.
-  bool copy_some(Shard& shard, const Room& room, Tick tick, const Ranges& ranges);
+  /// For a worker at the boundary after `tick`. Takes the snapshot if a checkpoint of that tick is newly ordered.
+  void begin_if_ordered(Shard& shard, Tick tick, const Ranges& ranges);
 
+  void handle(JobOutput& output);
+  void handle(const JobDone& done);
   void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
   Instant advance(Instant now, bool yield);
   /// Tells the leader again, if the part is stored.
   void resend();
-  bool uploading() const { return !queued_.empty() || uploader_.busy(); }
-  /// Whether chunks are due faster than they have been leaving, or one has waited so long that its stores would soon
-  /// seem silent.
-  bool behind() const { return uploader_.unsent_chunks() > 1 || (queued_.empty() && late_) || impatient_; }
+  bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 
@@ -34,27 +35,28 @@ class Saver {
     Bytes bytes;
   };
 
-  void start(const CheckpointOrder& order, const Ranges& ranges);
+  void pack_more();
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
   Instant release_chunks(Instant now);
 
   const WorkerContext& context_;
+  const MemoryBudget& budget_;
   Effects& effects_;
+  JobHandle job_;
   Uploader uploader_;
 
   PartStored part_;
   Copyset copyset_;
-  Ranges left_;  ///< the last is next
+  std::shared_ptr<Snapshot> snapshot_;  ///< until all its chunks are packed
+  std::size_t chunk_count_ = 0;
   std::deque<Queued> queued_;
   Duration spread_{};
-  /// Both are set once all is copied.
+  /// Both are set once all chunks are packed.
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;
-  bool late_ = false;
   bool stored_ = false;
   /// Since when it has been owed an answer, and has had none.
   std::optional<Instant> unanswered_since_;
-  bool impatient_ = false;
   bool stuck_ = false;
 };
 

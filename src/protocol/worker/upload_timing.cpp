@@ -1,4 +1,4 @@
-#include "protocol/worker/curfew.hpp"
+#include "protocol/worker/upload_timing.hpp"
 
 #include <algorithm>
 
@@ -15,21 +15,15 @@ constexpr Duration kClearTheLink = 5ms;
 
 }  // namespace
 
-Instant paced_curfew_end(Instant now, const TickProgress& progress, const Metronome& metronome) {
+Instant uploads_resume_at(Instant now, const TickProgress& progress, const Metronome& metronome) {
   if (!metronome.running()) return now;
   // A source is often at rest long before its slice has left the link, and its target cannot go on without that.
   if (progress.shipping && now < metronome.due(progress.tick + 1)) return metronome.due(progress.tick + 1);
   const Instant latest_end = metronome.due(progress.tick) + metronome.period() * 2 / 3 - kClearTheLink;
   if (progress.stage == stepping) return latest_end;
-  if (progress.stage == gathering) return std::min(latest_end, progress.finished_at + kYieldToFrames);
+  if (progress.stage == awaiting_neighbours) return std::min(latest_end, progress.finished_at + kYieldToFrames);
   const Instant due = progress.next_due;
   return due != kNever && due - now < std::min(kClearTheLink, metronome.period() / 8) ? due : now;
-}
-
-Instant unpaced_curfew_end(Instant now, const TickProgress& progress) {
-  const bool waiting = (progress.stage == gathering && progress.missing_senders > progress.senders / 8) ||
-                       (progress.stage == resting && progress.next_due == kNever);
-  return waiting ? now : kNever;
 }
 
 }  // namespace tickgrid

@@ -1,0 +1,109 @@
+#include "grid/batch.hpp"
+
+namespace tickgrid {
+
+BatchFormat::BatchFormat(const Schema& schema) : schema_(schema) {
+  for (const FieldLayout& field : schema.fields) {
+    if (field.visibility == Visibility::near) near_bytes_ += field.value_bytes;
+  }
+  item_bytes_ = {tile_bytes(schema), (1 + schema.far_words) * sizeof(u32),
+                 sizeof(StripHeader) + near_bytes_ * kTileSide, sizeof(StripHeader) + (near_bytes_ + 7) / 8 * 8};
+}
+
+std::vector<Batch> BatchFormat::parse(std::span<const std::byte> bytes) const {
+  ensure(reinterpret_cast<std::uintptr_t>(bytes.data()) % alignof(u32) == 0, "batches are misaligned");
+  std::vector<Batch> batches;
+  while (!bytes.empty()) {
+    ensure(bytes.size() >= sizeof(BatchHeader), "a batch is cut off");
+    const auto header = read_value<BatchHeader>(bytes.data());
+    bytes = bytes.subspan(sizeof header);
+    ensure(header.item_bytes <= bytes.size(), "a batch is cut off");
+    batches.push_back({header.block, header.contents, bytes.first(header.item_bytes)});
+    ensure(header.block < kEndKey && header.block == block_of(header.block) && holds_whole_items(batches.back()),
+           "a batch is malformed");
+    bytes = bytes.subspan(header.item_bytes);
+  }
+  return batches;
+}
+
+bool BatchFormat::holds_whole_items(const Batch& batch) const {
+  if (raw(batch.contents) >= item_bytes_.size()) return false;
+  if (batch.contents == Contents::tile) return batch.items.size() >= sizeof(TileRecord) && batch.items.size() % 8 == 0;
+  if (batch.contents == Contents::far_messages && schema_.far_words == 0) return false;
+  return batch.items.size() % item_bytes(batch.contents) == 0;
+}
+
+void BatchFormat::append(const Batch& batch, TileSet tiles, Buffer& out) const {
+  if (batch.items.empty()) return;
+  ensure(batch.items.size() <= UINT32_MAX, "one block's messages exceed 4 GiB");
+  const std::size_t start = out.size();
+  std::byte* const header = out.extend(sizeof(BatchHeader) + batch.items.size());
+  std::byte* const items = header + sizeof(BatchHeader);
+  std::size_t size = 0;
+  const auto keep = [&](const auto& item, u32 n) {
+    // Always copied, and then perhaps overwritten: which way an item goes cannot be guessed.
+    std::memcpy(items + size, item.data(), item.size());
+    size += (tiles >> n & 1) * item.size();
+  };
+  if (tiles == ~TileSet{0}) {
+    keep(batch.items, 0);
+  } else if (batch.contents == Contents::far_messages) {
+    with_far_message_type(schema_, [&]<class L>(L) {
+      for (const L& message : far_messages_in<L>(batch))
+        keep(std::as_bytes(std::span<const L, 1>(&message, 1)), (message.place >> kCellBits) % kBlockTiles);
+    });
+  } else {
+    for_each_item(batch, [&](u32 n, std::span<const std::byte> item) {
+      if ((tiles >> n & 1) != 0) keep(item, n);
+    });
+  }
+  const BatchHeader written{batch.block, batch.contents, u32(size)};
+  std::memcpy(header, &written, sizeof written);
+  out.truncate(size > 0 ? start + sizeof written + size : start);
+}
+
+u64 BatchFormat::messages_in_strip(const std::byte* strip) const {
+  const auto header = read_value<StripHeader>(strip);
+  const u64 senders = std::popcount(header.senders);
+  if (schema_.neighbourhood == Neighbourhood::four || strips_from(header.from()) == Contents::corners) return senders;
+  // Each cell is heard by three across the side, but for the two at its ends, whose third is across a corner.
+  return 3 * senders - (header.senders & 1) - (header.senders >> (kTileSide - 1));
+}
+
+Ledger BatchFormat::ledger_of_strip(TileKey block, std::span<const std::byte> strip) const {
+  return {messages_in_strip(strip.data()), hash_pair(hash_bytes(strip), block)};
+}
+
+Ledger BatchFormat::ledger_of(const Batch& batch) const {
+  Ledger ledger;
+  if (are_strips(batch.contents)) {
+    for_each_item(batch, [&](u32, std::span<const std::byte> strip) { ledger += ledger_of_strip(batch.block, strip); });
+  } else if (batch.contents == Contents::far_messages) {
+    with_far_message_type(schema_, [&]<class L>(L) {
+      for (const L& message : far_messages_in<L>(batch)) ledger += {1, message.hash(batch.block)};
+    });
+  }
+  return ledger;
+}
+
+u64 BatchFormat::messages_in(std::span<const std::byte> batches) const {
+  u64 messages = 0;
+  for (const Batch& batch : parse(batches)) {
+    if (batch.contents == Contents::far_messages) messages += batch.items.size() / item_bytes(Contents::far_messages);
+    if (!are_strips(batch.contents)) continue;
+    for_each_item(batch, [&](u32, std::span<const std::byte> strip) { messages += messages_in_strip(strip.data()); });
+  }
+  return messages;
+}
+
+void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byte* to) {
+  const BatchHeader header{block_of(tile.key), Contents::tile, u32(stored_bytes)};
+  std::memcpy(to, &header, sizeof header);
+  std::memcpy(to + sizeof header, &tile, stored_bytes);
+}
+
+bool starts_with_tile(std::span<const std::byte> batches) {
+  return batches.size() >= sizeof(BatchHeader) && read_value<BatchHeader>(batches.data()).contents == Contents::tile;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,120 @@
+// The one format for grid data outside a shard. Frames between workers and checkpoint chunks are runs of batches.
+//
+// A batch is a header and then items for one block: one tile without its blank end, far messages, or halo strips (the
+// near messages along one side of a tile, or at one corner). A far message or a strip starts with its `place`, whose
+// bits from 12 up say which tile of the block it is for. docs/formats.md has the bytes.
+#pragma once
+
+#include "base/hash.hpp"
+#include "grid/tiles.hpp"
+
+namespace tickgrid {
+
+enum class Contents : u32 { tile, far_messages, sides, corners };
+
+constexpr bool are_strips(Contents contents) { return contents == Contents::sides || contents == Contents::corners; }
+
+struct Batch {
+  TileKey block = 0;
+  Contents contents = Contents::tile;
+  std::span<const std::byte> items;
+};
+
+struct BatchHeader {
+  TileKey block;
+  Contents contents;
+  u32 item_bytes;
+};
+
+/// The low bits of `place` are the cell: row * 64 + column.
+template <std::size_t Words>
+struct FarMessage {
+  u32 place;
+  std::array<u32, Words> payload;
+
+  u64 hash(TileKey block) const {
+    u64 sum = hash_pair(u64{payload[0]} << 32 | place, block);
+    for (std::size_t word = 1; word < Words; ++word) sum = hash_pair(sum, payload[word]);
+    return sum;
+  }
+};
+
+/// Calls use(FarMessage<N>{}) for the N of a model that has far messages.
+decltype(auto) with_far_message_type(const Schema& schema, auto&& use) {
+  switch (schema.far_words) {
+    case 1:
+      return use(FarMessage<1>{});
+    case 2:
+      return use(FarMessage<2>{});
+    case 3:
+      return use(FarMessage<3>{});
+    default:
+      return use(FarMessage<4>{});
+  }
+}
+
+/// The low bits of `place` are the Direction from which the target hears it. The values follow.
+struct StripHeader {
+  u64 place;
+  u64 senders;
+
+  Direction from() const { return Direction(place % kDirections); }
+};
+
+constexpr Contents strips_from(Direction direction) {
+  return direction >= Direction::north_west ? Contents::corners : Contents::sides;
+}
+
+/// The sizes and meanings of items, for one model.
+class BatchFormat {
+ public:
+  explicit BatchFormat(const Schema& schema);
+
+  const Schema& schema() const { return schema_; }
+  /// Of all near fields of one cell.
+  std::size_t near_bytes() const { return near_bytes_; }
+  /// For a tile, this is the most.
+  std::size_t item_bytes(Contents contents) const { return item_bytes_[raw(contents)]; }
+
+  /// Throws a Violation unless the bytes are whole batches of whole items. The batches point into them.
+  std::vector<Batch> parse(std::span<const std::byte> bytes) const;
+
+  /// Calls visit(n, item) for each item, where the item belongs to tile n of the block.
+  void for_each_item(const Batch& batch, auto&& visit) const {
+    const std::size_t size = batch.contents == Contents::tile ? batch.items.size() : item_bytes(batch.contents);
+    for (auto rest = batch.items; !rest.empty(); rest = rest.subspan(size))
+      visit(tile_of(batch.contents, rest.data()), rest.first(size));
+  }
+
+  /// Appends a batch with those of the items that belong to these tiles, unless there are none.
+  void append(const Batch& batch, TileSet tiles, Buffer& out) const;
+
+  Ledger ledger_of_strip(TileKey block, std::span<const std::byte> strip) const;
+  /// Of all the messages in the batch.
+  Ledger ledger_of(const Batch& batch) const;
+  u64 messages_in(std::span<const std::byte> batches) const;
+
+ private:
+  static u32 tile_of(Contents contents, const std::byte* item) {
+    if (contents == Contents::tile) return read_value<TileKey>(item + offsetof(TileRecord, key)) % kBlockTiles;
+    return (read_value<u32>(item) >> kCellBits) % kBlockTiles;
+  }
+  bool holds_whole_items(const Batch& batch) const;
+  u64 messages_in_strip(const std::byte* strip) const;
+
+  Schema schema_;
+  std::size_t near_bytes_ = 0;
+  std::array<std::size_t, 4> item_bytes_;  ///< by Contents
+};
+
+/// Writes a batch with one tile, which takes sizeof(BatchHeader) + stored_bytes.
+void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byte* to);
+/// Whether the first batch is a tile. What a worker sends is either all tiles or all messages.
+bool starts_with_tile(std::span<const std::byte> batches);
+
+template <class L>
+std::span<const L> far_messages_in(const Batch& batch) {
+  return {reinterpret_cast<const L*>(batch.items.data()), batch.items.size() / sizeof(L)};
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,225 @@
+#include "grid/shard_stepper.hpp"
+
+#include <set>
+
+#include "grid/ignition.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// The slots at which a block's tasks start. The first task also takes any slots before it.
+TileSet task_starts(const BlockWork& work) {
+  const TileSet tiles = ((work.tiles != nullptr ? work.tiles->present : 0) | work.igniting) & work.slots;
+  return tiles != 0 ? tiles : 1;
+}
+
+TileSet slots_before(TileSet bits) { return (bits - 1) & ~bits; }
+
+}  // namespace
+
+void ShardStepper::TaskList::add(const BlockWork& work) {
+  ends_.push_back(size() + std::popcount(task_starts(work)));
+  blocks_.push_back(work);
+}
+
+std::pair<const BlockWork&, TileSet> ShardStepper::TaskList::at(std::size_t task, bool backwards) const {
+  const std::size_t index = std::ranges::upper_bound(ends_, task) - ends_.begin();
+  const std::size_t place = backwards ? ends_[index] - 1 - task : task - (index > 0 ? ends_[index - 1] : 0);
+  const BlockWork& work = blocks_[index];
+  TileSet starts = task_starts(work);
+  for (std::size_t skipped = 0; skipped < place; ++skipped) starts &= starts - 1;
+  const TileSet earlier = place > 0 ? slots_before(starts) : 0;
+  return {work, slots_before(starts & (starts - 1)) & ~earlier & work.slots};
+}
+
+std::shared_ptr<ShardStepper> ShardStepper::create(std::shared_ptr<Shard> shard, Stopwatch stopwatch) {
+  return std::shared_ptr<ShardStepper>(new ShardStepper(std::move(shard), std::move(stopwatch)));
+}
+
+ShardStepper::ShardStepper(std::shared_ptr<Shard> shard, Stopwatch stopwatch)
+    : shard_(std::move(shard)), stopwatch_(std::move(stopwatch)) {
+  for (u32 thread = 0; thread < shard_->threads(); ++thread)
+    steppers_.emplace_back(shard_->format(), shard_->tiles_, thread, stopwatch_, timer_);
+}
+
+Job ShardStepper::begin(TickPlan plan, std::shared_ptr<const PageSet> pages) {
+  ensure(!tick_, "a tick begins before the last one has ended");
+  TickContext& tick = tick_.emplace();
+  backwards_ = plan.tick % 2 != 0;
+  tick.plan = std::move(plan);
+  tick.pages = std::move(pages);
+  tick.inbox = shard_->inbox_;
+  next_inbox_ = std::make_shared<Inbox>(shard_->format_);
+  return make_job([this](const JobThread& thread) {
+    for (const std::weak_ptr<Snapshot>& weak : shard_->snapshots_) {
+      if (const auto snapshot = weak.lock(); snapshot && snapshot->refers_to_tiles())
+        tick_->snapshots.push_back(snapshot);
+    }
+    list_work(steppers_[thread.index].model_for(tick_->plan));
+  });
+}
+
+Job ShardStepper::resume(std::shared_ptr<const PageSet> pages) {
+  tick_.value().pages = std::move(pages);
+  return make_job([this](const JobThread&) { schedule(std::exchange(lacking_pages_, {})); });
+}
+
+Job ShardStepper::make_job(std::function<void(const JobThread&)> list_work) {
+  const auto start = [self = shared_from_this(), list_work = std::move(list_work)](const JobThread& thread) {
+    self->began_ = self->stopwatch_();
+    list_work(thread);
+  };
+  const auto finish_and_plan = [this](const JobThread& thread) {
+    finish(thread);
+    return lacking_pages_.empty() ? plan_clean_up() : 0;
+  };
+  const auto end = [this](const JobThread&) {
+    if (lacking_pages_.empty()) tick_.reset();
+  };
+  return {"step",
+          {serial_stage(start),
+           stage_for(shipping_),
+           stage_for(staying_),
+           {finish_and_plan, [this](const JobThread& thread, std::size_t task) { clean_up(thread, task); }},
+           serial_stage(end)}};
+}
+
+Stage ShardStepper::stage_for(const TaskList& tasks) {
+  return {.prepare = [&tasks](const JobThread&) { return tasks.size(); },
+          .run =
+              [this, &tasks](const JobThread& thread, std::size_t task) {
+                const auto [work, slots] = tasks.at(task, backwards_);
+                steppers_[thread.index].step(*tick_, work, slots, thread);
+              },
+          .flush = [this](const JobThread& thread) { steppers_[thread.index].flush(thread); },
+          .backwards = backwards_};
+}
+
+void ShardStepper::list_work(Kernel& model) {
+  const TickPlan& plan = tick_->plan;
+  std::vector<BlockWork> blocks;
+  const auto entry_for = [&](TileKey block) -> BlockWork& {
+    return blocks.empty() || blocks.back().block != block ? blocks.emplace_back(BlockWork{block}) : blocks.back();
+  };
+  const auto merge_last = [&](std::size_t count) {
+    std::ranges::inplace_merge(blocks, blocks.begin() + std::ptrdiff_t(count), {}, &BlockWork::block);
+  };
+  for (const TileKey key : igniting_tiles(model, plan.tick, plan.owned))
+    entry_for(block_of(key)).igniting |= bit_of(key);
+  std::size_t sorted = blocks.size();
+  for (const Inbox::Group& group : tick_->inbox->groups(kAllKeys)) entry_for(group.block);
+  merge_last(std::exchange(sorted, blocks.size()));
+  for (const auto& [key, block] : shard_->tiles().blocks()) {
+    ensure((block.present & ~tiles_within(key, plan.owned)) == 0, kWrongOwner);
+    if (block.awake != 0 || (block.present & ~tiles_within(key, plan.owned_next)) != 0) entry_for(key);
+  }
+  merge_last(sorted);
+  // The merges are stable, so the entry that is kept is the one with the ignitions.
+  blocks.erase(std::ranges::unique(blocks, {}, &BlockWork::block).begin(), blocks.end());
+  for (BlockWork& work : blocks) {
+    work.tiles = shard_->tiles_.find(work.block);
+    outcome_.blocks.push_back(work.block);
+  }
+  schedule(blocks);
+}
+
+void ShardStepper::schedule(std::span<const BlockWork> blocks) {
+  const TickPlan& plan = tick_->plan;
+  shipping_ = staying_ = {};
+  for (const BlockWork& work : blocks) {
+    const bool ships = (tiles_within(work.block, plan.owned) & ~tiles_within(work.block, plan.owned_next)) != 0;
+    (ships ? shipping_ : staying_).add(work);
+  }
+}
+
+void ShardStepper::finish(const JobThread& thread) {
+  for (TileStepper& stepper : steppers_) collect(stepper.take_results());
+  outcome_.elapsed += stopwatch_() - began_;
+  if (!lacking_pages_.empty()) return thread.emit(pages_needed(*tick_->plan.model));
+
+  shard_->tiles_.commit();
+  timer_.end_tick(times_, double(outcome_.elapsed.count()) * double(steppers_.size()));
+  outcome_.tally += shard_->tiles().sum();
+  outcome_.overflowed = tick_->overflowed;
+  outcome_.tile_bytes = shard_->tiles().bytes() + outcome_.moved_bytes;
+  outcome_.sent_bytes = tick_->sent_bytes;
+  outcome_.local_bytes = next_inbox_->bytes();
+  outcome_.index_bytes = tick_->inbox->index_bytes();
+  outcome_.stepping = Duration(i64(std::exchange(times_, {}).step_ns));
+  outcome_.speed = timer_.speed();
+  outcome_.overhead_ns = timer_.overhead_ns();
+  shard_->inbox_ = std::move(next_inbox_);
+  thread.emit(std::exchange(outcome_, {}));
+}
+
+void ShardStepper::collect(TileStepper::Results results) {
+  outcome_.tally += results.tally;
+  outcome_.made.insert(outcome_.made.end(), results.made.begin(), results.made.end());
+  outcome_.cross_worker += results.cross_worker;
+  outcome_.moved_bytes += results.moved_bytes;
+  for (auto& part : results.local_messages) next_inbox_->add(std::move(part));
+  lacking_pages_.insert(lacking_pages_.end(), results.lacking_pages.begin(), results.lacking_pages.end());
+  times_ += results.times;
+}
+
+/// This also joins the tasks of each block that lacks pages into one entry.
+PagesNeeded ShardStepper::pages_needed(const Kernel& model) {
+  std::ranges::sort(lacking_pages_, {}, &BlockWork::block);
+  PagesNeeded needed;
+  for (const BlockWork& part : std::exchange(lacking_pages_, {})) {
+    if (!lacking_pages_.empty() && lacking_pages_.back().block == part.block) {
+      lacking_pages_.back().slots |= part.slots;
+      continue;
+    }
+    lacking_pages_.push_back(part);
+    std::ranges::copy(model.pages(square_of(whole_block(part.block))), std::back_inserter(needed.numbers));
+    if (lacking_pages_.size() == 1) needed.required = needed.numbers.size();
+  }
+  return needed;
+}
+
+std::size_t ShardStepper::plan_clean_up() {
+  consumed_messages_ = tick_->inbox->parts();
+  tick_->inbox.reset();
+  relocating_ = shard_->tiles_.begin_compaction();
+  return consumed_messages_.size() + relocating_.size();
+}
+
+void ShardStepper::clean_up(const JobThread& thread, std::size_t task) {
+  if (task < consumed_messages_.size()) return consumed_messages_[task].reset();
+  TileRecord& tile = *relocating_[task - consumed_messages_.size()];
+  for (const auto& snapshot : tick_->snapshots) snapshot->preserve(tile.key);
+  shard_->tiles_.writer(thread.index).relocate(tile);
+}
+
+SteppedTick step_and_wait(ShardStepper& stepper, TickPlan plan, const JobRunner& runner) {
+  std::vector<std::any> outputs = runner.run(stepper.begin(std::move(plan)));
+  SteppedTick stepped{std::any_cast<TickOutcome>(std::move(outputs.back()))};
+  for (std::any& output : outputs) {
+    if (auto* progress = std::any_cast<StepProgress>(&output))
+      std::ranges::move(progress->buffers, std::back_inserter(stepped.sent));
+  }
+  return stepped;
+}
+
+std::vector<PageNumber> pages_around(const Kernel& model, std::span<const TileKey> blocks) {
+  std::vector<PageNumber> numbers;
+  std::set<TileKey> seen;
+  const auto add = [&](i64 x, i64 y) {
+    if (std::min(x, y) < 0 || std::max(x, y) >= kMapSide) return;
+    const TileKey block = block_of(key_of({u32(x), u32(y)}));
+    if (seen.insert(block).second)
+      std::ranges::copy(model.pages(square_of(whole_block(block))), back_inserter(numbers));
+  };
+  for (const i64 distance : {i64{0}, i64{kBlockSide}}) {
+    for (const TileKey block : blocks) {
+      const Point origin = origin_of(block);
+      for (const i64 dy : {-distance, i64{0}, distance}) {
+        for (const i64 dx : {-distance, i64{0}, distance}) add(origin.x + dx, origin.y + dy);
+      }
+    }
+  }
+  return numbers;
+}
+
+}  // namespace tickgrid

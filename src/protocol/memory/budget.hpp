@@ -1,0 +1,97 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/basics.hpp"
+
+namespace tickgrid {
+
+/// The part of a worker's memory that is for the program, its sockets, tiles on their way in or out, and each thread's
+/// slab, outbox and scratch space.
+constexpr u64 worker_headroom_bytes(u32 threads) { return 32 * MiB + (threads - 1) * 8 * MiB; }
+/// The least --worker-memory that leaves room for any tiles.
+constexpr u64 least_worker_memory_bytes(u32 threads) { return worker_headroom_bytes(threads) + 16 * MiB; }
+
+/// How a worker's memory limit is shared out. Its tiles are held twice while a checkpoint is uploaded, and a tick's
+/// messages several times over. Each tile comes with room to send its usual share of messages, and to receive as much
+/// up to a point. Any more is counted as load on the range that receives it.
+class MemoryBudget {
+ public:
+  MemoryBudget(u64 memory_bytes, u32 threads)
+      : unreserved_(double(memory_bytes - std::min(memory_bytes, worker_headroom_bytes(threads)))),
+        spendable_(unreserved_) {}
+
+  /// Sets aside the memory of the inbox's index. The headroom covers the first of it, and the balancer is always left
+  /// something to plan on.
+  void set_aside(u64 index_bytes) {
+    spendable_ = unreserved_ - std::clamp(double(index_bytes) - double(4 * MiB), 0.0, unreserved_ / 2);
+  }
+
+  void observe(u64 tile_bytes, u64 sent_bytes) {
+    if (tile_bytes == 0) return;
+    ticks_averaged_ = std::min(ticks_averaged_ + 1, 8);
+    message_share_ += (share(tile_bytes, sent_bytes) - message_share_) / ticks_averaged_;
+  }
+
+  /// After a tick that did not fit, there is no time to average over its messages.
+  void observe_overflow(u64 tile_bytes, u64 sent_bytes) {
+    message_share_ = std::max(message_share_, share(tile_bytes, sent_bytes));
+  }
+
+  /// The worker refuses to make a tile beyond this.
+  u64 most_tile_bytes() const { return u64(spendable_ / tile_copies()); }
+  /// The same in a tick with this many bytes of messages so far, which may be far more than earlier ticks had.
+  u64 most_tile_bytes(u64 sent_bytes, u64 received_bytes) const {
+    const double messages = kSentCopies * double(sent_bytes) + kReceivedCopies * double(received_bytes);
+    return std::min(most_tile_bytes(), u64(left_after(messages) / kTileCopies));
+  }
+  /// In one tick, it sends no more bytes of messages than this.
+  u64 most_sent_bytes(u64 tile_bytes) const { return u64(left_after(kTileCopies * double(tile_bytes)) / kSentCopies); }
+  /// Nor does it keep more than this of the messages that it receives in one tick.
+  u64 most_received_bytes(u64 tile_bytes, u64 sent_bytes) const {
+    return u64(left_after(kTileCopies * double(tile_bytes) + kSentCopies * double(sent_bytes)) / kReceivedCopies);
+  }
+
+  /// What the balancer may plan on. The rest is for growth that it did not foresee.
+  u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
+  /// How much of that is taken by the messages that a range receives, beyond what its tiles bring room for.
+  u64 surplus_load_bytes(u64 tile_bytes, u64 received_bytes) const {
+    const double surplus = std::max(double(received_bytes) - received_share() * double(tile_bytes), 0.0);
+    return u64(kReceivedCopies * surplus / tile_copies());
+  }
+  /// Fewer bytes of messages than this fit in what the balancer leaves free, wherever they arrive.
+  u64 negligible_message_bytes() const { return u64(spendable_ / 64); }
+
+  /// How much memory should have been touched already: enough for the tiles and for the next checkpoint, whose share
+  /// also serves the tiles that are made in between.
+  u64 warm_bytes(u64 tile_bytes) const { return std::min(2 * tile_bytes + 4 * MiB, 2 * capacity_bytes()); }
+  /// For all unsent answers to queries together. Most of what is free is left for the ticks that run meanwhile.
+  u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {
+    return u64(left_after(double(tile_bytes + surplus_load_bytes(tile_bytes, received_bytes)) * tile_copies()) / 3) +
+           2 * MiB;
+  }
+
+ private:
+  static constexpr double kTileCopies = 2;
+  /// Frames are kept for resending through the next tick.
+  static constexpr double kSentCopies = 2;
+  /// This tick's, the next one's, and a checkpoint's.
+  static constexpr double kReceivedCopies = 3;
+  static constexpr double kMostReceivedShare = 0.25;
+
+  static double share(u64 tile_bytes, u64 sent_bytes) {
+    return tile_bytes > 0 ? std::min(double(sent_bytes) / double(tile_bytes), 4.0) : 0;
+  }
+
+  double received_share() const { return std::min(message_share_, kMostReceivedShare); }
+  /// How many times a tile is held, with its messages.
+  double tile_copies() const { return kTileCopies + kSentCopies * message_share_ + kReceivedCopies * received_share(); }
+  double left_after(double bytes) const { return std::max(spendable_ - bytes, 0.0); }
+
+  double unreserved_;
+  double spendable_;
+  double message_share_ = 0.05;
+  int ticks_averaged_ = 0;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,132 @@
+// A worker's state in one generation. It goes round one loop:
+//
+//   Loading --> AtBoundary(t) --> Stepping(t+1) --> AwaitingNeighbours(t+1) --> AtBoundary(t+1) --> ...
+//
+// Only at a boundary does it hold a tick whole, so that is when it answers queries and takes snapshots. All work on the
+// shard is done by jobs. This class decides when each may run, and never calls the model itself.
+#pragma once
+
+#include "grid/shard_stepper.hpp"
+#include "protocol/store/fetcher.hpp"
+#include "protocol/worker/checkpoint_writer.hpp"
+#include "protocol/worker/exchange.hpp"
+#include "protocol/worker/live_model.hpp"
+#include "protocol/worker/page_fetcher.hpp"
+#include "protocol/worker/pending_queries.hpp"
+#include "protocol/worker/pleader.hpp"
+#include "protocol/worker/reporter.hpp"
+
+namespace tickgrid {
+
+class TickLoop {
+ public:
+  /// `first` is the first of the generation's layouts that has this worker.
+  TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, Effects& effects,
+           const Layout& first, Instant now);
+
+  void handle(Instant now, const Address& from, Message message);
+  void handle(Instant now, const LinkBroken& broken);
+  void handle(Instant now, JobOutput& output);
+  /// Throws the job's error: one of the model's, or a Violation.
+  void handle(const JobDone& done);
+  void schedule_changed();
+  void leader_changed();
+
+  Instant advance(Instant now);
+  Instant busy_poll_until() const;
+
+  /// Fills in how it is doing.
+  void describe(WorkerBeat& beat) const;
+  void add_readings(std::vector<Reading>& readings) const;
+  /// Whether the leader should hear at once. Asking resets it.
+  bool take_news() { return std::exchange(news_, false); }
+
+ private:
+  struct Loading {
+    std::unique_ptr<Fetcher> fetcher;
+    bool ordered = false;
+    std::set<ChunkName> loaded;
+  };
+  struct AtBoundary {
+    bool surveyed = false;
+  };
+  struct Stepping {};
+  /// The step has stopped at blocks whose imported pages are not here yet.
+  struct AwaitingPages {};
+  struct AwaitingNeighbours {
+    std::optional<Pleader> pleader;
+    std::vector<Bytes> received;  ///< and not yet given to the shard
+  };
+  struct Overflowed {
+    std::vector<RangeLoad> load;
+  };
+  /// It has left the roster.
+  struct Retired {};
+
+  // Each returns when to be called next, unless an event comes first.
+  Instant advance(Instant now, Loading& loading);
+  Instant advance(Instant now, AtBoundary& boundary);
+  Instant advance(Instant now, AwaitingPages& awaiting);
+  Instant advance(Instant now, AwaitingNeighbours& awaiting);
+
+  void receive(Frame frame, const Address& from);
+  void receive(const LoadOrder& order);
+  Fetcher* fetcher() const;
+  Activity activity() const;
+  /// When the tick after tick_ may begin: kNever while it is not sealed.
+  Instant next_tick_due() const;
+  Instant uploads_resume_at(Instant now) const;
+  bool short_of_lookahead() const;
+  void reach_boundary();
+  void start_survey();
+  /// Has idle threads touch the memory that the next checkpoint will need.
+  void warm_memory(Instant deadline);
+  void begin_tick(Instant now, Instant due);
+  TickPlan plan_tick() const;
+  void finish_tick(Instant now, TickOutcome outcome);
+  void report(const TickOutcome& outcome);
+  void limit_received(u64 sent_bytes);
+  /// The load of the next tick's messages, beyond that of this tick's.
+  std::vector<RangeLoad> added_message_load(std::span<const RangeLoad> dropped) const;
+  void overflow(std::span<const RangeLoad> message_load);
+
+  const WorkerContext& context_;
+  const LiveModel& model_;
+  MemoryBudget& budget_;
+  Effects& effects_;
+
+  /// The tick that the phase is about.
+  Tick tick_;
+  std::variant<Loading, AtBoundary, Stepping, AwaitingPages, AwaitingNeighbours, Overflowed, Retired> phase_ =
+      AwaitingNeighbours{};
+  std::optional<Tick> whole_tick_;
+  u64 inherited_digest_ = 0;
+  u64 inherited_message_bytes_ = 0;
+  TickOutcome last_outcome_;
+  bool news_ = false;
+
+  std::shared_ptr<Shard> shard_;
+  std::shared_ptr<ShardStepper> stepper_;
+  /// Loads, steps or adopts. While it runs, only the size of the shard's tiles may be read.
+  JobHandle shard_job_;
+  JobHandle survey_job_;
+  JobHandle warming_job_;
+
+  PageCache pages_;
+  PageFetcher page_fetcher_;
+  Neighbours neighbours_;
+  FrameReceiver receiver_;
+  FrameSender sender_;
+  PleaAllowance plea_allowance_;
+  Reporter reporter_;
+  CheckpointWriter checkpoint_;
+  PendingQueries queries_;
+
+  WorkerTick timing_;
+  Instant due_at_;
+  Instant began_at_;
+  Instant finished_at_;
+  Duration stepping_{};  ///< in this generation, added up over the threads
+};
+
+}  // namespace tickgrid
