@@ -23,6 +23,9 @@ tickgrid_unit_tests(io tickgrid_io)
 tickgrid_unit_tests(cli tickgrid_models tickgrid_cli)
 tickgrid_unit_tests(models tickgrid_models tickgrid_grid)
 
+add_executable(faulty_model cluster/faulty_model.cpp)
+target_link_libraries(faulty_model PRIVATE tickgrid_cli)
+
 add_subdirectory(simulation)
 add_subdirectory(transcripts)
 if(TICKGRID_SANITIZE MATCHES fuzzer)

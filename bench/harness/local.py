@@ -54,7 +54,8 @@ class LocalCluster:
         self.folder.mkdir(parents=True, exist_ok=True)
         listen = private_address()
         self.gateway = Gateway(f"http://{listen}")
-        command = [program, "up", scenario, "--workers", workers, "--dir", self.run_dir, "--listen", listen, *options]
+        sizing = ["--workers", workers] if workers is not None else []
+        command = [program, "up", scenario, *sizing, "--dir", self.run_dir, "--listen", listen, *options]
         with open(self.folder / "stdout", "wb") as stdout, open(self.folder / "stderr", "wb") as stderr:
             self.up = subprocess.Popen(
                 [*TIED_TO_US, *map(str, command)],

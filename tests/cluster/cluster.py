@@ -56,13 +56,11 @@ def processes_in(folder):
 
 
 class Cluster(LocalCluster):
-    def __init__(self, scenario, workers, folder, environment=None, **options):
+    def __init__(self, scenario, workers, folder, environment=None, program=TICKGRID, **options):
         sanitizers = ["ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"]
         marks = {name: f"{os.environ.get(name, '')} log_path={folder}/sanitizer" for name in sanitizers}
         marks["TICKGRID_TEST"] = str(folder)
-        super().__init__(
-            scenario, workers, folder, flags(json=True, **options), environment=marks | (environment or {})
-        )
+        super().__init__(scenario, workers, folder, flags(json=True, **options), program, marks | (environment or {}))
         self.gateway.patience_s = PATIENCE_S
 
     def records(self):

@@ -20,6 +20,7 @@ ClusterFile example() {
           .external_etcd = {"etcd.example:2379"},
           .external_etcd_credentials = "odd \"folder\"",
           .workers_per_machine = 7,
+          .threads = 3,
           .worker_memory_bytes = 300 * MiB,
           .run = {.ticks = 12, .tick_ms = 2.5, .cutover = CutoverMode::pause, .balance = false}};
 }

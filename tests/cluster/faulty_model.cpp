@@ -1,0 +1,47 @@
+// A program with one model, in which one tile misbehaves in tick 20, as the scenario says.
+#include <stdexcept>
+#include <thread>
+
+#include "tickgrid/main.hpp"
+#include "tickgrid/model.hpp"
+
+namespace {
+
+using namespace tickgrid;
+
+class Faulty {
+ public:
+  static constexpr std::string_view name = "faulty";
+  struct Cells {
+    Plane<std::uint32_t> age;
+  };
+  static constexpr std::tuple fields{Field{"age", &Cells::age}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr std::array totals{Total{"tiles"}};
+
+  explicit Faulty(const Setup& setup)
+      : throws_(setup.settings["throws"].flag()), stall_(setup.settings["stall_s"].number(0, 60)) {}
+
+  static bool ignites(Square square, Tick tick) { return tick == 0 && square.x < kSide && square.y < kSide; }
+  static bool habitable(Square square, Tick /*tick*/) { return square.x < kSide && square.y < kSide; }
+
+  void step(Tile<Faulty>& tile) const {
+    if (tile.tick() == 20 && tile.origin().x == 5 * kTileSide && tile.origin().y == 9 * kTileSide) {
+      if (throws_) throw std::runtime_error("the fuel table has no such row");
+      std::this_thread::sleep_for(stall_);
+    }
+    ++tile.cells().age[0][0];
+    tile.activate_where(tile.cells().age);
+    tile.add(0, 1);
+  }
+
+ private:
+  static constexpr std::int64_t kSide = 16 * kTileSide;
+
+  bool throws_;
+  std::chrono::duration<double> stall_;
+};
+
+}  // namespace
+
+int main(int argc, char** argv) { return tickgrid::main(argc, argv, {tickgrid::model<Faulty>()}); }
