@@ -22,7 +22,7 @@
 //   std::vector<PageNumber> pages(Square) const;   the imported pages that step() may read for tiles in the square
 //   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
-// Each worker has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
+// Each thread has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
 // The model is copied for every live input, so share what is large between the copies, and never change what is shared:
 // input_index.hpp has a container that does so.

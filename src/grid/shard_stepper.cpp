@@ -135,7 +135,7 @@ void ShardStepper::schedule(std::span<const BlockWork> blocks) {
 void ShardStepper::finish(const JobThread& thread) {
   for (TileStepper& stepper : steppers_) collect(stepper.take_results());
   outcome_.elapsed += stopwatch_() - began_;
-  if (!lacking_pages_.empty()) return thread.emit(pages_needed(*tick_->plan.model));
+  if (!lacking_pages_.empty()) return thread.emit(pages_needed(steppers_[thread.index].model_for(tick_->plan)));
 
   shard_->tiles_.commit();
   timer_.end_tick(times_, double(outcome_.elapsed.count()) * double(steppers_.size()));

@@ -30,7 +30,8 @@ void PageFetcher::require(const PagesNeeded& needed) {
 void PageFetcher::prefetch(std::shared_ptr<const Kernel> model, const std::vector<TileKey>& blocks) {
   if (job_.running() || blocks == prefetched_blocks_) return;
   prefetched_blocks_ = blocks;
-  job_.start(serial_job("list_pages", [model = std::move(model), blocks] { return pages_around(*model, blocks); }));
+  job_.start(
+      serial_job("list_pages", [model = std::move(model), blocks] { return pages_around(*model->clone(), blocks); }));
 }
 
 void PageFetcher::handle(JobOutput& output) {
