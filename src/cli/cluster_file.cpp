@@ -75,6 +75,7 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   if (mode == cutover_modes().end()) table["cutover"].refuse("use one of the modes that `up --help` lists");
   run.cutover = mode->second;
   run.balance = table["balance"].flag();
+  if (const auto use_all = table.find("use_all_workers")) run.use_all_workers = use_all->flag();
   run.repartition_every_s = table["repartition_every_s"].number(0, RunOptions::kMostSeconds);
   run.checkpoint_every_s = table["checkpoint_every_s"].number(0, RunOptions::kMostSeconds);
   if (const auto workers = table.find("workers_per_machine")) {
@@ -135,6 +136,8 @@ std::string ClusterFile::text() const {
       "[run]\ntick_ms = {}\ncutover = \"{}\"\nbalance = {}\nrepartition_every_s = {}\ncheckpoint_every_s = {}\n",
       name, base_port, insecure, open_metrics, machines, etcd, coordinators, gateways, no_workers, no_store,
       run.tick_ms, name_of(run.cutover), run.balance, run.repartition_every_s, run.checkpoint_every_s);
+  text +=
+      fmt::format("use_all_workers = {}  # true: keep no worker as a spare for lack of load\n", run.use_all_workers);
   text += line(run.ticks.has_value(), "ticks", run.ticks.value_or(1000));
   text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(1));
   text += line(threads.has_value(), "threads", threads.value_or(4));

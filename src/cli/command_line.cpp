@@ -106,6 +106,7 @@ void add_run_options(CLI::App& command, RunOptions& run) {
       ->type_name("SWITCH")
       ->check(CLI::IsMember({"on", "off"}))
       ->default_str("on");
+  command.add_flag("--use-all-workers", run.use_all_workers, "Keep no worker as a spare for lack of load");
   add_time("--repartition-every", "SECONDS", run.repartition_every_s, RunOptions::kMostSeconds,
            "Also force a needless move this often; 0 is never");
   add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, RunOptions::kMostSeconds,

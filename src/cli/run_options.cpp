@@ -16,6 +16,7 @@ std::vector<std::string> RunOptions::arguments() const {
                                  fmt::format("--balance={}", balance ? "on" : "off"),
                                  fmt::format("--repartition-every={}", repartition_every_s),
                                  fmt::format("--checkpoint-every={}", checkpoint_every_s)};
+  if (use_all_workers) words.emplace_back("--use-all-workers");
   if (ticks) words.push_back(fmt::format("--ticks={}", *ticks));
   return words;
 }
@@ -26,7 +27,8 @@ CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
           .cutover = cutover,
           .balance = balance,
           .repartition_every = from_seconds(repartition_every_s),
-          .checkpoint_every = from_seconds(checkpoint_every_s)};
+          .checkpoint_every = from_seconds(checkpoint_every_s),
+          .use_all_workers = use_all_workers};
 }
 
 const std::map<std::string, CutoverMode>& cutover_modes() {

@@ -15,6 +15,7 @@ struct RunOptions {
   double tick_ms = in_ms(CoordinatorOptions().period);
   CutoverMode cutover = CoordinatorOptions().cutover;
   bool balance = true;
+  bool use_all_workers = false;
   double repartition_every_s = 0;
   double checkpoint_every_s = in_ms(CoordinatorOptions().checkpoint_every) / 1000;
 

@@ -44,6 +44,8 @@ struct CoordinatorOptions {
   bool balance = true;
   Duration repartition_every{};    ///< 0: never
   Duration checkpoint_every = 5s;  ///< 0: only the last tick
+  /// No worker is kept as a spare for lack of load.
+  bool use_all_workers = false;
   /// Workers beyond these stay in reserve until the grid is worth spreading over them.
   u32 always_used_workers = 64;
   /// The log's old entries move from etcd to the stores once there are this many.

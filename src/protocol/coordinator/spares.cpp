@@ -11,7 +11,7 @@ constexpr u64 kEnoughOfPeriod = 10;
 }  // namespace
 
 std::size_t workers_worth_using(const CoordinatorOptions& options, RangeLoad load, u64 capacity_bytes) {
-  if (options.period == Duration{} || !options.balance) return SIZE_MAX;
+  if (options.use_all_workers || options.period == Duration{} || !options.balance) return SIZE_MAX;
   const u64 by_bytes = load.bytes / (std::min(kEnoughBytes, capacity_bytes / kEnoughOfCapacity) + 1);
   const u64 by_time = load.cost_ns * kEnoughOfPeriod / u64(options.period.count());
   return std::max<u64>({options.always_used_workers, by_bytes + 1, by_time + 1});

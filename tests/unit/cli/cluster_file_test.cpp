@@ -11,24 +11,26 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 ClusterFile example() {
-  return {.name = "example",
-          .base_port = 9000,
-          .machines = {"a", "b", "fd00::1", "10.0.0.4"},
-          .coordinators = {"b", "fd00::1"},
-          .gateways = {"a"},
-          .no_workers = {"a"},
-          .external_etcd = {"etcd.example:2379"},
-          .external_etcd_credentials = "odd \"folder\"",
-          .workers_per_machine = 7,
-          .threads = 3,
-          .worker_memory_bytes = 300 * MiB,
-          .run = {.ticks = 12, .tick_ms = 2.5, .cutover = CutoverMode::pause, .balance = false}};
+  return {
+      .name = "example",
+      .base_port = 9000,
+      .machines = {"a", "b", "fd00::1", "10.0.0.4"},
+      .coordinators = {"b", "fd00::1"},
+      .gateways = {"a"},
+      .no_workers = {"a"},
+      .external_etcd = {"etcd.example:2379"},
+      .external_etcd_credentials = "odd \"folder\"",
+      .workers_per_machine = 7,
+      .threads = 3,
+      .worker_memory_bytes = 300 * MiB,
+      .run = {.ticks = 12, .tick_ms = 2.5, .cutover = CutoverMode::pause, .balance = false, .use_all_workers = true}};
 }
 
 TEST(ClusterFile, ReadsWhatItWrites) {
   const ClusterFile read = ClusterFile::parse("/etc/tickgrid/cluster.toml", example().text());
   EXPECT_EQ(read.text(), example().text());
   EXPECT_EQ(read.run.arguments(), example().run.arguments());
+  EXPECT_THAT(read.run.arguments(), testing::Contains("--use-all-workers"));
   EXPECT_THAT(read.addresses(read.coordinators, Port::coordinator), ElementsAre("b:9002", "[fd00::1]:9002"));
   EXPECT_EQ(read.etcd_credentials(), "/etc/tickgrid/odd \"folder\"");
 }

@@ -15,6 +15,10 @@ TEST(Spares, BytesTimeOrMemoryEachCallUpMoreWorkers) {
   EXPECT_EQ(workers_worth_using({.period = {}}, {}, roomy), SIZE_MAX);
 }
 
+TEST(Spares, NoneIsKeptIfTheOperatorAsksForAllWorkers) {
+  EXPECT_EQ(workers_worth_using({.use_all_workers = true}, {.cost_ns = 1, .bytes = 1}, 4096 * MiB), SIZE_MAX);
+}
+
 TEST(Spares, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
   const auto on = [](u32 id, const char* machine) { return Member{.id = WorkerId{id}, .machine = machine}; };
   const Roster called = choose_spares({on(1, "a"), on(2, "b"), on(3, "b"), on(4, "c")}, {on(0, "a")}, 2);
