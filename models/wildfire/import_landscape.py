@@ -10,6 +10,7 @@ import re
 import struct
 import sys
 from dataclasses import dataclass
+from pathlib import Path
 
 
 def refuse(key, mend):
@@ -462,7 +463,40 @@ def pages_of(ground):
             yield page.tobytes()
 
 
+def file_on_disk(name):
+    """The archive that holds a raster such as /vsizip/land.zip/fuel.tif. Any other name is left as it is."""
+    inner, archived = re.subn(r"^(/vsi(zip|tar|gzip)/)+", "", name)
+    holders = [path for path in (Path(inner), *Path(inner).parents) if archived and path.is_file()]
+    return str(holders[0]) if holders else name
+
+
+def files_of_rasters(names):
+    """With their sidecars, and the rasters under mosaics. GDAL lists only one level of those, so this opens each."""
+    files, seen, pending = set(), set(), list(names)
+    while pending:
+        if (name := pending.pop()) in seen:
+            continue
+        seen.add(name)
+        try:
+            listed = gdal.Open(name).GetFileList()
+        except RuntimeError:
+            listed = None  # It is a sidecar, or a part of a mosaic that is missing.
+        files.update(map(file_on_disk, listed or [name]))
+        pending += listed or []
+    return files
+
+
+def sources_of(options):
+    files = files_of_rasters(options[key] for key in ("file", *BAND_NAMES) if key in options)
+    if "ignitions" in options:
+        files.add(options["ignitions"])
+    if os.path.isfile(options.get("crs", "")):
+        files.add(options["crs"])
+    return b"".join(os.fsencode(path) + b"\0" for path in sorted(files))
+
+
 def records(options):
+    yield sources_of(options)
     if "made_up_plots" in options:
         plots = int(options["made_up_plots"])
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)

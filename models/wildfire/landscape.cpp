@@ -22,7 +22,6 @@ Import plan_import(const Settings& wildfire) {
   Import import{.program = kImporter};
   const auto add_file = [&](const std::string& key, const Settings& path) {
     import.arguments.push_back(key + "=" + path.text());
-    import.sources.push_back(path.text());
   };
   if (const auto ignitions = wildfire.find("ignitions"); ignitions && ignitions->is_text()) {
     add_file("ignitions", *ignitions);
@@ -69,7 +68,7 @@ Site read_site(const Setup& setup) {
     return {Landscape(imported), imported.facts["ignitions"]};
   }
   const Landscape made_up(table, setup.seed);
-  if (import.sources.empty()) return {made_up};
+  if (import.arguments.empty()) return {made_up};
   import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
   return {made_up, setup.import(import).facts["ignitions"]};
 }

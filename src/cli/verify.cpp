@@ -33,16 +33,25 @@ AuditReport audit(EtcdOptions etcd, const StoreFolders& folders, const Scenario&
   return report;
 }
 
+/// A machine that runs no coordinator may have the index alone.
+AuditReport with_imported_pages(AuditReport report, const Scenario& scenario) {
+  const auto& imported = scenario.kernel->imported;
+  if (!imported || imported->lacks_pages()) return report;
+  if (const std::string damage = find_damage(imported->files()); !damage.empty()) report.fail("damaged: " + damage);
+  return report;
+}
+
 AuditReport audit_local_run(const Path& dir, Models models) {
   const RunStorage run(dir, models);
-  return audit(run.etcd(), run.folders(), run.scenario());
+  return with_imported_pages(audit(run.etcd(), run.folders(), run.scenario()), run.scenario());
 }
 
 AuditReport audit_machines(const VerifyArguments& verify, Models models) {
   const ClusterFile cluster = ClusterFile::load(verify.cluster);
   StoreFolders folders;
   for (const Path& data : verify.data) folders[DataFolder{data}.machine()] = DataFolder{data}.store();
-  return audit(cluster.etcd_options(), folders, load_scenario(scenario_copy_in(cluster.folder), models));
+  const Scenario scenario = load_scenario(scenario_copy_in(cluster.folder), models);
+  return with_imported_pages(audit(cluster.etcd_options(), folders, scenario), scenario);
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ PagedFile::Entry append_packed(View page, Buffer& pages) {
 
 }  // namespace
 
+std::string take_source_list(View& records) { return std::string(text_of(take_record(records))); }
+
 ImportFiles pack_import(std::string name, View records) {
   Buffer body;
   append_record(take_record(records), body);
@@ -53,9 +55,21 @@ ImportFiles pack_import(std::string name, View records) {
   return {std::move(name), std::string(text_of(index.span())), pages.share()};
 }
 
+std::string find_damage(const ImportFiles& files) try {
+  const PagedFile file(files);
+  if (file.lacks_pages()) return fmt::format("{}.pages is missing or empty", files.name);
+  for (PageNumber number = 0; number < file.page_count(); ++number) {
+    if (!file.is_sound(number, file.packed(number)))
+      return fmt::format("page {} of {}.pages is damaged", number, files.name);
+  }
+  return {};
+} catch (const UserError& error) {
+  return error.what();
+}
+
 PagedFile::PagedFile(ImportFiles files) : files_(std::move(files)) {
   const auto refuse = [&](std::string_view suffix) {
-    throw UserError(fmt::format("{}.{} is damaged, or of another version; delete it", files_.name, suffix));
+    throw UserError(fmt::format("{}.{} is damaged, or of another version", files_.name, suffix));
   };
   constexpr std::size_t kHeaderBytes = kMagic.size() + sizeof(u64);
   if (files_.index.size() < kHeaderBytes || !files_.index.starts_with(kMagic)) refuse("index");

@@ -17,12 +17,18 @@ struct ImportFiles {
   Bytes pages;  ///< empty on a machine that has only the index
 };
 
-/// From the records that an import's program wrote. Throws a UserError if they are malformed.
+/// Removes the first of the records that an import's program wrote, which lists the files that it read.
+std::string take_source_list(std::span<const std::byte>& records);
+/// From the remaining records. Both throw a UserError if the records are malformed.
 ImportFiles pack_import(std::string name, std::span<const std::byte> records);
+
+/// Checks the index, and every page against it. Says which file is damaged or missing, or is empty if both are sound.
+std::string find_damage(const ImportFiles& files);
 
 class PagedFile {
  public:
-  /// Throws a UserError if the index is damaged, or the pages are not all there.
+  /// Throws a UserError if the index is damaged, or the pages are not all there. Each page is checked only when it is
+  /// used.
   explicit PagedFile(ImportFiles files);
   PagedFile(const PagedFile&) = delete;
 
@@ -31,6 +37,7 @@ class PagedFile {
   std::string_view attachment() const { return attachment_; }
 
   bool lacks_pages() const { return files_.pages.empty() && !entries_.empty(); }
+  PageNumber page_count() const { return PageNumber(entries_.size()); }
   u64 packed_bytes(PageNumber number) const { return entries_.at(number).packed_bytes; }
 
   /// The compressed page, unchecked. Empty if this machine lacks it.

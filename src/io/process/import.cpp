@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
-#include <set>
+#include <sstream>
 
 #include "base/hash.hpp"
 #include "io/process/python.hpp"
+#include "io/process/source_stamp.hpp"
 
 namespace tickgrid {
 namespace {
@@ -23,22 +24,37 @@ std::optional<Path> cache_folder() {
   return (cache != nullptr ? Path(cache) : Path(home) / ".cache") / "tickgrid";
 }
 
-/// The sources count with the files beside them that share their names, where rasters keep their projections.
-u64 fingerprint_of(const Import& import, const Path& folder) {
-  u64 fingerprint = hash_text(import.program);
-  for (const std::string& argument : import.arguments) fingerprint = hash_pair(fingerprint, hash_text(argument));
-  std::set<std::string> stamps;
-  for (const std::string& source : import.sources) {
-    const Path path = fs::absolute(folder / source).lexically_normal();
-    std::error_code ignored;
-    for (const auto& file : fs::directory_iterator(path.parent_path(), ignored)) {
-      if (!file.path().filename().string().starts_with(path.stem().string())) continue;
-      stamps.insert(fmt::format("{} {} {}", file.path().string(), file.file_size(ignored),
-                                file.last_write_time(ignored).time_since_epoch().count()));
-    }
+/// The name of the import's files in the cache. It has one output at a time, for the sources as they last were.
+std::string cache_name(const Import& import, const Path& folder) {
+  u64 key = hash_pair(hash_text(import.program), hash_text(folder.string()));
+  for (const std::string& argument : import.arguments) key = hash_pair(key, hash_text(argument));
+  return fmt::format("import-{:016x}", key);
+}
+
+/// `listed` is an import's first record.
+std::optional<SourceStamp> stamp_listed(const Path& folder, const std::string& listed) {
+  std::vector<Path> sources;
+  std::istringstream paths(listed);
+  for (std::string path; std::getline(paths, path, '\0');) sources.push_back(folder / path);
+  return stamp_sources(sources);
+}
+
+/// The file `.sources`: a line that ties the output to the state of its sources, and then their list.
+std::string sources_file(const ImportFiles& files, const SourceStamp& stamp, const std::string& listed) {
+  return fmt::format("{:016x}\n{}", hash_pair(hash_text(files.index), stamp.hash), listed);
+}
+
+std::optional<ImportFiles> find_in_cache(const Path& stem, const Path& folder) {
+  std::optional<ImportFiles> files = find_import(stem);
+  const std::optional<std::string> recorded = read_file(with_suffix(stem, "sources"));
+  if (!files || !recorded) return std::nullopt;
+  if (const std::string damage = find_damage(*files); !damage.empty()) {
+    fmt::print(stderr, "{}, so the import is run again\n", damage);
+    return std::nullopt;
   }
-  for (const std::string& stamp : stamps) fingerprint = hash_pair(fingerprint, hash_text(stamp));
-  return fingerprint;
+  const std::string listed = recorded->substr(recorded->find('\n') + 1);
+  const std::optional<SourceStamp> stamp = stamp_listed(folder, listed);
+  return stamp && sources_file(*files, *stamp, listed) == recorded ? files : std::nullopt;
 }
 
 }  // namespace
@@ -50,23 +66,34 @@ std::optional<ImportFiles> find_import(const Path& stem) {
 }
 
 void keep_import(const ImportFiles& files, const Path& stem) {
+  if (const auto kept = find_import(stem); kept && kept->index == files.index && find_damage(*kept).empty()) return;
+  if (const std::string damage = find_damage(files); !damage.empty())
+    throw UserError(damage + "; name the scenario's own TOML file, so that its files are imported again");
   replace_file(with_suffix(stem, "pages"), files.pages.text(), Keeping::durable);
   replace_file(with_suffix(stem, "index"), files.index, Keeping::durable);
 }
 
 ImportFiles run_import(const Import& import, const Path& folder, const std::string& table) {
+  const Path real_folder = fs::canonical(folder / ".");
   const std::optional<Path> cache = cache_folder();
-  const Path stem = cache.value_or("") / fmt::format("import-{:016x}", fingerprint_of(import, folder));
-  if (auto known = cache ? find_import(stem) : std::nullopt; known && fs::exists(with_suffix(stem, "pages")))
-    return std::move(*known);
+  const Path stem = cache.value_or("") / cache_name(import, real_folder);
+  if (auto known = cache ? find_in_cache(stem, real_folder) : std::nullopt) return std::move(*known);
 
-  const UniqueFd records(::memfd_create("import", MFD_CLOEXEC));
-  Python(import.program, import.arguments, folder, records.get()).finish(table + ".");
-  ImportFiles files = pack_import(stem, map_file(records).span());
-  if (!cache) return files;
+  const auto began = std::chrono::system_clock::now();
+  const UniqueFd output(::memfd_create("import", MFD_CLOEXEC));
+  Python(import.program, import.arguments, folder, output.get()).finish(table + ".");
+  const Bytes written = map_file(output);
+  std::span<const std::byte> records = written.span();
+  const std::string listed = take_source_list(records);
+  ImportFiles files = pack_import(stem, records);
+
+  // Nothing can vouch for a source that is not a local file, or for one that changed while it was being read.
+  const std::optional<SourceStamp> stamp = stamp_listed(real_folder, listed);
+  if (!cache || !stamp || stamp->changed_at > began) return files;
   try {
     create_writable_folder(*cache);
     keep_import(files, stem);
+    replace_file(with_suffix(stem, "sources"), sources_file(files, *stamp, listed), Keeping::durable);
   } catch (const UserError& error) {
     fmt::print(stderr, "the import will be run again next time: {}\n", error.what());
   }
