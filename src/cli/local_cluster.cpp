@@ -4,9 +4,8 @@
 
 #include <thread>
 
+#include "cli/store_folder.hpp"
 #include "io/process/resources.hpp"
-#include "protocol/codec.hpp"
-#include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
@@ -17,19 +16,6 @@ std::string url_of(const Address& listen) {
   HostAndPort where = parse_address(listen);
   if (where.host == "0.0.0.0" || where.host == "::") where.host = where.host == "::" ? "::1" : "127.0.0.1";
   return "http://" + join_address(where);
-}
-
-/// The coordinators would refuse it too, but only in their logs.
-void require_our_format(const RunFolder& run) {
-  for (u32 id = 0; id < RunFolder::kStores; ++id) {
-    const std::string witness = read_file(run.store(id) / kWitnessFile).value_or("");
-    const u64 version = version_of_witness_file(std::as_bytes(std::span(witness))).value_or(kStorageVersion);
-    if (version == kStorageVersion) continue;
-    throw UserError(
-        fmt::format("{}: holds a run in format {}, and this build reads only format {}; "
-                    "use the build that began it, or another --dir",
-                    run.path.string(), version, kStorageVersion));
-  }
 }
 
 /// A quarter of the cores is left to etcd, the stores, the gateway and its clients.
@@ -44,6 +30,22 @@ void RunFolder::require_running() const {
   throw UserError(fmt::format("{}: no `tickgrid up` is running in this folder; start one first", path.string()));
 }
 
+RunIdentity RunFolder::identify(const Scenario& scenario) const {
+  std::vector<std::string> names;
+  const auto note_owner = [&](const Path& folder) {
+    if (const auto owner = read_owner(folder)) names.push_back(owner->run.name);
+  };
+  for (u32 id = 0; id < kEtcdMembers; ++id) note_owner(etcd(id));
+  for (u32 id = 0; id < kStores; ++id) note_owner(store(id));
+  // Going by the commonest name makes the refusal blame the folder that is out of place.
+  const auto count = [&](const std::string& name) { return std::ranges::count(names, name); };
+  RunIdentity run{names.empty() ? fmt::format("local-{:016x}", random_word()) : std::ranges::max(names, {}, count),
+                  scenario.fingerprint};
+  for (u32 id = 0; id < kEtcdMembers; ++id) refuse_other_owner(etcd(id), etcd_owner(id, run));
+  for (u32 id = 0; id < kStores; ++id) check_store_folder(store(id), store_owner(id, run));
+  return run;
+}
+
 LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Notify notify)
     : up_(up),
       notify_(std::move(notify)),
@@ -52,11 +54,11 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
       folder_{create_writable_folder(up.dir)},
       lock_(folder_.path),
       resumes_(holds_scenario(folder_.path, scenario)),
+      identity_(folder_.identify(scenario)),
       http_(reserve_http(up.listen)),
       url_(url_of(http_)),
-      name_(fmt::format("local-{:016x}", random_word())),
+      name_(fmt::format("{}/{:016x}", identity_.name, random_word())),
       supervisor_(folder_.path, lock_, notify_) {
-  require_our_format(folder_);
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
   for (u32 id = 0; id < RunFolder::kStores; ++id) create_writable_folder(folder_.store(id));
   copy_scenario(scenario, folder_.path);
@@ -64,7 +66,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
 
   const EtcdOptions etcd =
-      start_local_etcd(folder_, etcd_program_, DamagedMember::rejoins, ports_, supervisor_, notify_);
+      start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_, supervisor_, notify_);
   for (u32 id = 0; id < kCoordinators; ++id) {
     const CoordinatorArguments coordinator{.role = role(id),
                                            .etcd = etcd.endpoints,
@@ -110,8 +112,9 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 // A member's disk remembers its peers' addresses, and a port may be taken by the time that the run is resumed. So the
 // members reach each other by Unix sockets in the folder, which its permissions protect. The client ports are open to
 // every local user and to any web page, so they need a certificate.
-EtcdOptions start_local_etcd(const RunFolder& run, const Path& program, DamagedMember damaged_member, PortBook& ports,
-                             Supervisor& supervisor, const Notify& notify) {
+EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
+                             DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
+                             const Notify& notify) {
   std::filesystem::permissions(create_writable_folder(run.path / "etcd"), std::filesystem::perms::owner_all);
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
@@ -127,6 +130,7 @@ EtcdOptions start_local_etcd(const RunFolder& run, const Path& program, DamagedM
                                 .seats = seats,
                                 .own_seat = id,
                                 .folder = run.etcd(id),
+                                .run = identity,
                                 .cluster = "local",
                                 .listen_peer_url = seats[id].peer_url,
                                 .listen_client = endpoints[id],

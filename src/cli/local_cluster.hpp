@@ -27,11 +27,15 @@ struct RunFolder {
 
   /// Throws a UserError unless an `up` is running in it.
   void require_running() const;
+  /// The run that its stores' and members' folders belong to, or a new one if none says. Throws a UserError if they do
+  /// not all belong to one run of this scenario, each in its own place. Changes nothing.
+  RunIdentity identify(const Scenario& scenario) const;
 };
 
 /// Returns how to reach it. Only the owner of the folder can: the credentials are new, and nobody else may read them.
-EtcdOptions start_local_etcd(const RunFolder& run, const Path& program, DamagedMember damaged_member, PortBook& ports,
-                             Supervisor& supervisor, const Notify& notify);
+EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
+                             DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
+                             const Notify& notify);
 
 class LocalCluster {
  public:
@@ -57,10 +61,12 @@ class LocalCluster {
   RunFolder folder_;
   FolderLock lock_;
   bool resumes_;
+  RunIdentity identity_;
   PortBook ports_;
   Address http_;
   std::string url_;
-  /// New for each launch, so that a process of another cluster that comes by one of our ports is refused.
+  /// The run's name and a part that is new for each launch, so that a process of another cluster that comes by one of
+  /// our ports is refused.
   std::string name_;
   std::vector<Address> coordinators_;
   u32 next_worker_ = 0;

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "cli/store_folder.hpp"
 #include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
 
 namespace tickgrid {
 namespace {
+
+constexpr std::string_view kMachineRole = "machine ";
 
 /// Worker 17003 is the fourth on machine 17.
 constexpr u32 kWorkerIdsPerMachine = 1000;
@@ -36,20 +39,16 @@ WorkerLayout own_workers(const NodeArguments& node, const ClusterFile& cluster, 
 }  // namespace
 
 std::string DataFolder::machine() const {
-  const std::string owner = read_required_file(path / "owner");
-  return owner.substr(0, owner.find(' '));
+  const std::optional<FolderOwner> owner = read_owner(path);
+  if (owner && owner->role.starts_with(kMachineRole)) return owner->role.substr(kMachineRole.size());
+  throw UserError(
+      fmt::format("{}: does not say which machine it belongs to; name the --data of a `node`", path.string()));
 }
 
-void DataFolder::claim(const std::string& machine, const std::string& cluster) const {
-  const std::string owner = fmt::format("{} of {}", machine, cluster);
-  const auto previous = read_file(path / "owner");
-  if (!previous) replace_file(path / "owner", owner, Keeping::durable);
-  if (previous.value_or(owner) == owner) return;
-  throw UserError(fmt::format("{}: belongs to {}, not {}; use another --data", path.string(), *previous, owner));
-}
-
-MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster, Notify notify)
+MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario,
+                           Notify notify)
     : cluster_(cluster),
+      run_(RunIdentity::of_cluster(cluster.name, scenario.fingerprint)),
       notify_(std::move(notify)),
       name_(own_name(node, cluster)),
       workers_(own_workers(node, cluster, name_)),
@@ -64,7 +63,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
     }
   }
   reserve_ports();
-  data_.claim(name_, cluster.name);
+  claim_folder(data_.path, {std::string(kMachineRole) + name_, run_}, notify_);
 }
 
 void MachineRoles::reserve_ports() {
@@ -89,12 +88,18 @@ void MachineRoles::reserve_ports() {
 bool MachineRoles::start() {
   const auto machine = number();
   if (!machine) return false;
-  if (const auto seat = place_of(name_, cluster_.etcd)) start_etcd(*seat);
+  const std::optional<u32> seat = place_of(name_, cluster_.etcd);
+  const bool has_store = !place_of(name_, cluster_.no_store);
+  // They would refuse these folders themselves, but again and again, and the store only in its log.
+  if (seat) refuse_other_owner(data_.etcd(), etcd_owner(*seat, run_));
+  if (has_store) check_store_folder(data_.store(), store_owner(*machine, run_));
+
+  if (seat) start_etcd(*seat);
   if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);
   if (const auto id = place_of(name_, cluster_.gateways)) {
     launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)});
   }
-  if (!place_of(name_, cluster_.no_store)) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
+  if (has_store) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
   for (u32 i = 0; i < workers_.count; ++i)
     launcher_.start(workers_.worker(i, role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i)));
   notify_(fmt::format("{} is machine {} of {}, with {}; its logs are in {}", name_, *machine, cluster_.name,
@@ -152,6 +157,7 @@ void MachineRoles::start_etcd(u32 seat) {
   EtcdJobOptions options{.program = etcd_program_,
                          .own_seat = seat,
                          .folder = data_.etcd(),
+                         .run = run_,
                          .cluster = cluster_.name,
                          .prefix = cluster_.etcd_options().prefix,
                          .listen_peer_url = scheme + listen(Port::etcd_peer),

@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
+#include "io/process/folder_owner.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -15,16 +16,14 @@ struct DataFolder {
   Path store() const { return path / "store"; }
   Path etcd() const { return path / "etcd"; }
 
-  /// Throws a UserError if the folder has served another machine or another cluster.
-  void claim(const std::string& machine, const std::string& cluster) const;
-  /// That claimed it.
+  /// The machine that the folder belongs to. Throws a UserError if it does not say.
   std::string machine() const;
 };
 
 class MachineRoles {
  public:
   /// Refuses whatever it can foresee. Nothing runs until start().
-  MachineRoles(const NodeArguments& node, const ClusterFile& cluster, Notify notify);
+  MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario, Notify notify);
 
   /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet.
   bool start();
@@ -42,6 +41,7 @@ class MachineRoles {
   void start_coordinator(u32 id);
 
   const ClusterFile& cluster_;
+  RunIdentity run_;
   Notify notify_;
   std::string name_;
   WorkerLayout workers_;

@@ -20,10 +20,10 @@ constexpr Duration kSignalSpread = 2s;
 /// Runs one machine's roles, and watches the run through its gateways until there is a reason to end them.
 class Node {
  public:
-  Node(const NodeArguments& node, const ClusterFile& cluster)
+  Node(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario)
       : node_(node),
         gateway_(cluster.gateway_servers(CredentialsFolder{cluster.credentials()}.operator_token())),
-        roles_(node, cluster, [this](const std::string& text) { display_.notify(text); }) {}
+        roles_(node, cluster, scenario, [this](const std::string& text) { display_.notify(text); }) {}
 
   int run() {
     while (!roles_.start()) {
@@ -102,8 +102,9 @@ class Node {
 int run(const NodeArguments& node, Models models) {
   raise_descriptor_limit();
   const ClusterFile cluster = ClusterFile::load(node.cluster);
-  ticks_to_run(load_scenario(scenario_copy_in(cluster.folder), models), cluster.run.ticks);
-  return Node(node, cluster).run();
+  const Scenario scenario = load_scenario(scenario_copy_in(cluster.folder), models);
+  ticks_to_run(scenario, cluster.run.ticks);
+  return Node(node, cluster, scenario).run();
 }
 
 }  // namespace tickgrid

@@ -17,7 +17,8 @@ void add_role(CLI::App& command, RoleArguments& role) {
   command.add_option("--id", role.id, "Unique among the processes of this role")
       ->required()
       ->transform(whole_number(0, kMostId));
-  command.add_option("--cluster", role.cluster, "Processes with another name are refused")->capture_default_str();
+  command.add_option("--cluster", role.cluster, "Names the run. Processes and folders with another name are refused")
+      ->capture_default_str();
   add_address(command, "--listen", role.listen, "For the other processes; port 0 is any")->capture_default_str();
   command.add_option("--advertise", role.advertise, "The host by which they reach it, if not that of --listen");
   add_address(command, "--metrics", role.metrics, "Serve /metrics here, in plain HTTP");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/credentials_folder.hpp"
+#include "cli/store_folder.hpp"
 #include "cli/worker_layout.hpp"
 #include "io/host.hpp"
 #include "io/http/server.hpp"
@@ -92,8 +93,13 @@ int run(const CoordinatorArguments& coordinator, Models models) {
 int run(const StoreArguments& store, Models models) {
   const RoleArguments& role = store.role;
   HostOptions hosting = host_options(role, become("store", role, models));
+  const FolderOwner owner = store_owner(role.id, RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
+  check_store_folder(store.data, owner);
   hosting.folder = store.data;
   Host host(hosting);
+  // Only now is the folder locked against other stores.
+  claim_folder(store.data, owner,
+               [](const std::string& text) { write_log(Note::Level::warning, "owner_damaged", text); });
   return host.run(*make_store({.self = {StoreId{role.id}, host.address(), machine_of(role)},
                                .incarnation = new_incarnation(),
                                .coordinators = role.coordinators,

@@ -75,7 +75,8 @@ RunStorage::RunStorage(const Path& dir, Models models)
   }
   const Notify notify = [](const std::string& text) { fmt::print(stderr, "tickgrid: {}\n", text); };
   supervisor_.emplace(run_.path, lock_.emplace(run_.path), notify);
-  etcd_ = start_local_etcd(run_, find_etcd(), DamagedMember::is_left_alone, ports_, *supervisor_, notify);
+  etcd_ = start_local_etcd(run_, run_.identify(scenario_), find_etcd(), DamagedMember::is_left_alone, ports_,
+                           *supervisor_, notify);
 }
 
 StoreFolders RunStorage::folders() const {

@@ -45,7 +45,7 @@ class EtcdJob final : public Service {
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override {
-    create_writable_folder(options_.folder);
+    claim_folder(options_.folder, etcd_owner(options_.own_seat, options_.run), options_.notify);
     fs::permissions(options_.folder, fs::perms::owner_all);
     served_ = false;
     looks_left_out_ = 0;

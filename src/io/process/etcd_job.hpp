@@ -3,7 +3,7 @@
 #pragma once
 
 #include "io/etcd.hpp"
-#include "io/process/supervisor.hpp"
+#include "io/process/folder_owner.hpp"
 
 namespace tickgrid {
 
@@ -23,6 +23,8 @@ struct EtcdJobOptions {
   std::vector<EtcdSeat> seats;
   std::size_t own_seat = 0;
   Path folder;
+  /// It does not start on the folder of another run, or of another member.
+  RunIdentity run;
   std::string cluster;
   /// Of the run's keys, which are checked for damage.
   std::string prefix = EtcdOptions().prefix;
@@ -38,6 +40,10 @@ struct EtcdJobOptions {
   DamagedMember damaged_member = DamagedMember::rejoins;
   Notify notify;
 };
+
+inline FolderOwner etcd_owner(std::size_t seat, const RunIdentity& run) {
+  return {"etcd member " + std::to_string(seat), run};
+}
 
 std::unique_ptr<Service> etcd_job(EtcdJobOptions options);
 
