@@ -9,7 +9,7 @@ protect the tick, and that a small bound on the bytes in flight does.
 
 ## Options
 
-`tests/unit/protocol/store/bulk_bytes_test.cpp` runs the real uploader and stores over simulated links, on which all that a
+`tests/unit/protocol/transfer/bulk_bytes_test.cpp` runs the real uploader and stores over simulated links, on which all that a
 machine sends passes one queue. Each writer uploads 40 MB to three stores, and sends a small frame every 7 ms. The figures are
 simulated time: seconds until every chunk counts, then the median and the worst delay of a frame.
 

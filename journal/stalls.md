@@ -26,7 +26,7 @@ large differences.
 
 A frame has an identity, and a repeated one is dropped, so it may safely come by any route. A worker whose frames are overdue
 sends a `Plea` to their sender through a neighbour on a third machine, and the frames come back the same way
-(`worker/pleader.cpp`). Detours may add an eighth to a worker's bytes and no more, or a link that is merely slow would be
+(`worker/resend_requester.cpp`). Detours may add an eighth to a worker's bytes and no more, or a link that is merely slow would be
 made slower. Reports and bulletins are small, so in a paced run they always take two ways, and a report that arrives counts as a sign of
 life for every worker in it: one machine's link to the leader stalled for 2.5 s, which is as long as we wait before a rollback.
 

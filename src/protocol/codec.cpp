@@ -161,8 +161,8 @@ class Reader {
 };
 
 Bytes* body_of(Message& message) {
-  if (auto* detour = std::get_if<Detour>(&message)) {
-    auto* frame = std::get_if<Frame>(&detour->message);
+  if (auto* relay = std::get_if<Relay>(&message)) {
+    auto* frame = std::get_if<Frame>(&relay->message);
     return frame != nullptr ? &frame->batches : nullptr;
   }
   if (auto* frame = std::get_if<Frame>(&message)) return &frame->batches;

@@ -83,7 +83,7 @@ struct Report {
 };
 
 /// A tick's frames are overdue, so the sender is asked for those from `sequence` on, by way of a third machine.
-struct Plea {
+struct ResendRequest {
   Generation generation{};
   Tick tick = 0;
   WorkerId receiver{};
@@ -92,10 +92,10 @@ struct Plea {
 };
 
 /// For any worker to pass on. A link between two machines can stall for a second while their other links are well.
-struct Detour {
+struct Relay {
   Address to;
   Lane lane = Lane::tick;
-  std::variant<Frame, Plea, Report> message;
+  std::variant<Frame, ResendRequest, Report> message;
 };
 
 // ---- Worker and coordinator ----
@@ -393,6 +393,6 @@ struct QueryPart {
 using Message =
     std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave, StoreBeat,
                  Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat, Feed, Published, Command,
-                 CommandReply, Query, QueryPart, Plea, Detour, PageRequest, PageReply, CannotLead>;
+                 CommandReply, Query, QueryPart, ResendRequest, Relay, PageRequest, PageReply, CannotLead>;
 
 }  // namespace tickgrid

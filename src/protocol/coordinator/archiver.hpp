@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/context.hpp"
-#include "protocol/store/uploader.hpp"
+#include "protocol/transfer/uploader.hpp"
 
 namespace tickgrid {
 

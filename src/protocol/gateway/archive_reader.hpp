@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "protocol/gateway/epoch_log.hpp"
-#include "protocol/store/fetcher.hpp"
+#include "protocol/transfer/fetcher.hpp"
 
 namespace tickgrid::gateway {
 

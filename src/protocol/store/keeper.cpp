@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/store/uploader.hpp"
+#include "protocol/transfer/uploader.hpp"
 
 namespace tickgrid::store {
 

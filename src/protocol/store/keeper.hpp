@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/store/fetcher.hpp"
 #include "protocol/store/intake.hpp"
+#include "protocol/transfer/fetcher.hpp"
 
 namespace tickgrid::store {
 

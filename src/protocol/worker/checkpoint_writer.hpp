@@ -3,7 +3,7 @@
 #include "grid/snapshot.hpp"
 #include "protocol/job_handle.hpp"
 #include "protocol/memory/budget.hpp"
-#include "protocol/store/uploader.hpp"
+#include "protocol/transfer/uploader.hpp"
 #include "protocol/worker/context.hpp"
 
 namespace tickgrid {

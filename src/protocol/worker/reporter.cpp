@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kLongTick = 5ms;
 /// Usually the tick is late for some other reason, and all the workers send again in vain, so they soon give up.
 constexpr Duration kOverdueAfter = 60ms;
-constexpr Duration kBetweenDetours = 25ms;
-constexpr u32 kMostDetours = 3;
+constexpr Duration kBetweenRelays = 25ms;
+constexpr u32 kMostRelays = 3;
 
 }  // namespace
 
@@ -30,7 +30,7 @@ void Reporter::add(Report report) {
   const bool next_door = place.parent != nullptr && place.parent->machine == context_.options.self.machine;
   const bool worthwhile = context_.paced || node.reports.sum().workers.front().busy > kLongTick;
   if (worthwhile && place.opposite != nullptr && !next_door) {
-    effects_.send(place.opposite->address, Lane::control, Detour{parent, Lane::control, sum_of(node)});
+    effects_.send(place.opposite->address, Lane::control, Relay{parent, Lane::control, sum_of(node)});
   }
   if (!context_.paced || !context_.metronome.running() || next_door) return;
   // A run that is behind already needs its links for catching up.
@@ -44,7 +44,7 @@ Instant Reporter::advance(Instant now) {
   for (auto& [tick, node] : ticks_) {
     if (now >= node.overdue_at) {
       send_by_a_neighbour(tick, node);
-      node.overdue_at = ++node.detours < kMostDetours ? now + kBetweenDetours : kNever;
+      node.overdue_at = ++node.relays < kMostRelays ? now + kBetweenRelays : kNever;
     }
     next = std::min(next, node.overdue_at);
   }
@@ -61,10 +61,10 @@ void Reporter::send_by_a_neighbour(Tick tick, const Node& node) {
     if (parent == nullptr || member->machine != parent->machine) relays.push_back(member);
   }
   if (relays.empty()) return;
-  const Member& relay = *relays[hash_pair(raw(context_.id()), node.detours) % relays.size()];
-  effects_.debug("report_detoured", relay.address);
+  const Member& relay = *relays[hash_pair(raw(context_.id()), node.relays) % relays.size()];
+  effects_.debug("report_relayed", relay.address);
   effects_.send(relay.address, Lane::tick,
-                Detour{address_of(parent), parent != nullptr ? Lane::tick : Lane::control, sum_of(node)});
+                Relay{address_of(parent), parent != nullptr ? Lane::tick : Lane::control, sum_of(node)});
 }
 
 void Reporter::resend_to(const Address& peer) {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/tree.hpp"
-#include "protocol/worker/exchange.hpp"
+#include "protocol/worker/neighbours.hpp"
 
 namespace tickgrid {
 
@@ -27,7 +27,7 @@ class Reporter {
     ReportSum reports;
     bool sent = false;
     Instant overdue_at = kNever;
-    u32 detours = 0;
+    u32 relays = 0;
   };
 
   void send_by_a_neighbour(Tick tick, const Node& node);

@@ -68,7 +68,7 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
   std::visit(Overloaded{
                  [&](Frame& frame) { receive(std::move(frame), from); },
                  [&](Receipt& receipt) { sender_.handle(receipt); },
-                 [&](Plea& plea) { sender_.handle(now, plea); },
+                 [&](ResendRequest& request) { sender_.handle(now, request); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
                  [&](Query& query) { queries_.add(from, query); },
                  [&](ChunkAck& ack) { checkpoint_.handle(now, ack); },
@@ -84,8 +84,8 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 void TickLoop::receive(Frame frame, const Address& from) {
   if (frame.ships_tiles) effects_.send(from, Lane::control, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame.sender, frame.tick);
-  if (auto* awaiting = std::get_if<AwaitingNeighbours>(&phase_); awaiting != nullptr && awaiting->pleader)
-    awaiting->pleader->note(frame, from, receiver_);
+  if (auto* awaiting = std::get_if<AwaitingNeighbours>(&phase_); awaiting != nullptr && awaiting->requester)
+    awaiting->requester->note(frame, from, receiver_);
   receiver_.add(std::move(frame));
 }
 
@@ -316,8 +316,8 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
   }
   if (context_.kernel->imported) page_fetcher_.prefetch(context_.kernel, last_outcome_.blocks);
   if (!context_.paced && !neighbours_.senders.empty()) warm_memory(kNever);
-  plea_allowance_.credit_tick(neighbours_.senders.size());
-  phase_ = AwaitingNeighbours{Pleader(context_, plea_allowance_, tick_, now)};
+  retry_budget_.credit_tick(neighbours_.senders.size());
+  phase_ = AwaitingNeighbours{ResendRequester(context_, retry_budget_, tick_, now)};
 }
 
 void TickLoop::report(const TickOutcome& outcome) {
@@ -376,7 +376,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   }
   if (!receiver_.missing(neighbours_).empty()) {
     timing_.waited_for = Wait::neighbour;
-    return awaiting.pleader ? awaiting.pleader->advance(now, neighbours_, receiver_, effects_) : kNever;
+    return awaiting.requester ? awaiting.requester->advance(now, neighbours_, receiver_, effects_) : kNever;
   }
   if (shard_job_.running()) return kNever;
 

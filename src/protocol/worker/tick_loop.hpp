@@ -7,14 +7,14 @@
 #pragma once
 
 #include "grid/shard_stepper.hpp"
-#include "protocol/store/fetcher.hpp"
+#include "protocol/transfer/fetcher.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
-#include "protocol/worker/exchange.hpp"
+#include "protocol/worker/frame_sender.hpp"
 #include "protocol/worker/live_model.hpp"
 #include "protocol/worker/page_fetcher.hpp"
 #include "protocol/worker/pending_queries.hpp"
-#include "protocol/worker/pleader.hpp"
 #include "protocol/worker/reporter.hpp"
+#include "protocol/worker/resend_requester.hpp"
 
 namespace tickgrid {
 
@@ -54,7 +54,7 @@ class TickLoop {
   /// The step has stopped at blocks whose imported pages are not here yet.
   struct AwaitingPages {};
   struct AwaitingNeighbours {
-    std::optional<Pleader> pleader;
+    std::optional<ResendRequester> requester;
     std::vector<Bytes> received;  ///< and not yet given to the shard
   };
   struct Overflowed {
@@ -117,7 +117,7 @@ class TickLoop {
   Neighbours neighbours_;
   FrameReceiver receiver_;
   FrameSender sender_;
-  PleaAllowance plea_allowance_;
+  RetryBudget retry_budget_;
   Reporter reporter_;
   CheckpointWriter checkpoint_;
   PendingQueries queries_;

@@ -94,9 +94,9 @@ class Worker final : public Machine {
   void receive(Instant now, Received received) {
     if (const auto* bulletin = std::get_if<Bulletin>(&received.message)) return follow(now, *bulletin);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
-    if (auto* detour = std::get_if<Detour>(&received.message)) {
-      return std::visit([&](auto& message) { effects_.send(detour->to, detour->lane, std::move(message)); },
-                        detour->message);
+    if (auto* relay = std::get_if<Relay>(&received.message)) {
+      return std::visit([&](auto& message) { effects_.send(relay->to, relay->lane, std::move(message)); },
+                        relay->message);
     }
 
     const Generation current = context_.schedule.generation();

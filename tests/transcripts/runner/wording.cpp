@@ -95,9 +95,9 @@ class Writer {
     say("marker", frame.last);
     detail(field("messages", format_->messages_in(frame.batches.span())));
   }
-  void add(const Detour& detour) {
-    say(field("for", detour.to));
-    put(detour.message);
+  void add(const Relay& relay) {
+    say(field("for", relay.to));
+    put(relay.message);
   }
   void add(const Report& report) { add(report.tally); }
   void add(const Tally& tally) {
@@ -203,7 +203,7 @@ Line word(const Message& message, std::string_view sender, const BatchFormat& fo
     return false;
   };
   Line line = Writer(&format).write(message);
-  if (std::holds_alternative<Detour>(message) || std::visit(is_anothers, message)) line.words.emplace_back("relayed");
+  if (std::holds_alternative<Relay>(message) || std::visit(is_anothers, message)) line.words.emplace_back("relayed");
   return line;
 }
 

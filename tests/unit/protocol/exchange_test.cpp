@@ -3,8 +3,9 @@
 
 #include "bundled.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
-#include "protocol/worker/pleader.hpp"
+#include "protocol/worker/frame_sender.hpp"
 #include "protocol/worker/reporter.hpp"
+#include "protocol/worker/resend_requester.hpp"
 #include "unit/protocol/jobs.hpp"
 
 namespace tickgrid {
@@ -56,7 +57,7 @@ struct Exchange : testing::Test {
   WorkerContext context = first_worker(now);
   BatchFormat format{context.kernel->schema()};
   Effects effects;
-  PleaAllowance allowance;
+  RetryBudget retry_budget;
   Neighbours neighbours;
   FrameReceiver receiver{format, 0};
   FrameSender sender{context, neighbours, effects};
@@ -99,25 +100,25 @@ TEST_F(Exchange, AWorkerThatNeverWaitsAsksItsStoresBeforeItCallsThemSilent) {
   }
 }
 
-TEST_F(Exchange, NobodyIsPleadedWithUntilFramesStopComing) {
-  Pleader pleader(context, allowance, 0, now);
-  Instant next = pleader.advance(now, neighbours, receiver, effects);
+TEST_F(Exchange, NobodyIsAskedToResendUntilFramesStopComing) {
+  ResendRequester requester(context, retry_budget, 0, now);
+  Instant next = requester.advance(now, neighbours, receiver, effects);
   for (u32 worker = 1; worker < kWorkers - 1; ++worker) {
     hear_marker_of(worker);
-    next = pleader.advance(now += 50ms, neighbours, receiver, effects);
+    next = requester.advance(now += 50ms, neighbours, receiver, effects);
   }
   EXPECT_EQ(take_sends(), 0);
-  pleader.advance(next, neighbours, receiver, effects);
+  requester.advance(next, neighbours, receiver, effects);
   ASSERT_EQ(effects.sends.size(), 2);
-  for (const Send& send : effects.sends) EXPECT_EQ(std::get<Detour>(send.message).to, "7");
+  for (const Send& send : effects.sends) EXPECT_EQ(std::get<Relay>(send.message).to, "7");
 }
 
-TEST_F(Exchange, PleasInVainDwindleAndThoseThatBringFramesDoNot) {
+TEST_F(Exchange, ResendRequestsInVainDwindleAndThoseThatBringFramesDoNot) {
   for (const u32 worker : {5, 6, 7}) hear_marker_of(worker);
-  Pleader pleader(context, allowance, 0, now);
+  ResendRequester requester(context, retry_budget, 0, now);
   const auto senders_asked = [&] {
     for (const Instant end = now + 2s; effects.sends.empty() && now < end;)
-      pleader.advance(now += 1ms, neighbours, receiver, effects);
+      requester.advance(now += 1ms, neighbours, receiver, effects);
     return take_sends() / 2;
   };
   EXPECT_EQ(senders_asked(), 4);
@@ -125,9 +126,9 @@ TEST_F(Exchange, PleasInVainDwindleAndThoseThatBringFramesDoNot) {
   EXPECT_EQ(senders_asked(), 1);
 
   const Frame marker{.epoch = Epoch{1}, .sender = WorkerId{1}, .last = true};
-  pleader.note(marker, "1", receiver);
+  requester.note(marker, "1", receiver);
   EXPECT_EQ(senders_asked(), 1);
-  pleader.note(marker, "2", receiver);
+  requester.note(marker, "2", receiver);
   EXPECT_EQ(senders_asked(), 4);
 }
 
@@ -144,9 +145,9 @@ TEST_F(Exchange, AReportTakesAFewMoreWaysOnlyIfItsTickIsNotRecordedInTime) {
   while (now != kNever) now = reporter.advance(now);
   ASSERT_EQ(effects.sends.size(), 3);
   for (const Send& send : effects.sends) {
-    const auto& detour = std::get<Detour>(send.message);
-    EXPECT_EQ(detour.to, "leader");
-    EXPECT_EQ(std::get<Report>(detour.message).tick, 1);
+    const auto& relay = std::get<Relay>(send.message);
+    EXPECT_EQ(relay.to, "leader");
+    EXPECT_EQ(std::get<Report>(relay.message).tick, 1);
   }
 }
 

@@ -5,7 +5,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/store/files.hpp"
-#include "protocol/store/uploader.hpp"
+#include "protocol/transfer/uploader.hpp"
 
 namespace tickgrid::store_test {
 

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "protocol/store/bulk_window.hpp"
+#include "protocol/transfer/bulk_window.hpp"
 
 namespace tickgrid {
 

@@ -1,4 +1,4 @@
-#include "protocol/store/uploader.hpp"
+#include "protocol/transfer/uploader.hpp"
 
 #include <algorithm>
 

@@ -2,34 +2,34 @@
 
 #include <set>
 
-#include "protocol/worker/exchange.hpp"
+#include "protocol/worker/frame_receiver.hpp"
 
 namespace tickgrid {
 
-/// Most pleas are in vain: the sender is late itself, or this machine's own link is overloaded and they make it worse.
-/// So a worker may send only a few for each tick, and more for each that brought its frames.
-class PleaAllowance {
+/// Most requests are in vain: the sender is late itself, or this machine's own link is overloaded and they make it
+/// worse. So a worker may send only a few for each tick, and more for each that brought its frames.
+class RetryBudget {
  public:
   void credit_tick(std::size_t senders) { credit(double(senders) / 10); }
   void credit_rescue() { credit(4); }
-  /// Returns whether it may plead with one more sender. Now and then it always may, lest a broken link be for ever.
+  /// Returns whether it may ask one more sender. Now and then it always may, lest a broken link be for ever.
   bool spend(Instant now);
 
  private:
-  static constexpr double kMostPleas = 40;
+  static constexpr double kMostRequests = 40;
 
-  void credit(double pleas) { pleas_ = std::min(pleas_ + pleas, kMostPleas); }
+  void credit(double requests) { requests_ = std::min(requests_ + requests, kMostRequests); }
 
-  double pleas_ = kMostPleas;
+  double requests_ = kMostRequests;
   Instant next_free_ = Instant::min();
 };
 
 /// Asks for one tick's overdue frames by way of third machines. When a machine's links stall it is often several of
 /// them, so any one way may fail: it tries two at a time, and others soon after. See journal/stalls.md.
-class Pleader {
+class ResendRequester {
  public:
   /// For a worker that has just stepped `tick`.
-  Pleader(const WorkerContext& context, PleaAllowance& allowance, Tick tick, Instant now);
+  ResendRequester(const WorkerContext& context, RetryBudget& budget, Tick tick, Instant now);
 
   /// Returns when to be called next, if any sender is still missing then.
   Instant advance(Instant now, const Neighbours& neighbours, const FrameReceiver& receiver, Effects& effects);
@@ -40,13 +40,13 @@ class Pleader {
   std::vector<const Member*> relays_to(const Member& sender, const Neighbours& neighbours) const;
 
   const WorkerContext* context_;
-  PleaAllowance* allowance_;
+  RetryBudget* budget_;
   Tick tick_;
   Instant began_;
   Instant next_;
   std::size_t missing_ = 0;  ///< senders, when it last looked
   u32 attempts_ = 0;
-  /// Machines whose frames were overdue, even if a detour has brought them since.
+  /// Machines whose frames were overdue, even if a relay has brought them since.
   std::set<std::string> doubtful_;
 };
 

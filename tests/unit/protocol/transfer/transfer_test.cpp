@@ -1,5 +1,5 @@
-#include "fixtures.hpp"
-#include "protocol/store/fetcher.hpp"
+#include "protocol/transfer/fetcher.hpp"
+#include "unit/protocol/store/fixtures.hpp"
 
 namespace tickgrid::store_test {
 namespace {

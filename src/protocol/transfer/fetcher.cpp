@@ -1,4 +1,4 @@
-#include "protocol/store/fetcher.hpp"
+#include "protocol/transfer/fetcher.hpp"
 
 #include <algorithm>
 

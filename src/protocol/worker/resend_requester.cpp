@@ -1,4 +1,4 @@
-#include "protocol/worker/pleader.hpp"
+#include "protocol/worker/resend_requester.hpp"
 
 #include <fmt/format.h>
 
@@ -10,47 +10,48 @@
 namespace tickgrid {
 namespace {
 
-constexpr Duration kPleadEvery = 20ms;
+constexpr Duration kAskEvery = 20ms;
 constexpr std::size_t kRelaysAtOnce = 2;
-/// After so many attempts the sender is probably waiting itself, and pleas become rarer.
+/// After so many attempts the sender is probably waiting itself, and requests become rarer.
 constexpr u32 kEagerAttempts = 8;
-constexpr Duration kLongestBetweenPleas = 1s;
-constexpr Duration kFreePleaEvery = 100ms;
-/// While frames keep coming, the links are busy and not stalled, and pleas would only add to that. So a plea needs a
-/// silence of this share of the wait so far.
+constexpr Duration kLongestBetweenRequests = 1s;
+constexpr Duration kFreeRequestEvery = 100ms;
+/// While frames keep coming, the links are busy and not stalled, and requests would only add to that. So a request
+/// needs a silence of this share of the wait so far.
 constexpr int kSilenceShare = 3;
-/// When many are missing, the fault is not one link's, and pleas to them all would only add to it.
+/// When many are missing, the fault is not one link's, and requests to them all would only add to it.
 constexpr std::size_t kMostSendersAtOnce = 16;
 
 }  // namespace
 
-bool PleaAllowance::spend(Instant now) {
+bool RetryBudget::spend(Instant now) {
   if (now >= next_free_) {
-    next_free_ = now + kFreePleaEvery;
+    next_free_ = now + kFreeRequestEvery;
     return true;
   }
-  if (pleas_ < 1) return false;
-  pleas_ -= 1;
+  if (requests_ < 1) return false;
+  requests_ -= 1;
   return true;
 }
 
-Pleader::Pleader(const WorkerContext& context, PleaAllowance& allowance, Tick tick, Instant now)
+ResendRequester::ResendRequester(const WorkerContext& context, RetryBudget& budget, Tick tick, Instant now)
     : context_(&context),
-      allowance_(&allowance),
+      budget_(&budget),
       tick_(tick),
       began_(now),
-      next_(now + 3 * kPleadEvery),
+      next_(now + 3 * kAskEvery),
       doubtful_{context.options.self.machine} {
   // In time for two attempts before the next tick is due, if there is such time.
   if (context.paced && context.metronome.running() && context.metronome.due(tick + 1) > now) {
-    next_ = std::max(now + kPleadEvery, context.metronome.due(tick + 1) - 3 * kPleadEvery / 2);
+    next_ = std::max(now + kAskEvery, context.metronome.due(tick + 1) - 3 * kAskEvery / 2);
   }
 }
 
-Instant Pleader::advance(Instant now, const Neighbours& neighbours, const FrameReceiver& receiver, Effects& effects) {
+Instant ResendRequester::advance(Instant now, const Neighbours& neighbours, const FrameReceiver& receiver,
+                                 Effects& effects) {
   const std::vector<WorkerId> missing = receiver.missing(neighbours);
   if (std::exchange(missing_, missing.size()) > missing.size())
-    next_ = std::max(next_, now + std::min<Duration>((now - began_) / kSilenceShare, kLongestBetweenPleas));
+    next_ = std::max(next_, now + std::min<Duration>((now - began_) / kSilenceShare, kLongestBetweenRequests));
   if (now < next_) return next_;
   const Roster& roster = *context_->schedule.layout_at(tick_).roster;
   for (const WorkerId id : missing) doubtful_.insert(find_member(roster, id)->machine);
@@ -59,13 +60,14 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const FrameR
     const WorkerId id = missing[(hash_pair(attempts_, tick_) + n) % missing.size()];
     const Member& sender = *find_member(roster, id);
     if (sender.machine == context_->options.self.machine) continue;
-    if (!allowance_->spend(now)) break;
+    if (!budget_->spend(now)) break;
     const std::vector<const Member*> relays = relays_to(sender, neighbours);
     for (std::size_t way = 0; way < std::min(kRelaysAtOnce, relays.size()); ++way) {
       const u64 turn = hash_pair(raw(id), raw(context_->id())) + attempts_ * kRelaysAtOnce + way;
       const Address& relay = relays[turn % relays.size()]->address;
-      const Plea plea{context_->schedule.generation(), tick_, context_->id(), receiver.first_missing_from(id), relay};
-      effects.send(relay, Lane::tick, Detour{sender.address, Lane::tick, plea});
+      const ResendRequest request{context_->schedule.generation(), tick_, context_->id(),
+                                  receiver.first_missing_from(id), relay};
+      effects.send(relay, Lane::tick, Relay{sender.address, Lane::tick, request});
     }
   }
   if (++attempts_ == kEagerAttempts) {
@@ -73,20 +75,20 @@ Instant Pleader::advance(Instant now, const Neighbours& neighbours, const FrameR
                                                neighbours.senders.size(),
                                                fmt::join(missing | std::views::transform(raw<WorkerId>), " ")));
   }
-  const Duration pause = kPleadEvery * (1 + std::max(attempts_, kEagerAttempts) - kEagerAttempts);
-  return next_ = now + std::min(pause, kLongestBetweenPleas);
+  const Duration pause = kAskEvery * (1 + std::max(attempts_, kEagerAttempts) - kEagerAttempts);
+  return next_ = now + std::min(pause, kLongestBetweenRequests);
 }
 
-void Pleader::note(const Frame& frame, const Address& from, const FrameReceiver& receiver) {
+void ResendRequester::note(const Frame& frame, const Address& from, const FrameReceiver& receiver) {
   if (attempts_ == 0 || frame.tick != tick_ || !frame.last) return;
   const Member* sender = find_member(*context_->schedule.layout_at(tick_).roster, frame.sender);
   const bool is_news = frame.sequence >= receiver.first_missing_from(frame.sender);
-  if (sender != nullptr && sender->address != from && is_news) allowance_->credit_rescue();
+  if (sender != nullptr && sender->address != from && is_news) budget_->credit_rescue();
 }
 
 /// One worker on each machine whose frames came in good time; if possible only those that have links to both ends
 /// already.
-std::vector<const Member*> Pleader::relays_to(const Member& sender, const Neighbours& neighbours) const {
+std::vector<const Member*> ResendRequester::relays_to(const Member& sender, const Neighbours& neighbours) const {
   const Layout& layout = context_->schedule.layout_at(tick_);
   std::vector<WorkerId> common;
   std::ranges::set_intersection(

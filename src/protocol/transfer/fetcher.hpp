@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/store/bulk_window.hpp"
+#include "protocol/transfer/bulk_window.hpp"
 
 namespace tickgrid {
 

@@ -3,7 +3,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/store/store.hpp"
-#include "protocol/store/uploader.hpp"
+#include "protocol/transfer/uploader.hpp"
 #include "world/process.hpp"
 
 namespace tickgrid::sim {

@@ -1,4 +1,4 @@
-#include "protocol/store/bulk_window.hpp"
+#include "protocol/transfer/bulk_window.hpp"
 
 #include <algorithm>
 
