@@ -1,14 +1,13 @@
 #include "grid/inbox.hpp"
 
+#include <numeric>
 #include <utility>
 
 namespace tickgrid {
 namespace {
 
-/// Below this, sorting outright is quicker than clearing a counter for each row of the block.
-constexpr std::size_t kFewMessages = 128;
-/// Above this many messages for one row, inserting them one by one could be slow.
-constexpr u32 kCrowdedRow = 128;
+/// Up to this many messages, inserting them one by one is quicker than any other sort.
+constexpr std::size_t kFewMessages = 12;
 
 template <std::size_t Words>
 [[gnu::always_inline]] inline bool precedes(const FarMessage<Words>& a, const FarMessage<Words>& b) {
@@ -21,23 +20,51 @@ template <std::size_t Words>
   return Words == 1 || lead(a) != lead(b) ? lead(a) < lead(b) : rest(a) < rest(b);
 }
 
-template <class L>
-void finish_nearly_sorted(std::span<L> messages) {
+template <class Far>
+void sort_by_comparing(std::span<Far> messages) {
+  if (messages.size() > kFewMessages) {
+    std::ranges::sort(messages, [](const Far& a, const Far& b) { return precedes(a, b); });
+    return;
+  }
   for (std::size_t next = 1; next < messages.size(); ++next) {
-    if (!precedes(messages[next], messages[next - 1])) continue;
-    const L message = messages[next];
+    const Far message = messages[next];
     std::size_t at = next;
     for (; at > 0 && precedes(message, messages[at - 1]); --at) messages[at] = messages[at - 1];
     messages[at] = message;
   }
 }
 
-template <class L>
+/// Turns the sizes of consecutive buckets into their starts.
+void sizes_to_starts(std::span<u32> buckets) { std::exclusive_scan(buckets.begin(), buckets.end(), buckets.begin(), 0U); }
+
+/// A radix sort of one tile's messages, by column and then by row, which has no branch to mispredict.
+template <class Far>
+void sort_by_cell(std::span<Far> messages, std::span<Far> scratch) {
+  std::array<u32, kTileSide> columns = {};
+  std::array<u32, kTileSide> rows = {};
+  for (const Far& message : messages) {
+    ++columns[message.place % kTileSide];
+    ++rows[message.place / kTileSide % kTileSide];
+  }
+  sizes_to_starts(columns);
+  sizes_to_starts(rows);
+  for (const Far& message : messages) scratch[columns[message.place % kTileSide]++] = message;
+  for (const Far& message : scratch) messages[rows[message.place / kTileSide % kTileSide]++] = message;
+}
+
+template <class Far>
 void for_each_far_message(std::span<const Batch> batches, auto&& visit) {
   for (const Batch& batch : batches) {
     if (batch.contents != Contents::far_messages) continue;
-    for (const L& message : far_messages_in<L>(batch)) visit(message);
+    for (const Far& message : far_messages_in<Far>(batch)) visit(message);
   }
+}
+
+/// Room for so many messages, at the start of a vector that only grows.
+template <class Far>
+std::span<Far> messages_in(std::vector<u32>& words, std::size_t count) {
+  words.resize(std::max(words.size(), count * sizeof(Far) / sizeof(u32)));
+  return {reinterpret_cast<Far*>(words.data()), count};
 }
 
 }  // namespace
@@ -104,16 +131,15 @@ u64 Inbox::index_bytes() const {
 BlockMessages::BlockMessages(const BatchFormat& format)
     : format_(format), no_strip_(format.item_bytes(Contents::sides)) {}
 
-void BlockMessages::sort(std::span<const Inbox::Group> groups) {
+void BlockMessages::split_by_tile(std::span<const Inbox::Group> groups) {
   batches_.clear();
   for (const Inbox::Group& group : groups) batches_.insert(batches_.end(), group.batches.begin(), group.batches.end());
-  const std::span<const Batch> batches = batches_;
-  for (const Batch& batch : batches) {
+  for (const Batch& batch : batches_) {
     if (batch.contents == Contents::far_messages)
       prefetch(batch.items.data(), std::min<std::size_t>(batch.items.size(), 512));
   }
   for_each_column(std::exchange(addressed_, 0), [&](int n) { strips_[n] = {}; });
-  for (const Batch& batch : batches) {
+  for (const Batch& batch : batches_) {
     block_ = batch.block;
     if (!are_strips(batch.contents)) continue;
     format_.for_each_item(batch, [&](u32 n, std::span<const std::byte> strip) {
@@ -126,47 +152,30 @@ void BlockMessages::sort(std::span<const Inbox::Group> groups) {
     });
   }
   if (format_.schema().far_words > 0)
-    with_far_message_type(format_.schema(), [&]<class L>(L) { sort_far_messages<L>(batches); });
+    with_far_message_type(format_.schema(), [&]<class Far>(Far) { split_far_messages<Far>(); });
 }
 
-template <class L>
-void BlockMessages::sort_far_messages(std::span<const Batch> batches) {
-  std::size_t count = 0;
-  for (const Batch& batch : batches)
-    count += batch.contents == Contents::far_messages ? far_messages_in<L>(batch).size() : 0;
-  far_words_.resize(std::max(far_words_.size(), count * sizeof(L) / sizeof(u32)));
-  const std::span sorted(reinterpret_cast<L*>(far_words_.data()), count);
-
-  if (count < kFewMessages)
-    for_each_far_message<L>(batches, [to = sorted.begin()](const L& message) mutable { *to++ = message; });
-  if (count < kFewMessages || sort_into_rows(batches, sorted) > kCrowdedRow) {
-    std::ranges::sort(sorted, [](const L& a, const L& b) { return precedes(a, b); });
-  } else {
-    finish_nearly_sorted(sorted);
-  }
-  for (u32 n = 0; n < kBlockTiles; ++n) {
-    first_far_[n + 1] = count < kFewMessages
-                            ? std::ranges::lower_bound(sorted, (n + 1) << kCellBits, {}, &L::place) - sorted.begin()
-                            : row_cursors_[(n + 1) * kTileSide - 1];
-    addressed_ |= TileSet{first_far_[n + 1] > first_far_[n]} << n;
-  }
+template <class Far>
+void BlockMessages::split_far_messages() {
+  const auto tile_of = [](const Far& message) { return (message.place >> kCellBits) % kBlockTiles; };
+  first_far_ = {};
+  for_each_far_message<Far>(batches_, [&](const Far& message) { ++first_far_[tile_of(message)]; });
+  for (u32 n = 0; n < kBlockTiles; ++n) addressed_ |= TileSet{first_far_[n] > 0} << n;
+  sizes_to_starts(first_far_);
+  const std::span<Far> by_tile = messages_in<Far>(far_words_, first_far_.back());
+  auto next = first_far_;
+  for_each_far_message<Far>(batches_, [&](const Far& message) { by_tile[next[tile_of(message)]++] = message; });
 }
 
-/// A counting sort. It leaves each row's cursor at the row's end, and returns the most messages that any row has.
-template <class L>
-u32 BlockMessages::sort_into_rows(std::span<const Batch> batches, std::span<L> sorted) {
-  const auto cursor = [&](const L& message) -> u32& { return row_cursors_[message.place / kTileSide % kRows]; };
-  row_cursors_.fill(0);
-  for_each_far_message<L>(batches, [&](const L& message) { ++cursor(message); });
-  u32 most = 0;
-  u32 before = 0;
-  for (u32& row : row_cursors_) {
-    most = std::max(most, row);
-    const u32 messages = std::exchange(row, before);
-    before += messages;
+template <class Far>
+void BlockMessages::sort_far_messages(u32 n) {
+  const std::span<Far> messages = messages_in<Far>(far_words_, first_far_[n + 1]).subspan(first_far_[n]);
+  if (messages.size() <= kFewMessages) return sort_by_comparing(messages);
+  sort_by_cell(messages, messages_in<Far>(scratch_words_, messages.size()));
+  for (std::size_t first = 0, end = 1; end < messages.size(); first = end++) {
+    while (end < messages.size() && messages[end].place == messages[first].place) ++end;
+    if (end > first + 1) sort_by_comparing(messages.subspan(first, end - first));
   }
-  for_each_far_message<L>(batches, [&](const L& message) { sorted[cursor(message)++] = message; });
-  return most;
 }
 
 void BlockMessages::look_ahead(u32 n) const {
@@ -182,7 +191,7 @@ std::span<const u32> BlockMessages::far_messages_for(u32 n) const {
   return std::span(far_words_).subspan(first_far_[n] * words, (first_far_[n + 1] - first_far_[n]) * words);
 }
 
-Ledger BlockMessages::deliver(u32 n, TileStep& step) const {
+Ledger BlockMessages::deliver(u32 n, TileStep& step) {
   Ledger ledger;
   for (std::size_t from = 0; from < kDirections; ++from) {
     const std::byte* strip = strips_[n][from];
@@ -191,9 +200,9 @@ Ledger BlockMessages::deliver(u32 n, TileStep& step) const {
     step.strips[from] = {read_value<StripHeader>(strip).senders, strip + sizeof(StripHeader)};
   }
   step.far_received = far_messages_for(n);
-  if (!step.far_received.empty())
-    ledger += format_.ledger_of({block_, Contents::far_messages, std::as_bytes(step.far_received)});
-  return ledger;
+  if (step.far_received.empty()) return ledger;
+  with_far_message_type(format_.schema(), [&]<class Far>(Far) { sort_far_messages<Far>(n); });
+  return ledger += format_.ledger_of({block_, Contents::far_messages, std::as_bytes(step.far_received)});
 }
 
 }  // namespace tickgrid

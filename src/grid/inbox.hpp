@@ -63,29 +63,29 @@ class Inbox {
   mutable std::vector<Group> groups_;
 };
 
-/// One block's messages, sorted for its tiles into an order that depends on nothing but their content.
+/// One block's messages, put for each tile into an order that depends on nothing but their content. Several threads may
+/// each step part of a block, so only the split by tile is done for the whole block, and a tile's are sorted when it is
+/// stepped.
 class BlockMessages {
  public:
   explicit BlockMessages(const BatchFormat& format);
 
   /// The groups are all for one block, and their inbox must outlive the use of the messages.
-  void sort(std::span<const Inbox::Group> groups);
+  void split_by_tile(std::span<const Inbox::Group> groups);
   /// The tiles for which there are any.
   TileSet addressed() const { return addressed_; }
   /// Says that the messages for tile n of the block are wanted next.
   void look_ahead(u32 n) const;
   /// Puts the messages for tile n of the block into a step, and returns their ledger.
-  Ledger deliver(u32 n, TileStep& step) const;
+  Ledger deliver(u32 n, TileStep& step);
 
  private:
-  static constexpr std::size_t kRows = kBlockTiles * kTileSide;
-
   std::size_t strip_bytes(std::size_t from) const { return format_.item_bytes(strips_from(Direction(from))); }
   std::span<const u32> far_messages_for(u32 n) const;
-  template <class L>
-  void sort_far_messages(std::span<const Batch> batches);
-  template <class L>
-  u32 sort_into_rows(std::span<const Batch> batches, std::span<L> sorted);
+  template <class Far>
+  void split_far_messages();
+  template <class Far>
+  void sort_far_messages(u32 n);
 
   const BatchFormat& format_;
   std::vector<Batch> batches_;
@@ -95,7 +95,7 @@ class BlockMessages {
   std::vector<std::byte> no_strip_;
   std::vector<u32> far_words_;
   std::array<u32, kBlockTiles + 1> first_far_ = {};
-  std::array<u32, kRows> row_cursors_ = {};
+  std::vector<u32> scratch_words_;
 };
 
 }  // namespace tickgrid

@@ -68,7 +68,7 @@ void TileStepper::open(const BlockWork& work) {
   }
   open_.lacks_pages = !pages_.can_read(model_->pages(square));
   if (open_.lacks_pages) return;
-  messages_.sort(groups);
+  messages_.split_by_tile(groups);
   ensure((messages_.addressed() & ~owned) == 0, kWrongOwner);
   open_.to_step = (work.tiles != nullptr ? work.tiles->awake : 0) | messages_.addressed() | work.igniting;
   open_.leaving = ~tiles_within(work.block, plan.owned_next);

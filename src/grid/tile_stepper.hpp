@@ -45,14 +45,14 @@ class alignas(64) TileStepper final : private Router {
 
   /// This thread's clone of the model.
   Kernel& model_for(const TickPlan& plan);
-  /// Steps some of a block's tiles, and ships those that leave. Consecutive calls for one block sort its messages once.
+  /// Steps some of a block's tiles, and ships those that leave. Consecutive calls for one block split its messages once.
   void step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread);
   /// Sends all that it still holds. It must be called after the last step().
   void flush(const JobThread& thread);
   Results take_results() { return std::exchange(results_, {}); }
 
  private:
-  /// The block whose messages are sorted.
+  /// The block whose messages are split by tile.
   struct OpenBlock {
     const BlockWork* work = nullptr;
     TileSet to_step = 0;
