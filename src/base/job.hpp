@@ -39,22 +39,18 @@ Stage parallel_stage(std::size_t tasks, std::function<void(const JobThread&, std
 /// A stage with no tasks.
 Stage serial_stage(std::function<void(const JobThread&)> work);
 
+/// Jobs are taken up in the order of their submission, and a thread stays with a stage until it has no task left.
 /// A job may outlive whoever started it, so its functions must own, or share the ownership of, all that they use.
 /// If one of them throws, the job ends with that error, and the tasks that have not begun are skipped.
 struct Job {
-  /// Jobs are taken up in the order of their submission. A background job runs only on threads that no other job needs,
-  /// and gives way between two tasks.
-  enum class Priority : u8 { normal, background };
-
   std::string_view name;  ///< a literal, for logs, metrics and transcripts
   std::vector<Stage> stages;
-  Priority priority = Priority::normal;
 };
 
 /// A job that calls one function, and emits what the function returns.
 template <class Work>
-Job serial_job(std::string_view name, Work work, Job::Priority priority = Job::Priority::normal) {
-  return {name, {serial_stage([work = std::move(work)](const JobThread& thread) { thread.emit(work()); })}, priority};
+Job serial_job(std::string_view name, Work work) {
+  return {name, {serial_stage([work = std::move(work)](const JobThread& thread) { thread.emit(work()); })}};
 }
 
 /// Runs a whole job on the calling thread, as thread 0, and returns what it emitted.

@@ -123,13 +123,13 @@ std::span<std::byte> take_pages(std::size_t size) {
 
 void give_back_pages(std::span<std::byte> pages) { spares().keep(pages); }
 
-bool warm_pages(std::size_t total_bytes) {
+bool lacks_pages(std::size_t total_bytes) { return mapped_bytes + kWarmedAtOnce <= total_bytes; }
+
+void warm_pages() {
   constexpr std::size_t kSmallPageBytes = 4 * KiB;
-  if (mapped_bytes + kWarmedAtOnce > total_bytes) return false;
   const Pages pages = map_aligned(kWarmedAtOnce);
   for (std::size_t at = 0; at < pages.size(); at += kSmallPageBytes) pages[at] = std::byte{1};
   give_back_pages(pages);
-  return true;
 }
 
 void release_idle_pages() { release(spares().begin_period()); }

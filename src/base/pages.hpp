@@ -17,9 +17,10 @@ void give_back_pages(std::span<std::byte> pages);
 void release_idle_pages();
 /// Returns them all.
 void release_spare_pages();
-/// Touches a few new pages, keeps them as spares and returns true, unless those taken and those spare come to
-/// `total_bytes` already.
-bool warm_pages(std::size_t total_bytes);
+/// Whether the pages that are taken or spare fall short of this by as much as warm_pages() adds.
+bool lacks_pages(std::size_t total_bytes);
+/// Touches a few new pages, and keeps them as spares.
+void warm_pages();
 
 std::size_t spare_page_bytes();
 

@@ -11,8 +11,8 @@
 #include "io/process.hpp"
 #include "io/process/ports.hpp"
 #include "io/process/resources.hpp"
-#include "io/spare_memory.hpp"
 #include "protocol/store/store.hpp"
+#include "runtime/spare_memory.hpp"
 
 namespace tickgrid {
 namespace {
@@ -51,12 +51,12 @@ int run(const WorkerArguments& worker, Models models) {
   HostOptions hosting = host_options(role, scenario);
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
   require_room_for_threads(memory_bytes, worker.threads);
-  SpareMemory spare(memory_bytes, worker.threads);
   hosting.threads = worker.threads;
   // One core is left to the other roles.
   hosting.cores = (usable_cores() - 1) / worker.sharers;
-  hosting.shed_memory = [&] { spare.shed(); };
   if (worker.numa_node) bind_to_numa_node(*worker.numa_node);
+  SpareMemory spare(memory_bytes, worker.threads, resident_bytes);
+  hosting.shed_memory = [&] { spare.shed(); };
   Host host(hosting);
   return host.run(*make_worker(
       scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role), worker.threads},
@@ -65,7 +65,7 @@ int run(const WorkerArguments& worker, Models models) {
                  .bulk_sharers = worker.sharers,
                  .stopwatch = [] { return std::chrono::steady_clock::now(); },
                  .resident_bytes = resident_bytes,
-                 .warm_memory = [&](u64 bytes) { return spare.warm(bytes); }}));
+                 .expect_memory = [&](u64 bytes) { spare.expect(bytes); }}));
 }
 
 int run(const CoordinatorArguments& coordinator, Models models) {

@@ -1,75 +1,21 @@
 #include "grid/inbox.hpp"
 
-#include <numeric>
 #include <utility>
 
 namespace tickgrid {
 namespace {
 
-/// Up to this many messages, inserting them one by one is quicker than any other sort.
-constexpr std::size_t kFewMessages = 12;
+/// Less work than this is not worth another thread.
+constexpr std::size_t kLeastGroupsPerSlice = 256;
 
-template <std::size_t Words>
-[[gnu::always_inline]] inline bool precedes(const FarMessage<Words>& a, const FarMessage<Words>& b) {
-  const auto lead = [](const FarMessage<Words>& message) { return u64{message.place} << 32 | message.payload.back(); };
-  const auto rest = [](const FarMessage<Words>& message) {
-    __uint128_t value = 0;
-    std::memcpy(&value, message.payload.data(), (Words - 1) * sizeof(u32));
-    return value;
-  };
-  return Words == 1 || lead(a) != lead(b) ? lead(a) < lead(b) : rest(a) < rest(b);
-}
-
-template <class Far>
-void sort_by_comparing(std::span<Far> messages) {
-  if (messages.size() > kFewMessages) {
-    std::ranges::sort(messages, [](const Far& a, const Far& b) { return precedes(a, b); });
-    return;
-  }
-  for (std::size_t next = 1; next < messages.size(); ++next) {
-    const Far message = messages[next];
-    std::size_t at = next;
-    for (; at > 0 && precedes(message, messages[at - 1]); --at) messages[at] = messages[at - 1];
-    messages[at] = message;
-  }
-}
-
-/// Turns the sizes of consecutive buckets into their starts.
-void sizes_to_starts(std::span<u32> buckets) { std::exclusive_scan(buckets.begin(), buckets.end(), buckets.begin(), 0U); }
-
-/// A radix sort of one tile's messages, by column and then by row, which has no branch to mispredict.
-template <class Far>
-void sort_by_cell(std::span<Far> messages, std::span<Far> scratch) {
-  std::array<u32, kTileSide> columns = {};
-  std::array<u32, kTileSide> rows = {};
-  for (const Far& message : messages) {
-    ++columns[message.place % kTileSide];
-    ++rows[message.place / kTileSide % kTileSide];
-  }
-  sizes_to_starts(columns);
-  sizes_to_starts(rows);
-  for (const Far& message : messages) scratch[columns[message.place % kTileSide]++] = message;
-  for (const Far& message : scratch) messages[rows[message.place / kTileSide % kTileSide]++] = message;
-}
-
-template <class Far>
-void for_each_far_message(std::span<const Batch> batches, auto&& visit) {
-  for (const Batch& batch : batches) {
-    if (batch.contents != Contents::far_messages) continue;
-    for (const Far& message : far_messages_in<Far>(batch)) visit(message);
-  }
-}
-
-/// Room for so many messages, at the start of a vector that only grows.
-template <class Far>
-std::span<Far> messages_in(std::vector<u32>& words, std::size_t count) {
-  words.resize(std::max(words.size(), count * sizeof(Far) / sizeof(u32)));
-  return {reinterpret_cast<Far*>(words.data()), count};
+std::span<const BatchGroup> within(std::span<const BatchGroup> groups, Range range) {
+  return {std::ranges::lower_bound(groups, block_of(range.from), {}, &BatchGroup::block),
+          std::ranges::lower_bound(groups, range.end, {}, &BatchGroup::block)};
 }
 
 }  // namespace
 
-void Inbox::Part::add(const BatchFormat& format, Bytes batches) {
+void SortedBatches::add(const BatchFormat& format, Bytes batches) {
   for (const Batch& batch : format.parse(batches.span())) {
     ensure(batch.contents != Contents::tile, "a tile came among messages");
     batches_.push_back(batch);
@@ -78,131 +24,100 @@ void Inbox::Part::add(const BatchFormat& format, Bytes batches) {
   buffers_.push_back(std::move(batches));
 }
 
-void Inbox::Part::sort() {
+void SortedBatches::sort() {
   std::ranges::sort(batches_, {}, &Batch::block);
   for (const Batch& batch : batches_) {
     if (groups_.empty() || groups_.back().block != batch.block) groups_.push_back({batch.block, {&batch, 0}});
-    Group& group = groups_.back();
+    BatchGroup& group = groups_.back();
     group.batches = {group.batches.data(), group.batches.size() + 1};
     group.bytes += sizeof(BatchHeader) + batch.items.size();
   }
 }
 
-void Inbox::add(std::shared_ptr<const Part> part) {
-  ensure(!indexed_, "messages came after their tick had begun");
-  bytes_ += part->bytes_;
-  parts_.push_back(std::move(part));
+u64 Inbox::bytes() const {
+  u64 sum = 0;
+  for (const auto& part : sorted) sum += part->bytes();
+  for (const Bytes& batches : unparsed) sum += batches.size();
+  return sum;
 }
 
-void Inbox::add(Bytes batches) {
-  ensure(!indexed_, "messages came after their tick had begun");
-  bytes_ += batches.size();
-  unparsed_.push_back(std::move(batches));
+MessageIndex MessageIndex::of(Inbox inbox) {
+  std::optional<MessageIndex> index(std::in_place, std::move(inbox), 1);
+  run_inline({"index_messages", stages(index)});
+  return *std::move(index);
 }
 
-void Inbox::build_index() const {
-  if (indexed_) return;
-  const std::lock_guard lock(indexing_);
-  if (indexed_) return;
-  Part parsed;
-  for (const Bytes& batches : unparsed_) parsed.add(*format_, batches);
-  parsed.sort();
-  parsed_ = std::move(parsed);
-  groups_ = std::move(parsed_.groups_);
-  for (const auto& part : parts_) groups_.insert(groups_.end(), part->groups_.begin(), part->groups_.end());
-  std::ranges::stable_sort(groups_, {}, &Group::block);
-  indexed_ = true;
+std::vector<Stage> MessageIndex::stages(std::optional<MessageIndex>& index) {
+  return {{[&](const JobThread&) { return index->plan_parsing(); },
+           [&](const JobThread&, std::size_t task) { index->parse(task); }},
+          {[&](const JobThread&) { return index->plan_merging(); },
+           [&](const JobThread&, std::size_t task) { index->merge(task); }}};
 }
 
-std::span<const Inbox::Group> Inbox::groups(Range range) const {
-  build_index();
-  return {std::ranges::lower_bound(groups_, block_of(range.from), {}, &Group::block),
-          std::ranges::lower_bound(groups_, range.end, {}, &Group::block)};
+std::size_t MessageIndex::plan_parsing() {
+  parsing_tasks_ = std::min<std::size_t>(inbox_.unparsed.size(), threads_);
+  inbox_.sorted.resize(inbox_.sorted.size() + parsing_tasks_);
+  return parsing_tasks_;
 }
 
-u64 Inbox::index_bytes() const {
-  build_index();
-  u64 bytes = groups_.capacity() * sizeof(Group) + parsed_.batches_.capacity() * sizeof(Batch);
-  for (const auto& part : parts_)
-    bytes += part->groups_.capacity() * sizeof(Group) + part->batches_.capacity() * sizeof(Batch);
+void MessageIndex::parse(std::size_t task) {
+  const auto part = std::make_shared<SortedBatches>();
+  for (std::size_t n = task; n < inbox_.unparsed.size(); n += parsing_tasks_)
+    part->add(*inbox_.format, std::move(inbox_.unparsed[n]));
+  part->sort();
+  inbox_.sorted[inbox_.sorted.size() - parsing_tasks_ + task] = part;
+}
+
+/// As in a sample sort, the slices are cut at evenly spaced samples of the sorted parts.
+std::size_t MessageIndex::plan_merging() {
+  std::size_t count = 0;
+  for (const auto& part : inbox_.sorted) count += part->groups().size();
+  groups_.resize(count);
+  const std::size_t slices = std::clamp<std::size_t>(count / kLeastGroupsPerSlice, 1, threads_);
+  const std::size_t stride = count / (4 * slices) + 1;
+  std::vector<TileKey> samples;
+  std::size_t at = stride / 2;
+  for (const auto& part : inbox_.sorted) {
+    for (; at < part->groups().size(); at += stride) samples.push_back(part->groups()[at].block);
+    at -= part->groups().size();
+  }
+  std::ranges::sort(samples);
+  TileKey from = 0;
+  for (std::size_t n = 1; n <= slices; ++n) {
+    const TileKey end = n < slices ? samples[samples.size() * n / slices] : kEndKey;
+    slices_.push_back({{std::exchange(from, end), end}});
+  }
+  return slices;
+}
+
+void MessageIndex::merge(std::size_t task) {
+  Slice& slice = slices_[task];
+  std::size_t first = 0;
+  std::vector<BatchGroup> groups;
+  for (const auto& part : inbox_.sorted) {
+    const std::span mine = within(part->groups(), slice.range);
+    first += mine.data() - part->groups().data();
+    groups.insert(groups.end(), mine.begin(), mine.end());
+  }
+  std::ranges::sort(groups, {}, &BatchGroup::block);
+  std::ranges::copy(groups, groups_.begin() + std::ptrdiff_t(first));
+  for (const BatchGroup& group : groups) {
+    if (slice.blocks.empty() || slice.blocks.back() != group.block) slice.blocks.push_back(group.block);
+  }
+}
+
+std::span<const BatchGroup> MessageIndex::groups(Range range) const { return within(groups_, range); }
+
+std::vector<TileKey> MessageIndex::blocks() const {
+  std::vector<TileKey> all;
+  for (const Slice& slice : slices_) all.insert(all.end(), slice.blocks.begin(), slice.blocks.end());
+  return all;
+}
+
+u64 MessageIndex::index_bytes() const {
+  u64 bytes = groups_.capacity() * sizeof(BatchGroup);
+  for (const auto& part : inbox_.sorted) bytes += part->index_bytes();
   return bytes;
-}
-
-BlockMessages::BlockMessages(const BatchFormat& format)
-    : format_(format), no_strip_(format.item_bytes(Contents::sides)) {}
-
-void BlockMessages::split_by_tile(std::span<const Inbox::Group> groups) {
-  batches_.clear();
-  for (const Inbox::Group& group : groups) batches_.insert(batches_.end(), group.batches.begin(), group.batches.end());
-  for (const Batch& batch : batches_) {
-    if (batch.contents == Contents::far_messages)
-      prefetch(batch.items.data(), std::min<std::size_t>(batch.items.size(), 512));
-  }
-  for_each_column(std::exchange(addressed_, 0), [&](int n) { strips_[n] = {}; });
-  for (const Batch& batch : batches_) {
-    block_ = batch.block;
-    if (!are_strips(batch.contents)) continue;
-    format_.for_each_item(batch, [&](u32 n, std::span<const std::byte> strip) {
-      const Direction from = read_value<StripHeader>(strip.data()).from();
-      ensure(strips_from(from) == batch.contents, "a strip is in the wrong kind of batch");
-      const std::byte*& slot = strips_[n][raw(from)];
-      ensure(slot == nullptr, "a tile was sent the same near messages twice");
-      slot = strip.data();
-      addressed_ |= TileSet{1} << n;
-    });
-  }
-  if (format_.schema().far_words > 0)
-    with_far_message_type(format_.schema(), [&]<class Far>(Far) { split_far_messages<Far>(); });
-}
-
-template <class Far>
-void BlockMessages::split_far_messages() {
-  const auto tile_of = [](const Far& message) { return (message.place >> kCellBits) % kBlockTiles; };
-  first_far_ = {};
-  for_each_far_message<Far>(batches_, [&](const Far& message) { ++first_far_[tile_of(message)]; });
-  for (u32 n = 0; n < kBlockTiles; ++n) addressed_ |= TileSet{first_far_[n] > 0} << n;
-  sizes_to_starts(first_far_);
-  const std::span<Far> by_tile = messages_in<Far>(far_words_, first_far_.back());
-  auto next = first_far_;
-  for_each_far_message<Far>(batches_, [&](const Far& message) { by_tile[next[tile_of(message)]++] = message; });
-}
-
-template <class Far>
-void BlockMessages::sort_far_messages(u32 n) {
-  const std::span<Far> messages = messages_in<Far>(far_words_, first_far_[n + 1]).subspan(first_far_[n]);
-  if (messages.size() <= kFewMessages) return sort_by_comparing(messages);
-  sort_by_cell(messages, messages_in<Far>(scratch_words_, messages.size()));
-  for (std::size_t first = 0, end = 1; end < messages.size(); first = end++) {
-    while (end < messages.size() && messages[end].place == messages[first].place) ++end;
-    if (end > first + 1) sort_by_comparing(messages.subspan(first, end - first));
-  }
-}
-
-void BlockMessages::look_ahead(u32 n) const {
-  for (std::size_t from = 0; from < kDirections; ++from) {
-    if (strips_[n][from] != nullptr) prefetch(strips_[n][from], strip_bytes(from) + 63);
-  }
-  const std::span messages = std::as_bytes(far_messages_for(n));
-  prefetch(messages.data(), std::min<std::size_t>(messages.size(), 1 * KiB));
-}
-
-std::span<const u32> BlockMessages::far_messages_for(u32 n) const {
-  const std::size_t words = 1 + format_.schema().far_words;
-  return std::span(far_words_).subspan(first_far_[n] * words, (first_far_[n + 1] - first_far_[n]) * words);
-}
-
-Ledger BlockMessages::deliver(u32 n, TileStep& step) {
-  Ledger ledger;
-  for (std::size_t from = 0; from < kDirections; ++from) {
-    const std::byte* strip = strips_[n][from];
-    if (strip != nullptr) ledger += format_.ledger_of_strip(block_, {strip, strip_bytes(from)});
-    if (strip == nullptr) strip = no_strip_.data();
-    step.strips[from] = {read_value<StripHeader>(strip).senders, strip + sizeof(StripHeader)};
-  }
-  step.far_received = far_messages_for(n);
-  if (step.far_received.empty()) return ledger;
-  with_far_message_type(format_.schema(), [&]<class Far>(Far) { sort_far_messages<Far>(n); });
-  return ledger += format_.ledger_of({block_, Contents::far_messages, std::as_bytes(step.far_received)});
 }
 
 }  // namespace tickgrid

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 namespace tickgrid {
 namespace {
@@ -12,8 +12,8 @@ namespace {
 constexpr u64 kSendEarlyBytes = 640 * KiB;
 /// But messages that are spread thinly over many blocks wait longer, or they would be mostly headers.
 constexpr u64 kLeastMeanBatchBytes = 128;
+/// Nor may the buckets of very many blocks outweigh their messages.
 constexpr std::size_t kMostBuckets = 16'384;
-constexpr std::size_t kMostUnsortedWords = 48 * KiB;
 constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
 
 /// One side or corner of a tile: where its neighbour lies, and which of its own cells face it.
@@ -82,7 +82,7 @@ std::array<u64, kDirections> active_edges(const Mask& active) {
 
 }  // namespace
 
-Outbox::Outbox(const BatchFormat& format) : format_(format) {}
+Outbox::Outbox(const BatchFormat& format, Router& router) : format_(format), router_(router) {}
 
 void Outbox::post_strips(const TileRecord& tile) {
   if (format_.near_bytes() == 0) return;
@@ -101,8 +101,15 @@ void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) 
 
   const Contents contents = strips_from(towards);
   const std::size_t size = format_.item_bytes(contents);
-  const std::span strip(strips_for(tile, target, contents).extend(size), size);
   const StripHeader header{place_of(target) | (raw(towards) ^ 1U), senders};
+  const bool inner = contents == Contents::sides && block_of(key_of(target)) == block_of(tile.key);
+  if (inner && inner_sides_.empty()) {
+    inner_block_ = block_of(tile.key);
+    inner_sides_.reserve(sizeof(BatchHeader) + kInnerSides * size);
+    inner_sides_.extend(sizeof(BatchHeader));
+  }
+  const std::span strip(
+      inner ? inner_sides_.extend(size) : enqueue_strip(contents, buckets_at(target), u32(header.place)), size);
   std::memcpy(strip.data(), &header, sizeof header);
   std::byte* values = strip.data() + sizeof header;
   for (const FieldLayout& field : format_.schema().fields) {
@@ -114,129 +121,146 @@ void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) 
   sent_ += format_.ledger_of_strip(block_of(key_of(target)), strip);
 }
 
-Buffer& Outbox::strips_for(const TileRecord& sender, Point target, Contents contents) {
-  if (contents == Contents::corners || block_of(key_of(target)) != block_of(sender.key)) {
-    bytes_ += format_.item_bytes(contents);
-    return contents == Contents::sides ? bucket_at(target).sides : bucket_at(target).corners;
-  }
-  if (inner_sides_.empty()) {
-    inner_block_ = block_of(sender.key);
-    inner_sides_.reserve(sizeof(BatchHeader) + kInnerSides * format_.item_bytes(contents));
-    inner_sides_.extend(sizeof(BatchHeader));
-  }
-  return inner_sides_;
+std::byte* Outbox::enqueue_strip(Contents kind, const BlockBuckets& buckets, u32 place) {
+  Queue& queue = queue_of(kind);
+  const u32 bucket = buckets.first + splits_[buckets.split][place >> kCellBits];
+  ++queue.counts[bucket];
+  queue.bucket_of_each.append_value(bucket);
+  return queue.items.extend(format_.item_bytes(kind));
 }
 
-void Outbox::pass_on_inner_sides(Router& router) {
+void Outbox::end_block() {
   if (inner_sides_.empty()) return;
-  const std::span sides = inner_sides_.span().subspan(sizeof(BatchHeader));
-  const Route route = router.route(inner_block_);
-  if (route.end >= inner_block_ + kBlockTiles && sides.size() >= inner_sides_.capacity() * 3 / 4) {
-    const BatchHeader header{inner_block_, Contents::sides, u32(sides.size())};
+  const Batch sides{inner_block_, Contents::sides, inner_sides_.span().subspan(sizeof(BatchHeader))};
+  const Route route = router_.route(inner_block_);
+  if (route.end >= inner_block_ + kBlockTiles && sides.items.size() >= inner_sides_.capacity() * 3 / 4) {
+    const BatchHeader header{inner_block_, Contents::sides, u32(sides.items.size())};
     std::memcpy(inner_sides_.data(), &header, sizeof header);
-    return router.send({route.destination, inner_sides_.share()});
+    return router_.send({route.destination, inner_sides_.share()});
   }
-  bucket_at(origin_of(inner_block_)).sides.append(sides);
-  bytes_ += sides.size();
+  const BlockBuckets& buckets = buckets_at(origin_of(inner_block_));
+  format_.for_each_item(sides, [&](u32 n, std::span<const std::byte> strip) {
+    std::memcpy(enqueue_strip(Contents::sides, buckets, n << kCellBits), strip.data(), strip.size());
+  });
   inner_sides_.clear();
 }
 
 void Outbox::post_far_messages(const TileStep& step) {
+  if (step.far_sent_words > 0)
+    with_far_message_type(format_.schema(), [&]<class Far>(Far) { post_far_messages_as<Far>(step); });
+}
+
+template <class Far>
+void Outbox::post_far_messages_as(const TileStep& step) {
+  constexpr std::size_t kWords = 1 + sizeof(Far) / sizeof(u32);
   const u32 reach = format_.schema().reach;
   const Point corner{step.origin.x - reach, step.origin.y - reach};
   const u64 span = 2 * u64{reach} + kTileSide;
-  const std::span sent = std::span(step.far_sent).first(step.far_sent_words);
-  for (std::size_t at = 0, words = 2 + format_.schema().far_words; at < sent.size(); at += words) {
-    const Point target{sent[at], sent[at + 1]};
+  const std::size_t most = step.far_sent_words / kWords;
+  Queue& queue = queue_of(Contents::far_messages);
+  Far* const messages = reinterpret_cast<Far*>(queue.items.extend(most * sizeof(Far)));
+  u32* const bucket_of_each = reinterpret_cast<u32*>(queue.bucket_of_each.extend(most * sizeof(u32)));
+
+  Ledger sent;
+  for (const u32 *words = step.far_sent.data(), *end = words + step.far_sent_words; words < end; words += kWords) {
+    const Point target{words[0], words[1]};
     if (std::max(target.x - corner.x, target.y - corner.y) >= span) [[unlikely]]
       refuse_flight(step, target, reach);
-  }
-  unsorted_.insert(unsorted_.end(), sent.begin(), sent.end());
-  if (unsorted_.size() >= kMostUnsortedWords) sort_far_messages();
-}
-
-void Outbox::sort_far_messages() {
-  if (!unsorted_.empty()) with_far_message_type(format_.schema(), [&]<class L>(L) { sort_far_messages_as<L>(); });
-  unsorted_.clear();
-}
-
-template <class L>
-void Outbox::sort_far_messages_as() {
-  Ledger sent;
-  const u32* end = unsorted_.data() + unsorted_.size();
-  for (const u32* words = unsorted_.data(); words < end; words += 1 + sizeof(L) / sizeof(u32)) {
-    const Point target{words[0], words[1]};
     if (!on_map(target)) [[unlikely]]
       continue;
-    L message{place_of(target), {}};
+    Far message{place_of(target), {}};
     std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
-    Bucket& bucket = bucket_at(target);
-    sent += {1, message.hash(bucket.block)};
-    std::byte* to = bucket.far_messages.extend(sizeof message);
-    std::memcpy(to, &message, sizeof message);
-    __builtin_prefetch(to + 64, 1);
+    const BlockBuckets& buckets = buckets_at(target);
+    const u32 bucket = buckets.first + splits_[buckets.split][message.place >> kCellBits];
+    messages[sent.count] = message;
+    bucket_of_each[sent.count] = bucket;
+    ++queue.counts[bucket];
+    sent += {1, message.hash(buckets.block)};
   }
+  queue.items.truncate(queue.items.size() - (most - sent.count) * sizeof(Far));
+  queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - sent.count) * sizeof(u32));
   sent_ += sent;
-  bytes_ += sent.count * sizeof(L);
 }
 
-Outbox::Bucket& Outbox::find_bucket(Point target) {
-  const TileKey block = block_of(key_of(target));
-  auto& bucket = buckets_[block];
-  if (!bucket) bucket = std::make_unique<Bucket>(Bucket{.block = block});
-  return *bucket;
+Outbox::BlockBuckets Outbox::find_buckets(TileKey block) {
+  const auto [found, is_new] = blocks_.try_emplace(block, BlockBuckets{block, u32(buckets_.size())});
+  BlockBuckets& buckets = found->second;
+  if (!is_new) return buckets;
+  for (TileKey from = block; from < block + kBlockTiles;) {
+    const Route route = router_.route(from);
+    if (from > block) {
+      if (buckets.split == 0) {
+        buckets.split = u32(splits_.size());
+        splits_.emplace_back();
+      }
+      std::ranges::fill(std::span(splits_.back()).subspan(from - block), u8(buckets_.size() - buckets.first));
+    }
+    buckets_.push_back({block, route.destination});
+    from = route.end;
+  }
+  for (Queue& queue : queues_) queue.counts.resize(buckets_.size());
+  return buckets;
 }
 
-void Outbox::pass_on(Router& router) {
-  pass_on_inner_sides(router);
-  if (bytes_ >= std::max(kSendEarlyBytes, kLeastMeanBatchBytes * buckets_.size())) empty_into(router);
+bool Outbox::is_full() const {
+  u64 bytes = 0;
+  for (const Queue& queue : queues_) bytes += queue.items.size();
+  return bytes >= std::max(kSendEarlyBytes, kLeastMeanBatchBytes * buckets_.size()) || buckets_.size() > kMostBuckets;
 }
 
-void Outbox::shed_buckets(Router& router) {
-  if (buckets_.size() <= kMostBuckets) return;
-  empty_into(router);
+void Outbox::flush() {
+  const auto for_each_batch = [&](Contents kind, auto&& visit) {
+    const std::vector<u32>& counts = queue_of(kind).counts;
+    for (std::size_t n = 0; n < counts.size(); ++n) {
+      if (counts[n] > 0) visit(n, u64{counts[n]} * format_.item_bytes(kind));
+    }
+  };
+  boost::container::flat_map<u32, u64> sizes;
+  for (const Contents kind : kKinds)
+    for_each_batch(kind,
+                   [&](std::size_t n, u64 bytes) { sizes[buckets_[n].destination] += sizeof(BatchHeader) + bytes; });
+  boost::container::flat_map<u32, Buffer> buffers;
+  for (const auto& [destination, size] : sizes) buffers[destination].reserve(size);
+
+  std::vector<std::byte*> cursors(buckets_.size());
+  for (const Contents kind : kKinds) {
+    for_each_batch(kind, [&](std::size_t n, u64 bytes) {
+      ensure(bytes <= UINT32_MAX, "one block's messages exceed 4 GiB");
+      Buffer& buffer = buffers.at(buckets_[n].destination);
+      buffer.append_value(BatchHeader{buckets_[n].block, kind, u32(bytes)});
+      cursors[n] = buffer.extend(bytes);
+    });
+    scatter(kind, cursors);
+  }
+  for (auto& [destination, buffer] : buffers) router_.send({destination, buffer.share()});
+
   buckets_.clear();
+  blocks_.clear();
+  splits_.resize(1);
   shortcuts_.fill({});
 }
 
-void Outbox::empty_into(Router& router) {
-  sort_far_messages();
-  struct Share {
-    const Bucket* bucket;
-    TileSet tiles;
+/// Empties a queue. Each item goes to the cursor of its bucket.
+void Outbox::scatter(Contents kind, std::span<std::byte*> cursors) {
+  Queue& queue = queue_of(kind);
+  const auto copy_items = [&](auto item_bytes) {
+    const std::byte* item = queue.items.data();
+    const auto* buckets = reinterpret_cast<const u32*>(queue.bucket_of_each.data());
+    for (const u32 bucket : std::span(buckets, queue.bucket_of_each.size() / sizeof(u32))) {
+      std::byte* to = std::exchange(cursors[bucket], cursors[bucket] + item_bytes);
+      std::memcpy(to, std::exchange(item, item + item_bytes), item_bytes);
+      __builtin_prefetch(to + 64, 1);
+    }
   };
-  std::map<u32, std::vector<Share>> shares;
-  for (const auto& [block, bucket] : buckets_) {
-    if (bucket->bytes() == 0) continue;
-    for (Range part{block, block}; part.end < block + kBlockTiles;) {
-      const Route route = router.route(part.end);
-      part = {part.end, route.end};
-      shares[route.destination].push_back({bucket.get(), tiles_within(block, {&part, 1})});
-    }
+  if (kind == Contents::far_messages) {
+    with_far_message_type(format_.schema(),
+                          [&]<class Far>(Far) { copy_items(std::integral_constant<std::size_t, sizeof(Far)>{}); });
+  } else {
+    copy_items(format_.item_bytes(kind));
   }
-  for (const auto& [destination, list] : shares) {
-    std::size_t most_bytes = 0;
-    for (const auto& [bucket, tiles] : list) most_bytes += 3 * sizeof(BatchHeader) + bucket->bytes();
-    Buffer batches(most_bytes);
-    for (const auto& [bucket, tiles] : list) {
-      format_.append({bucket->block, Contents::far_messages, bucket->far_messages.span()}, tiles, batches);
-      format_.append({bucket->block, Contents::sides, bucket->sides.span()}, tiles, batches);
-      format_.append({bucket->block, Contents::corners, bucket->corners.span()}, tiles, batches);
-    }
-    if (!batches.empty()) router.send({destination, batches.share()});
-  }
-  for (auto& [block, bucket] : buckets_) {
-    bucket->used |= bucket->bytes() > 0;
-    bucket->far_messages.clear();
-    bucket->sides.clear();
-    bucket->corners.clear();
-  }
-  bytes_ = 0;
-}
-
-void Outbox::free_unused_buckets() {
-  const auto unused = [](const auto& entry) { return !std::exchange(entry.second->used, false); };
-  if (boost::unordered::erase_if(buckets_, unused) > 0) shortcuts_.fill({});
+  queue.items.clear();
+  queue.bucket_of_each.clear();
+  queue.counts.clear();
 }
 
 }  // namespace tickgrid

@@ -1,9 +1,9 @@
-// Messages on their way out. They are sorted by target block as they are sent, knowing nothing of owners, and addressed
-// only when the outbox is emptied. That sort is also the first half of the receiver's.
+// One thread's messages on their way out. They are queued as they are sent, and a counting sort later puts them
+// straight into the buffers in which they travel, by destination and block. That sort is also the first half of the
+// receiver's.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <memory>
 #include <utility>
 
 #include "grid/batch.hpp"
@@ -13,67 +13,80 @@ namespace tickgrid {
 
 class Outbox {
  public:
-  explicit Outbox(const BatchFormat& format);
+  /// The router's routes may change only while the outbox is empty.
+  Outbox(const BatchFormat& format, Router& router);
 
   /// Sends the near fields of the tile's outermost active cells to the tiles around it.
   void post_strips(const TileRecord& tile);
   /// Sends a step's far messages. Throws a Violation if one flies beyond the model's reach.
   void post_far_messages(const TileStep& step);
+  /// Must be called before it is given a tile of another block, and before the last flush().
+  void end_block();
 
-  /// Called after each block. Hands the router what is worth sending before the tick ends.
-  void pass_on(Router& router);
-  /// Called after each tile. Messages for very many blocks are sent at once, since their buckets would outweigh them.
-  void shed_buckets(Router& router);
+  /// Whether it holds enough to be worth flushing before the tick ends.
+  bool is_full() const;
   /// Hands all that is waiting to the router, in one buffer for each destination.
-  void empty_into(Router& router);
-  /// Returns the ledger of all that has been sent since the last call.
+  void flush();
+  /// Returns the ledger of all that has been posted since the last call.
   Ledger take_ledger() { return std::exchange(sent_, {}); }
-  /// Frees the buckets that have not been used since the last call. The outbox must be empty.
-  void free_unused_buckets();
 
  private:
-  struct Bucket {
-    Buffer far_messages;
-    TileKey block = 0;
-    Buffer sides;
-    Buffer corners;
-    bool used = false;
+  static constexpr std::array kKinds{Contents::far_messages, Contents::sides, Contents::corners};
+  static constexpr u32 kShortcutSide = 32;
 
-    std::size_t bytes() const { return far_messages.size() + sides.size() + corners.size(); }
+  /// Consecutive tiles of one block that have the same destination.
+  struct Bucket {
+    TileKey block = 0;
+    u32 destination = 0;
+  };
+  /// A block has one bucket, or several in a row if it is split between owners.
+  struct BlockBuckets {
+    TileKey block = 0;
+    u32 first = 0;
+    u32 split = 0;  ///< an index into splits_
   };
   struct Shortcut {
     u64 position = ~u64{0};
-    Bucket* bucket = nullptr;
+    BlockBuckets buckets;
   };
-  static constexpr u32 kShortcutSide = 32;
+  /// The items of one kind, in the order of posting.
+  struct Queue {
+    Buffer items;
+    Buffer bucket_of_each;    ///< a u32 for each item
+    std::vector<u32> counts;  ///< by bucket
+  };
 
-  Bucket& bucket_at(Point target) {
+  const BlockBuckets& buckets_at(Point target) {
     const u32 x = target.x / kBlockSide;
     const u32 y = target.y / kBlockSide;
     const u64 position = u64{y} << 32 | x;
     Shortcut& shortcut = shortcuts_[y % kShortcutSide * kShortcutSide + x % kShortcutSide];
     if (shortcut.position != position) [[unlikely]]
-      shortcut = {position, &find_bucket(target)};
-    return *shortcut.bucket;
+      shortcut = {position, find_buckets(block_of(key_of(target)))};
+    return shortcut.buckets;
   }
-  Bucket& find_bucket(Point target);
-  Buffer& strips_for(const TileRecord& sender, Point target, Contents contents);
-  void pass_on_inner_sides(Router& router);
+  BlockBuckets find_buckets(TileKey block);
+  Queue& queue_of(Contents kind) { return queues_[raw(kind) - raw(kKinds[0])]; }
+  std::byte* enqueue_strip(Contents kind, const BlockBuckets& buckets, u32 place);
   void post_strip(const TileRecord& tile, Direction towards, u64 senders);
-  void sort_far_messages();
-  template <class L>
-  void sort_far_messages_as();
+  template <class Far>
+  void post_far_messages_as(const TileStep& step);
+  void scatter(Contents kind, std::span<std::byte*> cursors);
 
   const BatchFormat& format_;
-  boost::unordered_flat_map<TileKey, std::unique_ptr<Bucket>> buckets_;
+  Router& router_;
+  std::array<Queue, kKinds.size()> queues_;
+  std::vector<Bucket> buckets_;
+  boost::unordered_flat_map<TileKey, BlockBuckets> blocks_;
+  /// For each tile of a block, which of the block's buckets it belongs to. The first is all zeros.
+  std::vector<std::array<u8, kBlockTiles>> splits_{1};
+  /// A direct-mapped cache of blocks_.
   std::array<Shortcut, kShortcutSide * kShortcutSide> shortcuts_;
-  /// Far messages as they were sent. Hundreds of buckets do not stay in the cache from one tile to the next.
-  std::vector<u32> unsorted_;
+
   /// Most sides face another tile of the same block. Those of the block in hand make a batch here, header first, which
   /// can leave without being copied.
   Buffer inner_sides_;
   TileKey inner_block_ = 0;
-  u64 bytes_ = 0;
   Ledger sent_;
 };
 

@@ -12,10 +12,7 @@ std::shared_ptr<Shard> Shard::create(const Schema& schema, u32 threads) {
 }
 
 Shard::Shard(const Schema& schema, u32 threads)
-    : threads_(threads),
-      format_(std::make_shared<BatchFormat>(schema)),
-      tiles_(schema, threads),
-      inbox_(std::make_shared<Inbox>(format_)) {}
+    : threads_(threads), format_(std::make_shared<BatchFormat>(schema)), tiles_(schema, threads), inbox_{format_} {}
 
 Job Shard::adopt_tiles(std::vector<Bytes> buffers) {
   const auto pending = std::make_shared<std::vector<Bytes>>(std::move(buffers));

@@ -12,12 +12,12 @@ namespace tickgrid {
 
 class Snapshot;
 
-/// A copy of a shard's index, and its inbox. It stays as it is while the shard goes on, but the tiles that it points to
-/// do not.
+/// A copy of a shard's index and of its inbox. It stays as it is while the shard goes on, but the tiles that it points
+/// to do not.
 struct ShardView {
   Tiles::Index blocks;
   std::size_t tile_bytes_each = 0;
-  std::shared_ptr<const Inbox> inbox;
+  Inbox inbox;
 };
 
 /// Jobs share the ownership of a shard. Only one job at a time may change it, and nobody may read it meanwhile, except
@@ -28,7 +28,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   static std::shared_ptr<Shard> create(const Schema& schema, u32 threads);
 
   /// Takes in messages for the next tick, in constant time.
-  void accept_messages(Bytes batches) { inbox_->add(std::move(batches)); }
+  void accept_messages(Bytes batches) { inbox_.unparsed.push_back(std::move(batches)); }
   /// A job that takes in tiles from other shards.
   Job adopt_tiles(std::vector<Bytes> buffers);
   /// A job that takes in what a checkpoint's chunks hold for these ranges.
@@ -40,7 +40,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
 
   const BatchFormat& format() const { return *format_; }
   const Tiles& tiles() const { return tiles_; }
-  const Inbox& inbox() const { return *inbox_; }
+  const Inbox& inbox() const { return inbox_; }
   u32 threads() const { return threads_; }
 
  private:
@@ -51,7 +51,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   const u32 threads_;
   const std::shared_ptr<const BatchFormat> format_;
   Tiles tiles_;
-  std::shared_ptr<Inbox> inbox_;
+  Inbox inbox_;
   std::vector<std::weak_ptr<Snapshot>> snapshots_;
 };
 

@@ -48,27 +48,25 @@ Job ShardStepper::begin(TickPlan plan, std::shared_ptr<const PageSet> pages) {
   backwards_ = plan.tick % 2 != 0;
   tick.plan = std::move(plan);
   tick.pages = std::move(pages);
-  tick.inbox = shard_->inbox_;
-  next_inbox_ = std::make_shared<Inbox>(shard_->format_);
-  return make_job([this](const JobThread& thread) {
+  tick.messages = &messages_.emplace(std::exchange(shard_->inbox_, {shard_->format_}), shard_->threads());
+  std::vector<Stage> stages = MessageIndex::stages(messages_);
+  stages.push_back(serial_stage([this](const JobThread& thread) {
     for (const std::weak_ptr<Snapshot>& weak : shard_->snapshots_) {
       if (const auto snapshot = weak.lock(); snapshot && snapshot->refers_to_tiles())
         tick_->snapshots.push_back(snapshot);
     }
     list_work(steppers_[thread.index].model_for(tick_->plan));
-  });
+  }));
+  return make_job(std::move(stages));
 }
 
 Job ShardStepper::resume(std::shared_ptr<const PageSet> pages) {
   tick_.value().pages = std::move(pages);
-  return make_job([this](const JobThread&) { schedule(std::exchange(lacking_pages_, {})); });
+  return make_job({serial_stage([this](const JobThread&) { schedule(std::exchange(lacking_pages_, {})); })});
 }
 
-Job ShardStepper::make_job(std::function<void(const JobThread&)> list_work) {
-  const auto start = [self = shared_from_this(), list_work = std::move(list_work)](const JobThread& thread) {
-    self->began_ = self->stopwatch_();
-    list_work(thread);
-  };
+Job ShardStepper::make_job(std::vector<Stage> planning) {
+  const auto start = [self = shared_from_this()](const JobThread&) { self->began_ = self->stopwatch_(); };
   const auto finish_and_plan = [this](const JobThread& thread) {
     finish(thread);
     return lacking_pages_.empty() ? plan_clean_up() : 0;
@@ -76,12 +74,14 @@ Job ShardStepper::make_job(std::function<void(const JobThread&)> list_work) {
   const auto end = [this](const JobThread&) {
     if (lacking_pages_.empty()) tick_.reset();
   };
-  return {"step",
-          {serial_stage(start),
-           stage_for(shipping_),
-           stage_for(staying_),
-           {finish_and_plan, [this](const JobThread& thread, std::size_t task) { clean_up(thread, task); }},
-           serial_stage(end)}};
+  Job job{"step", {serial_stage(start)}};
+  std::ranges::move(planning, std::back_inserter(job.stages));
+  job.stages.insert(job.stages.end(),
+                    {stage_for(shipping_),
+                     stage_for(staying_),
+                     {finish_and_plan, [this](const JobThread& thread, std::size_t task) { clean_up(thread, task); }},
+                     serial_stage(end)});
+  return job;
 }
 
 Stage ShardStepper::stage_for(const TaskList& tasks) {
@@ -107,7 +107,7 @@ void ShardStepper::list_work(Kernel& model) {
   for (const TileKey key : igniting_tiles(model, plan.tick, plan.owned))
     entry_for(block_of(key)).igniting |= bit_of(key);
   std::size_t sorted = blocks.size();
-  for (const Inbox::Group& group : tick_->inbox->groups(kAllKeys)) entry_for(group.block);
+  for (const TileKey block : messages_->blocks()) entry_for(block);
   merge_last(std::exchange(sorted, blocks.size()));
   for (const auto& [key, block] : shard_->tiles().blocks()) {
     ensure((block.present & ~tiles_within(key, plan.owned)) == 0, kWrongOwner);
@@ -143,12 +143,11 @@ void ShardStepper::finish(const JobThread& thread) {
   outcome_.overflowed = tick_->overflowed;
   outcome_.tile_bytes = shard_->tiles().bytes() + outcome_.moved_bytes;
   outcome_.sent_bytes = tick_->sent_bytes;
-  outcome_.local_bytes = next_inbox_->bytes();
-  outcome_.index_bytes = tick_->inbox->index_bytes();
+  outcome_.local_bytes = shard_->inbox_.bytes();
+  outcome_.index_bytes = messages_->index_bytes();
   outcome_.stepping = Duration(i64(std::exchange(times_, {}).step_ns));
   outcome_.speed = timer_.speed();
   outcome_.overhead_ns = timer_.overhead_ns();
-  shard_->inbox_ = std::move(next_inbox_);
   thread.emit(std::exchange(outcome_, {}));
 }
 
@@ -157,7 +156,7 @@ void ShardStepper::collect(TileStepper::Results results) {
   outcome_.made.insert(outcome_.made.end(), results.made.begin(), results.made.end());
   outcome_.cross_worker += results.cross_worker;
   outcome_.moved_bytes += results.moved_bytes;
-  for (auto& part : results.local_messages) next_inbox_->add(std::move(part));
+  std::ranges::move(results.local_messages, std::back_inserter(shard_->inbox_.sorted));
   lacking_pages_.insert(lacking_pages_.end(), results.lacking_pages.begin(), results.lacking_pages.end());
   times_ += results.times;
 }
@@ -179,8 +178,8 @@ PagesNeeded ShardStepper::pages_needed(const Kernel& model) {
 }
 
 std::size_t ShardStepper::plan_clean_up() {
-  consumed_messages_ = tick_->inbox->parts();
-  tick_->inbox.reset();
+  consumed_messages_ = std::move(*messages_).release();
+  messages_.reset();
   relocating_ = shard_->tiles_.begin_compaction();
   return consumed_messages_.size() + relocating_.size();
 }

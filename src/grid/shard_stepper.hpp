@@ -7,9 +7,9 @@ namespace tickgrid {
 /// Takes a shard through its ticks, as jobs whose threads share the tiles. Tiles never read each other within a tick,
 /// totals are sums, and messages are sorted by their content, so it does not matter which thread steps which tile.
 ///
-/// A job lists the blocks in which something happens, steps those that have tiles to ship, steps the rest, adds up the
-/// threads' results, and frees memory. It emits StepProgress as it goes, and then a TickOutcome or PagesNeeded. It
-/// fails with a Violation if the shard holds anything that it does not own.
+/// A job indexes the inbox, lists the blocks in which something happens, steps those that have tiles to ship, steps the
+/// rest, adds up the threads' results, and frees memory. It emits StepProgress as it goes, and then a TickOutcome or
+/// PagesNeeded. It fails with a Violation if the shard holds anything that it does not own.
 class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
  public:
   /// The stopwatch is called from all threads. No result depends on it, only the tiles' measured costs.
@@ -38,7 +38,8 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
 
   ShardStepper(std::shared_ptr<Shard> shard, Stopwatch stopwatch);
 
-  Job make_job(std::function<void(const JobThread&)> list_work);
+  /// The stages that are given must schedule some blocks.
+  Job make_job(std::vector<Stage> planning);
   Stage stage_for(const TaskList& tasks);
   void list_work(Kernel& model);
   void schedule(std::span<const BlockWork> blocks);
@@ -60,13 +61,13 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   TaskList shipping_;
   TaskList staying_;
   std::vector<BlockWork> lacking_pages_;
-  std::shared_ptr<Inbox> next_inbox_;
+  std::optional<MessageIndex> messages_;
   TileTimer::Sums times_;
   Instant began_;
   TickOutcome outcome_;
 
   // What is left to do after the outcome.
-  std::vector<std::shared_ptr<const Inbox::Part>> consumed_messages_;
+  std::vector<std::shared_ptr<const SortedBatches>> consumed_messages_;
   std::vector<TileRecord*> relocating_;
 };
 

@@ -11,6 +11,7 @@ void Snapshot::lay_out() {
   if (laid_out_) return;
   const std::lock_guard lock(laying_out_);
   if (laid_out_) return;
+  messages_ = MessageIndex::of(view_.inbox);
   for (const Range range : ranges_) lay_out(range);
   uncopied_ = slots_.size();
   laid_out_ = true;
@@ -18,7 +19,7 @@ void Snapshot::lay_out() {
 
 void Snapshot::lay_out(Range range) {
   std::map<TileKey, u64> message_bytes;
-  for (const Inbox::Group& group : view_.inbox->groups(range)) message_bytes[group.block] += group.bytes;
+  for (const BatchGroup& group : messages_->groups(range)) message_bytes[group.block] += group.bytes;
   for (auto at = view_.blocks.lower_bound(block_of(range.from)); at != view_.blocks.end() && at->first < range.end;
        ++at)
     message_bytes.try_emplace(at->first);
@@ -48,6 +49,11 @@ Snapshot::ChunkSpace& Snapshot::room_for(TileKey key, u64 bytes, u64 block_messa
 std::size_t Snapshot::chunk_count() {
   lay_out();
   return chunks_.size();
+}
+
+const MessageIndex& Snapshot::messages() {
+  lay_out();
+  return *messages_;
 }
 
 bool Snapshot::refers_to_tiles() {
@@ -92,7 +98,7 @@ Snapshot::Chunk Snapshot::pack(std::size_t index) {
   for (const Slot& slot : slots)
     chunk.digest += read_value<u64>(buffer.data() + slot.offset + sizeof(BatchHeader) + offsetof(TileRecord, digest));
   const BatchFormat& format = shard_->format();
-  for (const Inbox::Group& group : view_.inbox->groups(chunk.range)) {
+  for (const BatchGroup& group : messages_->groups(chunk.range)) {
     for (const Batch& batch : group.batches) format.append(batch, tiles_within(batch.block, {&chunk.range, 1}), buffer);
   }
   for (const Batch& batch : format.parse(buffer.span().subspan(space.tile_bytes)))

@@ -27,6 +27,7 @@ class Snapshot {
   /// May be called once for each chunk.
   Chunk pack(std::size_t chunk);
   const ShardView& view() const { return view_; }
+  const MessageIndex& messages();
 
   /// Must be called before a tile is changed, moved or dropped.
   void preserve(TileKey key);
@@ -70,6 +71,7 @@ class Snapshot {
   // The first user lays these out, so that the thread that takes the snapshot need not.
   std::mutex laying_out_;
   std::atomic<bool> laid_out_ = false;
+  std::optional<MessageIndex> messages_;
   std::vector<Slot> slots_;  ///< by key
   std::deque<ChunkSpace> chunks_;
 };

@@ -17,7 +17,7 @@ TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, St
       stopwatch_(std::move(stopwatch)),
       timer_(timer),
       messages_(format),
-      outbox_(format) {
+      outbox_(format, *this) {
   step_.pages = &pages_;
 }
 
@@ -32,38 +32,36 @@ Kernel& TileStepper::model_for(const TickPlan& plan) {
 void TileStepper::enter(TickContext& tick) {
   tick_ = &tick;
   pages_.use(model_for(tick.plan).imported, tick.pages);
-  if (std::exchange(step_.tick, tick.plan.tick) != tick.plan.tick) outbox_.free_unused_buckets();
+  step_.tick = tick.plan.tick;
 }
 
 void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread) {
   if (tick_ == nullptr) enter(tick);
   if (open_.work != &work) {
-    outbox_.pass_on(*this);
-    emit_progress(thread);
+    outbox_.end_block();
     open(work);
   }
   if (open_.lacks_pages) return results_.lacking_pages.push_back({work.block, work.tiles, work.igniting, slots});
   for_each_column(slots & open_.to_step, [&](int n) {
     step_tile(n);
-    outbox_.shed_buckets(*this);
+    if (outbox_.is_full()) outbox_.flush();
   });
   for_each_column(slots & open_.leaving & ~open_.to_step, [&](int n) {
     if (work.tiles != nullptr && work.tiles->tiles[n] != nullptr) ship(*check_out(n));
   });
+  emit_progress(thread);
 }
 
 void TileStepper::open(const BlockWork& work) {
   open_ = {&work};
   const TickPlan& plan = tick_->plan;
-  const std::span groups = tick_->inbox->groups(whole_block(work.block));
+  const std::span groups = tick_->messages->groups(whole_block(work.block));
   const Square square = square_of(whole_block(work.block));
   const TileSet owned = tiles_within(work.block, plan.owned);
 
   // Most far messages fall on barren land, and need no sorting. Such a block is a single task.
   if (work.tiles == nullptr && work.igniting == 0 && owned == ~TileSet{0} && !model_->habitable(square, plan.tick)) {
-    for (const Inbox::Group& group : groups) {
-      for (const Batch& batch : group.batches) results_.tally.applied += format_.ledger_of(batch);
-    }
+    results_.tally.applied += messages_.discard(groups);
     return;
   }
   open_.lacks_pages = !pages_.can_read(model_->pages(square));
@@ -144,7 +142,7 @@ const TileRecord* TileStepper::look_ahead(u32 n) const {
 
 void TileStepper::ship(TileRecord& tile) {
   const u32 destination = route(tile.key).destination;
-  const std::size_t stored = stored_bytes(tiles_.bytes_each(), tile.blank_bytes);
+  const std::size_t stored = stored_size(tiles_.bytes_each(), tile.blank_bytes);
   const std::size_t size = sizeof(BatchHeader) + stored;
   if (destination != shipment_.destination || shipped_tiles_.size() + size > kShipmentBytes) send_shipment();
   shipment_.destination = destination;
@@ -183,12 +181,12 @@ void TileStepper::emit_progress(const JobThread& thread) {
 
 void TileStepper::flush(const JobThread& thread) {
   send_shipment();
-  outbox_.pass_on(*this);
-  outbox_.empty_into(*this);
+  outbox_.end_block();
+  outbox_.flush();
   emit_progress(thread);
   results_.tally.sent += outbox_.take_ledger();
   local_.sort();
-  results_.local_messages.push_back(std::make_shared<Inbox::Part>(std::exchange(local_, {})));
+  results_.local_messages.push_back(std::make_shared<SortedBatches>(std::exchange(local_, {})));
   pages_.use(nullptr, nullptr);
   open_ = {};
   tick_ = nullptr;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "grid/block_messages.hpp"
 #include "grid/outbox.hpp"
 #include "grid/snapshot.hpp"
 #include "grid/tick_plan.hpp"
@@ -20,7 +21,7 @@ struct BlockWork {
 struct TickContext {
   TickPlan plan;
   std::shared_ptr<const PageSet> pages;  ///< null if they are read from the model's own file
-  std::shared_ptr<const Inbox> inbox;
+  const MessageIndex* messages = nullptr;
   std::vector<std::shared_ptr<Snapshot>> snapshots;
 
   alignas(64) std::atomic<u64> sent_bytes = 0;
@@ -34,7 +35,7 @@ class alignas(64) TileStepper final : private Router {
   struct Results {
     Tally tally;  ///< the ledgers, and the share of the tiles that it has dropped or shipped
     std::vector<TileKey> made;
-    std::vector<std::shared_ptr<const Inbox::Part>> local_messages;
+    std::vector<std::shared_ptr<const SortedBatches>> local_messages;
     std::vector<BlockWork> lacking_pages;
     u64 cross_worker = 0;
     u64 moved_bytes = 0;
@@ -45,7 +46,8 @@ class alignas(64) TileStepper final : private Router {
 
   /// This thread's clone of the model.
   Kernel& model_for(const TickPlan& plan);
-  /// Steps some of a block's tiles, and ships those that leave. Consecutive calls for one block split its messages once.
+  /// Steps some of a block's tiles, and ships those that leave. Consecutive calls for one block split its messages
+  /// once.
   void step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread);
   /// Sends all that it still holds. It must be called after the last step().
   void flush(const JobThread& thread);
@@ -91,7 +93,7 @@ class alignas(64) TileStepper final : private Router {
   TickContext* tick_ = nullptr;
   OpenBlock open_;
   Instant lap_;  ///< when the last tile was done
-  Inbox::Part local_;
+  SortedBatches local_;
   std::vector<SendBuffer> remote_;
   SendBuffer shipment_;
   Buffer shipped_tiles_;

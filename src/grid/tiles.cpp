@@ -39,6 +39,11 @@ TileRecord& Tiles::Writer::make(TileKey key) {
   return *tile_in(slot);
 }
 
+void Tiles::Writer::check_out(const TileRecord& tile) {
+  sum_ -= share_of(tile);
+  stored_bytes_ -= stored_size(tiles_.bytes_each_, tile.blank_bytes);
+}
+
 bool Tiles::Writer::measure(TileRecord& tile) const {
   tile.active_cells = active_cells_of(tile);
   tile.digest = tile.active_cells > 0 ? tiles_.digest_of(tile) : 0;
@@ -47,6 +52,7 @@ bool Tiles::Writer::measure(TileRecord& tile) const {
 
 void Tiles::Writer::check_in(TileRecord& tile, Block* block) {
   sum_ += share_of(tile);
+  stored_bytes_ += stored_size(tiles_.bytes_each_, tile.blank_bytes);
   const TileSet bit = bit_of(tile.key);
   if (block != nullptr && (block->present & bit) != 0 && ((block->awake & bit) == 0) == (tile.asleep != 0)) {
     tiles_.note_measurements(tile, *block);
@@ -66,7 +72,7 @@ void Tiles::Writer::adopt(std::span<const std::byte> stored) {
   const auto header = read_value<TileRecord>(stored.data());
   ensure(header.key < kEndKey, "a tile lies beyond the map");
   ensure(header.blank_bytes <= whole - sizeof(TileRecord), "a tile is more than blank");
-  ensure(stored.size() == stored_bytes(whole, header.blank_bytes), "a tile has the wrong size");
+  ensure(stored.size() == stored_size(whole, header.blank_bytes), "a tile has the wrong size");
   std::byte* slot = tiles_.arena_.take(thread_);
   std::memcpy(slot, stored.data(), stored.size());
   std::memset(slot + whole - header.blank_bytes, 0, header.blank_bytes);
@@ -95,6 +101,7 @@ Tiles::Block* Tiles::find(TileKey block) {
 void Tiles::commit() {
   for (Writer& writer : writers_) {
     sum_ += std::exchange(writer.sum_, {});
+    stored_bytes_ += std::exchange(writer.stored_bytes_, 0);
     for (const Writer::Change& change : writer.changes_) apply(change);
     writer.changes_.clear();
   }
@@ -121,7 +128,7 @@ void Tiles::apply(const Writer::Change& change) {
 
 void Tiles::note_measurements(const TileRecord& tile, Block& block) const {
   block.cost_ns[tile.key % kBlockTiles] = tile.asleep != 0 ? 0 : tile.cost_ns;
-  block.stored_bytes[tile.key % kBlockTiles] = u32(stored_bytes(bytes_each_, tile.blank_bytes));
+  block.stored_bytes[tile.key % kBlockTiles] = u32(stored_size(bytes_each_, tile.blank_bytes));
 }
 
 std::vector<TileRecord*> Tiles::begin_compaction() {

@@ -46,7 +46,7 @@ constexpr TileSet bit_of(TileKey key) { return TileSet{1} << key % kBlockTiles; 
 TileSet tiles_within(TileKey block, std::span<const Range> ranges);
 
 /// The bytes of a tile before its blank end. Only these are shipped and saved.
-inline std::size_t stored_bytes(std::size_t tile_bytes, std::size_t blank_bytes) {
+inline std::size_t stored_size(std::size_t tile_bytes, std::size_t blank_bytes) {
   return tile_bytes - blank_bytes / 8 * 8;
 }
 
@@ -85,7 +85,7 @@ class Tiles {
     /// A new tile, all zeros, which is checked out.
     TileRecord& make(TileKey key);
     /// Takes a tile out of the sums, in order to change it or to drop it.
-    void check_out(const TileRecord& tile) { sum_ -= share_of(tile); }
+    void check_out(const TileRecord& tile);
     /// Brings a changed tile's count and digest up to date. Returns whether it has any active cell.
     bool measure(TileRecord& tile) const;
     /// Takes back a tile that is checked out and measured. `block` is its entry in the index, if there is one.
@@ -108,6 +108,7 @@ class Tiles {
     Tiles& tiles_;
     u32 thread_;
     Tally sum_;
+    u64 stored_bytes_ = 0;  ///< like the sum, a difference modulo 2^64
     std::vector<Change> changes_;
   };
 
@@ -119,6 +120,8 @@ class Tiles {
   std::size_t bytes_each() const { return bytes_each_; }
   /// Unlike the rest, this may be called while writers are at work.
   u64 bytes() const { return arena_.slots_in_use() * bytes_each_; }
+  /// Without their blank ends.
+  u64 stored_bytes() const { return stored_bytes_; }
   /// The totals, cells and digest of all the tiles.
   const Tally& sum() const { return sum_; }
 
@@ -142,6 +145,7 @@ class Tiles {
   TileArena arena_;
   Index blocks_;
   Tally sum_;
+  u64 stored_bytes_ = 0;
   std::vector<Writer> writers_;
 };
 

@@ -22,8 +22,8 @@ struct WorkerOptions {
   /// resident size.
   Stopwatch stopwatch;
   std::function<u64()> resident_bytes;
-  /// If set, jobs call it in spare time with the memory that will soon be needed, until it returns false.
-  std::function<bool(u64 bytes)> warm_memory;
+  /// If set, it is told how much memory will soon be needed, so that the pages can be touched ahead of time.
+  std::function<void(u64 bytes)> expect_memory;
 };
 
 std::unique_ptr<Machine> make_worker(const Scenario& scenario, WorkerOptions options);

@@ -11,6 +11,8 @@ namespace tickgrid {
 namespace {
 
 constexpr int kTriesBeforeBlocking = 200;
+/// While a job is running, its next stage is likely to come sooner than a thread could sleep and wake.
+constexpr auto kPollBetweenStages = std::chrono::microseconds(200);
 
 void pause_briefly() {
   for (int i = 0; i < 8; ++i) _mm_pause();
@@ -78,9 +80,7 @@ ThreadPool::Lock ThreadPool::lock_soon() {
 void ThreadPool::submit(JobId id, Job job) {
   ensure(!job.stages.empty(), "a job has no stages");
   const Lock lock = lock_soon();
-  const auto later =
-      std::ranges::find_if(jobs_, [&](const Running& one) { return !one.stopped && one.job.priority > job.priority; });
-  jobs_.emplace(later, id, std::move(job), size_);
+  jobs_.emplace_back(id, std::move(job), size_);
   announce(1);
 }
 
@@ -118,8 +118,10 @@ ThreadPool::Running* ThreadPool::find_work() {
 }
 
 void ThreadPool::await_work(Lock& lock, u64 seen_changes) {
+  const auto now = std::chrono::steady_clock::now;
+  const Instant next_stage_by = jobs_.empty() ? Instant::min() : now() + kPollBetweenStages;
   lock.unlock();
-  while (changes_ == seen_changes && std::chrono::steady_clock::now() < busy_poll_until_.load()) {
+  while (changes_ == seen_changes && now() < std::max(next_stage_by, busy_poll_until_.load())) {
     for (int i = 0; i < 32 && changes_ == seen_changes; ++i) pause_briefly();
     if (changes_ == seen_changes) std::this_thread::yield();
   }
@@ -158,8 +160,6 @@ std::size_t ThreadPool::prepare(Running& running, const JobThread& thread) {
 
 void ThreadPool::run_tasks(Running& running, const JobThread& thread) {
   const Stage& stage = running.job.stages[running.stage];
-  const bool background = running.job.priority == Job::Priority::background;
-  const u64 seen_changes = changes_;
   bool ran = false;
   while (!running.stopped) {
     const std::optional<TaskRuns::Taken> taken = running.runs.take(thread.index);
@@ -172,7 +172,6 @@ void ThreadPool::run_tasks(Running& running, const JobThread& thread) {
     stage.run(thread, taken->task);
     ran = true;
     if (callbacks_.after_task) callbacks_.after_task();
-    if (background && changes_ != seen_changes) break;
   }
   if (ran && stage.flush && !running.stopped) stage.flush(thread);
 }

@@ -69,7 +69,7 @@ class ThreadPool {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::list<Running> jobs_;  ///< by priority, then in the order of submission
+  std::list<Running> jobs_;  ///< in the order of submission
   bool stopping_ = false;
   std::vector<std::thread> threads_;
 };

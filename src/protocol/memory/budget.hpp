@@ -64,7 +64,9 @@ class MemoryBudget {
 
   /// How much memory should have been touched already: enough for the tiles and for the next checkpoint, whose share
   /// also serves the tiles that are made in between.
-  u64 warm_bytes(u64 tile_bytes) const { return std::min(2 * tile_bytes + 4 * MiB, 2 * capacity_bytes()); }
+  u64 warm_bytes(u64 tile_bytes, u64 stored_bytes) const {
+    return std::min(tile_bytes + stored_bytes + stored_bytes / 16 + 4 * MiB, 2 * capacity_bytes());
+  }
   /// For all unsent answers to queries together. Most of what is free is left for the ticks that run meanwhile.
   u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {
     return u64(left_after(double(tile_bytes + surplus_load_bytes(tile_bytes, received_bytes)) * tile_copies()) / 3) +

@@ -7,13 +7,14 @@
 
 namespace tickgrid {
 
-/// The tiles and the messages in the ranges, as about `limit` pieces.
+/// The tiles and the messages in the ranges, as about `limit` pieces. If no index of the messages is given, one is
+/// built when they are too many to ignore.
 std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
-                               std::size_t limit);
+                               std::size_t limit, const MessageIndex* index = nullptr);
 
 /// A piece for each block that has messages. Its bytes are those of the messages themselves.
 std::vector<RangeLoad> messages_by_block(std::span<const Batch> batches);
-std::vector<RangeLoad> messages_by_block(std::span<const Inbox::Group> groups);
+std::vector<RangeLoad> messages_by_block(std::span<const BatchGroup> groups);
 
 /// Of such pieces, what lies in the ranges and is more than the tiles there have room for, as bytes of tiles.
 std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const ShardView& shard,

@@ -14,10 +14,6 @@ constexpr Duration kPollForRoom = 1ms;
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a schedule update is stuck on its way.
 constexpr Tick kShortLookahead = 2;
 
-/// A virtual machine can take many milliseconds over the first touch of a page, so none is begun this close to a tick.
-constexpr Duration kTimeToWarm = 40ms;
-constexpr std::size_t kWarmingTasksPerThread = 16;
-
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
 
@@ -36,7 +32,6 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
       stepper_(ShardStepper::create(shard_, context.options.stopwatch)),
       shard_job_(effects),
       survey_job_(effects),
-      warming_job_(effects),
       pages_(context.kernel->imported, context.page_bytes()),
       page_fetcher_(pages_, context.options.coordinators, raw(context.id()), effects),
       receiver_(shard_->format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
@@ -130,7 +125,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
 }
 
 void TickLoop::handle(const JobDone& done) {
-  for (JobHandle* job : {&shard_job_, &survey_job_, &warming_job_}) job->ends(done);
+  for (JobHandle* job : {&shard_job_, &survey_job_}) job->ends(done);
   page_fetcher_.handle(done);
   checkpoint_.handle(done);
   queries_.handle(done);
@@ -191,12 +186,13 @@ void TickLoop::reach_boundary() {
   phase_ = AtBoundary{};
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
+  if (const auto& expect_memory = context_.options.expect_memory)
+    expect_memory(budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes()));
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
     effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));
     news_ = true;
   }
-  if (const Instant due = next_tick_due(); context_.paced && due != kNever) warm_memory(due - kTimeToWarm);
 }
 
 Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
@@ -243,23 +239,8 @@ void TickLoop::start_survey() {
       }));
 }
 
-void TickLoop::warm_memory(Instant deadline) {
-  const WorkerOptions& options = context_.options;
-  if (!options.warm_memory) return;
-  const auto warm_some = [warm = options.warm_memory, stopwatch = options.stopwatch, deadline,
-                          bytes = budget_.warm_bytes(shard_->tiles().bytes())] {
-    return stopwatch() < deadline && warm(bytes);
-  };
-  const std::size_t tasks = kWarmingTasksPerThread * context_.threads();
-  warming_job_.start({"warm_memory",
-                      {{[=](const JobThread&) { return warm_some() ? tasks : 0; },
-                        [=](const JobThread&, std::size_t) { warm_some(); }}},
-                      Job::Priority::background});
-}
-
 void TickLoop::begin_tick(Instant now, Instant due) {
   queries_.leave(tick_++);
-  warming_job_.cancel();
   news_ |= short_of_lookahead();
   neighbours_.find(context_, tick_);
   due_at_ = due;
@@ -315,7 +296,6 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
     return;
   }
   if (context_.kernel->imported) page_fetcher_.prefetch(context_.kernel, last_outcome_.blocks);
-  if (!context_.paced && !neighbours_.senders.empty()) warm_memory(kNever);
   retry_budget_.credit_tick(neighbours_.senders.size());
   phase_ = AwaitingNeighbours{ResendRequester(context_, retry_budget_, tick_, now)};
 }
@@ -344,7 +324,8 @@ void TickLoop::report(const TickOutcome& outcome) {
 
 std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> dropped) const {
   const ShardView shard = shard_->view();
-  const std::vector<RangeLoad> messages = overlay(messages_by_block(shard.inbox->groups(kAllKeys)), dropped);
+  const std::vector<RangeLoad> messages =
+      overlay(messages_by_block(MessageIndex::of(shard.inbox).groups(kAllKeys)), dropped);
   const double known = std::min(double(inherited_message_bytes_) / double(total_of(messages).bytes), 1.0);
   std::vector<RangeLoad> added = surplus_of(messages, shard, budget_, neighbours_.owned_next);
   for (RangeLoad& piece : added) piece.bytes -= u64(known * double(piece.bytes));

@@ -79,8 +79,6 @@ class TickLoop {
   bool short_of_lookahead() const;
   void reach_boundary();
   void start_survey();
-  /// Has idle threads touch the memory that the next checkpoint will need.
-  void warm_memory(Instant deadline);
   void begin_tick(Instant now, Instant due);
   TickPlan plan_tick() const;
   void finish_tick(Instant now, TickOutcome outcome);
@@ -110,7 +108,6 @@ class TickLoop {
   /// Loads, steps or adopts. While it runs, only the size of the shard's tiles may be read.
   JobHandle shard_job_;
   JobHandle survey_job_;
-  JobHandle warming_job_;
 
   PageCache pages_;
   PageFetcher page_fetcher_;

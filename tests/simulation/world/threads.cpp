@@ -48,7 +48,7 @@ Threads::Running* Threads::find_work() {
   }
   if (ready.empty()) return nullptr;
   if (ready.size() > 1 && random_.one_in(4)) return random_.pick_from(ready);
-  return *std::ranges::min_element(ready, {}, [](const Running* running) { return running->job.priority; });
+  return ready.front();
 }
 
 void Threads::work_on(Running& running, u32 index) {

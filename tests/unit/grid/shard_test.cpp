@@ -240,13 +240,14 @@ TEST_F(OneShard, MessagesForVeryManyBlocksDoNotWaitInTheirBuckets) {
   Schema schema = model->schema();
   schema.reach = kMapSide / 2;
   const BatchFormat format(schema);
-  Outbox outbox(format);
+  Outbox outbox(format, *this);
   TileStep step;
   for (u32 block = 0; block < 20'000; ++block)
     step.far_sent.insert(step.far_sent.end(), {block * kBlockSide, 0, 1, 2, 3});
   step.far_sent_words = step.far_sent.size();
   outbox.post_far_messages(step);
-  outbox.shed_buckets(*this);
+  EXPECT_TRUE(outbox.is_full());
+  outbox.flush();
   ASSERT_EQ(buffers.size(), 1);
   EXPECT_EQ(format.messages_in(buffers[0].span()), 20'000);
   EXPECT_EQ(outbox.take_ledger().count, 20'000);

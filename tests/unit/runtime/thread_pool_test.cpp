@@ -9,7 +9,6 @@ namespace tickgrid {
 namespace {
 
 using testing::Each;
-using testing::ElementsAre;
 
 /// A pool whose jobs' ends can be waited for.
 class WatchedPool {
@@ -77,18 +76,6 @@ TEST(ThreadPool, AnExceptionEndsItsJobAndLeavesThePoolUsable) {
   EXPECT_THROW(pool.run({"test", {failing, serial_stage([&](const JobThread&) { went_on = true; })}}), Violation);
   EXPECT_FALSE(went_on);
   EXPECT_EQ(std::any_cast<int>(pool.run(serial_job("test", [] { return 5; })).at(0)), 5);
-}
-
-TEST(ThreadPool, ABackgroundJobGivesWayBetweenTasks) {
-  WatchedPool watched(1);
-  std::vector<std::size_t> order;
-  const Stage background = parallel_stage(3, [&](const JobThread&, std::size_t task) {
-    order.push_back(task);
-    if (task == 0) watched.pool.submit(JobId{1}, serial_job("urgent", [&] { return order.emplace_back(9); }));
-  });
-  watched.pool.submit(JobId{0}, {"background", {background}, Job::Priority::background});
-  watched.await(JobId{0});
-  EXPECT_THAT(order, ElementsAre(0, 9, 1, 2));
 }
 
 TEST(ThreadPool, ACancelledJobSkipsItsTasksAndReleasesWhatItHolds) {

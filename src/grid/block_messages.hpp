@@ -1,0 +1,46 @@
+#pragma once
+
+#include "grid/inbox.hpp"
+
+namespace tickgrid {
+
+/// One block's messages, put for each tile into an order that depends on nothing but their content. Several threads may
+/// each step part of a block, so only the split by tile is done for the whole block, and a tile's are sorted when it is
+/// stepped.
+class BlockMessages {
+ public:
+  explicit BlockMessages(const BatchFormat& format);
+
+  /// The groups are all for one block, and their inbox must outlive the use of the messages.
+  void split_by_tile(std::span<const BatchGroup> groups);
+  /// The ledger of all the messages in some groups, for a block on which they have no effect.
+  Ledger discard(std::span<const BatchGroup> groups);
+  /// The tiles for which there are any.
+  TileSet addressed() const { return addressed_; }
+  /// Says that the messages for tile n of the block are wanted next.
+  void look_ahead(u32 n) const;
+  /// Puts the messages for tile n of the block into a step, and returns their ledger.
+  Ledger deliver(u32 n, TileStep& step);
+
+ private:
+  std::size_t strip_bytes(std::size_t from) const { return format_.item_bytes(strips_from(Direction(from))); }
+  /// Lists the batches, and starts to fetch them: other threads have written them, each to a different place.
+  void gather(std::span<const BatchGroup> groups);
+  std::span<const u32> far_messages_for(u32 n) const;
+  template <class Far>
+  void split_far_messages();
+  template <class Far>
+  void sort_far_messages(u32 n);
+
+  const BatchFormat& format_;
+  std::vector<Batch> batches_;
+  TileKey block_ = 0;
+  TileSet addressed_ = 0;
+  std::array<std::array<const std::byte*, kDirections>, kBlockTiles> strips_ = {};
+  std::vector<std::byte> no_strip_;
+  std::vector<u32> far_words_;
+  std::array<u32, kBlockTiles + 1> first_far_ = {};
+  std::vector<u32> scratch_words_;
+};
+
+}  // namespace tickgrid
