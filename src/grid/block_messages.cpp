@@ -8,6 +8,7 @@ namespace {
 
 /// Up to this many messages, inserting them one by one is quicker than any other sort.
 constexpr std::size_t kFewMessages = 12;
+constexpr std::size_t kPrefetchBytes = 1 * KiB;
 
 template <std::size_t Words>
 [[gnu::always_inline]] inline bool precedes(const FarMessage<Words>& a, const FarMessage<Words>& b) {
@@ -80,7 +81,7 @@ void BlockMessages::gather(std::span<const BatchGroup> groups) {
   for (const BatchGroup& group : groups) batches_.insert(batches_.end(), group.batches.begin(), group.batches.end());
   for (const Batch& batch : batches_) {
     if (batch.contents == Contents::far_messages)
-      prefetch(batch.items.data(), std::min<std::size_t>(batch.items.size(), 512));
+      prefetch(batch.items.data(), std::min<std::size_t>(batch.items.size(), kPrefetchBytes));
   }
 }
 
@@ -114,7 +115,10 @@ template <class Far>
 void BlockMessages::split_far_messages() {
   const auto tile_of = [](const Far& message) { return (message.place >> kCellBits) % kBlockTiles; };
   first_far_ = {};
-  for_each_far_message<Far>(batches_, [&](const Far& message) { ++first_far_[tile_of(message)]; });
+  for_each_far_message<Far>(batches_, [&](const Far& message) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&message) + kPrefetchBytes);
+    ++first_far_[tile_of(message)];
+  });
   for (u32 n = 0; n < kBlockTiles; ++n) addressed_ |= TileSet{first_far_[n] > 0} << n;
   sizes_to_starts(first_far_);
   const std::span<Far> by_tile = messages_in<Far>(far_words_, first_far_.back());

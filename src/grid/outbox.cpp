@@ -168,11 +168,11 @@ void Outbox::post_far_messages_as(const TileStep& step) {
       refuse_flight(step, target, reach);
     if (!on_map(target)) [[unlikely]]
       continue;
-    Far message{place_of(target), {}};
+    Far& message = messages[sent.count];
+    const u32 place = message.place = place_of(target);
     std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
     const BlockBuckets& buckets = buckets_at(target);
-    const u32 bucket = buckets.first + splits_[buckets.split][message.place >> kCellBits];
-    messages[sent.count] = message;
+    const u32 bucket = buckets.first + splits_[buckets.split][place >> kCellBits];
     bucket_of_each[sent.count] = bucket;
     ++queue.counts[bucket];
     sent += {1, message.hash(buckets.block)};

@@ -95,30 +95,37 @@ Stage ShardStepper::stage_for(const TaskList& tasks) {
           .backwards = backwards_};
 }
 
+/// Merges three lists that are in key order: the tiles that ignite, the blocks with messages, and those with tiles.
 void ShardStepper::list_work(Kernel& model) {
   const TickPlan& plan = tick_->plan;
+  const std::vector<TileKey> igniting = igniting_tiles(model, plan.tick, plan.owned);
+  const std::vector<TileKey> addressed = messages_->blocks();
+  Tiles::Index& held = shard_->tiles_.blocks();
+  auto next_igniting = igniting.begin();
+  auto next_addressed = addressed.begin();
+  auto next_held = held.begin();
+  const auto next_block = [&] {
+    return std::min({next_igniting != igniting.end() ? block_of(*next_igniting) : kEndKey,
+                     next_addressed != addressed.end() ? *next_addressed : kEndKey,
+                     next_held != held.end() ? next_held->first : kEndKey});
+  };
+
   std::vector<BlockWork> blocks;
-  const auto entry_for = [&](TileKey block) -> BlockWork& {
-    return blocks.empty() || blocks.back().block != block ? blocks.emplace_back(BlockWork{block}) : blocks.back();
-  };
-  const auto merge_last = [&](std::size_t count) {
-    std::ranges::inplace_merge(blocks, blocks.begin() + std::ptrdiff_t(count), {}, &BlockWork::block);
-  };
-  for (const TileKey key : igniting_tiles(model, plan.tick, plan.owned))
-    entry_for(block_of(key)).igniting |= bit_of(key);
-  std::size_t sorted = blocks.size();
-  for (const TileKey block : messages_->blocks()) entry_for(block);
-  merge_last(std::exchange(sorted, blocks.size()));
-  for (const auto& [key, block] : shard_->tiles().blocks()) {
-    ensure((block.present & ~tiles_within(key, plan.owned)) == 0, kWrongOwner);
-    if (block.awake != 0 || (block.present & ~tiles_within(key, plan.owned_next)) != 0) entry_for(key);
-  }
-  merge_last(sorted);
-  // The merges are stable, so the entry that is kept is the one with the ignitions.
-  blocks.erase(std::ranges::unique(blocks, {}, &BlockWork::block).begin(), blocks.end());
-  for (BlockWork& work : blocks) {
-    work.tiles = shard_->tiles_.find(work.block);
-    outcome_.blocks.push_back(work.block);
+  for (TileKey block = next_block(); block != kEndKey; block = next_block()) {
+    BlockWork work{block};
+    for (; next_igniting != igniting.end() && block_of(*next_igniting) == block; ++next_igniting)
+      work.igniting |= bit_of(*next_igniting);
+    const bool has_messages = next_addressed != addressed.end() && *next_addressed == block;
+    if (has_messages) ++next_addressed;
+    TileSet busy = work.igniting;
+    if (next_held != held.end() && next_held->first == block) {
+      work.tiles = &(next_held++)->second;
+      ensure((work.tiles->present & ~tiles_within(block, plan.owned)) == 0, kWrongOwner);
+      busy |= work.tiles->awake | (work.tiles->present & ~tiles_within(block, plan.owned_next));
+    }
+    if (busy == 0 && !has_messages) continue;
+    blocks.push_back(work);
+    outcome_.blocks.push_back(block);
   }
   schedule(blocks);
 }

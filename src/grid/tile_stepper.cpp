@@ -97,7 +97,7 @@ void TileStepper::step_tile(u32 n) {
   const Instant stepped = stopwatch_();
   if (!writer_.measure(*tile)) {
     results_.tally += {.totals = step_.totals};
-    writer_.drop(*tile);
+    writer_.drop(*tile, open_.work->tiles);
     lap_ = stepped;
     return;
   }
@@ -150,7 +150,7 @@ void TileStepper::ship(TileRecord& tile) {
   shipped_tiles_.reserve(kShipmentBytes);
   write_tile_batch(tile, stored, shipped_tiles_.extend(size));
   results_.tally += share_of(tile);
-  writer_.drop(tile);
+  writer_.drop(tile, open_.work->tiles);
 }
 
 void TileStepper::send_shipment() {

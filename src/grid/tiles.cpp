@@ -61,8 +61,8 @@ void Tiles::Writer::check_in(TileRecord& tile, Block* block) {
   }
 }
 
-void Tiles::Writer::drop(TileRecord& tile) {
-  changes_.push_back({tile.key, nullptr});
+void Tiles::Writer::drop(TileRecord& tile, const Block* block) {
+  if (block != nullptr && (block->present & bit_of(tile.key)) != 0) changes_.push_back({tile.key, nullptr});
   tiles_.arena_.give_back(slot_of(tile));
 }
 
@@ -110,12 +110,12 @@ void Tiles::commit() {
 void Tiles::apply(const Writer::Change& change) {
   const TileSet bit = bit_of(change.key);
   if (change.tile == nullptr) {
-    Block* block = find(block_of(change.key));
-    if (block == nullptr) return;
-    block->tiles[change.key % kBlockTiles] = nullptr;
-    block->present &= ~bit;
-    block->awake &= ~bit;
-    if (block->present == 0) blocks_.erase(block_of(change.key));
+    const auto found = blocks_.find(block_of(change.key));
+    Block& block = found->second;
+    block.tiles[change.key % kBlockTiles] = nullptr;
+    block.present &= ~bit;
+    block.awake &= ~bit;
+    if (block.present == 0) blocks_.erase(found);
     return;
   }
   Block& block = blocks_[block_of(change.key)];

@@ -68,9 +68,9 @@ class Tiles {
  public:
   /// The index of one block. It repeats what is needed to plan a tick or a snapshot without reading every tile.
   struct Block {
-    std::array<TileRecord*, kBlockTiles> tiles = {};
     TileSet present = 0;
     TileSet awake = 0;
+    std::array<TileRecord*, kBlockTiles> tiles = {};
     std::array<u32, kBlockTiles> cost_ns = {};
     std::array<u32, kBlockTiles> stored_bytes = {};
   };
@@ -91,7 +91,7 @@ class Tiles {
     /// Takes back a tile that is checked out and measured. `block` is its entry in the index, if there is one.
     void check_in(TileRecord& tile, Block* block);
     /// Frees a tile that is checked out.
-    void drop(TileRecord& tile);
+    void drop(TileRecord& tile, const Block* block);
 
     /// Copies in a tile from another process. Throws a Violation if it is damaged.
     void adopt(std::span<const std::byte> stored);
@@ -116,6 +116,8 @@ class Tiles {
   Tiles(const Tiles&) = delete;
 
   const Index& blocks() const { return blocks_; }
+  /// For planning a step. Only writers may change the blocks.
+  Index& blocks() { return blocks_; }
   Block* find(TileKey block);
   std::size_t bytes_each() const { return bytes_each_; }
   /// Unlike the rest, this may be called while writers are at work.

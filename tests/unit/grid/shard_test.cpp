@@ -275,7 +275,7 @@ TEST(Tiles, CompactingKeepsEveryTileAndFreesTheHoles) {
   for (TileRecord* tile : made) {
     if (tile->key % 10 == 9) continue;
     writer.check_out(*tile);
-    writer.drop(*tile);
+    writer.drop(*tile, tiles.find(block_of(tile->key)));
   }
   tiles.commit();
   const Tally sum = tiles.sum();
