@@ -32,6 +32,7 @@ struct UpArguments {
   u64 worker_memory_bytes = 0;  ///< 0: a share of the machine's
   bool stay = false;
   bool json = false;
+  bool force_upgrade = false;
   bool insecure = false;
 };
 
@@ -78,6 +79,11 @@ struct OrderArguments {
   std::string order;
 };
 
+struct UpgradeArguments {
+  RunLocation where;
+  bool force = false;
+};
+
 struct DrainArguments {
   RunLocation where;
   std::vector<u32> workers;
@@ -111,6 +117,7 @@ int run(const InitArguments& init, Models models);
 int run(const NodeArguments& node, Models models);
 int run(const StatusArguments& status);
 int run(const OrderArguments& order);
+int run(const UpgradeArguments& upgrade, Models models);
 int run(const DrainArguments& drain);
 int run(const ExportArguments& arguments, Models models);
 

@@ -8,5 +8,7 @@ namespace tickgrid {
 /// The scenario's model, given every input in a log: lines of {"tick": T, "input": {...}}, as GET /v1/inputs has them.
 /// An empty path is an empty log.
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log);
+/// The same for a log's text. `source` names it in a UserError.
+std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log);
 
 }  // namespace tickgrid

@@ -85,6 +85,7 @@ int run(const CoordinatorArguments& coordinator, Models models) {
   options.id = CoordinatorId{role.id};
   options.incarnation = new_incarnation();
   options.address = host.address();
+  options.build = build_id();
   options.etcd_members = coordinator.etcd;
   options.expected_workers = coordinator.workers;
   return host.run(*make_coordinator(scenario, options));

@@ -43,6 +43,10 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .intent = member<std::string>(root, "intent"),
                    .alarm = member<std::string>(root, "alarm")};
   if (!root.at("leader").is_null()) status.leader = member<u32>(root, "leader");
+  if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {
+    status.upgrade = {member<std::string>(*upgrade, "from"), member<std::string>(*upgrade, "to"),
+                      member(*upgrade, "through_tick", kNoTick)};
+  }
   for (const json::value& worker : root.at("workers").as_array()) status.workers.push_back(worker_from(worker));
   return status;
 } catch (const std::exception&) {

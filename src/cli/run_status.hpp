@@ -19,6 +19,13 @@ struct WorkerStatus {
   bool leaving = false;
 };
 
+/// The run has halted because it was computed by another build than the cluster's.
+struct PendingUpgrade {
+  std::string from;
+  std::string to;
+  Tick through_tick = kNoTick;  ///< the last that was published
+};
+
 /// The answer to GET /v1/status.
 struct RunStatus {
   std::string state = "starting";
@@ -33,12 +40,13 @@ struct RunStatus {
   bool at_rest = false;
   std::string intent;
   std::string alarm;
+  std::optional<PendingUpgrade> upgrade;
   std::vector<WorkerStatus> workers;
 
   /// Nothing if the text is not a status.
   static std::optional<RunStatus> parse(std::string_view text);
 
-  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick; }
+  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick && !upgrade; }
   /// Whether an operator's `stop` has brought it to rest, and saved it there.
   bool stopped() const { return intent == "stop" && at_rest && saved_tick >= tick && state == "halted"; }
   bool alarmed() const { return !alarm.empty() && reason == alarm; }

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <future>
 
 #include "cli/display.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/record_printer.hpp"
+#include "cli/upgrade.hpp"
 #include "io/process.hpp"
 #include "io/process/signals.hpp"
 
@@ -28,6 +30,7 @@ class Up {
  public:
   Up(const UpArguments& up, const Scenario& scenario, Tick last_tick)
       : up_(up),
+        scenario_(scenario),
         display_(style_for(up), 1s),
         cluster_(up, scenario, [this](const std::string& text) { display_.notify(text); }),
         gateway_({{cluster_.url()}}),
@@ -48,6 +51,7 @@ class Up {
       if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);
       cluster_.serve_scale_request();
       refresh();
+      attend_to_upgrade();
       if (const auto exit_status = ending()) return *exit_status;
     }
   }
@@ -59,6 +63,21 @@ class Up {
     status_.last_tick = last_tick_;
     display_.show(status_);
     return status.has_value();
+  }
+
+  /// If another build has computed the run, this one is checked in the background. Throws if it fails the check.
+  void attend_to_upgrade() {
+    if (status_.upgrade && !upgrader_.joinable()) {
+      std::packaged_task<void(std::stop_token)> task(
+          [this, status = status_, url = cluster_.url()](const std::stop_token& stop) {
+            const Notify notify = [this](const std::string& text) { display_.notify(text); };
+            if (up_.force_upgrade) return force_upgrade({{url}}, status, notify);
+            upgrade_if_same({{url}}, status.upgrade.value(), scenario_, notify, stop);
+          });
+      upgraded_ = task.get_future();
+      upgrader_ = std::jthread(std::move(task));
+    }
+    if (upgraded_.valid() && upgraded_.wait_for(0s) == std::future_status::ready) upgraded_.get();
   }
 
   std::optional<int> ending() {
@@ -77,8 +96,12 @@ class Up {
   int interrupt(int signal) {
     if (refresh(kPartingPatience) && !status_.finished() && status_.state == "running") {
       display_.notify("saving before it stops");
-      gateway_.post("/v1/save", kPartingPatience);
-      refresh(kPartingPatience);
+      // Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
+      const Instant deadline = std::chrono::steady_clock::now() + kPartingPatience;
+      gateway_.post("/v1/stop", kPartingPatience);
+      while (refresh(kPartingPatience) && !status_.stopped() && !status_.finished() &&
+             std::chrono::steady_clock::now() < deadline)
+        std::this_thread::sleep_for(kPollEvery);
     }
     if (status_.finished()) return 0;
     say_how_to_resume();
@@ -92,10 +115,14 @@ class Up {
   }
 
   const UpArguments& up_;
+  const Scenario& scenario_;
   StopSignals signals_;
   Display display_;
   /// Destroyed after the cluster, since it may be stuck behind a reader that does not read.
   std::optional<RecordPrinter> printer_;
+  /// Likewise, since it may be waiting for the gateway.
+  std::jthread upgrader_;
+  std::future<void> upgraded_;
   LocalCluster cluster_;
   GatewayClient gateway_;
   const Tick last_tick_;

@@ -44,6 +44,8 @@ void add_up(CommandLine& line) {
   add_memory(command, "--worker-memory", up.worker_memory_bytes);
   command.add_flag("--stay", up.stay, "Keep answering after the last tick, until SIGINT or SIGTERM");
   command.add_flag("--json", up.json, "Print each tick record, in place of the progress display");
+  command.add_flag("--force-upgrade", up.force_upgrade,
+                   "Resume another build's run without checking that this computes the same");
   command.add_flag("--insecure", up.insecure, "Let the gateway listen off loopback, open to all");
 }
 
@@ -123,6 +125,13 @@ void add_drain(CommandLine& line) {
   command.add_option("--machine", drain.machine, "All workers of this machine");
 }
 
+void add_upgrade(CommandLine& line) {
+  auto [command, upgrade] =
+      line.add<UpgradeArguments>(kOperate, "upgrade", "Let a new build go on with a run, if it reproduces every tick");
+  add_location(command, upgrade.where);
+  command.add_flag("--force", upgrade.force, "Do not check. The run records that, and may then mix two models");
+}
+
 void add_export(CommandLine& line) {
   auto [command, arguments] =
       line.add<ExportArguments>(kOperate, "export", "Write one tick as GeoTIFFs and a GeoJSON perimeter");
@@ -171,6 +180,7 @@ void add_user_commands(CommandLine& line) {
   add_order(line, "resume", "Go on after a pause");
   add_order(line, "save", "Take a checkpoint now, and wait until it is saved");
   add_order(line, "stop", "Save, and have every process exit");
+  add_upgrade(line);
   add_export(line);
   add_verify(line);
 }

@@ -77,6 +77,7 @@ void RunState::apply(const BookChange& change) {
                  [&](Ceiling ceiling) { books_.ceiling = ceiling.tick; },
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
                  [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
+                 [&](const Build& build) { books_.builds.push_back(build); },
              },
              change);
 }

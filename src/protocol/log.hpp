@@ -77,9 +77,23 @@ struct Witnessed {
   friend bool operator==(const Witnessed&, const Witnessed&) = default;
 };
 
+/// A build of the program takes charge of the run. No other may compute its ticks until it has taken over in turn.
+struct Build {
+  /// Why it was allowed to.
+  enum class Basis : u8 {
+    first,     ///< it began the run
+    verified,  ///< it has computed all the published ticks again, and they were the same
+    forced,    ///< the operator said so
+  };
+
+  std::string id;
+  Tick first_tick = 0;
+  Basis basis = Basis::first;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                Alarm, Ceiling, Replay, Witnessed>;
+                                Alarm, Ceiling, Replay, Witnessed, Build>;
 
 struct Entry {
   LogIndex index{};
@@ -108,6 +122,8 @@ struct Books {
   std::string alarm;
   Tick ceiling = kNoTick;
   Witnessed witnessed;
+  /// Oldest first. The last is in charge.
+  std::vector<Build> builds;
 };
 
 struct RunImage {

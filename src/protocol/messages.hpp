@@ -346,8 +346,15 @@ struct Command {
     WorkerId worker{};
   };
   struct Save {};
+  /// Lets the cluster's build take over a run that another has computed.
+  struct Upgrade {
+    bool force = false;
+    /// Unless forced: how many ticks this build has reproduced, from tick 0, and the fingerprint of the last.
+    Tick ticks = 0;
+    u64 fingerprint = 0;
+  };
   /// An Alarm says that the gateway saw a tick published twice with different tallies.
-  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Alarm>;
+  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Alarm, Upgrade>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;

@@ -34,6 +34,8 @@ struct CoordinatorOptions {
   CoordinatorId id{};
   Incarnation incarnation{};
   Address address;
+  /// The id of this build. Only processes of the same build can talk to it.
+  std::string build;
   /// The endpoints of etcd's members, in the order in which the host has them.
   std::vector<Address> etcd_members = {"etcd"};
   /// A start from cold waits for this many workers, though not for long once they stop arriving.

@@ -43,12 +43,12 @@ class Machines:
     def data(self, number):
         return self.folder / f"data-{number}"
 
-    def start(self, *numbers, **options):
+    def start(self, *numbers, program=TICKGRID, **options):
         for number in numbers:
             words = ["node", self.cluster, *flags(name=machine_name(number), data=self.data(number), **options)]
             with open(self.folder / f"node-{number}.log", "ab") as log:
                 self.nodes[number] = subprocess.Popen(
-                    [TICKGRID, *map(str, words)],
+                    [program, *map(str, words)],
                     stdout=log,
                     stderr=log,
                     env=os.environ | {"TICKGRID_TEST": str(self.folder)},

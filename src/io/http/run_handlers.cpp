@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "io/host.hpp"
 #include "io/http/handlers.hpp"
 #include "io/http/json.hpp"
 #include "io/http/views.hpp"
+#include "io/process.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -96,6 +99,21 @@ Task<Response> post_input(Services& services, const Request& request) {
 Task<Response> post_drain(Services& services, const Request& request) {
   return command(services, request,
                  Command::Drain{WorkerId(request.integer("id", 0, std::numeric_limits<u32>::max()))});
+}
+
+Task<Response> post_upgrade(Services& services, const Request& request) {
+  const auto text_of = [&](std::string_view name, const std::string& otherwise) {
+    const auto given = request.parameters.find(name);
+    return given != request.parameters.end() ? given->second : otherwise;
+  };
+  if (text_of("build", build_id()) != build_id()) throw Problem(409, "the cluster runs build " + build_id());
+  Command::Upgrade upgrade{.force = request.choice("force", {"false", "true"}) == "true",
+                           .ticks = request.find_integer("ticks", 0, kLastPossibleTick).value_or(0)};
+  const std::string fingerprint = text_of("fingerprint", "0");
+  const char* end = fingerprint.data() + fingerprint.size();
+  const auto [rest, error] = std::from_chars(fingerprint.data(), end, upgrade.fingerprint, 16);
+  if (error != std::errc{} || rest != end) throw Problem(400, "`fingerprint` must be up to 16 hex digits");
+  return command(services, request, upgrade);
 }
 
 Task<Response> post_repartition(Services& services, const Request& request) {

@@ -4,6 +4,7 @@
 
 #include "io/http/cells_format.hpp"
 #include "io/http/json.hpp"
+#include "io/process.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -39,6 +40,17 @@ json::array workers_of(const gateway::Overview& run) {
     if (!run.roster || !find_member(*run.roster, id)) workers.push_back(describe(id, machine, true));
   }
   return workers;
+}
+
+json::object build_of(const Build& build) {
+  constexpr std::array kBases{"first", "verified", "forced"};
+  return {{"id", build.id}, {"first_tick", build.first_tick}, {"basis", kBases.at(raw(build.basis))}};
+}
+
+json::value pending_upgrade_of(const gateway::Overview& run) {
+  if (run.builds.empty() || run.builds.back().id == build_id()) return nullptr;
+  return json::object{
+      {"from", run.builds.back().id}, {"to", build_id()}, {"through_tick", json_tick(run.highest_recorded)}};
 }
 
 json::object place_of(const Georeference& place) {
@@ -111,6 +123,8 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
                     {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
                     {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
                     {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
+                    {"builds", array_of(run.builds, build_of)},
+                    {"pending_upgrade", pending_upgrade_of(run)},
                     {"cells", run.cells},
                     {"period_ms", json_ms(run.status.period)},
                     {"gap_ms", json_ms(run.timing ? run.timing->gap : Duration{})},

@@ -24,6 +24,8 @@ struct LeaderContext {
   const Schedule& schedule() const { return state().schedule(); }
   const Books& books() const { return state().books(); }
   bool begun() const { return schedule().generation() != Generation{}; }
+  /// Whether another build is in charge of the run. Its model may differ, so this one must not compute any tick.
+  bool awaits_upgrade() const { return !books().builds.empty() && books().builds.back().id != options.build; }
   Tick last_tick() const { return options.ticks - 1; }
   /// The last tick that the workers may run, on which they rest unless more is sealed.
   Tick rest_tick() const { return schedule().horizon() - 1; }

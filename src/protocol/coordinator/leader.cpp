@@ -31,6 +31,7 @@ Leader::Leader(LeaderContext context, Instant now)
       next_draft_(now),
       reviewed_at_(now),
       next_review_(now) {
+  if (context_.books().builds.empty()) takes_charge_ = Build::Basis::first;
   const Roll& roll = context_.roll;
   for (const auto& [id, heard] : roll.stores()) cross_check(heard.beat.witnessed);
   for (const auto& [address, heard] : roll.gateways()) herald_.hear(address, heard.beat);
@@ -98,7 +99,7 @@ void Leader::cross_check(LogPosition position) {
 
 void Leader::publish(Instant now) {
   try {
-    while (!alarmed() && !doubt_) {
+    while (!alarmed() && !doubt_ && !context_.awaits_upgrade()) {
       const std::optional<Published> published = publisher_.take_next(now);
       if (!published) return;
       herald_.publish(*published);
@@ -170,13 +171,16 @@ void Leader::draft(Instant now, Entry& entry) {
   } catch (const Violation& violation) {
     raise(violation.what());
   }
+  if (const auto basis = std::exchange(takes_charge_, std::nullopt))
+    entry.books.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
+  const bool may_compute = !context_.awaits_upgrade();
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = find_change<Manifest>(entry.books) == nullptr && (!alarmed() || recovery_.from_cold());
-  if (may_restart && recovery_.propose(now, entry)) {
+  if (may_compute && may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {
     custodian_.propose(entry);
-    if (context_.begun()) draft_ticks(now, entry);
+    if (may_compute && context_.begun()) draft_ticks(now, entry);
   }
   notary_.propose(entry);
   if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);
@@ -233,6 +237,11 @@ void Leader::committed(Instant now, const Entry& entry) {
   const auto* intent = find_change<Intent>(entry.books);
   if (intent != nullptr) intent_entry_ = entry.index;
   if (intent != nullptr && *intent == Intent::run && publisher_.metronome().running()) publisher_.set_pace(now);
+  if (const auto* build = find_change<Build>(entry.books); build != nullptr && build->basis != Build::Basis::first) {
+    effects.warn("upgraded",
+                 fmt::format("build {} takes over from tick {}, {}", build->id, build->first_tick,
+                             build->basis == Build::Basis::forced ? "unchecked" : "having reproduced the run"));
+  }
   if (const auto* manifest = find_change<Manifest>(entry.books))
     effects.info("saved", fmt::format("tick {}", manifest->tick));
   if (const auto* cutover = find_change<Cutover>(entry.schedule)) {

@@ -61,6 +61,7 @@ class Leader {
   void serve_requests(Instant now);
   std::optional<CommandReply> serve(const Request& request);
   std::optional<CommandReply> drain(WorkerId worker);
+  std::optional<CommandReply> upgrade(const Command::Upgrade& asked);
 
   // leader_status.cpp
   Status status(Instant now) const;
@@ -80,6 +81,8 @@ class Leader {
   /// As they will be in the log.
   Intent intent_;
   std::string alarm_;
+  /// Why this build may take charge of the run, from when that is known until it is drafted.
+  std::optional<Build::Basis> takes_charge_;
 
   /// The intent is in this entry or an earlier one.
   LogIndex intent_entry_;

@@ -66,10 +66,27 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Command::Save&) { return saved >= request.tick ? Reply({.tick = saved}) : std::nullopt; },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
+          [&](const Command::Upgrade& asked) { return upgrade(asked); },
           repartition,
           intend,
       },
       request.action);
+}
+
+std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
+  if (!context_.awaits_upgrade()) return CommandReply{};
+  // The entry under way may be the upgrade itself.
+  if (context_.log.appending()) return std::nullopt;
+  const Tick last = context_.books().highest_recorded;
+  const auto refuse = [](std::string why) {
+    return CommandReply{.outcome = Outcome::conflict, .detail = std::move(why)};
+  };
+  if (!asked.force && asked.ticks != last + 1)
+    return refuse(fmt::format("the run has published {} ticks, and {} were compared", last + 1, asked.ticks));
+  if (!asked.force && last != kNoTick && context_.state().original(last) != asked.fingerprint)
+    return refuse(fmt::format("this build does not end tick {} with the run's state and messages", last));
+  takes_charge_ = asked.force ? Build::Basis::forced : Build::Basis::verified;
+  return std::nullopt;
 }
 
 /// The wish to leave is kept by the worker itself, so that it outlives this leader.

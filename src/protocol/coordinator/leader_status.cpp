@@ -55,6 +55,11 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
                                 raw(doubt_->position.index))};
   }
+  if (context_.awaits_upgrade()) {
+    return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; "
+                                "run `tickgrid upgrade`, or go back to that build",
+                                context_.books().builds.back().id, context_.options.build)};
+  }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
   if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};

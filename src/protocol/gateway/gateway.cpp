@@ -230,6 +230,8 @@ Overview Gateway::overview() const {
                     .tick = caught_up_ ? std::max(ticks_.highest(), announced_) : kNoTick,
                     .saved_tick = state_.books().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
+                    .highest_recorded = state_.books().highest_recorded,
+                    .builds = leader_ ? state_.books().builds : std::vector<Build>{},
                     .cells = (highest ? highest->tally : state_.books().last_tally).cells,
                     .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
                     .timing = timings_.latest(),

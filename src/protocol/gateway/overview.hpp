@@ -18,6 +18,9 @@ struct Overview {
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
   Tick horizon = kNoTick;
+  Tick highest_recorded = kNoTick;
+  /// Those that have been in charge of the run. Empty until a leader has been heard.
+  std::vector<Build> builds;
   u64 cells = 0;
   /// Either may be null.
   std::shared_ptr<const Roster> roster;

@@ -1,0 +1,155 @@
+"""A run passes to another build only if that reproduces it, or on the operator's word."""
+
+import json
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import PATIENCE_S, TINY, assert_complete, assert_published, tickgrid
+from harness import golden
+from harness.local import TICKGRID
+from hotspot import Hotspot, spot, steady_fire
+
+ENDLESS = 1_000_000
+MULTIPLIER_OF_MIX = (0xC2B2AE35).to_bytes(4, "little")
+
+
+class Build:
+    """The program under another build id, and perhaps with a hotspot model whose cells take other values."""
+
+    def __init__(self, path, changes_model):
+        self.first_id = re.search(r"build (\w+)", tickgrid("--version").stdout)[1]
+        self.id, self.path = self.first_id[2:] + ("01" if changes_model else "00"), str(path)
+        program = Path(TICKGRID).read_bytes().replace(bytes.fromhex(self.first_id), bytes.fromhex(self.id))
+        if changes_model:
+            assert MULTIPLIER_OF_MIX in program
+            program = program.replace(MULTIPLIER_OF_MIX, b"\x37" + MULTIPLIER_OF_MIX[1:])
+        path.write_bytes(program)
+        path.chmod(0o755)
+
+    def __call__(self, *words):
+        return subprocess.run([self.path, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
+
+    def history(self, first_tick, basis):
+        return [
+            {"id": self.first_id, "first_tick": 0, "basis": "first"},
+            {"id": self.id, "first_tick": first_tick, "basis": basis},
+        ]
+
+
+def build_fixture(changes_model):
+    @pytest.fixture
+    def fixture(tmp_path):
+        yield Build(tmp_path / f"tickgrid-{changes_model}", changes_model)
+        (tmp_path / f"tickgrid-{changes_model}").unlink()
+
+    return fixture
+
+
+same_model, other_model = build_fixture(False), build_fixture(True)
+
+
+def assert_refused(cluster, tick):
+    assert cluster.up.wait(PATIENCE_S) == 2 and f"computes tick {tick} differently" in cluster.complaints()
+    assert not cluster.records() and not cluster.survivors()
+
+
+def fire_from(tick, ticks):
+    return Hotspot([spot((tick, 5000, 5000, 20, 0), (ticks, 5000, 5000, 30, 0))], ticks)
+
+
+@pytest.mark.parametrize("first_ticks", [40, 200], ids=["stopped", "finished"])
+def test_another_model_is_refused_and_leaves_the_run_as_it_was(up, reference, other_model, first_ticks):
+    up(TINY, 2, tick_ms=0, ticks=first_ticks).finish()
+    assert_refused(up(TINY, 2, tick_ms=0, program=other_model.path), 0)
+    cluster = up(TINY, 2, tick_ms=0, stay=True)
+    assert_complete(cluster.stream(199), reference(TINY))
+    assert [build["basis"] for build in cluster.await_state("finished")["builds"]] == ["first"]
+
+
+def test_a_difference_that_shows_only_after_a_live_input_is_found(up, tmp_path, same_model, other_model):
+    scenario = fire_from(ENDLESS - 1, ENDLESS).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=10)
+    cluster.await_tick(50)
+    body = json.dumps({"spot": {"rounds": 1, "keys": [[0, 9000, 9000, 9, 0]]}})
+    lit = cluster.gateway.request("POST", "/v1/inputs", body).json()["tick"]
+    cluster.await_tick(lit + 10)
+    cluster.crash()
+    assert_refused(up(scenario, 2, tick_ms=10, program=other_model.path), lit)
+
+    cluster = up(scenario, 2, tick_ms=10, program=same_model.path)
+    assert cluster.await_state("running")["builds"][-1]["basis"] == "verified"
+
+
+def test_a_rule_that_has_not_acted_yet_passes_and_the_whole_run_is_the_new_builds(up, tmp_path, other_model):
+    scenario = fire_from(60, 100).write(tmp_path)
+    up(scenario, 2, tick_ms=0, ticks=30).finish()
+    cluster = up(scenario, 2, tick_ms=0, stay=True, program=other_model.path)
+    assert cluster.await_state("finished")["builds"] == other_model.history(30, "verified")
+    expected = golden.parse_lines(other_model("reference", scenario).stdout)
+    assert expected != golden.reference(scenario)
+    assert_complete(cluster.stream(99), expected)
+
+
+def test_the_operator_can_force_another_model_and_the_run_records_it(up, tmp_path, other_model):
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=10, checkpoint_every=0)
+    cluster.await_tick(20)
+    tickgrid("stop", "--dir", cluster.run_dir)
+    resumed_at = cluster.finish()[-1]["tick"] + 1
+    cluster = up(scenario, 2, tick_ms=10, force_upgrade=True, program=other_model.path)
+    assert cluster.await_tick(resumed_at + 10)["builds"] == other_model.history(resumed_at, "forced")
+
+
+def test_a_forced_model_never_contradicts_a_published_tick(up, tmp_path, other_model):
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=10, checkpoint_every=0)
+    cluster.await_tick(200)
+    cluster.crash()
+    cluster = up(scenario, 2, tick_ms=10, force_upgrade=True, program=other_model.path)
+    assert cluster.up.wait(PATIENCE_S) == 1 and "differs from the original" in cluster.complaints()
+    assert not cluster.records()
+
+
+def test_an_interrupt_that_saves_leaves_no_tick_to_replay(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=10, checkpoint_every=0)
+    cluster.await_tick(20)
+    cluster.up.send_signal(signal.SIGINT)
+    cluster.up.wait(PATIENCE_S)
+    # On a busy machine it may give up before the save.
+    if saved := re.search(r"resumes after tick (\d+)", cluster.complaints()):
+        assert cluster.records()[-1]["tick"] <= int(saved[1])
+
+
+def test_nodes_of_another_build_halt_until_it_is_checked(machines, tmp_path, same_model, other_model):
+    def restart_with(build):
+        cluster.crash()
+        cluster.start(0, 1, 2, program=build.path)
+        status = cluster.await_status("the halt", lambda now: "tickgrid upgrade" in now["reason"])
+        assert status["state"] == "halted" and status["pending_upgrade"]["to"] == build.id
+        return status
+
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = machines(scenario, 3, tick_ms=10, checkpoint_every=0.2)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(20, "saved_tick")
+
+    halted = restart_with(other_model)
+    ticks = halted["pending_upgrade"]["through_tick"] + 1
+    for program, words in [(other_model, "computes tick 0 differently"), (tickgrid, "the cluster's own program")]:
+        refusal = program("upgrade", "--cluster", cluster.cluster)
+        assert refusal.returncode == 2 and words in refusal.stderr, refusal.stderr
+    for evidence in ["", f"ticks={ticks}&fingerprint=1", f"force=true&build={same_model.id}"]:
+        assert cluster.gateway.request("POST", f"/v1/upgrade?{evidence}").status == 409
+
+    assert restart_with(same_model)["generation"] == halted["generation"]
+    result = same_model("upgrade", "--cluster", cluster.cluster)
+    assert result.returncode == 0, result.stderr
+    records = cluster.stream(ticks + 20)
+    assert_published(records, golden.reference(scenario, "--ticks", len(records)))
+    assert [(build["id"], build["basis"]) for build in cluster.gateway.status()["builds"][1:]] == [
+        (same_model.id, "verified")
+    ]
