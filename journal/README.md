@@ -34,6 +34,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [When an etcd member may vote](etcd-membership.md), and [when etcd goes back](witness.md)
 - [When a bit flips on an etcd disk](etcd-rot.md), and who may reach a local etcd
 - [Doing without a store](lost-stores.md)
+- [A new build must reproduce the run](upgrades.md), and [every data folder names its owner](folder-owners.md)
+- [A tick that stands still is always explained](explaining-stalls.md)
 - [Supervision](supervision.md), its races, and what an idle cluster costs
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)

@@ -38,3 +38,15 @@ Workers of `up` fetch their pages too, though the file is beside them, so that e
 - With cells of 12 or 20 m, some centres lie exactly on the edge of a plot. A path could then end on ground that it never crossed,
   and light water; we found that by reading. The test for it then showed fire slipping through such a river's corners.
   Positions are now nudged by a millionth of a plot.
+
+## When the cache is stale or damaged
+
+The cache was first keyed on the sizes and modification times of the files that the scenario names. When the raster under a `.vrt` went
+from grass to chaparral, it still burnt 271 cells where a fresh import burns 3,140. We could have traced the importer's system calls,
+which containers often forbid, or hashed the contents, which reads a whole national mosaic at each start. Instead an import lists
+the files that it read, as a compiler does. GDAL names one level of a mosaic, so the importer opens each file in turn. Files are
+compared by inode and status change time too, because `cp -p` keeps the modification time. GDAL's and PROJ's own files are left out:
+after their upgrade a new import might differ, and then no longer match the run that is being resumed.
+
+Pages were checked only by the worker that used them, so a damaged cache was copied over a run's sound pages at a resume. Now every
+page is checked before the cache is used and before anything is copied, and a sound copy is never rewritten.
