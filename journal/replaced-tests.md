@@ -131,3 +131,9 @@ The reader wrote none of these changes, and judged them from their diffs.
 | Burrows import pages, and their workers get a fifteenth more memory. | Stricter. The pages take a sixteenth of the whole, which leaves the tiles what they had. |
 | Where memory is scarce and the land small, the heaviest rate of embers is 65,536, not 6,000. | Stricter. 6,000 is still drawn everywhere else. |
 | Warped landscapes include aspects, and a fifth coordinate system. | Stricter, with the same tolerances. Fuel is now resampled to the nearest, but is the same everywhere. |
+
+## Strangers shared one folder
+
+`test_strangers_are_refused` started stores of three different runs on the same folder, and waited for each to log a refused link. Once
+[folders named their owner](folder-owners.md), the second store refused the folder and never dialled. Each stranger now gets an
+empty folder, so that its link is still what is tested. The assertions are unchanged.

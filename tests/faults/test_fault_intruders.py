@@ -6,6 +6,7 @@ import random
 import socket
 import struct
 import subprocess
+import tempfile
 import time
 import tomllib
 
@@ -58,7 +59,7 @@ def stranger(trial, role, program=TICKGRID, scenario=HOTSPOT, name=None):
     coordinators = ",".join(f"{machine.address}:{PORT + 2}" for machine in trial.having("coordinator"))
     command = [program, role, scenario, f"--id={STRANGER}", f"--cluster={name}", f"--listen={HUB_ADDRESS}:0"]
     command += [f"--credentials={trial.credentials}", f"--coordinators={coordinators}", "--machine=stranger"]
-    command += [f"--data={trial.folder}/stranger"] if role == "store" else []
+    command += [f"--data={tempfile.mkdtemp(dir=trial.folder)}"] if role == "store" else []
     log = trial.folder / "stranger.log"
     with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output) as process:
         try:
