@@ -64,8 +64,8 @@ class MemoryBudget {
 
   /// How much memory should have been touched already: enough for the tiles and for the next checkpoint, whose share
   /// also serves the tiles that are made in between.
-  u64 warm_bytes(u64 tile_bytes, u64 stored_bytes) const {
-    return std::min(tile_bytes + stored_bytes + stored_bytes / 16 + 4 * MiB, 2 * capacity_bytes());
+  u64 warm_bytes(u64 tile_bytes, u64 snapshot_bytes) const {
+    return std::min(tile_bytes + snapshot_bytes + snapshot_bytes / 16 + 4 * MiB, 2 * capacity_bytes());
   }
   /// For all unsent answers to queries together. Most of what is free is left for the ticks that run meanwhile.
   u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {
