@@ -1,36 +1,41 @@
 #include "protocol/coordinator/link_budgets.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickgrid {
 namespace {
 
-constexpr double kLeastBytes = 64 * KiB;
-/// However fast the link, packing and unpacking this much takes a few milliseconds of the tick.
-constexpr double kMostBytes = 4 * MiB;
+constexpr u64 kLeastBytes = 64 * KiB;
+/// However fast the link, packing and unpacking this much takes a thread a few milliseconds of the tick.
+constexpr u64 kMostBytesPerThread = 4 * MiB;
+/// Moves get a quarter of a tick. Messages need the link too, and a slice at a fast front can hold several times the
+/// tiles that were forecast.
+constexpr int kShippingTimesPerTick = 4;
+constexpr Duration kLeastShippingTime = 10ms;
 
+/// What one worker sent, or what it received, in one tick.
 struct Traffic {
   u64 bytes = 0;
   Duration took{};
 };
 
-/// Nothing if the traffic was too slight to say anything about the link.
-std::optional<u64> revised(u64 budget, Traffic traffic, Duration allowed) {
-  const bool late = traffic.took > allowed;
-  if (traffic.bytes < budget / (late ? 4 : 2)) return std::nullopt;
+/// Busy workers can account for a delay of up to `explained`.
+double revised(double bytes_per_ms, Traffic traffic, Duration shipping_time, Duration explained) {
   // A short burst can pass faster than the link sustains, and one stall says little, so both steps are bounded.
-  // A budget is in forecast bytes, so one that let too much through shrinks even if the link is as fast as was thought.
-  const u64 bytes = late ? std::min(traffic.bytes, budget) : traffic.bytes;
-  const double fitting = double(bytes) * std::min(in_ms(allowed) / in_ms(traffic.took + 1us), 2.0);
-  const double least = late ? double(budget) / 2 : double(budget);
-  return u64(std::clamp(std::max(fitting, least), kLeastBytes, kMostBytes));
+  const double proven = double(traffic.bytes) / in_ms(std::max(traffic.took, shipping_time / 2));
+  const bool large = double(traffic.bytes) >= bytes_per_ms * in_ms(shipping_time) / 4;
+  const bool link_is_slow = large && traffic.took > std::max(shipping_time, explained);
+  return std::max(proven, link_is_slow ? bytes_per_ms / 2 : bytes_per_ms);
 }
 
 }  // namespace
 
-void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration allowed) {
+void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) {
+  Duration longest_step{};
   std::map<std::tuple<WorkerId, Tick, bool>, Traffic> links;
   for (const WorkerTick& source : workers) {
+    longest_step = std::max(longest_step, source.finished - source.began);
     for (const Delivery& delivery : source.deliveries) {
       for (Traffic* link :
            {&links[{source.worker, delivery.tick, false}], &links[{delivery.target, delivery.tick, true}]}) {
@@ -38,21 +43,30 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration allowed)
       }
     }
   }
+  // A shipment is often reported one tick late, and one slow step says little about the ticks to come.
+  const auto [sustained, explained] = std::minmax({longest_step, std::exchange(last_longest_step_, longest_step)});
+  shipping_time_ = std::max(std::max(period, sustained) / kShippingTimesPerTick, kLeastShippingTime);
   for (const auto& [link, traffic] : links) {
     const WorkerId worker = std::get<WorkerId>(link);
-    if (const auto budget = revised(of(worker), traffic, allowed)) measured_[worker] = *budget;
+    const double speed = revised(bytes_per_ms(worker), traffic, shipping_time_, explained);
+    if (speed != bytes_per_ms(worker)) bytes_per_ms_[worker] = speed;
   }
-  if (links.empty() || measured_.empty()) return;
-  std::vector<u64> budgets;
-  for (const auto& [worker, budget] : measured_) budgets.push_back(budget);
-  const auto quartile = budgets.begin() + std::ssize(budgets) / 4;
-  std::ranges::nth_element(budgets, quartile);
-  typical_bytes_ = *quartile;
+  if (links.empty() || bytes_per_ms_.empty()) return;
+  std::vector<double> speeds;
+  for (const auto& [worker, speed] : bytes_per_ms_) speeds.push_back(speed);
+  const auto quartile = speeds.begin() + std::ssize(speeds) / 4;
+  std::ranges::nth_element(speeds, quartile);
+  typical_bytes_per_ms_ = *quartile;
 }
 
-u64 LinkBudgets::of(WorkerId worker) const {
-  const auto found = measured_.find(worker);
-  return found != measured_.end() ? found->second : typical_bytes_;
+u64 LinkBudgets::of(const WorkerCapacity& worker) const {
+  const auto bytes = u64(bytes_per_ms(worker.id) * in_ms(shipping_time_));
+  return std::clamp(bytes, kLeastBytes, kMostBytesPerThread * worker.threads);
+}
+
+double LinkBudgets::bytes_per_ms(WorkerId worker) const {
+  const auto found = bytes_per_ms_.find(worker);
+  return found != bytes_per_ms_.end() ? found->second : typical_bytes_per_ms_;
 }
 
 }  // namespace tickgrid

@@ -6,18 +6,29 @@
 
 namespace tickgrid {
 
-/// How many bytes of tiles each worker's link carries between two ticks without making one late. Nobody says how fast a
-/// link is, so each budget starts small, grows while shipments arrive in good time, and shrinks when they do not.
+/// Learns the speed of each worker's link, and from that how many bytes of tiles the worker may ship in a tick.
+///
+/// A shipment also waits for the workers at its two ends, so the time that it took gives only a lower bound on the
+/// link's speed, and the estimate rises to that bound. The estimate falls only if a shipment outlasted even the slowest
+/// worker's step, because busy workers cannot explain that. So overload alone never reduces a budget.
 class LinkBudgets {
  public:
-  /// `allowed` is how long a tick's shipments may take.
-  void observe(std::span<const WorkerTick> workers, Duration allowed);
-  u64 of(WorkerId worker) const;
+  /// Takes the reports of one tick. `period` is 0 in an unpaced run.
+  void observe(std::span<const WorkerTick> workers, Duration period);
+
+  /// The most that the worker should send, and the most that it should receive, in one tick.
+  u64 of(const WorkerCapacity& worker) const;
+  /// The part of a tick that is set aside for shipping.
+  Duration shipping_time() const { return shipping_time_; }
 
  private:
-  std::map<WorkerId, u64> measured_;
-  /// For workers that have shipped little so far: their links are probably like the others'.
-  u64 typical_bytes_ = 256 * KiB;
+  double bytes_per_ms(WorkerId worker) const;
+
+  std::map<WorkerId, double> bytes_per_ms_;
+  /// For workers that have shipped little so far, whose links are probably like the others'.
+  double typical_bytes_per_ms_ = 10 * KiB;
+  Duration shipping_time_ = 25ms;
+  Duration last_longest_step_{};  ///< of any worker, in the tick before
 };
 
 }  // namespace tickgrid

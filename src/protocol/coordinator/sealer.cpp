@@ -42,12 +42,7 @@ void Sealer::restart(std::span<const RangeLoad> load) {
   workers_needed_ = 0;
 }
 
-void Sealer::observe(const Published& published) {
-  // Tiles leave at the start of a tick and are needed at the start of the next; mail needs the link in between, and
-  // at a fast front a slice can hold several times the tiles that were forecast.
-  const Duration tick = context_.options.period > Duration{} ? context_.options.period : publisher_.interval();
-  budgets_.observe(published.workers, std::max<Duration>(tick / 4, 10ms));
-}
+void Sealer::observe(const Published& published) { budgets_.observe(published.workers, context_.options.period); }
 
 void Sealer::observe(ProfileReport report) {
   const Schedule& schedule = context_.schedule();
@@ -145,7 +140,7 @@ std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Worker
 std::vector<WorkerCapacity> Sealer::capacities_for(const Roster& roster) const {
   std::vector<WorkerCapacity> capacities = capacities_of(roster, context_.roll);
   for (WorkerCapacity& worker : capacities) {
-    worker.slice_bytes = budgets_.of(worker.id);
+    worker.slice_bytes = budgets_.of(worker);
     worker.leaving |= context_.sidelines.holds(worker.id);
   }
   return capacities;

@@ -1,0 +1,63 @@
+#include "protocol/coordinator/link_budgets.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tickgrid {
+namespace {
+
+class LinkBudgetsTest : public testing::Test {
+ protected:
+  /// In each tick the sender ships its whole budget. Its receipt comes after `delay` plus the time on the link.
+  void run(int ticks, double link_mbit_s, Duration step, Duration delay = {}) {
+    for (Tick tick = 0; tick < ticks; ++tick) {
+      const u64 bytes = budget();
+      const Duration took = delay + Duration(i64(8e3 * double(bytes) / link_mbit_s));
+      budgets.observe(
+          {{WorkerTick{.worker = sender.id, .finished = step, .deliveries = {{tick, WorkerId{1}, bytes, took}}}}},
+          100ms);
+    }
+  }
+
+  u64 budget() const { return budgets.of(sender); }
+
+  WorkerCapacity sender{.id = WorkerId{0}};
+  LinkBudgets budgets;
+};
+
+TEST_F(LinkBudgetsTest, ABudgetGrowsToWhatItsLinkCarriesInAQuarterOfATick) {
+  run(20, 400, 10ms);
+  EXPECT_NEAR(budget(), 1'250'000, 10'000);
+}
+
+TEST_F(LinkBudgetsTest, AFastLinkIsLimitedByTheThreadsThatPackTheTiles) {
+  run(20, 100'000, 10ms);
+  EXPECT_EQ(budget(), 4 * MiB);
+  sender.threads = 5;
+  run(20, 100'000, 10ms);
+  EXPECT_EQ(budget(), 20 * MiB);
+}
+
+TEST_F(LinkBudgetsTest, ABudgetShrinksWhenItsLinkSlowsDown) {
+  run(20, 10'000, 10ms);
+  run(10, 100, 10ms);
+  EXPECT_NEAR(budget(), 312'500, 10'000);
+}
+
+TEST_F(LinkBudgetsTest, ABudgetDoesNotShrinkBecauseItsSenderIsBusy) {
+  run(20, 400, 10ms);
+  const u64 before = budget();
+  run(20, 400, 95ms, 60ms);
+  EXPECT_EQ(budget(), before);
+}
+
+TEST_F(LinkBudgetsTest, TicksThatStayLongLeaveMoreTimeForShipping) {
+  run(20, 100, 10ms);
+  const u64 before = budget();
+  run(1, 100, 800ms);
+  EXPECT_NEAR(budget(), before, 10'000);
+  run(1, 100, 800ms);
+  EXPECT_NEAR(budget(), 8 * before, 80'000);
+}
+
+}  // namespace
+}  // namespace tickgrid
