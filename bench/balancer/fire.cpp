@@ -74,6 +74,7 @@ std::vector<RangeLoad> Fire::tiles_at(Tick tick) const {
   for (const Spot& spot : spots) rings.push_back({shape_at(spot, tick), spot.rounds});
   std::vector<RangeLoad> tiles;
   paint(kAllKeys, rings, 0, tile_bytes, tiles);
+  for (RangeLoad& tile : tiles) tile.cost_ns = static_cast<u64>(static_cast<double>(tile.cost_ns) * cost_factor);
   return tiles;
 }
 
@@ -106,6 +107,19 @@ Fire read_fire(const std::filesystem::path& scenario) {
   return fire;
 }
 
+Fire coarsened(Fire fire, u32 factor) {
+  const u32 area = factor * factor;
+  fire.reach /= factor;
+  fire.tile_bytes *= area;
+  fire.embers_per_tile *= area;
+  fire.cost_factor *= area;
+  for (Spot& spot : fire.spots) {
+    for (Spot::Key& key : spot.keys)
+      key = {key.tick, key.x / factor, key.y / factor, key.radius / factor, key.hole / factor};
+  }
+  return fire;
+}
+
 Fire steady(double tiles) {
   const double r = radius_for(tiles);
   return {.ticks = 400, .spots = {{16, {{0, kHome, kHome, r, 0}}}, {96, {{0, kHome, kHome, r, 0.9 * r}}}}};
@@ -121,6 +135,16 @@ Fire with_steady_source(double tiles) {
 Fire with_pulsing_source(double tiles) {
   Fire fire = with_steady_source(tiles);
   fire.spots.back().ignites_every = 2;
+  return fire;
+}
+
+Fire explosive(double tiles) {
+  const double r = radius_for(tiles * 0.45);
+  Fire fire{.ticks = 200, .reach = 1024, .spots = {{32, {{0, kHome, 2 * kHome, radius_for(tiles / 10), 0}}}}};
+  for (const double x : {kHome, 1.7 * kHome}) {
+    fire.spots.push_back({16, {{0, x, kHome, r / 4, 0}, {200, x, kHome, r, 0}}});
+    fire.spots.push_back({96, {{0, x, kHome, r / 4, 0.22 * r}, {200, x, kHome, r, 0.88 * r}}});
+  }
   return fire;
 }
 

@@ -31,6 +31,7 @@ struct Fire {
   u64 tile_bytes = 33'000;
   double embers_per_tile = 82;
   std::vector<Spot> spots;
+  double cost_factor = 1;
 
   /// One piece for each tile, at its cost on a worker of speed 1.
   std::vector<RangeLoad> tiles_at(Tick tick) const;
@@ -41,6 +42,9 @@ struct Fire {
 /// From a scenario of the hotspot model.
 Fire read_fire(const std::filesystem::path& scenario);
 
+/// The same fire on a map whose tiles are `factor` times as wide, each with the cost and size of those it replaces.
+Fire coarsened(Fire fire, u32 factor);
+
 /// Made-up fires, each awkward in its own way, with about `tiles` tiles at their largest.
 Fire wandering(double tiles);
 Fire with_costly_specks(double tiles);
@@ -50,6 +54,8 @@ Fire with_scar(double tiles);
 Fire sudden(double tiles);
 Fire with_steady_source(double tiles);
 Fire with_pulsing_source(double tiles);
+/// Two fires that grow to 16 times their size in 20 seconds, with a costly rim, beside one that does not grow.
+Fire explosive(double tiles);
 Fire steady(double tiles);
 
 }  // namespace tickgrid::balancing

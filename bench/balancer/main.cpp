@@ -4,6 +4,7 @@
 
 #include <ranges>
 #include <set>
+#include <variant>
 
 #include "trial.hpp"
 
@@ -11,6 +12,7 @@ namespace tickgrid::balancing {
 namespace {
 
 constexpr u32 kSeeds = 3;
+constexpr std::size_t kSettledTicks = 150;
 
 struct Case {
   std::string name;
@@ -22,15 +24,20 @@ std::vector<Case> cases() {
   const auto scenario = [](std::string name) { return read_fire(TICKGRID_SOURCE_DIR "/scenarios/" + name + ".toml"); };
   const Fire valleys = scenario("valleys-120m");
   const Fire flash = scenario("flash-100m");
-  Fire brief_peak = scenario("peak-2b");
-  brief_peak.ticks = 300;
+  const Fire storm = scenario("storm-2b");
+  Fire storm_start = storm;
+  storm_start.ticks = 250;
+  const Conditions large{.workers = 400, .capacity_bytes = 16'384 * MiB, .link_mbit_s = 2000, .sample_every = 4};
+  Conditions crowded = large;
+  crowded.workers = 300;
+  crowded.contention = 10;
   Fire huge = steady(2'400'000);
   huge.ticks = 60;
   return {
       {"valleys", valleys, {}},
-      {"valleys-unpaced", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 8}},
-      {"valleys-age-20", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 20}},
-      {"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_age = 64}},
+      {"valleys-unpaced", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .sample_age = 8}},
+      {"valleys-age-20", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .sample_age = 20}},
+      {"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .sample_age = 64}},
       {"valleys-thin-link", valleys, {.slice_bytes = 128 * KiB}},
       {"valleys-uneven", valleys, {.speed_spread = 2}},
       {"valleys-quiet", valleys, {.spell_speed = 1}},
@@ -47,7 +54,7 @@ std::vector<Case> cases() {
       {"flash-recut", flash, {.budget_ns = 0, .recut_every = 10}},
       {"flash-memory", flash, {.capacity_bytes = 52 * MiB}},
       {"flash-forced", flash, {.repartition_every = 30}},
-      {"light", scenario("light-120m"), {.slice_bytes = 4 * MiB, .budget_ns = 0, .survey_every = 4, .survey_age = 12}},
+      {"light", scenario("light-120m"), {.slice_bytes = 4 * MiB, .budget_ns = 0, .sample_every = 4, .sample_age = 12}},
       {"steady", steady(24'000), {}},
       {"wandering", wandering(24'000), {}},
       {"specks", with_costly_specks(24'000), {}},
@@ -55,32 +62,55 @@ std::vector<Case> cases() {
       {"thin-front", thin_front(10'000), {}},
       {"scar", with_scar(24'000), {.capacity_bytes = 140 * MiB}},
       {"sudden", sudden(24'000), {.capacity_bytes = 52 * MiB}},
+      {"explosive", explosive(60'000), {.workers = 100, .link_mbit_s = 2000}},
       {"steady-source", with_steady_source(24'000), {}},
       {"pulsing-source", with_pulsing_source(24'000), {}},
-      {"large-peak", brief_peak, {.workers = 400, .survey_every = 4}},
-      {"large-peak-off", brief_peak, {.workers = 400, .balance = false, .survey_every = 4}},
-      {"large-peak-recut", brief_peak, {.workers = 400, .recut_every = 10}},
-      {"large-2b", scenario("valleys-2b"), {.workers = 400, .survey_every = 4}},
-      {"large-2000", huge, {.workers = 2000, .survey_every = 4}},
+      {"storm", scenario("storm-120m"), {.link_mbit_s = 10'000}},
+      {"storm-thin-link", scenario("storm-120m"), {.link_mbit_s = 200}},
+      {"large-peak", scenario("peak-2b"), large},
+      {"large-storm", storm, large},
+      {"large-storm-crowded", storm_start, crowded},
+      {"large-2b", scenario("valleys-2b"), {.workers = 400, .sample_every = 4}},
+      {"large-2000", huge, {.workers = 2000, .sample_every = 4}},
   };
 }
 
-void apply(const std::string& setting, Conditions& conditions) {
+void apply(const std::string& setting, Case& trial) {
+  Conditions& conditions = trial.conditions;
   Tuning& tuning = conditions.tuning;
-  const std::map<std::string, double*> settings{{"trend_memory", &tuning.trend_memory},
-                                                {"slowness_gain", &tuning.slowness_gain},
-                                                {"anchor_gain", &tuning.anchor_gain},
-                                                {"lead_ticks", &tuning.lead_ticks},
-                                                {"most_trend_ticks", &tuning.most_trend_ticks},
-                                                {"spilling_growth", &tuning.spilling_growth},
-                                                {"tolerance", &tuning.tolerance},
-                                                {"noise_tolerance", &tuning.noise_tolerance},
-                                                {"range_price", &tuning.range_price},
-                                                {"distance_price", &tuning.distance_price},
-                                                {"speed_spread", &conditions.speed_spread},
-                                                {"spell_speed", &conditions.spell_speed}};
-  const std::size_t equals = setting.find('=');
-  *settings.at(setting.substr(0, equals)) = std::stod(setting.substr(equals + 1));
+  const std::string name = setting.substr(0, setting.find('='));
+  const double value = std::stod(setting.substr(name.size() + 1));
+  if (name == "coarsen") {
+    trial.fire = coarsened(trial.fire, static_cast<u32>(value));
+    return;
+  }
+  const std::map<std::string, std::variant<double*, u32*, Tick*>> settings{
+      {"size_trend_memory", &tuning.size_trend_memory},
+      {"cost_trend_memory", &tuning.cost_trend_memory},
+      {"imbalance_tolerance", &tuning.imbalance_tolerance},
+      {"slowness_gain", &tuning.slowness_gain},
+      {"anchor_gain", &tuning.anchor_gain},
+      {"lead_ticks", &tuning.lead_ticks},
+      {"most_trend_ticks", &tuning.most_trend_ticks},
+      {"front_growth", &tuning.front_growth},
+      {"tolerance", &tuning.tolerance},
+      {"noise_tolerance", &tuning.noise_tolerance},
+      {"range_price", &tuning.range_price},
+      {"distance_price", &tuning.distance_price},
+      {"near_workers", &tuning.near_workers},
+      {"outlier_distance", &tuning.outlier_distance},
+      {"most_size", &tuning.most_size},
+      {"workers", &conditions.workers},
+      {"threads", &conditions.threads},
+      {"link_mbit_s", &conditions.link_mbit_s},
+      {"contention", &conditions.contention},
+      {"sample_every", &conditions.sample_every},
+      {"recut_every", &conditions.recut_every},
+      {"repartition_every", &conditions.repartition_every},
+      {"ticks", &trial.fire.ticks},
+      {"speed_spread", &conditions.speed_spread},
+      {"spell_speed", &conditions.spell_speed}};
+  std::visit([&]<class Number>(Number* target) { *target = static_cast<Number>(value); }, settings.at(name));
 }
 
 struct Figure {
@@ -105,7 +135,7 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
   }
   const auto most = [&](auto member) { return outcome.quantile(1, member); };
   const double peak_bytes = most(&TickOutcome::state_bytes);
-  const auto ranges_each = [](const TickOutcome& tick) { return static_cast<double>(tick.ranges) / tick.seats; };
+  const auto ranges_each = [](const TickOutcome& tick) { return static_cast<double>(tick.ranges) / tick.workers; };
   return {{"noisy", noisy_busiest_ms / noisy_mean_ms},
           {"usual", busiest_ms / mean_ms},
           {"p95", loaded.quantile(0.95, balance_of, 0)},
@@ -116,8 +146,12 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
           {"epochs", epochs},
           {"ranges", outcome.quantile(0.9, ranges_each)},
           {"neighb", outcome.neighbours},
+          {"most_nb", outcome.most_neighbours},
           {"find_us", outcome.neighbour_search_us},
           {"cross", outcome.cross_worker_share},
+          {"kmsgs", outcome.cross_worker_messages / 1000},
+          {"cells", outcome.quantile(1, &TickOutcome::fullest_over_median, kSettledTicks)},
+          {"ship_ms", most(&TickOutcome::shipping_ms)},
           {"fill", most(&TickOutcome::fullest)},
           {"link", most(&TickOutcome::busiest_link_bytes) / static_cast<double>(conditions.slice_bytes)},
           {"plan_ms", outcome.quantile(0.9, &TickOutcome::planning_ms)},
@@ -131,7 +165,7 @@ void report(Case& trial, u32 seeds) {
     means.resize(figures.size());
     for (std::size_t i = 0; i < figures.size(); ++i) means[i] += figures[i].value / seeds;
   }
-  fmt::print("{:18}{:8.4g}\n", trial.name, fmt::join(means, " "));
+  fmt::print("{:20}{:7.4g}\n", trial.name, fmt::join(means, " "));
 }
 
 void run(std::span<char*> arguments) {
@@ -144,13 +178,13 @@ void run(std::span<char*> arguments) {
       settings.push_back(word);
     }
   }
-  fmt::print("{:17}", "");
-  for (const Figure& figure : figures_of({}, {})) fmt::print("{:>9}", figure.name);
+  fmt::print("{:19}", "");
+  for (const Figure& figure : figures_of({}, {})) fmt::print("{:>8}", figure.name);
   fmt::print("\n");
   for (Case& trial : cases()) {
     const bool large = trial.name.starts_with("large");
     if (names.empty() ? large : !names.contains(trial.name)) continue;
-    for (const std::string& setting : settings) apply(setting, trial.conditions);
+    for (const std::string& setting : settings) apply(setting, trial);
     report(trial, large ? 1 : kSeeds);
   }
 }

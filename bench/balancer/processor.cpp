@@ -35,7 +35,7 @@ void Processor::step(double work_ns, TileTimes& times, Dice& dice) {
 }
 
 Processor::Busy Processor::end_tick(Dice& dice) {
-  spend(kIdleNs + std::exchange(mail_ns_, 0), dice);
+  spend(kIdleNs + std::exchange(messages_ns_, 0), dice);
   timer_.end_tick(std::exchange(times_, {}), busy_.ns);
   return std::exchange(busy_, {});
 }

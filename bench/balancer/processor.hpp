@@ -33,7 +33,7 @@ class Processor {
       : slowness_(slowness), spell_speed_(spell_speed), digest_bias_(1 + 0.1 * dice.wobble()) {}
 
   void step(double work_ns, TileTimes& times, Dice& dice);
-  void handle_mail(double work_ns) { mail_ns_ += work_ns; }
+  void handle_messages(double work_ns) { messages_ns_ += work_ns; }
 
   struct Busy {
     double ns = 0;
@@ -51,7 +51,7 @@ class Processor {
   double digest_bias_;  ///< a digest tells only roughly how fast it steps
   double speed_now_ = 1;
   double digest_speed_now_ = 1;
-  double mail_ns_ = 0;
+  double messages_ns_ = 0;
   Busy busy_;
   TileTimer timer_;
   TileTimer::PerThread core_;

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "network.hpp"
 #include "partition/neighbours.hpp"
 #include "processor.hpp"
 
@@ -26,11 +27,16 @@ struct Worker {
 class Trial {
  public:
   Trial(const Fire& fire, const Conditions& conditions)
-      : fire_(fire), conditions_(conditions), dice_(conditions.seed), balancer_(fire.reach, conditions.tuning) {
+      : fire_(fire),
+        conditions_(conditions),
+        dice_(conditions.seed),
+        balancer_(fire.reach, conditions.tuning),
+        network_(conditions) {
     scale(conditions.workers);
     std::vector<OwnedLoad> pieces;
     for (const RangeLoad& piece : fire.ignitions_at(0)) pieces.push_back({piece});
-    table_ = cut(pieces, seats_);
+    table_ = cut(pieces, capacities_);
+    balancer_.assume(fire.ignitions_at(0));
   }
 
   Outcome run() && {
@@ -41,12 +47,14 @@ class Trial {
       if (tick > 0 && conditions_.recut_every > 0 && tick % conditions_.recut_every == 0) recut(outcome);
       if (outcome.workers_needed > 0) break;
       step(tick);
-      measure(outcome);
-      if (conditions_.recut_every == 0 && tick % conditions_.survey_every == 0) surveys_.push_back(survey(tick));
-      if (tick % 50 == 49) count_neighbours();
+      measure(tick, outcome);
+      if (conditions_.recut_every == 0 && tick % conditions_.sample_every == 0) samples_.push_back(take_sample(tick));
+      if (tick % 25 == 24) count_neighbours();
     }
     outcome_.neighbours /= std::max(neighbour_counts_, 1.0);
     outcome_.neighbour_search_us /= std::max(neighbour_counts_, 1.0);
+    outcome_.cross_worker_messages = outcome_.cross_worker_share * kEmberSampling * fire_.embers_per_tile /
+                                     conditions_.workers / static_cast<double>(outcome_.ticks.size());
     outcome_.cross_worker_share /= std::max(embers_, 1.0);
     return std::move(outcome_);
   }
@@ -57,24 +65,34 @@ class Trial {
       const auto id = static_cast<u32>(workers_.size());
       const double slowness = std::pow(conditions_.speed_spread, dice_.uniform() - 0.5);
       workers_.push_back({Processor(slowness, conditions_.spell_speed, dice_)});
-      seats_.push_back({WorkerId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes});
+      capacities_.push_back(
+          {WorkerId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes, false, conditions_.threads});
     }
-    for (WorkerCapacity& seat : seats_) seat.leaving = raw(seat.id) >= workers;
+    for (WorkerCapacity& capacity : capacities_) capacity.leaving = raw(capacity.id) >= workers;
   }
 
   void seal(Tick tick, TickOutcome& outcome) {
     const std::vector<RangeLoad> ignitions = fire_.ignitions_at(tick);
-    const Situation situation{
-        tick, table_, seats_, ignitions, conditions_.budget_ns, conditions_.sliced, conditions_.balance};
+    if (conditions_.link_mbit_s > 0) {
+      for (WorkerCapacity& worker : capacities_) worker.slice_bytes = network_.budgets().of(worker);
+    }
+    const Situation situation{tick,
+                              table_,
+                              capacities_,
+                              ignitions,
+                              conditions_.budget_ns,
+                              conditions_.sliced,
+                              conditions_.balance,
+                              static_cast<u64>(network_.budgets().shipping_time().count())};
     const double start_ms = processor_ms();
-    const bool surveyed = !surveys_.empty() && surveys_.front().tick + conditions_.survey_age <= tick;
-    if (surveyed) balancer_.observe(surveys_.front());
+    const bool sampled = !samples_.empty() && samples_.front().tick + conditions_.sample_age <= tick;
+    if (sampled) balancer_.observe(samples_.front());
     if (conditions_.repartition_every > 0 && tick % conditions_.repartition_every == 0) balancer_.request_repartition();
     outcome.workers_needed = balancer_.workers_needed(situation);
     if (outcome.workers_needed > 0) return;
     const std::vector<Move> moves = balancer_.plan(situation);
     outcome.planning_ms = processor_ms() - start_ms;
-    if (surveyed) surveys_.pop_front();
+    if (sampled) samples_.pop_front();
 
     outcome.moves = moves.size();
     std::map<std::pair<WorkerId, Side>, double> links;
@@ -84,12 +102,15 @@ class Trial {
       };
       const auto bytes = static_cast<double>((place(move.range.end) - place(move.range.from)) * fire_.tile_bytes);
       outcome.moved_bytes[move.reason] += bytes;
+      const auto work_ns = static_cast<double>(total_of({place(move.range.from), place(move.range.end)}).cost_ns);
+      if (bytes > 0) shipments_.push_back({move.source, move.target, bytes, work_ns});
       outcome.busiest_link_bytes = std::max({outcome.busiest_link_bytes, links[{move.source, Side::out}] += bytes,
                                              links[{move.target, Side::in}] += bytes});
     }
     if (!moves.empty()) table_ = table_.after(moves);
-    std::erase_if(seats_,
-                  [&](const WorkerCapacity& seat) { return seat.leaving && table_.ranges_of(seat.id).empty(); });
+    std::erase_if(capacities_, [&](const WorkerCapacity& capacity) {
+      return capacity.leaving && table_.ranges_of(capacity.id).empty();
+    });
   }
 
   void recut(TickOutcome& outcome) {
@@ -97,8 +118,8 @@ class Trial {
     for (const Worker& worker : workers_) {
       for (const RangeLoad& tile : worker.tiles) tiles.push_back({tile});
     }
-    std::ranges::sort(tiles, {}, [](const OwnedLoad& tile) { return tile.piece.range; });
-    const Table before = std::exchange(table_, cut(tiles, seats_));
+    std::ranges::sort(tiles, {}, [](const OwnedLoad& tile) { return tile.load.range; });
+    const Table before = std::exchange(table_, cut(tiles, capacities_));
     for (const RangeLoad& tile : tiles_) {
       if (before.owner_of(tile.range.from) == table_.owner_of(tile.range.from)) continue;
       outcome.moved_bytes[MoveReason::time] += static_cast<double>(tile.bytes);
@@ -107,14 +128,14 @@ class Trial {
   }
 
   void throw_embers(TileKey key, Worker& sender) {
-    sender.processor.handle_mail(kMessageNs * fire_.embers_per_tile);
+    sender.processor.handle_messages(kMessageNs * fire_.embers_per_tile);
     if (dice_.uniform() * kEmberSampling > 1) return;
     const auto fly = [&](u32 from) {
       return static_cast<u32>(from + kTileSide * dice_.uniform() + fire_.reach * (2 * dice_.uniform() - 1));
     };
     const Point origin = origin_of(key);
     Worker& receiver = workers_[raw(table_.owner_of(key_of({fly(origin.x), fly(origin.y)})))];
-    receiver.processor.handle_mail(kMessageNs * fire_.embers_per_tile * kEmberSampling);
+    receiver.processor.handle_messages(kMessageNs * fire_.embers_per_tile * kEmberSampling);
     outcome_.cross_worker_share += &receiver != &sender;
     embers_ += 1;
   }
@@ -139,24 +160,32 @@ class Trial {
     }
   }
 
-  void measure(TickOutcome& outcome) {
+  void measure(Tick tick, TickOutcome& outcome) {
     std::vector<double> times_ms;
-    for (const WorkerCapacity& seat : seats_) {
-      Worker& worker = workers_[raw(seat.id)];
+    std::vector<double> times_by_id_ms(workers_.size());
+    std::vector<double> held_bytes;
+    for (const WorkerCapacity& capacity : capacities_) {
+      Worker& worker = workers_[raw(capacity.id)];
       const Processor::Busy busy = worker.processor.end_tick(dice_);
-      times_ms.push_back(busy.usual_ns / 1e6);
-      outcome.noisy_busiest_ms = std::max(outcome.noisy_busiest_ms, busy.ns / 1e6);
-      outcome.noisy_mean_ms += busy.ns / 1e6 / static_cast<double>(seats_.size());
+      const double noisy_ms = busy.ns / 1e6 / capacity.threads;
+      times_ms.push_back(busy.usual_ns / 1e6 / capacity.threads);
+      times_by_id_ms[raw(capacity.id)] = noisy_ms;
+      outcome.noisy_busiest_ms = std::max(outcome.noisy_busiest_ms, noisy_ms);
+      outcome.noisy_mean_ms += noisy_ms / static_cast<double>(capacities_.size());
       const auto bytes = static_cast<double>(worker.tiles.size() * fire_.tile_bytes);
-      outcome.fullest = std::max(outcome.fullest, bytes / static_cast<double>(seat.capacity_bytes));
-      outcome.state_bytes += bytes;
+      outcome.fullest = std::max(outcome.fullest, bytes / static_cast<double>(capacity.capacity_bytes));
+      outcome.state_bytes += held_bytes.emplace_back(bytes);
       outcome.holders += !worker.tiles.empty();
     }
+    if (conditions_.link_mbit_s > 0) outcome.shipping_ms = network_.carry(tick, shipments_, times_by_id_ms);
+    shipments_.clear();
+    std::ranges::sort(held_bytes);
+    outcome.fullest_over_median = held_bytes.back() / std::max(held_bytes[held_bytes.size() / 2], 1.0);
     std::ranges::sort(times_ms);
     outcome.busiest_ms = times_ms.back();
     outcome.median_ms = times_ms[times_ms.size() / 2];
     outcome.mean_ms = std::reduce(times_ms.begin(), times_ms.end()) / static_cast<double>(times_ms.size());
-    outcome.seats = static_cast<u32>(seats_.size());
+    outcome.workers = static_cast<u32>(capacities_.size());
     outcome.ranges = table_.rows.size();
   }
 
@@ -168,15 +197,15 @@ class Trial {
     return ranges;
   }
 
-  LoadSample survey(Tick tick) {
+  LoadSample take_sample(Tick tick) {
     const std::vector<Ranges> ranges = ranges_by_worker();
-    LoadSample survey{tick + 1};
-    for (const WorkerCapacity& seat : seats_) {
-      const Worker& worker = workers_[raw(seat.id)];
-      survey.profiles.push_back(
-          worker.processor.profile(seat.id, summarise(worker.tiles, ranges[raw(seat.id)], kProfilePieces)));
+    LoadSample sample{tick + 1};
+    for (const WorkerCapacity& capacity : capacities_) {
+      const Worker& worker = workers_[raw(capacity.id)];
+      sample.profiles.push_back(
+          worker.processor.profile(capacity.id, summarise(worker.tiles, ranges[raw(capacity.id)], kProfilePieces)));
     }
-    return survey;
+    return sample;
   }
 
   void count_neighbours() {
@@ -184,7 +213,9 @@ class Trial {
     const double start_ms = processor_ms();
     for (const Ranges& ranges : all_ranges) {
       if (ranges.empty()) continue;
-      outcome_.neighbours += static_cast<double>(owners_within_reach(table_, ranges, fire_.reach).size() - 1);
+      const auto neighbours = static_cast<double>(owners_within_reach(table_, ranges, fire_.reach).size() - 1);
+      outcome_.neighbours += neighbours;
+      outcome_.most_neighbours = std::max(outcome_.most_neighbours, neighbours);
       neighbour_counts_ += 1;
     }
     outcome_.neighbour_search_us += 1000 * (processor_ms() - start_ms);
@@ -196,12 +227,14 @@ class Trial {
   const Conditions& conditions_;
   Dice dice_;
   Balancer balancer_;
-  std::vector<Worker> workers_;  ///< by id
-  std::vector<WorkerCapacity> seats_;
+  Network network_;
+  std::vector<Shipment> shipments_;  ///< of the current tick
+  std::vector<Worker> workers_;      ///< by id
+  std::vector<WorkerCapacity> capacities_;
   Table table_;
   std::vector<RangeLoad> tiles_;  ///< at their true costs
   std::vector<TileTimes> times_;
-  std::deque<LoadSample> surveys_;
+  std::deque<LoadSample> samples_;
   Outcome outcome_;
   double neighbour_counts_ = 0;
   double embers_ = 0;
@@ -226,7 +259,7 @@ double Outcome::moved_bytes(MoveReason reason) const {
 
 double Outcome::unforced_bytes() const {
   using enum MoveReason;
-  return moved_bytes(time) + moved_bytes(memory) + moved_bytes(ignition) + moved_bytes(merge);
+  return moved_bytes(join) + moved_bytes(time) + moved_bytes(memory) + moved_bytes(ignition) + moved_bytes(merge);
 }
 
 Outcome run_trial(const Fire& fire, const Conditions& conditions) { return Trial(fire, conditions).run(); }

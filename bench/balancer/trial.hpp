@@ -11,14 +11,20 @@ namespace tickgrid::balancing {
 
 struct Conditions {
   u32 workers = 24;
+  u32 threads = 1;
   u64 capacity_bytes = 1024 * MiB;
+  /// What each worker may ship in a tick, unless `link_mbit_s` is given.
   u64 slice_bytes = 2 * MiB;
+  /// If not 0, each worker has a link of this speed, and the leader has to learn its budgets as it does in a real run.
+  double link_mbit_s = 0;
+  /// How many times as long as its processor time a worker's work takes, because the workers share too few cores.
+  double contention = 1;
   u64 budget_ns = 100'000'000;
   bool sliced = true;
   bool balance = true;
-  Tick survey_every = 2;
-  /// From a survey's tick to the first tick that is planned with it.
-  Tick survey_age = 6;
+  Tick sample_every = 2;
+  /// From a sample's tick to the first tick that is planned with it.
+  Tick sample_age = 6;
   Tick repartition_every = 0;
   /// If not 0, the balancer is replaced by its rival: stop this often, and cut one range each from the latest costs.
   Tick recut_every = 0;
@@ -26,7 +32,7 @@ struct Conditions {
   double speed_spread = 1.3;
   /// How much faster a worker is in a fast spell, which 2 ticks in 5 are. 1.6 is as measured on cloud machines.
   double spell_speed = 1.6;
-  /// From each of these ticks on, the workers with a lower id are to be seated, and the others leave.
+  /// From each of these ticks on, the workers with a lower id take part, and the others leave.
   std::map<Tick, u32> scaling;
   u32 seed = 1;
   Tuning tuning;
@@ -40,10 +46,12 @@ struct TickOutcome {
   double mean_ms = 0;
   double median_ms = 0;
   double fullest = 0;  ///< as a share of its capacity
+  double fullest_over_median = 0;
   double state_bytes = 0;
+  double shipping_ms = 0;  ///< how long the slowest shipment took, if links are simulated
   double planning_ms = 0;
   double busiest_link_bytes = 0;
-  u32 seats = 0;
+  u32 workers = 0;
   u32 holders = 0;  ///< workers with a tile
   u32 workers_needed = 0;
   std::size_t ranges = 0;
@@ -57,8 +65,10 @@ struct Outcome {
   std::vector<TickOutcome> ticks;
   /// Means over some of the ticks.
   double neighbours = 0;
+  double most_neighbours = 0;
   double neighbour_search_us = 0;
   double cross_worker_share = 0;
+  double cross_worker_messages = 0;  ///< the embers that one worker sends to others in one tick
 
   /// Of value(tick), over the ticks from `first` on.
   double quantile(double share, const std::function<double(const TickOutcome&)>& value,

@@ -1,5 +1,5 @@
-// Decides what moves where. It sees measurements and tables, never a model, a clock or a socket: the same calls always
-// give the same answers.
+// Decides which ranges move, and to whom. It sees measurements and tables, but never a model, a clock or a socket, so
+// the same calls always give the same answers.
 #pragma once
 
 #include <memory>
@@ -11,18 +11,18 @@
 namespace tickgrid {
 
 struct OwnedLoad {
-  RangeLoad piece;
+  RangeLoad load;
   std::optional<WorkerId> owner;
 };
 
-/// A table from nothing, for the first tick or after a rollback. `pieces` are ascending and disjoint, may be coarse or
-/// few, and may be none. Pieces stay with their owners as far as those are seated and balance allows.
-Table cut(std::span<const OwnedLoad> pieces, std::span<const WorkerCapacity> seats);
+/// Makes a table for the first tick, or for the tick after a rollback. `loads` are ascending and disjoint. They may be
+/// coarse, and there may be none. Each stays with its owner if that is one of `workers` and the balance allows it.
+Table cut(std::span<const OwnedLoad> loads, std::span<const WorkerCapacity> workers);
 
 /// The tick that is about to be sealed.
 struct Situation {
   Tick tick = 0;
-  /// The table of the tick before. It already holds every move that was returned earlier, surveyed since or not.
+  /// The table of the tick before. It holds every move that was returned earlier, whether or not a sample shows it yet.
   const Table& table;
   /// Every owner in `table`, and any worker that has just joined.
   std::span<const WorkerCapacity> workers;
@@ -30,10 +30,12 @@ struct Situation {
   std::span<const RangeLoad> ignitions;
   /// The time between ticks, or 0 when the run goes as fast as it can.
   u64 budget_ns = 0;
-  /// Whether moves must fit the seats' slice_bytes. If not, each epoch stops the run: plan few, and whole.
+  /// Whether moves are cut to fit the workers' slice_bytes. If not, each epoch pauses the run, so there are few.
   bool sliced = true;
-  /// If not, only drains, requests and memory limits move anything.
+  /// If this is not set, only drains, requests and memory limits move anything.
   bool balance = true;
+  /// How long it takes a worker to ship its slice_bytes.
+  u64 shipping_ns = 25'000'000;
 };
 
 class Balancer {
@@ -47,20 +49,20 @@ class Balancer {
   /// Gives it the best guess at the load, such as a checkpoint's, to use until the first sample comes.
   void assume(std::span<const RangeLoad> load);
 
-  /// Surveys come in ascending order of tick, every few ticks, and some ticks behind the one being sealed.
-  void observe(const LoadSample& survey);
+  /// Samples come every few ticks, in ascending order of tick, and are some ticks older than the one being sealed.
+  void observe(const LoadSample& sample);
 
   /// Asks for a needless move of a tenth of the cells, starting with the next epoch.
   void request_repartition();
 
-  /// The moves that take effect in `situation.tick`; usually none. Called once for each tick, in order, and every
-  /// move returned is carried out. A leaving worker ends up with no range at all.
+  /// The moves that take effect in `situation.tick`. It must be called once for each tick, in order, and every move
+  /// that it returns must be carried out. A leaving worker ends up with no range at all.
   std::vector<Move> plan(const Situation& situation);
 
   /// The cost and the size that the whole grid is expected to have in `tick` and a little after.
   RangeLoad expected_load(Tick tick, std::span<const RangeLoad> ignitions) const;
 
-  /// 0 if the seats that stay can hold the grid as it is expected to be in `situation.tick` and a little after.
+  /// 0 if the workers that stay can hold the grid as it is expected to be in `situation.tick` and a little after.
   /// Otherwise, how many workers like them it takes in all. Nothing is sealed or planned until it is 0 again.
   u32 workers_needed(const Situation& situation) const;
 

@@ -9,22 +9,35 @@ namespace tickgrid {
 namespace {
 
 /// It takes this many unchanged pieces to tell that a worker has slowed, rather than that its work has grown.
-constexpr std::size_t kLeastWitnesses = 8;
-/// For tiles that ignite before anything has been measured.
+constexpr std::size_t kLeastUnchangedPieces = 8;
+/// The cost that is assumed for tiles that ignite before anything has been measured.
 constexpr double kGuessedNsPerByte = 0.5;
 /// Memory is set aside for the growth of this many ticks beyond the one being sealed.
-constexpr double kReserveTicks = 8;
+constexpr double kHeadroomTicks = 8;
 constexpr std::size_t kMostIgnitions = 256;
 
 bool follows(Range range, TileKey done) { return range.from >= done && !range.empty() && range.end <= kEndKey; }
 
-/// The level is taken as measured, since a worker's own noise has been divided out of it. Only the trend is smoothed.
-Estimate updated(Estimate before, Load measured, double ticks, double trend_gain) {
-  // Load that has vanished from the land around a piece may not haunt it.
+/// How much of a new measurement goes into each of the two trends.
+struct Gains {
+  double size = 0;
+  double cost = 0;
+};
+
+/// The level is taken as measured, since the worker's own noise has been divided out of it. Work changes because tiles
+/// come and go, which is counted exactly and must be followed quickly, and because their costs change, which is noisy.
+/// So the two trends are smoothed apart.
+Estimate updated(Estimate before, Load measured, double ticks, Gains gains) {
+  // Load that has vanished from the keys around a range says nothing about the range itself.
   if (before.level.work_ns > 3 * measured.work_ns && before.level.bytes > 3 * measured.bytes) {
     before = before * (3 * measured.bytes / before.level.bytes);
   }
-  return {measured, before.trend * (1 - trend_gain) + (measured - before.level) * (trend_gain / ticks)};
+  const auto ns_per_byte = [](Load load) { return load.bytes >= 1 ? load.work_ns / load.bytes : 0; };
+  const Load change = (measured - before.level) * (1 / ticks);
+  const double size_trend = std::lerp(before.trend.bytes, change.bytes, gains.size);
+  const double cost_trend = std::lerp(before.trend.work_ns - before.trend.bytes * ns_per_byte(before.level),
+                                      change.work_ns - change.bytes * ns_per_byte(measured), gains.cost);
+  return {measured, {size_trend * ns_per_byte(measured) + cost_trend, size_trend}};
 }
 
 }  // namespace
@@ -34,31 +47,32 @@ void Forecaster::assume(std::span<const RangeLoad> load) {
   expected_is_current_ = false;
 }
 
-void Forecaster::observe(const LoadSample& survey) {
-  const auto ticks = static_cast<double>(survey.tick - tick_.value_or(survey.tick));
-  line_up(survey);
-  recall(survey.tick);
-  const std::vector<SpeedEstimator::Scale> scales = gauges_.observe(survey, slowness_seen(survey), tuning_);
-  const double trend_gain = 1 - std::exp(-ticks / (tuning_.trend_memory * std::max(work_ticks_, 1.0)));
+void Forecaster::observe(const LoadSample& sample) {
+  const auto ticks = static_cast<double>(sample.tick - tick_.value_or(sample.tick));
+  sort_pieces(sample);
+  attach_history(sample.tick);
+  const std::vector<SpeedEstimator::Scale> scales = speeds_.observe(sample, slowness_seen(sample), tuning_);
+  const auto gain = [&](double memory) { return 1 - std::exp(-ticks / (memory * std::max(work_ticks_, 1.0))); };
+  const Gains gains{gain(tuning_.size_trend_memory), gain(tuning_.cost_trend_memory)};
   measured_.clear();
-  for (const auto& [piece, profile, afresh, before] : measurements_) {
+  for (const auto& [piece, profile, jumped, before] : measurements_) {
     const auto [slowness, correction] = scales[profile];
     const Load load{static_cast<double>(piece->cost_ns) / slowness, static_cast<double>(piece->bytes)};
-    Estimate estimate = afresh ? Estimate{load, {}} : updated(before, load, ticks, trend_gain);
+    Estimate estimate = jumped ? Estimate{load, {}} : updated(before, load, ticks, gains);
     estimate.level.work_ns *= correction;
     estimate.trend.work_ns *= correction;
     measured_.append(piece->range, estimate);
   }
-  tick_ = survey.tick;
+  tick_ = sample.tick;
   expected_is_current_ = false;
 }
 
-/// Puts all the pieces in the order of the curve, but for any that overlap one before.
-void Forecaster::line_up(const LoadSample& survey) {
+/// Puts the pieces of all the profiles in the order of the curve, and leaves out any that overlaps an earlier one.
+void Forecaster::sort_pieces(const LoadSample& sample) {
   using Next = std::tuple<TileKey, u32, std::size_t>;  // a piece's first key, its profile, its place there
   std::priority_queue<Next, std::vector<Next>, std::greater<>> queue;
-  for (u32 profile = 0; profile < survey.profiles.size(); ++profile) {
-    const auto& pieces = survey.profiles[profile].pieces;
+  for (u32 profile = 0; profile < sample.profiles.size(); ++profile) {
+    const auto& pieces = sample.profiles[profile].pieces;
     if (!pieces.empty()) queue.emplace(pieces.front().range.from, profile, 0);
   }
   measurements_.clear();
@@ -67,7 +81,7 @@ void Forecaster::line_up(const LoadSample& survey) {
     auto [from, profile, index] = queue.top();
     queue.pop();
     const TileKey others_from = queue.empty() ? UINT64_MAX : std::get<0>(queue.top());
-    const auto& pieces = survey.profiles[profile].pieces;
+    const auto& pieces = sample.profiles[profile].pieces;
     for (; index < pieces.size() && pieces[index].range.from <= others_from; ++index) {
       if (!follows(pieces[index].range, done)) continue;
       measurements_.push_back({&pieces[index], profile});
@@ -77,9 +91,9 @@ void Forecaster::line_up(const LoadSample& survey) {
   }
 }
 
-/// Gives each piece the old load of its own keys and of the land around it. So all of that is accounted for, and the
-/// errors from cutting through old pieces cancel within a range.
-void Forecaster::recall(Tick tick) {
+/// Gives each piece the old load of its own keys and of the empty keys around it. All the old load is then accounted
+/// for, and the errors from cutting through old pieces cancel within a range.
+void Forecaster::attach_history(Tick tick) {
   LoadMap ignited;
   for (; !ignitions_.empty() && ignitions_.front().tick < tick; ignitions_.pop_front()) {
     ignited = ignited + ignitions_.front().map;
@@ -92,25 +106,25 @@ void Forecaster::recall(Tick tick) {
     const bool last = it + 1 == measurements_.end();
     const TileKey end = last ? kEndKey : coarsest_seam(it->piece->range.end, it[1].piece->range.from);
     it->before = past.up_to(end);
-    it->afresh = !has_past || (any_ignited && guessed.up_to(end).level.bytes > 0);
+    it->jumped = !has_past || (any_ignited && guessed.up_to(end).level.bytes > 0);
   }
 }
 
 /// For each profile, the median ratio of cost to known work, over the pieces that have kept their size. Trends are
 /// left out on purpose: a rising slowness and a falling trend would explain each other for ever.
-std::vector<double> Forecaster::slowness_seen(const LoadSample& survey) const {
+std::vector<double> Forecaster::slowness_seen(const LoadSample& sample) const {
   constexpr std::size_t kMost = 32;
-  std::vector<double> ratios(survey.profiles.size() * kMost);
-  std::vector<std::size_t> counts(survey.profiles.size());
-  for (const auto& [piece, profile, afresh, before] : measurements_) {
+  std::vector<double> ratios(sample.profiles.size() * kMost);
+  std::vector<std::size_t> counts(sample.profiles.size());
+  for (const auto& [piece, profile, jumped, before] : measurements_) {
     const double work_ns = before.level.work_ns;
     const bool same_size = std::abs(static_cast<double>(piece->bytes) - before.level.bytes) < before.level.bytes / 100;
-    if (afresh || !same_size || work_ns < 1 || piece->cost_ns == 0) continue;
+    if (jumped || !same_size || work_ns < 1 || piece->cost_ns == 0) continue;
     ratios[profile * kMost + counts[profile]++ % kMost] = static_cast<double>(piece->cost_ns) / work_ns;
   }
-  std::vector<double> seen(survey.profiles.size());
+  std::vector<double> seen(sample.profiles.size());
   for (std::size_t profile = 0; profile < seen.size(); ++profile) {
-    if (counts[profile] < kLeastWitnesses) continue;
+    if (counts[profile] < kLeastUnchangedPieces) continue;
     seen[profile] = median_of(std::span(ratios).subspan(profile * kMost, std::min(counts[profile], kMost)));
   }
   return seen;
@@ -143,28 +157,33 @@ bool Forecaster::ignite(Tick tick, std::span<const RangeLoad> ignitions) {
   return true;
 }
 
-LoadForecast Forecaster::outlook_on(const LoadMap& map, Tick tick) const {
+LoadForecast Forecaster::forecast_on(const LoadMap& map, Tick tick) const {
   static const LoadMap nothing;
   const auto age = static_cast<double>(std::max<Tick>(tick - tick_.value_or(tick), 0));
+  const bool ignites = !ignitions_.empty() && ignitions_.back().tick == tick;
   return {.map = map,
-          .unborn = !ignitions_.empty() && ignitions_.back().tick == tick ? ignitions_.back().map : nothing,
-          .cargo_ticks = std::min(age, tuning_.most_trend_ticks),
+          .new_tiles = ignites ? ignitions_.back().map : nothing,
+          .existing = ignites ? before_last_ignition_ : map,
+          .elapsed_ticks = std::min(age, tuning_.most_trend_ticks),
           .work_ticks = std::min(age + tuning_.lead_ticks, tuning_.most_trend_ticks),
-          .bytes_ticks = std::min(age, tuning_.most_trend_ticks) + kReserveTicks};
+          .bytes_ticks = std::min(age, tuning_.most_trend_ticks) + kHeadroomTicks};
 }
 
-LoadForecast Forecaster::outlook(Tick tick) {
+LoadForecast Forecaster::forecast(Tick tick) {
   if (!std::exchange(expected_is_current_, true)) {
-    work_ticks_ = outlook_on(measured_, tick).work_ticks;
-    LoadMap additions = spill_of(measured_, work_ticks_, tuning_.spilling_growth);
-    for (const Ignition& ignition : ignitions_) additions = additions + ignition.map;
+    work_ticks_ = forecast_on(measured_, tick).work_ticks;
+    LoadMap additions = advance_fronts(measured_, work_ticks_, tuning_.front_growth);
+    for (const Ignition& ignition : ignitions_) {
+      if (ignition.tick == tick) before_last_ignition_ = measured_ + additions;
+      additions = additions + ignition.map;
+    }
     expected_ = measured_ + additions;
   }
-  return outlook_on(expected_, tick);
+  return forecast_on(expected_, tick);
 }
 
 Load Forecaster::expected_total(Tick tick) const {
-  Load total = outlook_on(measured_, tick).expect(measured_.total());
+  Load total = forecast_on(measured_, tick).expect(measured_.total());
   for (const Ignition& ignition : ignitions_) total = total + ignition.map.total().level;
   return total;
 }

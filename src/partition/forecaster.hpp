@@ -1,4 +1,4 @@
-// From noisy surveys of past ticks to the load of a tick to come.
+// Predicts the load of a coming tick from noisy samples of past ticks.
 #pragma once
 
 #include <deque>
@@ -16,22 +16,22 @@ class Forecaster {
 
   /// Uses `load` in place of a measurement until the first sample comes.
   void assume(std::span<const RangeLoad> load);
-  void observe(const LoadSample& survey);
+  void observe(const LoadSample& sample);
   /// The load that `ignitions` add in `tick`. Tiles that exist already, or that also ignited in the tick before, add
   /// none.
   LoadMap new_tiles(Tick tick, std::span<const RangeLoad> ignitions) const;
   /// Counts the new tiles among `ignitions` until a sample has measured them. Returns whether there are any.
   bool ignite(Tick tick, std::span<const RangeLoad> ignitions);
 
-  bool surveyed() const { return tick_.has_value(); }
-  /// It lasts until the next observe() or ignite().
-  LoadForecast outlook(Tick tick);
+  bool measured() const { return tick_.has_value(); }
+  /// The result is valid until the next observe() or ignite().
+  LoadForecast forecast(Tick tick);
   /// The whole grid's load in `tick` and a little after.
   Load expected_total(Tick tick) const;
   /// The part of that which is only assumed.
-  double assumed_bytes() const { return surveyed() ? 0 : measured_.total().level.bytes; }
-  WorkerSpeed speed_of(const WorkerCapacity& worker) const { return gauges_.speed_of(worker); }
-  double noise() const { return gauges_.noise(); }
+  double assumed_bytes() const { return measured() ? 0 : measured_.total().level.bytes; }
+  WorkerSpeed speed_of(const WorkerCapacity& worker) const { return speeds_.speed_of(worker); }
+  double noise() const { return speeds_.noise(); }
 
  private:
   struct Ignition {
@@ -39,30 +39,31 @@ class Forecaster {
     LoadMap map;
   };
 
-  /// A piece of a survey, and what was known of its land before.
+  /// A piece of a sample, and what was known of its keys before.
   struct Measurement {
     const RangeLoad* piece = nullptr;
     u32 profile = 0;
-    bool afresh = false;  ///< its load has jumped, which is no trend
+    bool jumped = false;  ///< it is new or has ignited, so the change in its load is not a trend
     Estimate before;
   };
 
-  void line_up(const LoadSample& survey);
-  void recall(Tick tick);
-  std::vector<double> slowness_seen(const LoadSample& survey) const;
-  LoadForecast outlook_on(const LoadMap& map, Tick tick) const;
+  void sort_pieces(const LoadSample& sample);
+  void attach_history(Tick tick);
+  std::vector<double> slowness_seen(const LoadSample& sample) const;
+  LoadForecast forecast_on(const LoadMap& map, Tick tick) const;
 
   Tuning tuning_;
-  std::optional<Tick> tick_;  ///< of the last survey
+  std::optional<Tick> tick_;  ///< of the last sample
   double work_ticks_ = 8;     ///< how far trends were last followed
   LoadMap measured_;
   std::deque<Ignition> ignitions_;  ///< the new tiles that no sample has measured yet
   Ranges last_ignited_;             ///< all tiles, new or not, that ignite in `last_ignition_tick_`
   Tick last_ignition_tick_ = 0;
   LoadMap expected_;  ///< with ignitions, and with growth where it will happen
+  LoadMap before_last_ignition_;
   bool expected_is_current_ = false;
-  SpeedEstimator gauges_;
-  std::vector<Measurement> measurements_;  ///< kept for its memory
+  SpeedEstimator speeds_;
+  std::vector<Measurement> measurements_;  ///< a member only so that its storage is reused
 };
 
 }  // namespace tickgrid

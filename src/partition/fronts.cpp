@@ -1,76 +1,135 @@
 #include "partition/fronts.hpp"
 
-#include <numeric>
+#include <unordered_map>
 
 namespace tickgrid {
 namespace {
 
-/// Bounds the time taken. Growth in the lesser patches stays where it was measured.
-constexpr std::size_t kMostFronts = 256;
+// The map is divided into equal squares, as small as these two limits on the time taken allow.
+constexpr std::size_t kMostGrowingSquares = 1024;
+constexpr int kMostDistanceInSquares = 6;
 
-struct Spill {
+struct GrowingPatch {
   Range range;
   Load trend;
 };
 
-/// Spreads a patch's growth over the nine squares around it, by how empty each is.
-void spill(const LoadMap& map, Range patch, const Estimate& estimate, double ticks, double tile_bytes,
-           std::vector<Spill>& spills) {
-  const auto& [level, trend] = estimate;
-  const double tiles = std::max(level.bytes / tile_bytes, 1.0);
-  const double advance = trend.bytes * ticks / tile_bytes / std::sqrt(tiles);
-  const u64 side = std::bit_floor(static_cast<u64>(std::clamp(1.4 * std::max(std::sqrt(tiles), advance), 1.0, 1024.0)));
-  const auto step = static_cast<i64>(side) * kTileSide;
-  const Point first = origin_of(patch.from);
-  const Point last = origin_of(patch.end - 1);
-  const std::size_t start = spills.size();
-  double room = 0;
-  for (const i64 dy : {-step, i64{0}, step}) {
-    for (const i64 dx : {-step, i64{0}, step}) {
-      const i64 x = std::midpoint(first.x, last.x) + dx;
-      const i64 y = std::midpoint(first.y, last.y) + dy;
-      if (std::min(x, y) < 0 || std::max(x, y) >= kMapSide) continue;
-      const TileKey from = key_of({static_cast<u32>(x), static_cast<u32>(y)}) & ~(side * side - 1);
-      const Range square{from, from + side * side};
-      const double empty = 1 - map.in(square).level.bytes / (tile_bytes * static_cast<double>(square.width()));
-      if (empty < 0.1) continue;
-      const double weight = empty * (dx == 0 ? 2 : 1) * (dy == 0 ? 2 : 1);
-      spills.push_back({square, {weight, weight}});
-      room += weight;
+/// The growth of all the patches whose middles are in one square.
+struct Source {
+  TileKey square = 0;
+  Load trend;
+  double unplaced = 1;  ///< the share of it for which no room has been found yet
+};
+
+struct Bin {
+  double room_bytes = 0;
+  Load trend;
+};
+
+/// The offsets of the squares around one, the nearest first.
+const std::vector<std::pair<int, int>>& offsets_by_distance() {
+  static const auto offsets = [] {
+    const auto squared = [](std::pair<int, int> to) { return to.first * to.first + to.second * to.second; };
+    std::vector<std::pair<int, int>> all;
+    for (int dy = -kMostDistanceInSquares; dy <= kMostDistanceInSquares; ++dy) {
+      for (int dx = -kMostDistanceInSquares; dx <= kMostDistanceInSquares; ++dx) all.emplace_back(dx, dy);
     }
-  }
-  if (room == 0) return;
-  const Load growth{std::clamp(trend.work_ns, 0.0, 2 * trend.bytes * level.work_ns / level.bytes), trend.bytes};
-  for (Spill& added : std::span(spills).subspan(start)) added.trend = growth * (added.trend.bytes / room);
-  spills.push_back({patch, growth * -1});
+    std::ranges::stable_sort(all, {}, squared);
+    return all;
+  }();
+  return offsets;
 }
 
-LoadMap sum_of(std::span<const Spill> spills) {
-  LoadMap map;
-  if (spills.size() > 1) return sum_of(spills.first(spills.size() / 2)) + sum_of(spills.subspan(spills.size() / 2));
-  for (const Spill& only : spills) map.append(only.range, {{}, only.trend});
-  return map;
+/// The size of a tile, taken from the densest patch.
+double bytes_per_tile(const LoadMap& map) {
+  double bytes = 1;
+  map.for_each([&](Range range, const Estimate& estimate) {
+    bytes = std::max(bytes, estimate.level.bytes / static_cast<double>(range.width()));
+  });
+  return bytes;
+}
+
+/// Leaves out the patches that are sparse enough to hold their own growth.
+std::vector<GrowingPatch> growing_patches(const LoadMap& map, double ticks, double least_growth, double tile_bytes) {
+  std::vector<GrowingPatch> patches;
+  map.for_each([&](Range range, const Estimate& estimate) {
+    const auto& [level, trend] = estimate;
+    const double growth_bytes = trend.bytes * ticks;
+    if (level.bytes <= 0 || growth_bytes <= least_growth * level.bytes) return;
+    if (level.bytes + growth_bytes < tile_bytes * static_cast<double>(range.width()) / 4) return;
+    // A rise in work beyond this is that of tiles which are there already.
+    const double most_ns = 2 * trend.bytes * level.work_ns / level.bytes;
+    patches.push_back({range, {std::max(std::min(trend.work_ns, most_ns), 0.0), trend.bytes}});
+  });
+  return patches;
+}
+
+TileKey square_with_middle(Range range, u64 square_tiles) {
+  return (range.from + range.width() / 2) & ~(square_tiles - 1);
+}
+
+std::vector<Source> sources_of(std::span<const GrowingPatch> patches, u64 square_tiles) {
+  std::vector<Source> sources;
+  for (const auto& [range, trend] : patches) {
+    const TileKey square = square_with_middle(range, square_tiles);
+    if (sources.empty() || sources.back().square != square) sources.push_back({square});
+    sources.back().trend = sources.back().trend + trend;
+  }
+  return sources;
+}
+
+/// The squares are no smaller than a quarter of the mean patch, since nothing is known of the load inside a patch.
+u64 tiles_per_square(std::span<const GrowingPatch> patches) {
+  double mean_tiles = 0;
+  for (const GrowingPatch& patch : patches) mean_tiles += double(patch.range.width()) / double(patches.size());
+  u64 tiles = 4;
+  while (double(4 * tiles) < mean_tiles || sources_of(patches, tiles).size() > kMostGrowingSquares) tiles *= 4;
+  return tiles;
 }
 
 }  // namespace
 
-LoadMap spill_of(const LoadMap& map, double ticks, double least_growth) {
-  double tile_bytes = 1;
-  std::vector<std::pair<Range, Estimate>> growing;
-  map.for_each([&](Range range, const Estimate& estimate) {
-    const double bytes = estimate.level.bytes;
-    if (bytes > tile_bytes * static_cast<double>(range.width()))
-      tile_bytes = bytes / static_cast<double>(range.width());
-    if (bytes > 0 && estimate.trend.bytes * ticks > least_growth * bytes) growing.emplace_back(range, estimate);
-  });
-  if (growing.size() > kMostFronts) {
-    const auto growth = [](const auto& patch) { return patch.second.trend.bytes; };
-    std::ranges::nth_element(growing, growing.begin() + kMostFronts, std::greater{}, growth);
-    growing.resize(kMostFronts);
+LoadMap advance_fronts(const LoadMap& map, double ticks, double least_growth) {
+  const double tile_bytes = bytes_per_tile(map);
+  const std::vector<GrowingPatch> patches = growing_patches(map, ticks, least_growth, tile_bytes);
+  const u64 square_tiles = tiles_per_square(patches);
+  const i64 side = square_of({0, square_tiles}).side;
+
+  std::unordered_map<TileKey, Bin> squares;
+  const auto square_at = [&](TileKey key) -> Bin& {
+    const auto [found, is_new] = squares.try_emplace(key);
+    if (is_new)
+      found->second.room_bytes = tile_bytes * double(square_tiles) - map.in({key, key + square_tiles}).level.bytes;
+    return found->second;
+  };
+  // All sources take turns at each distance, so that a front advances evenly.
+  std::vector<Source> sources = sources_of(patches, square_tiles);
+  for (const auto& [dx, dy] : offsets_by_distance()) {
+    for (Source& source : sources) {
+      const i64 x = origin_of(source.square).x + dx * side;
+      const i64 y = origin_of(source.square).y + dy * side;
+      if (std::min(x, y) < 0 || std::max(x, y) >= kMapSide) continue;
+      Bin& square = square_at(key_of({static_cast<u32>(x), static_cast<u32>(y)}));
+      const double share = std::clamp(square.room_bytes / (source.trend.bytes * ticks), 0.0, source.unplaced);
+      square = {square.room_bytes - share * source.trend.bytes * ticks, square.trend + source.trend * share};
+      source.unplaced -= share;
+    }
+    std::erase_if(sources, [](const Source& source) { return source.unplaced <= 0; });
   }
-  std::vector<Spill> spills;
-  for (const auto& [range, estimate] : growing) spill(map, range, estimate, ticks, tile_bytes, spills);
-  return sum_of(spills);
+  for (const Source& source : sources) {
+    square_at(source.square).trend = square_at(source.square).trend + source.trend * source.unplaced;
+  }
+
+  std::vector<std::pair<TileKey, Load>> filled;
+  for (const auto& [key, square] : squares) {
+    if (square.trend.bytes * ticks >= 1) filled.emplace_back(key, square.trend);
+  }
+  std::ranges::sort(filled, {}, &std::pair<TileKey, Load>::first);
+  LoadMap added;
+  for (const auto& [key, trend] : filled) added.append({key, key + square_tiles}, {{}, trend});
+  LoadMap removed;
+  for (const auto& [range, trend] : patches) removed.append(range, {{}, trend * -1});
+  return added + removed;
 }
 
 }  // namespace tickgrid

@@ -1,11 +1,14 @@
+// Predicts where a growing grid will have its new tiles.
 #pragma once
 
 #include "partition/load_map.hpp"
 
 namespace tickgrid {
 
-/// A patch that is growing fast will soon be full, and the growth will go on in the empty land beside it, which may
-/// lie far away along the curve. Returns what to add to `map` to put the trends of the next `ticks` there.
-LoadMap spill_of(const LoadMap& map, double ticks, double least_growth);
+/// Growth is measured in the patches at a front, but those are soon full. It then goes on in the nearest empty part of
+/// the map, which may be far away along the curve and may have another owner. Returns the trends to add to `map` that
+/// put the growth of the next `ticks` there. Patches that grow by less than `least_growth` of their size are left
+/// alone.
+LoadMap advance_fronts(const LoadMap& map, double ticks, double least_growth);
 
 }  // namespace tickgrid

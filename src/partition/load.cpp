@@ -57,8 +57,8 @@ RangeLoad split_off(RangeLoad& piece, TileKey end) {
 
 }  // namespace
 
-// The heaviest group is split at its coarsest seam, again and again. So pieces are compact on the map, hide no more
-// empty land than they must, and end at the same keys from one survey to the next.
+// The heaviest group is split at its coarsest seam until there are enough. This makes the pieces compact on the map,
+// leaves few empty keys inside them, and ends them at the same keys from one sample to the next.
 std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<const Range> ranges, std::size_t limit) {
   const RunningTotals totals(pieces);
   const auto first_from = [&](TileKey key) -> std::size_t {

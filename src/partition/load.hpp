@@ -1,4 +1,4 @@
-// What workers measure, in a size that does not grow with the number of cells.
+// The load that workers measure, summarised so that its size does not grow with the number of cells.
 #pragma once
 
 #include <span>
@@ -8,8 +8,8 @@
 
 namespace tickgrid {
 
-/// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last. Land
-/// that receives much mail counts as tiles that cost nothing.
+/// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last. Keys
+/// that receive many messages count as tiles that cost nothing. In a list of these, each is called a piece.
 struct RangeLoad {
   Range range;
   u64 cost_ns = 0;  ///< to step them once, at their worker's usual speed; 0 for sleeping tiles
@@ -28,10 +28,10 @@ void extend(Ranges& ranges, Range range);
 /// The pieces' costs and bytes, added up.
 RangeLoad total_of(std::span<const RangeLoad> pieces);
 
-/// The sum of two loads, each ascending and disjoint. Where pieces overlap, they are taken to be even inside.
+/// The sum of two loads, each ascending and disjoint. A piece that has to be divided is taken to be uniform.
 std::vector<RangeLoad> overlay(std::span<const RangeLoad> a, std::span<const RangeLoad> b);
 
-/// Squeezes each piece into those of its keys that lie in the ranges.
+/// Moves all of each piece's load onto those of its keys that lie in the ranges.
 std::vector<RangeLoad> confine(std::span<const RangeLoad> pieces, std::span<const Range> ranges);
 
 /// One worker's load in one tick.
@@ -46,7 +46,7 @@ struct Profile {
   std::vector<RangeLoad> pieces;
 };
 
-/// The profiles of all the workers, each of the tiles that it held when it was about to step `tick`.
+/// The profiles of all the workers. Each describes the tiles that its worker held when it was about to step `tick`.
 struct LoadSample {
   Tick tick = 0;
   std::vector<Profile> profiles;
@@ -57,7 +57,7 @@ struct WorkerCapacity {
   WorkerId id{};
   u32 machine = 0;         ///< equal for workers that share one
   u64 capacity_bytes = 0;  ///< the most that its pieces may ever add up to
-  u64 slice_bytes = 0;     ///< the most that it can send, and the most that it can receive, between two ticks
+  u64 slice_bytes = 0;     ///< what it may normally send, and what it may normally receive, in one tick
   bool leaving = false;
   u32 threads = 1;  ///< they share each tick's work evenly
 };

@@ -4,18 +4,19 @@
 
 namespace tickgrid {
 
-/// The load that is expected in one tick, and a little after.
+/// The load that is expected in the tick that is being planned, and a little after it.
 struct LoadForecast {
   const LoadMap& map;
-  /// The part of `map` that appears in this very tick, so that it changes owner for nothing.
-  const LoadMap& unborn;
-  /// How long trends are followed: to this tick, and to the time that work and memory are planned for.
-  double cargo_ticks = 0;
+  /// The two parts of `map`: the tiles that ignite in this very tick, and all the rest. A move ships only the rest.
+  const LoadMap& new_tiles;
+  const LoadMap& existing;
+  /// For how many ticks trends are followed: to reach this tick, and to plan for work and for memory.
+  double elapsed_ticks = 0;
   double work_ticks = 0;
   double bytes_ticks = 0;
 
   /// A worker that turns out busier than expected holds everybody up, and one that turns out idler does not. So
-  /// growth in work is overrated and decline underrated, and shrinkage in bytes is not relied on at all.
+  /// growth in work is overrated, decline in work is underrated, and decline in bytes is not relied on at all.
   Load expect(const Estimate& estimate) const {
     const auto& [level, trend] = estimate;
     const double change_ns = trend.work_ns * work_ticks * (trend.work_ns > 0 ? 1.25 : 0.4);
@@ -25,12 +26,10 @@ struct LoadForecast {
   Load in(Range range) const { return expect(map.in(range)); }
 
   double bytes_now(const Estimate& estimate) const {
-    return estimate.level.bytes + std::max(estimate.trend.bytes, 0.0) * cargo_ticks;
+    return estimate.level.bytes + std::max(estimate.trend.bytes, 0.0) * elapsed_ticks;
   }
-  /// What a move of `range` would ship.
-  double cargo_bytes(Range range) const {
-    return std::max(bytes_now(map.in(range)) - unborn.in(range).level.bytes, 0.0);
-  }
+  /// What a move of `range` in this tick would ship.
+  double shipped_bytes(Range range) const { return std::max(bytes_now(existing.in(range)), 0.0); }
 };
 
 }  // namespace tickgrid

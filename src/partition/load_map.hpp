@@ -63,13 +63,21 @@ class LoadMap {
     for (std::size_t i = 0; i < patches_.size(); ++i) visit(patches_[i].range, after(i) - patches_[i].before);
   }
 
+  /// Visits the parts of the patches that lie within `range`.
+  void for_each(Range range, auto&& visit) const {
+    for (std::size_t i = patch_at(range.from); i < patches_.size() && patches_[i].range.from < range.end; ++i) {
+      const Range part{std::max(range.from, patches_[i].range.from), std::min(range.end, patches_[i].range.end)};
+      visit(part, (after(i) - patches_[i].before) * (double(part.width()) / double(patches_[i].range.width())));
+    }
+  }
+
   friend LoadMap operator+(const LoadMap& a, const LoadMap& b);
 
   /// Reads the load between ascending keys without searching.
   class Reader {
    public:
     explicit Reader(const LoadMap& map) : map_(map) {}
-    /// The load from the key of the call before.
+    /// The load from the key of the previous call up to this one.
     Estimate up_to(TileKey key);
 
    private:

@@ -1,81 +1,89 @@
-// Finds the cheapest way for a worker to be rid of some load: which end of which range, and to whom.
+// Finds the cheapest way for a worker to shed some load: which end of which segment, and to whom.
 #pragma once
 
 #include <functional>
 #include <limits>
 #include <set>
 
-#include "partition/plan.hpp"
+#include "partition/locality.hpp"
+#include "partition/thresholds.hpp"
 
 namespace tickgrid {
 
 inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
-/// Along the axis on which they are furthest apart, as a model's reach is measured.
-inline i64 cells_between(Point a, Point b) { return std::max(std::abs(i64{a.x} - b.x), std::abs(i64{a.y} - b.y)); }
-
-/// What stays the same through a whole plan.
-struct Pricing {
-  Load mean;  ///< a worker's even share, which is the unit of worth and of price
-  u32 reach = 0;
+/// What all the searches for one plan share.
+struct SearchContext {
+  Plan& plan;
+  Locality& locality;
+  const Thresholds& thresholds;
   const Tuning& tuning;
 
-  Load by_work() const { return {1 / mean.work_ns, 0}; }
-  Load by_bytes() const { return {0, 1 / mean.bytes}; }
+  // Benefits and prices are measured in shares of an average worker's load.
+  Load by_work() const { return {1 / thresholds.mean.work_ns, 0}; }
+  Load by_bytes() const { return {0, 1 / thresholds.mean.bytes}; }
+  /// Whether a worker has so little load that it may as well make a new start anywhere on the map.
+  bool is_free(const WorkerLoad& worker) const { return worker.time_ns() <= thresholds.even_ns / 2; }
 };
 
-/// What one pass over the workers is after, and how far it may fill a target.
+/// Which workers may be given a segment.
+enum class Targets : u8 { near, near_or_free, any };
+
+/// What a search is for, and which moves it may make.
 struct Constraints {
   MoveReason reason = MoveReason::time;
-  /// What it is worth to be rid of a nanosecond, and of a byte.
-  Load worth;
+  /// The benefit of shedding a nanosecond, and of shedding a byte.
+  Load benefit;
+  /// No target is filled beyond this time for a tick, or beyond this share of its memory.
   double ceiling_ns = kUnlimited;
-  /// Of a target's capacity.
   double most_fill = 1;
-  /// Whether a target must already hold something close to what it is given.
-  bool near_only = false;
-  /// If set, a target is offered an end of a lot only where this holds.
-  std::function<bool(const Segment&, Side, WorkerIndex target)> allows;
+  Targets targets = Targets::any;
+  /// No target is filled beyond this many times its even share of all the bytes.
+  double most_size = kUnlimited;
+  /// If set, only the segments for which this holds may move.
+  std::function<bool(const Segment&)> may_move;
 };
 
-/// A part of a lot, and somebody who has room for it.
+/// A part of a segment, and a worker that has room for it.
 struct Candidate {
-  SegmentIndex lot = 0;
+  SegmentIndex segment = 0;
   Range part;
   Side side = Side::front;
   WorkerIndex target = 0;
   Load load;
-  /// For the bytes to ship, and for what it does to ranges and neighbours. Negative if it tidies more than it ships.
+  /// For the bytes that it ships, the ranges that it adds, and its distance from the target. The price is negative if
+  /// the move saves more in ranges and distance than it ships.
   double price = 0;
 };
 
 class MoveSearch {
  public:
-  MoveSearch(Plan& draft, const Pricing& pricing, const Constraints& terms);
+  MoveSearch(const SearchContext& context, Constraints constraints);
 
-  /// The offer that sheds most for its price, and not much more than `most`. To `target` alone, if one is named.
-  std::optional<Candidate> best_offer(WorkerIndex source, Load most, WorkerIndex target = kNone);
-  /// All of a lot, if the target has room.
-  std::optional<Candidate> whole(SegmentIndex lot, WorkerIndex target) const;
-  void accept(const Candidate& offer);
+  /// The candidate that sheds the most for its price, and not much more than `most`. If `target` is given, no other
+  /// worker is considered.
+  std::optional<Candidate> best_candidate(WorkerIndex source, Load most, WorkerIndex target = kNone);
+  /// All of a segment, if the target has room for it.
+  std::optional<Candidate> whole(SegmentIndex segment, WorkerIndex target) const;
+  void accept(const Candidate& candidate);
+
+  /// How much more load the constraints let a worker take.
+  Load room_of(WorkerIndex worker) const;
 
  private:
-  Load room_of(WorkerIndex seat) const;
-  double vacancy_of(WorkerIndex seat) const;
-  double remoteness(Point point, WorkerIndex seat, SegmentIndex without = kNone) const;
-  WorkerIndex best_nearby(const Segment& lot, Side side, double enough) const;
+  double vacancy_of(WorkerIndex worker) const;
   WorkerIndex roomiest_but(WorkerIndex source);
+  WorkerIndex best_in(const Vicinity& vicinity, const Segment& segment, Load most) const;
   std::array<WorkerIndex, 3> targets_for(SegmentIndex index, Side side, Load most);
-  bool for_sale(const Segment& lot) const;
-  std::optional<Candidate> carve(SegmentIndex lot, Side side, WorkerIndex target, Load most) const;
-  Candidate priced(Candidate offer) const;
+  bool may_move(const Segment& segment) const;
+  std::optional<Candidate> carve(SegmentIndex segment, Side side, WorkerIndex target, Load most) const;
+  Candidate priced(Candidate candidate) const;
 
-  Plan& draft_;
-  Constraints terms_;
+  const SearchContext& context_;
+  Plan& plan_;
   Load mean_;
-  i64 probe_cells_;  ///< about as far as neighbours are
-  const Tuning& tuning_;
-  std::set<std::pair<double, WorkerIndex>, std::greater<>> by_vacancy_;  ///< made when first needed
+  Constraints constraints_;
+  std::set<std::pair<double, WorkerIndex>, std::greater<>> by_vacancy_;  ///< filled when it is first needed
 };
 
 }  // namespace tickgrid

@@ -1,4 +1,4 @@
-// Who can hear from whom.
+// Finds the workers that can exchange messages.
 #pragma once
 
 #include "partition/table.hpp"

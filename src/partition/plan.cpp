@@ -4,104 +4,109 @@
 
 namespace tickgrid {
 
-Plan::Plan(const Table& table, std::span<const WorkerCapacity> seats, const Forecaster& forecast,
-           const LoadForecast& outlook)
-    : table_(table), outlook_(outlook) {
-  const auto worker_of = [](const WorkerLoad& account) { return account.seat.id; };
-  accounts_.reserve(seats.size());
-  for (const WorkerCapacity& seat : seats) accounts_.push_back({.seat = seat, .speed = forecast.speed_of(seat)});
-  if (!std::ranges::is_sorted(accounts_, {}, worker_of)) std::ranges::sort(accounts_, {}, worker_of);
+Plan::Plan(const Table& table, std::span<const WorkerCapacity> workers, const Forecaster& forecaster,
+           const LoadForecast& forecast)
+    : table_(table), forecast_(forecast) {
+  const auto worker_of = [](const WorkerLoad& each) { return each.capacity.id; };
+  workers_.reserve(workers.size());
+  for (const WorkerCapacity& worker : workers)
+    workers_.push_back({.capacity = worker, .speed = forecaster.speed_of(worker)});
+  if (!std::ranges::is_sorted(workers_, {}, worker_of)) std::ranges::sort(workers_, {}, worker_of);
 
   const auto rows = static_cast<SegmentIndex>(table.rows.size());
-  lots_.reserve(2 * std::size_t{rows});
-  LoadMap::Reader reader(outlook.map);
+  segments_.reserve(2 * std::size_t{rows});
+  LoadMap::Reader reader(forecast.map);
   for (SegmentIndex row = 0; row < rows; ++row) {
-    Segment& lot = lots_.emplace_back(Segment{.range = table.range_of(row),
-                                              .holder = seat_of(table.rows[row].worker),
-                                              .beside = {row > 0 ? row - 1 : kNone, row + 1 < rows ? row + 1 : kNone}});
-    ensure(lot.holder != kNone, "an owner has no seat");
-    accounts_[lot.holder].lots.push_back(row);
-    appraise(lot, reader.up_to(lot.range.end));
+    Segment& segment =
+        segments_.emplace_back(Segment{.range = table.range_of(row),
+                                       .owner = index_of(table.rows[row].worker),
+                                       .beside = {row > 0 ? row - 1 : kNone, row + 1 < rows ? row + 1 : kNone}});
+    ensure(segment.owner != kNone, "an owner is not among the workers");
+    workers_[segment.owner].segments.push_back(row);
+    set_load(segment, reader.up_to(segment.range.end));
   }
-  for (WorkerLoad& account : accounts_) account.joining = account.lots.empty();
+  for (WorkerLoad& each : workers_) each.joining = each.segments.empty();
 }
 
-WorkerIndex Plan::seat_of(WorkerId worker) const {
+WorkerIndex Plan::index_of(WorkerId worker) const {
   const auto found =
-      std::ranges::partition_point(accounts_, [&](const WorkerLoad& account) { return account.seat.id < worker; });
-  if (found == accounts_.end() || found->seat.id != worker) return kNone;
-  return static_cast<WorkerIndex>(found - accounts_.begin());
+      std::ranges::partition_point(workers_, [&](const WorkerLoad& each) { return each.capacity.id < worker; });
+  if (found == workers_.end() || found->capacity.id != worker) return kNone;
+  return static_cast<WorkerIndex>(found - workers_.begin());
 }
 
-WorkerIndex Plan::holder_beside(SegmentIndex lot, Side side) const {
-  const SegmentIndex other = lots_[lot].beside[raw(side)];
-  return other == kNone ? kNone : lots_[other].holder;
+WorkerIndex Plan::owner_beside(SegmentIndex segment, Side side) const {
+  const SegmentIndex other = segments_[segment].beside[raw(side)];
+  return other == kNone ? kNone : segments_[other].owner;
 }
 
-void Plan::appraise(Segment& lot, const Estimate& estimate) {
-  WorkerLoad& account = accounts_[lot.holder];
-  const Load change = outlook_.expect(estimate) - lot.load;
-  account.load = account.load + change;
-  account.peak_bytes += change.bytes;
-  lot.load = outlook_.expect(estimate);
-  const Range hull = outlook_.map.hull(lot.range);
-  lot.ends = {origin_of(hull.from), origin_of(hull.empty() ? hull.from : hull.end - 1)};
+void Plan::set_load(Segment& segment, const Estimate& estimate) {
+  WorkerLoad& owner = workers_[segment.owner];
+  const Load change = forecast_.expect(estimate) - segment.load;
+  owner.load = owner.load + change;
+  owner.peak_bytes += change.bytes;
+  segment.load = forecast_.expect(estimate);
+  const Range hull = forecast_.map.hull(segment.range);
+  segment.ends = {origin_of(hull.from), origin_of(hull.empty() ? hull.from : hull.end - 1)};
 }
 
-SegmentIndex Plan::lot_at(TileKey key) const {
-  auto lot = static_cast<SegmentIndex>(table_.row_at(key));
-  while (!lots_[lot].range.contains(key)) lot = lots_[lot].beside[raw(Side::back)];
-  return lot;
+SegmentIndex Plan::segment_at(TileKey key) const {
+  auto segment = static_cast<SegmentIndex>(table_.row_at(key));
+  while (!segments_[segment].range.contains(key)) segment = segments_[segment].beside[raw(Side::back)];
+  return segment;
 }
 
-SegmentIndex Plan::divide(SegmentIndex lot, TileKey key) {
-  const auto added = static_cast<SegmentIndex>(lots_.size());
-  const SegmentIndex next = std::exchange(lots_[lot].beside[raw(Side::back)], added);
-  const TileKey end = std::exchange(lots_[lot].range.end, key);
-  if (next != kNone) lots_[next].beside[raw(Side::front)] = added;
-  lots_.push_back({.range = {key, end}, .holder = lots_[lot].holder, .moved = lots_[lot].moved, .beside = {lot, next}});
-  accounts_[lots_[lot].holder].lots.push_back(added);
-  for (const SegmentIndex half : {lot, added}) appraise(lots_[half], outlook_.map.in(lots_[half].range));
+SegmentIndex Plan::divide(SegmentIndex segment, TileKey key) {
+  const auto added = static_cast<SegmentIndex>(segments_.size());
+  const SegmentIndex next = std::exchange(segments_[segment].beside[raw(Side::back)], added);
+  const TileKey end = std::exchange(segments_[segment].range.end, key);
+  if (next != kNone) segments_[next].beside[raw(Side::front)] = added;
+  segments_.push_back({.range = {key, end},
+                       .owner = segments_[segment].owner,
+                       .moved = segments_[segment].moved,
+                       .beside = {segment, next}});
+  workers_[segments_[segment].owner].segments.push_back(added);
+  for (const SegmentIndex half : {segment, added}) set_load(segments_[half], forecast_.map.in(segments_[half].range));
   return added;
 }
 
 SegmentIndex Plan::isolate(Range range) {
   for (const TileKey key : {range.from, range.end}) {
-    if (key < kEndKey && lots_[lot_at(key)].range.from != key) divide(lot_at(key), key);
+    if (key < kEndKey && segments_[segment_at(key)].range.from != key) divide(segment_at(key), key);
   }
-  return lot_at(range.from);
+  return segment_at(range.from);
 }
 
 void Plan::resume(const Transfer& transfer) {
   const Move& move = transfer.move;
-  const WorkerIndex source = seat_of(move.source);
-  const WorkerIndex target = seat_of(move.target);
-  if (source == kNone || target == kNone || accounts_[target].seat.leaving) return;
-  accounts_[target].joining |= move.reason == MoveReason::join;
-  accounts_[source].shedding |= move.reason == MoveReason::join || move.reason == MoveReason::time;
-  if (move.reason != MoveReason::requested) return;
-  const SegmentIndex lot = isolate(move.range);
-  const bool fits = accounts_[target].peak_bytes + lots_[lot].load.bytes <= accounts_[target].capacity_bytes();
-  if (fits && lots_[lot].range == move.range && lots_[lot].holder == source) {
-    hand_over(lot, move.range, transfer.side, target, move.reason);
+  const WorkerIndex source = index_of(move.source);
+  const WorkerIndex target = index_of(move.target);
+  if (source == kNone || target == kNone || workers_[target].capacity.leaving) return;
+  workers_[target].joining |= move.reason == MoveReason::join;
+  workers_[source].shedding |= move.reason == MoveReason::join || move.reason == MoveReason::time;
+  if (move.reason != MoveReason::requested && move.reason != MoveReason::merge) return;
+  const SegmentIndex segment = isolate(move.range);
+  const bool fits = workers_[target].peak_bytes + segments_[segment].load.bytes <= workers_[target].capacity_bytes();
+  if (fits && segments_[segment].range == move.range && segments_[segment].owner == source) {
+    hand_over(segment, move.range, transfer.side, target, move.reason);
   }
 }
 
-void Plan::hand_over(SegmentIndex lot, Range part, Side side, WorkerIndex target, MoveReason reason) {
-  if (part.from > lots_[lot].range.from) lot = divide(lot, part.from);
-  if (part.end < lots_[lot].range.end) divide(lot, part.end);
-  Segment& parcel = lots_[lot];
-  WorkerLoad& giver = accounts_[parcel.holder];
-  WorkerLoad& taker = accounts_[target];
-  std::erase(giver.lots, lot);
-  giver.load = giver.load - parcel.load;
-  taker.lots.push_back(lot);
-  taker.load = taker.load + parcel.load;
-  taker.peak_bytes += parcel.load.bytes;
-  parcel.holder = target;
-  parcel.moved = true;
-  if (reason == MoveReason::time && taker.joining) reason = MoveReason::join;
-  transfers_.push_back({{part, giver.seat.id, taker.seat.id, reason}, side});
+void Plan::hand_over(SegmentIndex segment, Range part, Side side, WorkerIndex target, MoveReason reason) {
+  if (part.from > segments_[segment].range.from) segment = divide(segment, part.from);
+  if (part.end < segments_[segment].range.end) divide(segment, part.end);
+  Segment& moving = segments_[segment];
+  WorkerLoad& from = workers_[moving.owner];
+  WorkerLoad& to = workers_[target];
+  std::erase(from.segments, segment);
+  from.load = from.load - moving.load;
+  to.segments.push_back(segment);
+  to.load = to.load + moving.load;
+  to.peak_bytes += moving.load.bytes;
+  moving.owner = target;
+  moving.moved = true;
+  if (reason == MoveReason::time && to.joining) reason = MoveReason::join;
+  transfers_.push_back({{part, from.capacity.id, to.capacity.id, reason}, side});
 }
 
 }  // namespace tickgrid

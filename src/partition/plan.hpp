@@ -1,97 +1,103 @@
-// A table under revision, with each worker's load kept up to date.
+// A table that is being revised, with each worker's load kept up to date.
 #pragma once
 
 #include "partition/forecaster.hpp"
 
 namespace tickgrid {
 
-/// The share of their capacity that the workers may fill, all together, before the run halts.
+/// The share of their memory that the workers may fill, all together, before the run halts.
 inline constexpr double kMostFill = 0.95;
 
-/// A move as it is planned: whole, however many ticks it will take.
+/// A move as it is planned: all of it, however many ticks it will take.
 struct Transfer {
   Move move;
   /// Slices are taken from this side, so that a half-done transfer leaves no island behind.
   Side side = Side::front;
+  /// How many times their usual budgets the source and the target may spend on it.
+  double urgency = 1;
 };
 
-/// A seat's place in Plan::accounts.
+/// An index into Plan::workers().
 using WorkerIndex = u32;
-/// A lot's place in Plan::lots.
+/// An index into Plan::segments().
 using SegmentIndex = u32;
 inline constexpr u32 kNone = UINT32_MAX;
 
-/// Keys with one holder. Lots are divided but never joined, and each changes hands at most once.
+/// Consecutive keys with one owner. Within a plan, segments are divided but never joined, and each moves at most once.
 struct Segment {
   Range range;
   Load load;
-  WorkerIndex holder = 0;
+  WorkerIndex owner = 0;
   bool moved = false;
-  std::array<SegmentIndex, 2> beside{kNone, kNone};  ///< by Side
-  std::array<Point, 2> ends{};                       ///< by Side: where its first and last tiles are
+  std::array<SegmentIndex, 2> beside{kNone, kNone};  ///< the next segments along the curve, by Side
+  std::array<Point, 2> ends{};                       ///< where its first and last tiles are, by Side
 
-  bool vacant() const { return load.bytes <= 0 && load.work_ns <= 0; }
+  bool empty() const { return load.bytes <= 0 && load.work_ns <= 0; }
 };
 
+/// What a worker will hold once the plan has been carried out.
 struct WorkerLoad {
-  WorkerCapacity seat;
+  WorkerCapacity capacity;
   WorkerSpeed speed;
   Load load;
-  /// With all that it is to receive, and before it has sent anything: transfers may finish in any order.
+  /// Its size with all that it is to receive, and before it has sent anything. Transfers may finish in any order.
   double peak_bytes = 0;
-  std::vector<SegmentIndex> lots;
-  bool shedding = false;  ///< it had not finished shedding time, and goes on until it is even
+  std::vector<SegmentIndex> segments;
+  bool shedding = false;  ///< an earlier plan began to relieve it, and this one goes on until it is even
   bool joining = false;   ///< it came with nothing, and has not had its share yet
 
   double time_ns() const { return speed.time_ns(load.work_ns); }
-  double capacity_bytes() const { return static_cast<double>(seat.capacity_bytes); }
+  /// The work that it would have to shed to finish a tick in `ns`. Negative if it has time to spare.
+  double work_above(double ns) const { return load.work_ns - speed.work_ns(ns); }
+  double capacity_bytes() const { return static_cast<double>(capacity.capacity_bytes); }
   double bytes_above(double fill) const { return load.bytes - fill * capacity_bytes(); }
 };
 
 class Plan {
  public:
-  /// Every owner in `table` has one of `seats`.
-  Plan(const Table& table, std::span<const WorkerCapacity> seats, const Forecaster& forecast,
-       const LoadForecast& outlook);
+  /// Every owner in `table` is one of `workers`.
+  Plan(const Table& table, std::span<const WorkerCapacity> workers, const Forecaster& forecaster,
+       const LoadForecast& forecast);
 
-  const LoadForecast& outlook() const { return outlook_; }
-  const std::vector<WorkerLoad>& accounts() const { return accounts_; }
-  const std::vector<Segment>& lots() const { return lots_; }
+  const LoadForecast& forecast() const { return forecast_; }
+  const std::vector<WorkerLoad>& workers() const { return workers_; }
+  const std::vector<Segment>& segments() const { return segments_; }
   const std::vector<Transfer>& transfers() const { return transfers_; }
-  WorkerIndex seat_of(WorkerId worker) const;
-  SegmentIndex lot_at(TileKey key) const;
+  WorkerIndex index_of(WorkerId worker) const;
+  SegmentIndex segment_at(TileKey key) const;
 
-  /// The seats for which score(account) is positive, the highest first.
+  /// The workers for which score(WorkerLoad) is positive, the highest first.
   std::vector<WorkerIndex> ranked(auto&& score) const {
     std::vector<std::pair<double, WorkerIndex>> scored;
-    for (WorkerIndex seat = 0; seat < accounts_.size(); ++seat) {
-      if (const double value = score(accounts_[seat]); value > 0) scored.emplace_back(-value, seat);
+    for (WorkerIndex worker = 0; worker < workers_.size(); ++worker) {
+      if (const double value = score(workers_[worker]); value > 0) scored.emplace_back(-value, worker);
     }
     std::ranges::sort(scored);
-    std::vector<WorkerIndex> seats;
-    for (const auto& [value, seat] : scored) seats.push_back(seat);
-    return seats;
+    std::vector<WorkerIndex> workers;
+    for (const auto& [value, worker] : scored) workers.push_back(worker);
+    return workers;
   }
 
-  /// Who holds the keys next to a lot, or kNone at an end of the curve.
-  WorkerIndex holder_beside(SegmentIndex lot, Side side) const;
+  /// The owner of the keys next to a segment, or kNone at an end of the curve.
+  WorkerIndex owner_beside(SegmentIndex segment, Side side) const;
 
-  /// Takes note of a transfer that an earlier plan left unfinished, and keeps it if it was requested and still fits.
+  /// Takes note of a transfer that an earlier plan left unfinished. One that was requested, or that makes a worker more
+  /// compact, is kept if it still fits, because the load gives no reason to plan it again.
   void resume(const Transfer& transfer);
-  /// Makes `range` a whole number of lots, and returns the first.
+  /// Makes `range` a whole number of segments, and returns the first.
   SegmentIndex isolate(Range range);
-  /// Gives `target` a part of a lot that has not moved. The part reaches the lot's `side`.
-  void hand_over(SegmentIndex lot, Range part, Side side, WorkerIndex target, MoveReason reason);
+  /// Gives `target` a part of a segment that has not moved. The part reaches the segment's `side`.
+  void hand_over(SegmentIndex segment, Range part, Side side, WorkerIndex target, MoveReason reason);
 
  private:
-  /// Returns the new lot, which starts at `key`.
-  SegmentIndex divide(SegmentIndex lot, TileKey key);
-  void appraise(Segment& lot, const Estimate& estimate);
+  /// Returns the new segment, which starts at `key`.
+  SegmentIndex divide(SegmentIndex segment, TileKey key);
+  void set_load(Segment& segment, const Estimate& estimate);
 
   const Table& table_;
-  LoadForecast outlook_;
-  std::vector<WorkerLoad> accounts_;  ///< by ascending worker
-  std::vector<Segment> lots_;         ///< lots_[i] starts where row i of the table does
+  LoadForecast forecast_;
+  std::vector<WorkerLoad> workers_;  ///< in ascending order of id
+  std::vector<Segment> segments_;    ///< segments_[i] starts where row i of the table does
   std::vector<Transfer> transfers_;
 };
 

@@ -1,54 +1,13 @@
 #include "partition/planner.hpp"
 
-#include "partition/locality.hpp"
+#include "partition/compaction.hpp"
 #include "partition/shuffle.hpp"
 
 namespace tickgrid {
 namespace {
 
-/// In one plan. Each needs a market of its own.
+/// The most sources that one plan unsticks. Each needs a search of its own.
 constexpr std::size_t kMostUnstuck = 8;
-
-/// The marks that a plan steers by. The gaps between them are what keeps load from going back and forth.
-struct Marks {
-  Load mean;  ///< of the seats that stay
-
-  double even_ns = 0;     ///< how long each would take if all took equally long; a source sheds down to this
-  double ceiling_ns = 0;  ///< a target is filled up to this
-  double slack_ns = 0;    ///< a worker starts to shed this far above even
-
-  // Shares of a seat's capacity, which close up as the whole cluster fills.
-  double resting_fill = 0;  ///< a source sheds down to this
-  double ceiling_fill = 0;
-  double alarm_fill = 0;
-};
-
-Marks marks_of(const Plan& draft, const Aims& aims) {
-  Load total;
-  double seats = 0;
-  double speed = 0;
-  double overhead_as_work_ns = 0;
-  double capacity_bytes = 0;
-  for (const WorkerLoad& account : draft.accounts()) {
-    total = total + account.load;
-    if (account.seat.leaving) continue;
-    seats += 1;
-    speed += 1 / account.speed.slowness;
-    overhead_as_work_ns += account.speed.overhead_ns / account.speed.slowness;
-    capacity_bytes += account.capacity_bytes();
-  }
-  const double even_ns = std::max((total.work_ns + overhead_as_work_ns) / speed, 0.0);
-  const double slack_ns = std::max(even_ns * aims.tolerance, aims.negligible_ns);
-  const double fill = std::min(total.bytes / (capacity_bytes + 1), 1.0);
-  const double ceiling_fill = std::max(0.85, std::lerp(fill, 1.0, 0.4));
-  return {.mean = {std::max(total.work_ns / seats, 1.0), std::max(total.bytes / seats, 1.0)},
-          .even_ns = even_ns,
-          .ceiling_ns = even_ns + slack_ns / 2,
-          .slack_ns = slack_ns,
-          .resting_fill = std::max(0.78, std::lerp(fill, ceiling_fill, 0.6)),
-          .ceiling_fill = ceiling_fill,
-          .alarm_fill = std::lerp(ceiling_fill, 1.0, 0.4)};
-}
 
 /// The blocks in which a map has load.
 Ranges blocks_of(const LoadMap& map) {
@@ -59,40 +18,46 @@ Ranges blocks_of(const LoadMap& map) {
   return blocks;
 }
 
-/// The passes that make up a plan. Each picks sources and terms, and leaves the rest to a MoveSearch.
+/// The passes that make up a plan. Each picks its sources and constraints, and leaves the rest to a MoveSearch.
 class Planner {
  public:
-  Planner(Plan& draft, const Aims& aims, const Tuning& tuning)
-      : draft_(draft), aims_(aims), marks_(marks_of(draft, aims)), pricing_{marks_.mean, aims.reach, tuning} {}
+  Planner(Plan& plan, const Goals& goals, const Thresholds& thresholds, const Tuning& tuning)
+      : plan_(plan),
+        goals_(goals),
+        thresholds_(thresholds),
+        locality_(plan, goals.reach, tuning),
+        context_{plan, locality_, thresholds, tuning} {}
 
-  void plan(std::span<const Transfer> unfinished) {
-    for (const Transfer& transfer : unfinished) draft_.resume(transfer);
+  void run() {
     spread_ignitions();
-    if (!aims_.measured) return;
+    if (!goals_.measured) return;
     relieve_memory();
     drain();
-    if (aims_.shuffle != Shuffle::none) shuffle(draft_, pricing_, aims_.shuffle == Shuffle::backwards);
-    if (!aims_.balance) return;
-    if (aims_.merge) merge();
+    if (goals_.shuffle != Shuffle::none) shuffle(context_, goals_.shuffle == Shuffle::backwards);
+    if (!goals_.balance) return;
+    if (goals_.compact) merge_segments(context_);
     relieve_time(MoveReason::time);
     unstick();
-    welcome();
-    if (!aims_.go_home) return;
-    go_home(draft_, pricing_, {MoveReason::merge, pricing_.by_work(), marks_.ceiling_ns, marks_.ceiling_fill},
-            marks_.even_ns);
+    fill_newcomers();
+    if (goals_.compact) shed_outliers(context_);
   }
 
  private:
-  const WorkerLoad& account(WorkerIndex seat) const { return draft_.accounts()[seat]; }
+  const WorkerLoad& load_of(WorkerIndex worker) const { return plan_.workers()[worker]; }
 
-  /// Each source in turn sheds excess(its account), for as long as there is one and somebody takes it.
-  void shed(std::span<const WorkerIndex> sources, const Constraints& terms, auto&& excess) {
-    MoveSearch market(draft_, pricing_, terms);
+  /// Each source in turn sheds excess(its WorkerLoad), for as long as there is an excess and somebody takes it.
+  void shed(std::span<const WorkerIndex> sources, Constraints constraints, auto&& excess) {
+    if (constraints.reason == MoveReason::ignition) {
+      constraints.may_move = [&](const Segment& segment) {
+        return !plan_.forecast().new_tiles.hull(segment.range).empty();
+      };
+    }
+    MoveSearch search(context_, std::move(constraints));
     for (const WorkerIndex source : sources) {
-      while (const std::optional<Load> most = excess(account(source))) {
-        const std::optional<Candidate> offer = market.best_offer(source, *most);
-        if (!offer) break;
-        market.accept(*offer);
+      while (const std::optional<Load> most = excess(load_of(source))) {
+        const std::optional<Candidate> candidate = search.best_candidate(source, *most);
+        if (!candidate) break;
+        search.accept(*candidate);
       }
     }
   }
@@ -101,150 +66,184 @@ class Planner {
   void spread_ignitions();
   void relieve_memory();
   void drain();
-  void give_away_vacant_lots(WorkerIndex source);
-  void merge();
+  void give_away_empty_segments(WorkerIndex source);
   void relieve_time(MoveReason reason);
   void unstick();
-  void welcome();
+  void fill_newcomers();
 
-  Plan& draft_;
-  const Aims& aims_;
-  Marks marks_;
-  Pricing pricing_;
+  Plan& plan_;
+  const Goals& goals_;
+  const Thresholds& thresholds_;
+  Locality locality_;
+  SearchContext context_;
 };
 
-/// Brings sources down to `fill`, and no target above it.
+/// Brings the sources down to `fill`, and no target above it.
 void Planner::shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason, double ceiling_ns, double fill) {
-  shed(sources, {reason, pricing_.by_bytes(), ceiling_ns, fill}, [&](const WorkerLoad& source) -> std::optional<Load> {
+  shed(sources, {reason, context_.by_bytes(), ceiling_ns, fill}, [&](const WorkerLoad& source) -> std::optional<Load> {
     if (source.bytes_above(fill + 0.005) <= 0) return std::nullopt;
     return Load{kUnlimited, source.bytes_above(fill)};
   });
 }
 
-/// Land that is still empty moves at once and for nothing, so it goes before any tile does.
+/// Keys that are still empty move at once and for nothing, so they go before any tile does.
 void Planner::spread_ignitions() {
-  const LoadMap& unborn = draft_.outlook().unborn;
-  const Ranges igniting = aims_.measured ? unborn.runs_apart_from(draft_.outlook().map) : blocks_of(unborn);
+  const LoadMap& new_tiles = plan_.forecast().new_tiles;
+  const Ranges igniting = goals_.measured ? new_tiles.runs_apart_from(plan_.forecast().map) : blocks_of(new_tiles);
   if (igniting.empty()) return;
-  for (const Range land : igniting) draft_.isolate(land);
-  if (aims_.balance) relieve_time(MoveReason::ignition);
-  const auto overfull = draft_.ranked([&](const WorkerLoad& seat) { return seat.bytes_above(marks_.ceiling_fill); });
-  shed_bytes(overfull, MoveReason::ignition, kUnlimited, marks_.ceiling_fill);
+  for (const Range range : igniting) plan_.isolate(range);
+  if (goals_.balance) relieve_time(MoveReason::ignition);
+  const double fill = thresholds_.ceiling_fill;
+  const auto overfull = plan_.ranked([&](const WorkerLoad& worker) { return worker.bytes_above(fill); });
+  shed_bytes(overfull, MoveReason::ignition, kUnlimited, fill);
 }
 
 void Planner::relieve_memory() {
-  const auto overloaded = [&](const WorkerLoad& seat) { return seat.time_ns() > marks_.even_ns + marks_.slack_ns; };
-  const bool time_is_short = aims_.balance && std::ranges::any_of(draft_.accounts(), overloaded);
-  const std::vector<WorkerIndex> sources = draft_.ranked([&](const WorkerLoad& seat) {
-    // One that is full of cheap tiles must make room before it can take its share of the work.
-    const bool blocked = time_is_short && seat.time_ns() < marks_.even_ns - marks_.slack_ns;
-    return seat.seat.leaving ? 0 : seat.bytes_above(blocked ? marks_.ceiling_fill - 0.01 : marks_.alarm_fill);
+  const auto overloaded = [&](const WorkerLoad& worker) { return worker.time_ns() > thresholds_.above_even_ns(1); };
+  const bool time_is_short = goals_.balance && std::ranges::any_of(plan_.workers(), overloaded);
+  const std::vector<WorkerIndex> sources = plan_.ranked([&](const WorkerLoad& worker) {
+    // A worker that is full of cheap tiles must make room before it can take its share of the work.
+    const bool blocked = time_is_short && worker.time_ns() < thresholds_.above_even_ns(-1);
+    const double fill = blocked ? thresholds_.ceiling_fill - 0.01 : thresholds_.alarm_fill;
+    return worker.capacity.leaving ? 0 : worker.bytes_above(fill);
   });
-  shed_bytes(sources, MoveReason::memory, marks_.ceiling_ns + marks_.slack_ns, marks_.resting_fill);
-  shed_bytes(sources, MoveReason::memory, kUnlimited, marks_.resting_fill);
-  shed_bytes(sources, MoveReason::memory, kUnlimited, marks_.ceiling_fill);
+  shed_bytes(sources, MoveReason::memory, thresholds_.above_even_ns(1.5), thresholds_.resting_fill);
+  shed_bytes(sources, MoveReason::memory, kUnlimited, thresholds_.resting_fill);
+  shed_bytes(sources, MoveReason::memory, kUnlimited, thresholds_.ceiling_fill);
 }
 
 void Planner::drain() {
-  const std::vector<WorkerIndex> sources = draft_.ranked([](const WorkerLoad& seat) { return seat.seat.leaving; });
-  const Load worth = pricing_.by_work() + pricing_.by_bytes();
+  const auto sources = plan_.ranked([](const WorkerLoad& worker) { return worker.capacity.leaving; });
+  const Load benefit = context_.by_work() + context_.by_bytes();
   const auto everything = [](const WorkerLoad&) { return std::optional(Load{kUnlimited, kUnlimited}); };
-  shed(sources, {MoveReason::drain, worth, marks_.ceiling_ns, marks_.ceiling_fill}, everything);
-  shed(sources, {MoveReason::drain, worth, kUnlimited, marks_.ceiling_fill}, everything);
-  shed(sources, {MoveReason::drain, worth, kUnlimited, 1}, everything);
-  for (const WorkerIndex source : sources) give_away_vacant_lots(source);
+  shed(sources, {MoveReason::drain, benefit, thresholds_.ceiling_ns(), thresholds_.ceiling_fill}, everything);
+  shed(sources, {MoveReason::drain, benefit, kUnlimited, thresholds_.ceiling_fill}, everything);
+  shed(sources, {MoveReason::drain, benefit, kUnlimited, 1}, everything);
+  for (const WorkerIndex source : sources) give_away_empty_segments(source);
 }
 
-void Planner::give_away_vacant_lots(WorkerIndex source) {
-  const auto stays = [](const WorkerLoad& seat) { return !seat.seat.leaving; };
-  for (const SegmentIndex lot : std::vector(account(source).lots)) {
-    if (!draft_.lots()[lot].vacant()) continue;
-    auto target = static_cast<WorkerIndex>(std::ranges::find_if(draft_.accounts(), stays) - draft_.accounts().begin());
+void Planner::give_away_empty_segments(WorkerIndex source) {
+  const auto stays = [](const WorkerLoad& worker) { return !worker.capacity.leaving; };
+  for (const SegmentIndex segment : std::vector(load_of(source).segments)) {
+    if (!plan_.segments()[segment].empty()) continue;
+    auto target = static_cast<WorkerIndex>(std::ranges::find_if(plan_.workers(), stays) - plan_.workers().begin());
     for (const Side side : {Side::back, Side::front}) {
-      const WorkerIndex beside = draft_.holder_beside(lot, side);
-      if (beside != kNone && stays(account(beside))) target = beside;
+      const WorkerIndex beside = plan_.owner_beside(segment, side);
+      if (beside != kNone && stays(load_of(beside))) target = beside;
     }
-    draft_.hand_over(lot, draft_.lots()[lot].range, Side::front, target, MoveReason::drain);
+    plan_.hand_over(segment, plan_.segments()[segment].range, Side::front, target, MoveReason::drain);
   }
 }
 
-/// Gives minor lots to the holders beside them, where the range that is saved is worth the bytes.
-void Planner::merge() {
-  MoveSearch market(draft_, pricing_,
-                    {MoveReason::merge, pricing_.by_work(), marks_.even_ns + marks_.slack_ns, marks_.ceiling_fill});
-  for (SegmentIndex index = 0; index < draft_.lots().size(); ++index) {
-    const Segment& lot = draft_.lots()[index];
-    const WorkerLoad& holder = account(lot.holder);
-    if (lot.moved || holder.lots.size() < 2 || lot.load.bytes > holder.load.bytes / 3) continue;
-    std::optional<Candidate> best;
-    for (const Side side : {Side::front, Side::back}) {
-      const WorkerIndex target = draft_.holder_beside(index, side);
-      if (target == kNone || target == lot.holder) continue;
-      const std::optional<Candidate> offer = market.whole(index, target);
-      if (offer && offer->price < (best ? best->price : 0)) best = offer;
-    }
-    if (best) market.accept(*best);
-  }
-}
-
+/// Each step lets load go further than the one before, and takes a greater overload to justify it.
 void Planner::relieve_time(MoveReason reason) {
-  const std::vector<WorkerIndex> sources = draft_.ranked([&](const WorkerLoad& seat) {
-    const double mark_ns = seat.shedding ? marks_.ceiling_ns : marks_.even_ns + marks_.slack_ns;
-    return seat.seat.leaving ? 0 : seat.time_ns() - mark_ns;
+  const std::vector<WorkerIndex> sources = plan_.ranked([&](const WorkerLoad& worker) {
+    return worker.capacity.leaving ? 0 : worker.time_ns() - thresholds_.above_even_ns(worker.shedding ? 0.5 : 1);
   });
-  const auto excess = [&](const WorkerLoad& source) -> std::optional<Load> {
-    if (source.time_ns() <= marks_.ceiling_ns) return std::nullopt;
-    return Load{source.load.work_ns - source.speed.work_ns(marks_.even_ns), kUnlimited};
+  if (sources.empty()) return;
+  // The levels are multiples of the slack above the even time.
+  struct Levels {
+    double sources_above;
+    double shed_to;
+    double fill_to;
   };
-  // Nobody's local room is given to a stranger before its own neighbours have had it.
-  for (const bool near_only : {true, false}) {
-    shed(sources, {reason, pricing_.by_work(), marks_.ceiling_ns, marks_.ceiling_fill, near_only}, excess);
-  }
+  const auto relieve = [&](Targets targets, double most_size, Levels levels) {
+    const auto excess = [&](const WorkerLoad& source) -> std::optional<Load> {
+      if (source.time_ns() <= thresholds_.above_even_ns(levels.sources_above)) return std::nullopt;
+      return Load{source.work_above(thresholds_.above_even_ns(levels.shed_to)), kUnlimited};
+    };
+    shed(sources,
+         {reason, context_.by_work(), thresholds_.above_even_ns(levels.fill_to), thresholds_.ceiling_fill, targets,
+          most_size},
+         excess);
+  };
+  const double size = context_.tuning.most_size;
+  relieve(Targets::near, size, {.sources_above = 0.5, .shed_to = 0, .fill_to = 0.5});
+  if (reason == MoveReason::time) free_workers(context_);
+  relieve(Targets::near_or_free, size, {.sources_above = 0.5, .shed_to = 0, .fill_to = 0.5});
+  // Near workers that are overfilled here pass load on in a later plan, so it diffuses towards those with room.
+  relieve(Targets::near, size, {.sources_above = 1.5, .shed_to = 1, .fill_to = 1});
+  relieve(Targets::any, size, {.sources_above = 1.5, .shed_to = 1, .fill_to = 0.5});
+  relieve(Targets::any, kUnlimited, {.sources_above = 1.5, .shed_to = 1, .fill_to = 0.5});
 }
 
-/// A source is stuck if its tiles are costlier than anybody's room, or if those with time have no memory. It may then
-/// overfill a target, which will pass on smaller or cheaper tiles, as long as the busier of the two gains.
+/// A source is stuck if its tiles are costlier than anybody's room, or if the workers with time have no memory. It may
+/// then overfill a target, as long as the busier of the two gains. The target will pass on smaller or cheaper tiles.
 void Planner::unstick() {
-  const double stuck_ns = marks_.even_ns + 2 * marks_.slack_ns;
-  std::vector<WorkerIndex> sources =
-      draft_.ranked([&](const WorkerLoad& seat) { return seat.seat.leaving ? 0 : seat.time_ns() - stuck_ns; });
+  std::vector<WorkerIndex> sources = plan_.ranked([&](const WorkerLoad& worker) {
+    return worker.capacity.leaving ? 0 : worker.time_ns() - thresholds_.above_even_ns(2);
+  });
   sources.resize(std::min(sources.size(), kMostUnstuck));
   for (const WorkerIndex source : sources) {
-    const WorkerLoad& stuck = account(source);
-    MoveSearch market(draft_, pricing_,
-                      {MoveReason::time, pricing_.by_work(), stuck.time_ns() - marks_.slack_ns, marks_.ceiling_fill});
-    const Load most{(stuck.load.work_ns - stuck.speed.work_ns(marks_.even_ns)) / 2, kUnlimited};
-    if (const std::optional<Candidate> offer = market.best_offer(source, most)) market.accept(*offer);
+    const WorkerLoad& stuck = load_of(source);
+    MoveSearch search(context_, {MoveReason::time, context_.by_work(), stuck.time_ns() - thresholds_.slack_ns,
+                                 thresholds_.ceiling_fill});
+    const Load most{stuck.work_above(thresholds_.even_ns) / 2, kUnlimited};
+    if (const std::optional<Candidate> candidate = search.best_candidate(source, most)) search.accept(*candidate);
   }
 }
 
-/// A newcomer takes load even if nobody is overloaded: up to half a share, from the busiest.
-void Planner::welcome() {
-  const auto share_ns = [&](const WorkerLoad& seat) { return seat.speed.work_ns(marks_.even_ns); };
-  const auto wanting_ns = [&](const WorkerLoad& seat) {
-    return seat.joining && !seat.seat.leaving ? share_ns(seat) / 2 - seat.load.work_ns : 0;
+/// A newcomer takes load even if nobody is overloaded: up to half of its share, from the busiest workers.
+void Planner::fill_newcomers() {
+  const auto share_ns = [&](const WorkerLoad& worker) { return worker.speed.work_ns(thresholds_.even_ns); };
+  const auto wanting_ns = [&](const WorkerLoad& worker) {
+    return worker.joining && !worker.capacity.leaving ? share_ns(worker) / 2 - worker.load.work_ns : 0;
   };
-  const std::vector<WorkerIndex> newcomers = draft_.ranked(wanting_ns);
+  const std::vector<WorkerIndex> newcomers = plan_.ranked(wanting_ns);
   if (newcomers.empty()) return;
-  const std::vector<WorkerIndex> sources =
-      draft_.ranked([](const WorkerLoad& seat) { return seat.load.work_ns * seat.speed.slowness; });
-  MoveSearch market(draft_, pricing_, {MoveReason::join, pricing_.by_work(), kUnlimited, marks_.ceiling_fill});
+  const auto sources =
+      plan_.ranked([](const WorkerLoad& worker) { return worker.load.work_ns * worker.speed.slowness; });
+  MoveSearch search(context_, {MoveReason::join, context_.by_work(), kUnlimited, thresholds_.ceiling_fill});
   auto source = sources.begin();
-  for (const WorkerIndex newcomer : newcomers) {
-    for (; source != sources.end() && wanting_ns(account(newcomer)) > share_ns(account(newcomer)) / 10; ++source) {
-      const double gap_ns = account(*source).load.work_ns - account(newcomer).load.work_ns;
-      const Load most{std::min(wanting_ns(account(newcomer)), gap_ns / 4), kUnlimited};
-      const std::optional<Candidate> offer = market.best_offer(*source, most, newcomer);
-      if (offer && offer->load.work_ns < 0.6 * gap_ns) market.accept(*offer);
+  for (const WorkerIndex index : newcomers) {
+    const WorkerLoad& newcomer = load_of(index);
+    for (; source != sources.end() && wanting_ns(newcomer) > share_ns(newcomer) / 10; ++source) {
+      const double gap_ns = load_of(*source).load.work_ns - newcomer.load.work_ns;
+      const Load most{std::min(wanting_ns(newcomer), gap_ns / 4), kUnlimited};
+      const std::optional<Candidate> candidate = search.best_candidate(*source, most, index);
+      if (candidate && candidate->load.work_ns < 0.6 * gap_ns) search.accept(*candidate);
     }
   }
+}
+
+/// Every tick waits for an overloaded worker's excess time anyway, so the worker may ship for that much longer. One
+/// that is about to run out of memory has no limit, because a late tick costs less than a rollback.
+double urgency_of(const WorkerLoad& source, const Thresholds& thresholds, const Goals& goals) {
+  if (source.bytes_above(1) > 0) return kUnlimited;
+  return 1 + std::max(source.time_ns() - thresholds.above_even_ns(1), 0.0) / goals.shipping_ns;
+}
+
+/// `workers` are as they were before the plan. An ignition that is spread in time makes its source's other transfers no
+/// more urgent.
+void set_urgencies(std::vector<Transfer>& transfers, std::vector<WorkerLoad> workers, const Plan& plan,
+                   const Thresholds& thresholds, const Goals& goals) {
+  for (Transfer& transfer : transfers) {
+    WorkerLoad& source = workers[plan.index_of(transfer.move.source)];
+    transfer.urgency = urgency_of(source, thresholds, goals);
+    if (transfer.move.reason == MoveReason::ignition)
+      source.load = source.load - plan.forecast().in(transfer.move.range);
+  }
+}
+
+/// Relief comes first, then compaction, and then what was only requested.
+int precedence_of(const Transfer& transfer) {
+  return transfer.move.reason == MoveReason::requested ? 2 : transfer.move.reason == MoveReason::merge ? 1 : 0;
 }
 
 }  // namespace
 
-void revise(Plan& draft, const Aims& aims, std::span<const Transfer> unfinished, const Tuning& tuning) {
-  if (std::ranges::all_of(draft.accounts(), [](const WorkerLoad& account) { return account.seat.leaving; })) return;
-  Planner(draft, aims, tuning).plan(unfinished);
+std::vector<Transfer> plan_transfers(Plan& plan, const Goals& goals, std::span<const Transfer> unfinished,
+                                     const Tuning& tuning) {
+  if (std::ranges::all_of(plan.workers(), [](const WorkerLoad& worker) { return worker.capacity.leaving; })) return {};
+  const Thresholds thresholds(plan, goals.tolerance, goals.negligible_ns);
+  std::vector<WorkerLoad> before = plan.workers();
+  for (const Transfer& transfer : unfinished) plan.resume(transfer);
+  Planner(plan, goals, thresholds, tuning).run();
+
+  std::vector<Transfer> transfers = plan.transfers();
+  std::ranges::stable_sort(transfers, {}, precedence_of);
+  set_urgencies(transfers, std::move(before), plan, thresholds, goals);
+  return transfers;
 }
 
 }  // namespace tickgrid

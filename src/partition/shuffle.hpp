@@ -6,7 +6,7 @@
 namespace tickgrid {
 
 /// Passes a tenth of the bytes, and at least a tile, one place round a ring of the workers. Each gives the same share
-/// of its work, so it gets about what it gives. Going `backwards` the next time puts most boundaries back.
-void shuffle(Plan& draft, const Pricing& pricing, bool backwards);
+/// of its work, so it gets about as much as it gives. Going `backwards` the next time puts most boundaries back.
+void shuffle(const SearchContext& context, bool backwards);
 
 }  // namespace tickgrid

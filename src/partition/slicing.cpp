@@ -3,47 +3,54 @@
 namespace tickgrid {
 namespace {
 
-/// Below this, a piece that is mostly empty land would be crossed in too many steps that ship nothing.
+/// With a smaller budget, a range that is mostly empty would be crossed in too many steps that ship nothing.
 constexpr double kLeastSliceBytes = 4 * KiB;
 
-/// One direction of one seat's link, in one tick.
+/// One direction of one worker's link, in one tick.
 struct Link {
-  double left_bytes = 0;
-  bool idle = true;
+  double budget_bytes = 0;
+  double used_bytes = 0;
+
+  double left_bytes(double urgency) const { return budget_bytes * urgency - used_bytes; }
+  bool idle() const { return used_bytes < 1; }
 };
 
-/// The part of a transfer that fits `most_bytes`. If no tile does, it is empty, or one tile if `insist`.
-Range slice_of(const Transfer& transfer, double most_bytes, bool insist, const LoadForecast& outlook) {
+/// The part of a transfer that ships no more than `most_bytes`. If not even a tile fits, the part is empty, unless
+/// `at_least_a_tile` is set.
+Range slice_of(const Transfer& transfer, double most_bytes, bool at_least_a_tile, const LoadForecast& forecast) {
   const Range range = transfer.move.range;
-  if (outlook.cargo_bytes(range) <= most_bytes) return range;
-  const auto [under, over] = outlook.map.bracket(
-      range, transfer.side, [&](const Estimate& part) { return outlook.bytes_now(part) <= most_bytes; });
+  if (forecast.shipped_bytes(range) <= most_bytes) return range;
+  const auto [under, over] = forecast.existing.bracket(
+      range, transfer.side, [&](const Estimate& part) { return forecast.bytes_now(part) <= most_bytes; });
   const Range fitting = part_of(range, transfer.side, under);
-  if (outlook.bytes_now(outlook.map.in(fitting)) > 0) return fitting;
-  return insist ? part_of(range, transfer.side, over) : Range{};
+  if (forecast.shipped_bytes(fitting) > 0) return fitting;
+  return at_least_a_tile ? part_of(range, transfer.side, over) : Range{};
 }
 
 }  // namespace
 
-std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const WorkerCapacity> seats,
-                              const LoadForecast& outlook) {
+std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const WorkerCapacity> workers,
+                              const LoadForecast& forecast) {
   std::vector<Link> sending;
-  for (const WorkerCapacity& seat : seats)
-    sending.push_back({std::max(static_cast<double>(seat.slice_bytes), kLeastSliceBytes)});
+  for (const WorkerCapacity& worker : workers) {
+    sending.push_back({std::max(static_cast<double>(worker.slice_bytes), kLeastSliceBytes)});
+  }
   std::vector<Link> receiving = sending;
-  const auto place_of = [&](WorkerId worker) {
-    return std::ranges::lower_bound(seats, worker, {}, &WorkerCapacity::id) - seats.begin();
+  const auto index_of = [&](WorkerId worker) {
+    return std::ranges::lower_bound(workers, worker, {}, &WorkerCapacity::id) - workers.begin();
   };
 
   std::vector<Move> moves;
   for (Transfer& transfer : transfers) {
-    Link& out = sending[place_of(transfer.move.source)];
-    Link& in = receiving[place_of(transfer.move.target)];
-    const double most_bytes = std::max(std::min(out.left_bytes, in.left_bytes), 1.0);
-    const Range slice = slice_of(transfer, most_bytes, out.idle && in.idle, outlook);
+    Link& out = sending[index_of(transfer.move.source)];
+    Link& in = receiving[index_of(transfer.move.target)];
+    const double most_bytes =
+        std::max(std::min(out.left_bytes(transfer.urgency), in.left_bytes(transfer.urgency)), 1.0);
+    const Range slice = slice_of(transfer, most_bytes, out.idle() && in.idle(), forecast);
     if (slice.empty()) continue;
-    const double bytes = outlook.cargo_bytes(slice);
-    for (Link* link : {&out, &in}) *link = {link->left_bytes - bytes, link->idle && bytes < 1};
+    const double bytes = forecast.shipped_bytes(slice);
+    out.used_bytes += bytes;
+    in.used_bytes += bytes;
     Move& move = moves.emplace_back(transfer.move);
     move.range = slice;
     move.expected_bytes = static_cast<u64>(std::min(bytes + 0.5, 1e18));

@@ -1,4 +1,4 @@
-// What is known of each worker's speed.
+// Estimates how fast each worker steps tiles.
 #pragma once
 
 #include <unordered_map>
@@ -8,16 +8,16 @@
 
 namespace tickgrid {
 
-/// How long a worker takes over an amount of work.
+/// How long a worker takes for an amount of work, with all its threads.
 struct WorkerSpeed {
   double slowness = 1;
-  double overhead_ns = 0;  ///< what its tiles do not explain; negative if it has less of that than most
+  double overhead_ns = 0;  ///< the time that its tiles do not explain; negative if that is less than for most workers
 
   double time_ns(double work_ns) const { return work_ns * slowness + overhead_ns; }
   double work_ns(double time_ns) const { return (time_ns - overhead_ns) / slowness; }
 };
 
-/// A running mean of the first samples, and then one that forgets.
+/// An exponential moving average that starts as the plain mean of its first samples.
 class Smoothed {
  public:
   explicit Smoothed(double guess = 0) : mean_(guess) {}
@@ -39,29 +39,29 @@ class SpeedEstimator {
   /// How to turn one profile's costs into work.
   struct Scale {
     double slowness = 1;    ///< divides the costs, to give work that compares with what was known before
-    double correction = 1;  ///< then multiplies that work and what was known alike, so that it looks like no trend
+    double correction = 1;  ///< then multiplies both that work and the earlier estimate, so that it adds no trend
   };
 
   /// `seen` has, for each profile, how slow the worker was on tiles whose work was known, or 0 if it had too few.
-  std::vector<Scale> observe(const LoadSample& survey, std::span<const double> seen, const Tuning& tuning);
+  std::vector<Scale> observe(const LoadSample& sample, std::span<const double> seen, const Tuning& tuning);
 
   WorkerSpeed speed_of(const WorkerCapacity& worker) const;
-  /// By how much a typical worker's speed differs from one survey to the next, as a share.
+  /// By how much a typical worker's speed differs from one sample to the next, as a share.
   double noise() const { return noise_.value(); }
 
  private:
-  struct Gauge {
+  struct Record {
     Smoothed slowness{1};
     double overhead_ns = 0;
-    Tick surveyed = 0;
+    Tick sampled = 0;
   };
 
-  void observe_overheads(const LoadSample& survey);
+  void observe_overheads(const LoadSample& sample);
 
-  std::unordered_map<WorkerId, Gauge> gauges_;
+  std::unordered_map<WorkerId, Record> speeds_;
   Smoothed usual_speed_;  ///< the Profile::speed that goes with slowness 1
   Smoothed noise_;
-  /// Mail, and time lost to other processes, grow roughly in proportion to stepping.
+  /// Messages, and time lost to other processes, grow roughly in proportion to stepping.
   Smoothed busy_per_cost_{1};
 };
 

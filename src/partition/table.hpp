@@ -1,4 +1,4 @@
-// Who owns which keys.
+// The partition table, and the moves that change it.
 #pragma once
 
 #include <span>
@@ -11,7 +11,8 @@ namespace tickgrid {
 
 enum class WorkerId : u32 {};
 
-/// The key from `least` to `most` that starts the largest part of the quadtree. Ranges that end there have the
+/// A seam is a key at which a node of the quadtree starts. Returns the seam of the largest node from `least` to `most`.
+/// Ranges that end there have the
 /// shortest borders.
 constexpr TileKey coarsest_seam(TileKey least, TileKey most) {
   if (least == 0) return 0;
@@ -21,10 +22,10 @@ constexpr TileKey coarsest_seam(TileKey least, TileKey most) {
 enum class MoveReason : u8 {
   time,       ///< the source is, or soon will be, busier than the rest
   memory,     ///< the source is near its memory limit
-  ignition,   ///< land that is about to ignite is shared out
+  ignition,   ///< keys that are about to ignite are shared out
   join,       ///< the target is new
   drain,      ///< the source is leaving
-  merge,      ///< fewer ranges, fewer neighbours
+  merge,      ///< it makes a worker's region more compact
   requested,  ///< by an operator, or by --repartition-every
 };
 
@@ -39,7 +40,7 @@ struct Move {
   u64 expected_bytes = 0;
 };
 
-/// Gives every key exactly one owner, empty land included. A table never changes; moves yield another.
+/// Gives every key exactly one owner, empty keys included. A table never changes; moves yield another.
 struct Table {
   struct Row {
     TileKey from = 0;  ///< the range ends where the next row's begins, or at kEndKey

@@ -1,30 +1,43 @@
 #pragma once
 
+#include "base/basics.hpp"
+
 namespace tickgrid {
 
 /// The balancer's trade-offs. bench/balancer varies them, and journal/balancer.md has the numbers behind each.
 struct Tuning {
-  /// A trend is averaged over this share of the time for which it is to be followed.
-  double trend_memory = 0.8;
+  /// The trends in size and in cost per byte are averaged over these shares of the time for which they are followed.
+  double size_trend_memory = 0.3;
+  double cost_trend_memory = 1.5;
   /// How much of a change in a worker's speed is believed at once.
   double slowness_gain = 0.5;
   /// How strongly a worker's slowness is drawn to what its Profile::speed says.
   double anchor_gain = 0.2;
   /// Loads are balanced for this many ticks after the one being sealed.
   double lead_ticks = 2;
-  /// However old the last survey is, its trends are followed for no longer than this.
+  /// However old the last sample is, its trends are followed for no longer than this.
   double most_trend_ticks = 24;
-  /// A patch's growth is expected beside it, rather than in it, once it comes to this share of the patch.
-  double spilling_growth = 0.2;
+  /// A patch is taken to be at a front if it is expected to grow by this share of its size.
+  double front_growth = 0.2;
 
-  /// A worker sheds load once it is this far above an even share, plus so many times the noise in the surveys.
+  /// A worker sheds load once it is this far above an even share, plus so many times the noise in the samples.
   double tolerance = 0.03;
   double noise_tolerance = 1;
+  /// The tolerance is at least this share of the measured imbalance. Where the busiest worker is far above the mean
+  /// whatever the plan, small corrections to the others ship tiles and shorten no tick.
+  double imbalance_tolerance = 0.25;
 
-  /// Prices, as shares of a mean worker's bytes: of one more range, for each that its holder has already, and of a
-  /// range far from its holder's others.
-  double range_price = 0.01;
-  double distance_price = 0.1;
+  /// The price of one more range, for each that its owner has already, as a share of an average worker's bytes.
+  double range_price = 0.007;
+  /// The price of putting load out of reach of its owner's centre, as a multiple of the price of shipping it.
+  double distance_price = 2;
+  /// How many workers count as near a point.
+  u32 near_workers = 6;
+  /// Load is moved just for being distant once it is this many times as far from its owner as the near workers are.
+  double outlier_distance = 2.5;
+  /// A compact region can consist of cheap tiles alone. Unless time demands it, a worker gets no more than this many
+  /// times its even share of the bytes, which it also has to checkpoint, and to load after a rollback.
+  double most_size = 1.75;
 };
 
 }  // namespace tickgrid

@@ -166,7 +166,8 @@ std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick) {
                             .ignitions = ignitions,
                             .budget_ns = u64(context_.options.period.count()),
                             .sliced = context_.options.cutover == CutoverMode::slices,
-                            .balance = context_.options.balance};
+                            .balance = context_.options.balance,
+                            .shipping_ns = u64(budgets_.shipping_time().count())};
   // A drain waits while the others have no room for its tiles.
   u32 needed = total_capacity_bytes(capacities) > 0 ? balancer_.workers_needed(situation) : 1;
   if (needed > 0) {

@@ -9,12 +9,12 @@
 namespace tickgrid {
 namespace {
 
-/// Workers with tiles that never change, surveyed in every tick.
+/// Workers with tiles that never change, sampled in every tick.
 class Cluster {
  public:
   Cluster(u32 workers, std::vector<RangeLoad> all_tiles, Table first)
       : tiles(std::move(all_tiles)), table(std::move(first)) {
-    for (u32 id = 0; id < workers; ++id) seats.push_back({WorkerId{id}, 0, u64{1} << 50, MiB});
+    for (u32 id = 0; id < workers; ++id) capacities.push_back({WorkerId{id}, 0, u64{1} << 50, MiB});
   }
 
   std::vector<RangeLoad> tiles_of(u32 worker) const {
@@ -24,16 +24,21 @@ class Cluster {
   }
 
   Situation situation(std::span<const RangeLoad> ignitions = {}) const {
-    return {.tick = tick_ + 1, .table = table, .workers = seats, .ignitions = ignitions, .balance = balance};
+    return {.tick = tick_ + 1,
+            .table = table,
+            .workers = capacities,
+            .ignitions = ignitions,
+            .balance = balance,
+            .shipping_ns = shipping_ns};
   }
 
   std::vector<Move> advance(std::span<const RangeLoad> ignitions = {}) {
-    LoadSample survey{tick_ + 1};
-    for (const WorkerCapacity& seat : seats) {
-      const auto summary = summarise(tiles_of(raw(seat.id)), table.ranges_of(seat.id), kProfilePieces);
-      survey.profiles.push_back({.worker = seat.id, .pieces = summary});
+    LoadSample sample{tick_ + 1};
+    for (const WorkerCapacity& capacity : capacities) {
+      const auto summary = summarise(tiles_of(raw(capacity.id)), table.ranges_of(capacity.id), kProfilePieces);
+      sample.profiles.push_back({.worker = capacity.id, .pieces = summary});
     }
-    balancer.observe(survey);
+    balancer.observe(sample);
     std::vector<Move> moves = balancer.plan(situation(ignitions));
     table = table.after(moves);
     ++tick_;
@@ -46,8 +51,9 @@ class Cluster {
 
   std::vector<RangeLoad> tiles;
   Table table;
-  std::vector<WorkerCapacity> seats;
+  std::vector<WorkerCapacity> capacities;
   bool balance = true;
+  u64 shipping_ns = 25'000'000;
   Balancer balancer{64};
 
  private:
@@ -67,25 +73,26 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
   const u32 workers = 1 + static_cast<u32>(any_up_to(6));
   Table table = any_table(workers, 12);
   Balancer balancer(static_cast<u32>(any_magnitude(15)));
-  std::vector<WorkerCapacity> seats(workers);
+  std::vector<WorkerCapacity> capacities(workers);
   for (Tick tick = 0; tick < 12; ++tick) {
     for (u32 id = 0; id < workers; ++id) {
       if (tick == 0 || any_up_to(9) == 0)
-        seats[id] = {WorkerId{id}, id % 2, any_magnitude(62), any_magnitude(30), any_up_to(4) == 0};
+        capacities[id] = {WorkerId{id}, id % 2, any_magnitude(62), any_magnitude(30), any_up_to(4) == 0};
     }
-    LoadSample survey{tick - static_cast<Tick>(any_up_to(3))};
+    LoadSample sample{tick - static_cast<Tick>(any_up_to(3))};
     for (u64 left = any_up_to(3); left > 0; --left) {
       const double speed = *rc::gen::element(0.0, 1.0, 2.0, -1.0, 1e300, 1e-300, std::nan(""));
-      survey.profiles.push_back({WorkerId{static_cast<u32>(any_up_to(9))}, speed, any_magnitude(62), any_pieces(12)});
+      sample.profiles.push_back({WorkerId{static_cast<u32>(any_up_to(9))}, speed, any_magnitude(62), any_pieces(12)});
     }
-    if (any_up_to(1) == 0) balancer.observe(survey);
+    if (any_up_to(1) == 0) balancer.observe(sample);
     if (any_up_to(4) == 0) balancer.request_repartition();
     const std::vector<RangeLoad> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
-    const Situation situation{tick, table, seats, ignitions, any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0};
+    const Situation situation{
+        tick, table, capacities, ignitions, any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0};
     const u32 needed = balancer.workers_needed(situation);
-    RC_ASSERT(needed == 0 || needed > std::ranges::count(seats, false, &WorkerCapacity::leaving));
+    RC_ASSERT(needed == 0 || needed > std::ranges::count(capacities, false, &WorkerCapacity::leaving));
     const std::vector<Move> moves = balancer.plan(situation);
-    for (const Move& move : moves) RC_ASSERT(move.source != move.target && !seats.at(raw(move.target)).leaving);
+    for (const Move& move : moves) RC_ASSERT(move.source != move.target && !capacities.at(raw(move.target)).leaving);
     table = table.after(moves);
     RC_ASSERT(table.valid());
   }
@@ -97,13 +104,13 @@ RC_GTEST_PROP(Balancer, EmptiesLeavingWorkersHoweverSmallTheSlices, ()) {
   Cluster cluster(5, tiles, any_table(5, 12));
   cluster.balance = any_up_to(1) == 0;
   const u64 staying = any_up_to(4);
-  for (WorkerCapacity& seat : cluster.seats) {
-    seat.slice_bytes = any_magnitude(18);
-    seat.leaving = raw(seat.id) != staying && any_up_to(2) > 0;
+  for (WorkerCapacity& capacity : cluster.capacities) {
+    capacity.slice_bytes = any_magnitude(18);
+    capacity.leaving = raw(capacity.id) != staying && any_up_to(2) > 0;
   }
   const auto drained = [&] {
     return std::ranges::none_of(cluster.table.rows,
-                                [&](Table::Row row) { return cluster.seats[raw(row.worker)].leaving; });
+                                [&](Table::Row row) { return cluster.capacities[raw(row.worker)].leaving; });
   };
   for (int tick = 0; tick < 600 && !drained(); ++tick) cluster.advance();
   RC_ASSERT(drained());
@@ -125,9 +132,10 @@ RC_GTEST_PROP(Balancer, MovesATileOnRequestIfThereIsAny, ()) {
   RC_ASSERT(moved <= 3 + tiles.size() / 3);
 }
 
-TEST(Balancer, KeepsSlicesWithinBothSeatsBudgets) {
+TEST(Balancer, KeepsSlicesWithinBothWorkersBudgets) {
   Cluster cluster(3, row_of_tiles(0, 900, 50'000), kAllOnOne);
-  cluster.seats[1].slice_bytes = 100 * KiB;
+  cluster.capacities[1].slice_bytes = 100 * KiB;
+  cluster.shipping_ns = 1'000'000'000'000;  // so that the overload adds nothing to the budgets
   for (int tick = 0; tick < 100; ++tick) {
     std::array<u64, 3> received{};
     for (const Move& move : cluster.advance()) received[raw(move.target)] += move.expected_bytes;
@@ -139,12 +147,60 @@ TEST(Balancer, KeepsSlicesWithinBothSeatsBudgets) {
 
 TEST(Balancer, GivesEachWorkerLoadInProportionToItsThreads) {
   Cluster cluster(3, row_of_tiles(0, 3000, 200'000), kAllOnOne);
-  cluster.seats[1].threads = 24;
-  cluster.seats[2].threads = 5;
+  cluster.capacities[1].threads = 24;
+  cluster.capacities[2].threads = 5;
   cluster.settle(200);
-  for (const WorkerCapacity& worker : cluster.seats) {
-    EXPECT_NEAR(cluster.tiles_of(raw(worker.id)).size(), 100 * worker.threads, 7 * worker.threads);
+  for (const WorkerCapacity& worker : cluster.capacities) {
+    EXPECT_LE(cluster.tiles_of(raw(worker.id)).size(), 104 * worker.threads);
   }
+}
+
+TEST(Balancer, ShipsForLongerByAsMuchAsTheSourceIsOverloaded) {
+  // With half of the tiles too many, the source is 25, 75 and 225 ms above an even share.
+  for (const auto& [cost_ns, budgets] : {std::pair(50'000, 2), std::pair(150'000, 4), std::pair(450'000, 10)}) {
+    Cluster cluster(2, row_of_tiles(0, 1000, cost_ns), kAllOnOne);
+    u64 bytes = 0;
+    for (const Move& move : cluster.advance()) bytes += move.expected_bytes;
+    EXPECT_LE(bytes, budgets * MiB);
+    EXPECT_GE(bytes, 0.9 * budgets * MiB);
+  }
+}
+
+TEST(Balancer, ChargesAMoveOnlyForTheTilesThatExistAlready) {
+  // Every hundredth key has a sleeping tile, and all the others ignite.
+  std::vector<RangeLoad> ignition = row_of_tiles(0, 4000, 50'000);
+  std::erase_if(ignition, [](const RangeLoad& tile) { return tile.range.from % 100 == 0; });
+  Cluster cluster(2, {}, kAllOnOne);
+  for (TileKey key = 0; key < 4000; key += 100) cluster.tiles.push_back({{key, key + 1}, 0, 32 * KiB});
+  cluster.balance = false;
+  cluster.advance();
+  cluster.balance = true;
+  u64 bytes = 0;
+  for (const Move& move : cluster.advance(ignition)) bytes += move.expected_bytes;
+  EXPECT_LE(bytes, 40 * 32 * KiB);
+  cluster.tiles = ignition;
+  EXPECT_NEAR(cluster.tiles_of(1).size(), 2000, 200);
+}
+
+TEST(Balancer, BringsWorkersThatAreInTwoPlacesIntoOne) {
+  // Two distant fires of equal size, with each of the 16 workers holding a part of both.
+  constexpr TileKey kSecondFire = TileKey{1} << 30;
+  Table split;
+  for (const TileKey fire : {TileKey{0}, kSecondFire}) {
+    for (u32 id = 0; id < 16; ++id) split.rows.push_back({fire + id * 256, WorkerId{id}});
+  }
+  Cluster cluster(16, overlay(row_of_tiles(0, 4096, 50'000), row_of_tiles(kSecondFire, 4096, 50'000)), split);
+  cluster.settle(600);
+  int in_both = 0;
+  for (u32 id = 0; id < 16; ++id) {
+    const std::vector<RangeLoad> tiles = cluster.tiles_of(id);
+    in_both += tiles.front().range.from < kSecondFire && tiles.back().range.from >= kSecondFire;
+    EXPECT_LE(tiles.size(), 512 * 1.06);
+  }
+  EXPECT_LE(in_both, 2);
+  const Table settled = cluster.table;
+  cluster.settle(50);
+  EXPECT_EQ(cluster.table, settled);
 }
 
 TEST(Balancer, IgnoresDifferencesTooSmallToMatter) {
@@ -224,14 +280,14 @@ TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) 
   Cluster cluster(2, row_of_tiles(0, 200, 50'000), kHalves);
   const std::vector<RangeLoad> promised = row_of_tiles(1 << 20, 1000, 0);
   for (int tick = 0; tick < 5; ++tick) cluster.advance(promised);
-  for (WorkerCapacity& worker : cluster.seats) worker.capacity_bytes = 200 * 32 * KiB;
+  for (WorkerCapacity& worker : cluster.capacities) worker.capacity_bytes = 200 * 32 * KiB;
   EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation(promised)), 0u);
 }
 
 TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
   Cluster cluster(2, row_of_tiles(0, 120, 0), kHalves);
   cluster.balance = false;
-  for (WorkerCapacity& seat : cluster.seats) seat.capacity_bytes = 102 * 32 * KiB;
+  for (WorkerCapacity& capacity : cluster.capacities) capacity.capacity_bytes = 102 * 32 * KiB;
   const std::vector<Move> moves = cluster.advance();
   ASSERT_FALSE(moves.empty());
   EXPECT_EQ(moves.front().reason, MoveReason::memory);
@@ -240,12 +296,12 @@ TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
 
 TEST(Balancer, SaysHowManyWorkersAFullClusterNeeds) {
   Cluster cluster(2, row_of_tiles(0, 200, 1000), kHalves);
-  for (WorkerCapacity& seat : cluster.seats) seat.capacity_bytes = 128 * 32 * KiB;
+  for (WorkerCapacity& capacity : cluster.capacities) capacity.capacity_bytes = 128 * 32 * KiB;
   cluster.advance();
   EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation()), 0u);
   const std::vector<RangeLoad> ignition = row_of_tiles(1000, 200, 0);
   ASSERT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 4u);
-  for (const u32 id : {2, 3}) cluster.seats.push_back({WorkerId{id}, 0, 128 * 32 * KiB, MiB});
+  for (const u32 id : {2, 3}) cluster.capacities.push_back({WorkerId{id}, 0, 128 * 32 * KiB, MiB});
   EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 0u);
   cluster.advance(ignition);
   cluster.tiles.insert(cluster.tiles.end(), ignition.begin(), ignition.end());

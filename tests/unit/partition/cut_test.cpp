@@ -12,10 +12,10 @@ namespace {
 
 constexpr u64 kPieceBytes = 512 * KiB;
 
-std::vector<WorkerCapacity> seats_for(u32 workers, u64 capacity_bytes = 1024 * MiB) {
-  std::vector<WorkerCapacity> seats;
-  for (u32 id = 0; id < workers; ++id) seats.push_back({WorkerId{id}, id / 4, capacity_bytes, MiB});
-  return seats;
+std::vector<WorkerCapacity> capacities_for(u32 workers, u64 capacity_bytes = 1024 * MiB) {
+  std::vector<WorkerCapacity> capacities;
+  for (u32 id = 0; id < workers; ++id) capacities.push_back({WorkerId{id}, id / 4, capacity_bytes, MiB});
+  return capacities;
 }
 
 /// Pieces of 16 tiles. The first quarter of them cost `hot` times as much as the rest.
@@ -38,64 +38,64 @@ double most_held(const Table& table, const std::vector<OwnedLoad>& pieces, u64 R
 }
 
 RC_GTEST_PROP(Cut, GivesEveryKeyToAWorkerThatStays, ()) {
-  std::vector<WorkerCapacity> seats = seats_for(1 + static_cast<u32>(any_up_to(9)), any_magnitude(36));
-  for (WorkerCapacity& seat : std::span(seats).subspan(1)) seat.leaving = any_up_to(3) == 0;
+  std::vector<WorkerCapacity> capacities = capacities_for(1 + static_cast<u32>(any_up_to(9)), any_magnitude(36));
+  for (WorkerCapacity& capacity : std::span(capacities).subspan(1)) capacity.leaving = any_up_to(3) == 0;
   std::vector<OwnedLoad> pieces;
   const bool owned = any_up_to(1) == 0;
   for (const RangeLoad& piece : any_pieces(60)) {
     pieces.push_back({piece, owned ? std::optional(WorkerId{static_cast<u32>(any_up_to(12))}) : std::nullopt});
   }
-  const Table table = cut(pieces, seats);
+  const Table table = cut(pieces, capacities);
   RC_ASSERT(table.valid());
-  for (const Table::Row row : table.rows) RC_ASSERT(!seats.at(raw(row.worker)).leaving);
+  for (const Table::Row row : table.rows) RC_ASSERT(!capacities.at(raw(row.worker)).leaving);
 }
 
 TEST(Cut, SharesOutCostInOneRangeEach) {
   const auto pieces = strip(2400, 5);
-  const Table table = cut(pieces, seats_for(24));
+  const Table table = cut(pieces, capacities_for(24));
   EXPECT_EQ(table.rows.size(), 24u);
   EXPECT_LE(most_held(table, pieces, &RangeLoad::cost_ns), 1.03 * 20e6);
 }
 
 TEST(Cut, SharesOutCostInProportionToThreads) {
   const auto pieces = strip(3000);
-  std::vector<WorkerCapacity> workers = seats_for(3, 4096 * MiB);
+  std::vector<WorkerCapacity> workers = capacities_for(3, 4096 * MiB);
   workers[1].threads = 24;
   workers[2].threads = 5;
   const Table table = cut(pieces, workers);
   EXPECT_EQ(table.rows.size(), 3u);
   for (const WorkerCapacity& worker : workers) {
-    const auto owns = [&](const OwnedLoad& owned) { return table.owner_of(owned.piece.range.from) == worker.id; };
+    const auto owns = [&](const OwnedLoad& owned) { return table.owner_of(owned.load.range.from) == worker.id; };
     EXPECT_NEAR(std::ranges::count_if(pieces, owns), 100 * worker.threads, 7 * worker.threads);
   }
 }
 
 TEST(Cut, DividesOneCoarsePiece) {
   const std::vector<OwnedLoad> pieces{{{{1024, 2048}, 0, 32 * MiB}}};
-  EXPECT_EQ(most_held(cut(pieces, seats_for(4)), pieces, &RangeLoad::bytes), 8 * MiB);
+  EXPECT_EQ(most_held(cut(pieces, capacities_for(4)), pieces, &RangeLoad::bytes), 8 * MiB);
 }
 
 TEST(Cut, GivesEachTileItsOwnWorkerIfThereAreEnough) {
   std::vector<OwnedLoad> pieces;
   for (const TileKey key : {7, 8, 900}) pieces.push_back({{{key, key + 1}, 0, 100}});
-  EXPECT_EQ(most_held(cut(pieces, seats_for(8)), pieces, &RangeLoad::bytes), 100);
+  EXPECT_EQ(most_held(cut(pieces, capacities_for(8)), pieces, &RangeLoad::bytes), 100);
 }
 
 TEST(Cut, KeepsToMemoryWhereCheapTilesAreMany) {
   const auto pieces = strip(2400, 8);
-  const Table table = cut(pieces, seats_for(24, 62 * MiB));
+  const Table table = cut(pieces, capacities_for(24, 62 * MiB));
   EXPECT_LE(most_held(table, pieces, &RangeLoad::bytes), 62 * MiB);
 }
 
 TEST(Cut, LeavesSurvivorsTheirPiecesAndSpreadsTheRest) {
   auto pieces = strip(2400);
-  const Table before = cut(pieces, seats_for(24));
+  const Table before = cut(pieces, capacities_for(24));
   for (auto& [piece, owner] : pieces) owner = before.owner_of(piece.range.from);
-  std::vector<WorkerCapacity> survivors = seats_for(24);
+  std::vector<WorkerCapacity> survivors = capacities_for(24);
   survivors.erase(survivors.begin() + 5);
   const Table after = cut(pieces, survivors);
   const auto kept =
-      std::ranges::count_if(pieces, [&](auto& p) { return after.owner_of(p.piece.range.from) == p.owner; });
+      std::ranges::count_if(pieces, [&](auto& p) { return after.owner_of(p.load.range.from) == p.owner; });
   EXPECT_GE(kept, 2280);
   EXPECT_LE(most_held(after, pieces, &RangeLoad::cost_ns), 1.1 * 240e6 / 23);
 }

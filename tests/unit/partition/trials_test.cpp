@@ -82,9 +82,9 @@ TEST(Trials, WorkersJoinAndLeaveInMidRun) {
   const Outcome outcome = run_trial(steady(kTiles), conditions);
   EXPECT_EQ(outcome.ticks[150].holders, 2 * kWorkers);
   EXPECT_LT(balance_of(outcome.ticks[150]), 1.15);
-  EXPECT_EQ(outcome.ticks[250].seats, kWorkers);
+  EXPECT_EQ(outcome.ticks[250].workers, kWorkers);
   EXPECT_LT(balance_of(outcome.ticks[250]), 1.15);
-  EXPECT_EQ(outcome.ticks.back().seats, 1u);
+  EXPECT_EQ(outcome.ticks.back().workers, 1u);
 }
 
 TEST(Trials, RequestsMoveATenthEachAndLeaveTheTableSmall) {
@@ -102,9 +102,31 @@ TEST(Trials, WorkersFollowAFireWithoutBecomingEverybodysNeighbours) {
   };
   const Fire fire{.ticks = 400, .reach = 2048, .spots = {growing(1e6, 4000, 4000), growing(2e6, 2000, 4000)}};
   const Outcome outcome = run_trial(fire, {.workers = 100, .budget_ns = 0, .spell_speed = 1.1});
-  EXPECT_LT(outcome.neighbours, 44);  // 49 if nobody goes home
+  EXPECT_LT(outcome.neighbours, 39);  // 29 with one range each, cut afresh
   EXPECT_LT(outcome.quantile(0.8, balance_of), 1.3);
 }
+
+struct Obstacle {
+  const char* name;
+  double link_mbit_s;
+  double contention;
+
+  friend void PrintTo(const Obstacle& obstacle, std::ostream* out) { *out << obstacle.name; }
+};
+
+class FastGrowth : public testing::TestWithParam<Obstacle> {};
+
+TEST_P(FastGrowth, NeverOutrunsTheBalancer) {
+  const Outcome outcome =
+      run_trial(coarsened(explosive(60'000), 2),
+                {.workers = 100, .link_mbit_s = GetParam().link_mbit_s, .contention = GetParam().contention});
+  EXPECT_LT(outcome.quantile(1, &TickOutcome::fullest_over_median), 2.5);
+  EXPECT_LT(outcome.quantile(0.8, balance_of), 2.2);
+  EXPECT_LT(outcome.unforced_bytes(), 2 * peak_bytes(outcome));
+}
+
+INSTANTIATE_TEST_SUITE_P(Trials, FastGrowth,
+                         testing::Values(Obstacle{"slow_links", 200, 1}, Obstacle{"busy_workers", 2000, 20}));
 
 TEST(Trials, PausesAreFew) {
   Conditions conditions = small();
@@ -125,7 +147,7 @@ TEST(Trials, WorkersMayOutnumberTilesOrHaveNoneAtAll) {
     Conditions conditions = small();
     conditions.repartition_every = 50;
     conditions.scaling = {{100, 2 * kWorkers}, {200, 2}};
-    EXPECT_EQ(run_trial(steady(tiles), conditions).ticks.back().seats, 2u);
+    EXPECT_EQ(run_trial(steady(tiles), conditions).ticks.back().workers, 2u);
   }
 }
 
