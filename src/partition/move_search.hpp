@@ -2,15 +2,12 @@
 #pragma once
 
 #include <functional>
-#include <limits>
 #include <set>
 
 #include "partition/locality.hpp"
 #include "partition/thresholds.hpp"
 
 namespace tickgrid {
-
-inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 /// What all the searches for one plan share.
 struct SearchContext {

@@ -1,9 +1,13 @@
 // A table that is being revised, with each worker's load kept up to date.
 #pragma once
 
+#include <limits>
+
 #include "partition/forecaster.hpp"
 
 namespace tickgrid {
+
+inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 /// The share of their memory that the workers may fill, all together, before the run halts.
 inline constexpr double kMostFill = 0.95;
@@ -15,6 +19,9 @@ struct Transfer {
   Side side = Side::front;
   /// How many times their usual budgets the source and the target may spend on it.
   double urgency = 1;
+  /// For a transfer that relieves its source's time: how much work the target may hold beyond what it will end up with,
+  /// before it is busier than the source was. This matters while the target still has other tiles to ship.
+  std::optional<double> target_headroom_ns;
 };
 
 /// An index into Plan::workers().

@@ -215,11 +215,15 @@ double urgency_of(const WorkerLoad& source, const Thresholds& thresholds, const 
 
 /// `workers` are as they were before the plan. An ignition that is spread in time makes its source's other transfers no
 /// more urgent.
-void set_urgencies(std::vector<Transfer>& transfers, std::vector<WorkerLoad> workers, const Plan& plan,
-                   const Thresholds& thresholds, const Goals& goals) {
+void set_limits(std::vector<Transfer>& transfers, std::vector<WorkerLoad> workers, const Plan& plan,
+                const Thresholds& thresholds, const Goals& goals) {
   for (Transfer& transfer : transfers) {
     WorkerLoad& source = workers[plan.index_of(transfer.move.source)];
     transfer.urgency = urgency_of(source, thresholds, goals);
+    if (transfer.move.reason == MoveReason::time || transfer.move.reason == MoveReason::join) {
+      const WorkerLoad& target = plan.workers()[plan.index_of(transfer.move.target)];
+      transfer.target_headroom_ns = std::max(-target.work_above(source.time_ns()), 0.0);
+    }
     if (transfer.move.reason == MoveReason::ignition)
       source.load = source.load - plan.forecast().in(transfer.move.range);
   }
@@ -242,7 +246,7 @@ std::vector<Transfer> plan_transfers(Plan& plan, const Goals& goals, std::span<c
 
   std::vector<Transfer> transfers = plan.transfers();
   std::ranges::stable_sort(transfers, {}, precedence_of);
-  set_urgencies(transfers, std::move(before), plan, thresholds, goals);
+  set_limits(transfers, std::move(before), plan, thresholds, goals);
   return transfers;
 }
 

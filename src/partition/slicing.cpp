@@ -15,13 +15,15 @@ struct Link {
   bool idle() const { return used_bytes < 1; }
 };
 
-/// The part of a transfer that ships no more than `most_bytes`. If not even a tile fits, the part is empty, unless
-/// `at_least_a_tile` is set.
-Range slice_of(const Transfer& transfer, double most_bytes, bool at_least_a_tile, const LoadForecast& forecast) {
+/// The part of a transfer that ships no more bytes, and moves no more work, than `most`. If not even a tile fits, the
+/// part is empty, unless `at_least_a_tile` is set.
+Range slice_of(const Transfer& transfer, Load most, bool at_least_a_tile, const LoadForecast& forecast) {
   const Range range = transfer.move.range;
-  if (forecast.shipped_bytes(range) <= most_bytes) return range;
-  const auto [under, over] = forecast.existing.bracket(
-      range, transfer.side, [&](const Estimate& part) { return forecast.bytes_now(part) <= most_bytes; });
+  const auto fits = [&](const Estimate& part) {
+    return Load{forecast.expect(part).work_ns, forecast.bytes_now(part)}.within(most);
+  };
+  if (fits(forecast.existing.in(range))) return range;
+  const auto [under, over] = forecast.existing.bracket(range, transfer.side, fits);
   const Range fitting = part_of(range, transfer.side, under);
   if (forecast.shipped_bytes(fitting) > 0) return fitting;
   return at_least_a_tile ? part_of(range, transfer.side, over) : Range{};
@@ -40,19 +42,32 @@ std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const 
     return std::ranges::lower_bound(workers, worker, {}, &WorkerCapacity::id) - workers.begin();
   };
 
+  // How much more work each worker will have than it has now, once it has shipped what it gives up to be compact.
+  std::vector<double> coming_ns(workers.size());
+  const auto count = [&](const Move& move, double sign) {
+    const double work_ns = sign * forecast.in(move.range).work_ns;
+    coming_ns[index_of(move.target)] += work_ns;
+    if (move.reason == MoveReason::merge) coming_ns[index_of(move.source)] -= work_ns;
+  };
+  for (const Transfer& transfer : transfers) count(transfer.move, 1);
+
   std::vector<Move> moves;
   for (Transfer& transfer : transfers) {
     Link& out = sending[index_of(transfer.move.source)];
     Link& in = receiving[index_of(transfer.move.target)];
     const double most_bytes =
         std::max(std::min(out.left_bytes(transfer.urgency), in.left_bytes(transfer.urgency)), 1.0);
-    const Range slice = slice_of(transfer, most_bytes, out.idle() && in.idle(), forecast);
+    const double most_ns =
+        transfer.target_headroom_ns.value_or(kUnlimited) + coming_ns[index_of(transfer.move.target)] + 1;
+    if (most_ns <= 0) continue;
+    const Range slice = slice_of(transfer, {most_ns, most_bytes}, out.idle() && in.idle(), forecast);
     if (slice.empty()) continue;
     const double bytes = forecast.shipped_bytes(slice);
     out.used_bytes += bytes;
     in.used_bytes += bytes;
     Move& move = moves.emplace_back(transfer.move);
     move.range = slice;
+    count(move, -1);
     move.expected_bytes = static_cast<u64>(std::min(bytes + 0.5, 1e18));
     const TileKey cut = transfer.side == Side::front ? slice.end : slice.from;
     transfer.move.range = part_of(transfer.move.range, opposite(transfer.side), cut);
