@@ -4,13 +4,15 @@
 Meanwhile a front crosses a tile in a few ticks, and a tile on it costs 4.5 times its neighbour. Moves cost bytes on the
 tick's path, and every extra range costs neighbours. (Noise in the times is a story of its own: `balancer-noise.md`.)
 
+The figures here are those of the first version. [locality.md](locality.md) and [relief.md](relief.md) have what changed since.
+
 ## What we do
 
-1. **A map of load by key** (`load_map`, `forecast`), with a level and a trend for each patch. It does not know who owns
+1. **A map of load by key** (`load_map`, `forecaster`), with a level and a trend for each patch. It does not know who owns
    what. So an old survey is simply read against the newest table, and moves in flight need no bookkeeping.
 2. **Growth is put where it will happen** (`fronts`): in the empty squares around a growing patch.
-3. **A plan after each survey** (`planning`): ignitions, memory, drains, requests, merges, time, newcomers. Each pass
-   sheds ends of ranges through a `Market`, which takes the offer with most relief for its price. The price is the bytes
+3. **A plan after each survey** (`planner`): ignitions, memory, drains, requests, merges, time, newcomers. Each pass
+   sheds ends of ranges through a `MoveSearch`, which takes the candidate with most relief for its price. The price is the bytes
    to ship, plus something for each range made and for distance from the target's other ranges.
 4. **Slices** (`slicing`) are cut from the plan in each tick. What is left at the next survey is planned afresh.
 
@@ -30,6 +32,8 @@ means of 3 seeds, and of one for 400 workers. In the small trials, a difference 
 | `p95`, `max_ms` | of `usual`, over the ticks whose median worker is busy 20 ms; the longest that any worker was busy |
 | `moved`, `forced` | bytes moved unasked, and on request, over the peak state |
 | `ranges`, `neighb`, `cross` | ranges and neighbours for each worker; the share of embers that change worker |
+| `most_nb`, `kmsgs` | the most neighbours of any worker; the embers that a worker sends to others in a tick, in thousands |
+| `cells`, `ship_ms` | the fullest worker's tiles over the median's, from tick 150 on; the longest that a shipment took |
 | `fill`, `link` | the most that a worker held over its capacity, and shipped in one tick over its budget |
 | `find_us`, `plan_ms`, `idle_ms` | processor time to find neighbours, for a tick with a survey, and for one without |
 

@@ -37,7 +37,7 @@ every frame's way. Pinning may be worth a few percent, which is too little to ta
 
 1. **Small mail waits** for more, or for the marker (`Departures::send`). A worker with 1.1 MB of mail used to send to every
    neighbour twice. Large mail still leaves early, so a slow link is not idle.
-2. **Workers go home** (`partition/locality`). Half of 400 workers had a foot in two places, since growth in one valley was
+2. **Workers go home** ([since replaced](locality.md)). Half of 400 workers had a foot in two places, since growth in one valley was
    given in crumbs to whoever had room in another. Such a worker now sheds one place to those who live there.
 3. **Idle links are not probed.** A worker of 400 had 350 links, of which it used about 100. The rest were to former
    neighbours and relays, and each that it had dialled cost a probe and its answer every second.

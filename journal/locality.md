@@ -1,0 +1,63 @@
+# Keeping each worker in one place
+
+**The problem.** A worker exchanges frames in every tick with everybody within reach of any of its ranges. The balancer gave
+excess load to whoever had the most room, so workers came to hold scraps of several fires. On `peak-2b`, 80 workers had 19
+neighbours each, where one range each, cut afresh every 10 ticks, has 11.6. But that cut moves 12.6 times the peak state.
+
+## What we do
+
+1. **Each worker has a centre** (`partition/locality`), the median of its load. The six workers whose centres are closest
+   to a point are *near* it. Counting workers needs no length scale, so it works for small and large regions alike.
+2. **Excess goes to near workers first**, and distance from the target's centre is part of a move's price.
+3. **If they have no room, a distant worker is emptied** into the workers around it, and starts again where the excess is
+   (`free_workers` in `partition/compaction`). Only an overload that remains after this goes to any worker with room.
+4. **Outliers are shed** to the workers near them. Where many workers have outliers and none is centred, some are
+   centred there, and their old regions become the outliers.
+
+Compaction is left undone if the worker's link would need more than 48 ticks for it.
+
+## Before and after
+
+**Every figure is simulated**, by `balancer_bench large-peak large-storm workers=N threads=T`, one seed each. "Before" is commit
+6060602, and "after" also has the changes in [relief.md](relief.md). Links have 2 Gbit/s, or 10 for 24 workers and fewer.
+Imbalance is the busiest worker's time over the mean, summed over ticks. Messages are embers sent to other workers, in thousands
+for each worker and tick. Bytes moved are over the peak state.
+
+| scenario | workers x threads | neighbours | messages | imbalance | bytes moved |
+| --- | --- | --- | --- | --- | --- |
+| `peak-2b` | 4 x 24 | 3.0 to 2.9 | 1,438 to 1,278 | 1.05 to 1.03 | 0.2 to 1.1 |
+| | 24 x 16 | 10.4 to 8.8 | 721 to 698 | 1.07 to 1.08 | 1.0 to 1.9 |
+| | 40 x 10 | 14.0 to 11.4 | 543 to 505 | 1.08 to 1.09 | 1.4 to 1.7 |
+| | 80 x 5 | 19.1 to 14.6 | 328 to 311 | 1.10 to 1.12 | 1.5 to 1.8 |
+| | 400 x 1 | 46.2 to 35.2 | 80 to 78 | 1.20 to 1.20 | 3.3 to 2.4 |
+| `storm-2b` | 4 x 24 | 3.0 to 2.9 | 2,454 to 1,485 | 1.24 to 1.04 | 0.3 to 1.0 |
+| | 24 x 16 | 13.3 to 10.1 | 915 to 863 | 1.32 to 1.10 | 1.1 to 2.1 |
+| | 40 x 10 | 20.4 to 14.7 | 667 to 604 | 1.48 to 1.21 | 1.6 to 2.2 |
+| | 80 x 5 | 28.1 to 21.5 | 377 to 358 | 1.46 to 1.26 | 2.6 to 2.3 |
+| | 400 x 1 | 87.7 to 59.4 | 87 to 86 | 2.59 to 1.79 | 5.1 to 2.8 |
+
+Messages fall little, because an ember flies about as far as a region is wide. The price is more bytes moved on small
+clusters, and 4 to 5 ranges for each worker where there were 2 to 4.5. A plan for 400 workers took 17 ms of a busy machine's
+processor time, where it took 7 to 11.
+
+## Options, and what failed
+
+These were measured on earlier versions and on coarsened maps (`coarsen=2` or `4`), so they compare only with each other.
+
+| `storm-2b` on 400 workers | neighbours | bytes moved |
+| --- | --- | --- |
+| near workers first, and nothing else | 67 | 2.8 |
+| and shedding outliers beyond 1.3 times the near workers' distance | 62 | 3.4 |
+| and emptying workers instead | 62 | 3.0 |
+| and both | 56 | 3.7 |
+
+- So workers are emptied, and outliers are shed only beyond 2.5 times that distance.
+- **The tolerance follows the measured imbalance.** Where fronts keep the busiest worker far above the mean, trimming the
+  others to 3% gains nothing. With a fixed tolerance the same trial moved 3.4 times the state instead of 2.9.
+- **An emptied worker became the busiest.** It received costly tiles as fast as it shipped cheap ones. Holding its slices back
+  until it has room took `peak-2b` on 80 workers from an imbalance of 1.16 to 1.13.
+- **We had not expected a place without a centre.** With 16 workers that each held half of two fires, all were centred on
+  the first, and the outliers had nowhere to go. That is why rule 4 moves centres.
+- **Compact regions separate cheap tiles from costly ones**, so a worker in a fire's interior had 3 times the median's cells.
+  A target is now filled to at most 1.75 times its share of the bytes, unless time demands more. A limit of 1.5 moved
+  4.1 times the state instead of 2.8.

@@ -1,0 +1,53 @@
+# Relieving a worker faster than a fire grows
+
+**The problem.** With `storm-2b` on 300 workers, one came to hold 17 times the median's cells. A worker's budget for moves
+halved whenever a shipment was late, and a busy worker's shipments are always late. Once `bench/balancer` simulated links and
+shared cores, it showed the same collapse, and then a second cause: the forecast missed most of the growth at a fast front.
+
+## What we do
+
+1. **The leader estimates each link's speed** (`coordinator/link_budgets`). A shipment's time gives a lower bound, to which the
+   estimate rises. It falls only if a shipment outlasts the slowest worker's step, which busy workers cannot explain.
+   A budget is that speed times a quarter of the period, or of the longest step if that is longer.
+2. **An overloaded worker ships for longer**, by the time that it is above an even share. The tick waits that long for it
+   anyway. On a slow link this raises the share of the link that moves get, and on a fast one it lifts the limit for packing.
+3. **Growth is forecast in the nearest empty tiles** (`partition/fronts`), so the planner gives those away before they burn.
+   The old forecast put it in the nine small squares around each of only 256 patches.
+4. **Size and cost have separate trends.** Size is counted exactly and is followed quickly. One short memory for both made
+   noise in the costs move a fifth more bytes.
+5. **A slice is charged only for tiles that exist**, and not for those that ignite in the same tick.
+
+No loop remains in which overload reduces relief: a busier worker has the same estimate of its link, and more time to use it.
+
+## Figures
+
+`storm-2b` to tick 250 on 300 workers that share cores (`balancer_bench large-storm-crowded`), **simulated**, one seed.
+The simulated delay of a receipt was constant for the first two rows and random for the last two.
+
+| | fullest over median cells, from tick 150 | busiest over mean time |
+| --- | --- | --- |
+| before | 59 | 24.6 |
+| with 2, and 1 without the longer shipping time | 3.8 | 4.1 |
+| with 1 to 3 | 2.1 | 1.8 |
+| with all, and [compact regions](locality.md) | 2.2 | 1.6 |
+
+Over all of `storm-2b`, unforced moves ship 2.3 times the peak state on 80 workers and 2.8 times on 400, also simulated.
+
+With 300 real processes on one busy 32-core machine, under `nice`, an almost final version had at most 2.49 times the median's
+cells from tick 150 on, and about 2 in most ticks. That is one run, which began with spares. It moved 4.2 times its last
+tick's state, where the simulation moves 1.1. We suppose that this is because tiles' times are very noisy with ten workers on a core.
+
+## Limits
+
+- The estimate of a link can stay too high while its shipments end before the slowest step does.
+- Over the whole of `storm-2b` on 400 workers, the fullest reaches 2.8 times the median's cells.
+- Nothing foresees a cost that appears on tiles that are there already, such as the two towns'.
+
+## Planning without a measurement
+
+After a restart or a takeover, an ignition used to start a plan before any sample had come. Every range looked empty, so they
+were merged, and 58% of the state moved in one tick. The balancer now starts from the load in the manifest. After a takeover that
+may be old, so until the first sample it moves only the blocks that ignite, and it never halts a run on the manifest's figures.
+
+A source for which `ignites()` stayed true was counted again in every tick. On 24 simulated workers the busiest took 3.0 times
+the mean. A tile now counts as new only if it did not ignite in the tick before and the forecast lacks it, which gives 1.1.
