@@ -33,9 +33,16 @@ The simulated delay of a receipt was constant for the first two rows and random 
 
 Over all of `storm-2b`, unforced moves ship 2.3 times the peak state on 80 workers and 2.8 times on 400, also simulated.
 
-With 300 real processes on one busy 32-core machine, under `nice`, an almost final version had at most 2.49 times the median's
-cells from tick 150 on, and about 2 in most ticks. That is one run, which began with spares. It moved 4.2 times its last
-tick's state, where the simulation moves 1.1. We suppose that this is because tiles' times are very noisy with ten workers on a core.
+With 300 real processes on one 32-core machine that had other work, under `nice`, there were two runs. Both gave the golden totals.
+
+| | fullest over median cells, from tick 150: usually, and at worst | moved, over the last tick's state |
+| --- | --- | --- |
+| an almost final version, which began with spares | about 2, and 2.49 | 4.2 |
+| the final version, with `--use-all-workers` | about 1.8, and **2.87** | 3.0 |
+
+**The second misses the aim of 2.5**, in ticks 167 to 171. Ticks had just become three to four times as slow, and up to 21 workers
+held no cells. We suppose that they had lost their cores to the other work, that the balancer took them for slow, and that it
+then set aside its limit on a worker's size. We have not shown that. The simulation, whose tile times are less noisy, moves 1.1.
 
 ## Limits
 
