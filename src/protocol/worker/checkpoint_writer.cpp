@@ -108,8 +108,7 @@ Instant CheckpointWriter::release_chunks(Instant now) {
     // Workers take turns, rather than all sending their first chunk at once.
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
   }
-  // A checkpoint that the workers have come to rest behind is being waited for.
-  const bool hurry = context_.schedule.recorded() + 1 == context_.schedule.horizon();
+  const bool hurry = is_awaited();
   for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
     uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_);
     *next_release_ += time_for(queued_.front());

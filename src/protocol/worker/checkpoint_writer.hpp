@@ -26,6 +26,8 @@ class CheckpointWriter {
   /// Tells the leader again, if the part is stored.
   void resend();
   bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
+  /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
+  bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 

@@ -9,6 +9,9 @@ constexpr std::size_t kMostWaiting = 8192;
 constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
 
+/// Uploads keep their own queue short, so a long queue of answers would leave them almost none of the link.
+constexpr u64 kMostUnsentOnSharedLink = 1 * MiB;
+
 using Outcome = QueryPart::Outcome;
 
 struct Capture {
@@ -25,6 +28,8 @@ class Captures {
   Stopwatch stopwatch;
   std::shared_ptr<std::atomic<u64>> unsent_bytes;
   u64 budget_bytes = 0;
+  /// No answer is made while more than this is unsent.
+  u64 most_backlog_bytes = 0;
   Epoch epoch{};
   std::vector<Capture> captures;
 
@@ -52,7 +57,7 @@ class Captures {
     if (rows > std::min(query.most_cells, kMaxWindowCells))
       return QueryPart{.outcome = Outcome::too_large, .cells = rows};
     if (bytes > budget_bytes) return QueryPart{.outcome = Outcome::no_room};
-    for (u64 unsent = *unsent_bytes; unsent + bytes <= budget_bytes;) {
+    for (u64 unsent = *unsent_bytes; unsent + bytes <= budget_bytes && unsent <= most_backlog_bytes;) {
       if (unsent_bytes->compare_exchange_weak(unsent, unsent + bytes))
         return QueryPart{.epoch = epoch,
                          .rows = track(tickgrid::capture(shard->tiles(), schema, query.window, rows), bytes)};
@@ -87,7 +92,8 @@ bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tic
     while (has_query_for(tick) && waiting_.begin()->first.large && spent_.on_large_windows >= kMostLargeWindowTime)
       reply_late(waiting_.extract(waiting_.begin()).key(), tick + 1);
   }
-  if (!has_query_for(tick)) return false;
+  const u64 most_backlog_bytes = budget.shares_link ? kMostUnsentOnSharedLink : UINT64_MAX;
+  if (!has_query_for(tick) || *unsent_bytes_ > most_backlog_bytes) return false;
   const auto& [first_key, first] = *waiting_.begin();
   const u64 first_bytes = first.rows.value_or(0) * row_bytes(shard->format().schema());
   if (first.rows && first_bytes <= budget.unsent_bytes && *unsent_bytes_ + first_bytes > budget.unsent_bytes)
@@ -98,6 +104,7 @@ bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tic
   job->stopwatch = context_.options.stopwatch;
   job->unsent_bytes = unsent_bytes_;
   job->budget_bytes = budget.unsent_bytes;
+  job->most_backlog_bytes = most_backlog_bytes;
   job->epoch = context_.schedule.layout_at(tick + 1).epoch;
   // A job has either small windows or large ones, so that its time can be booked to one kind.
   capturing_.clear();

@@ -25,6 +25,8 @@ class PendingQueries {
     u64 unsent_bytes = 0;
     /// Negative if the next tick is overdue, and Duration::max() while there is none to step.
     Duration until_next_tick{};
+    /// Whether the run is waiting for a checkpoint that leaves by the same link as the answers.
+    bool shares_link = false;
   };
 
   PendingQueries(const WorkerContext& context, Effects& effects, Tick earliest)

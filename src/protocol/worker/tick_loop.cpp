@@ -201,7 +201,8 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
 
   const Instant due = next_tick_due();
   const u64 answer_bytes = budget_.answer_bytes(shard_->tiles().bytes(), shard_->inbox().bytes());
-  if (queries_.capture(shard_, tick_, {answer_bytes, due == kNever ? Duration::max() : due - now})) return kNever;
+  const Duration until_due = due == kNever ? Duration::max() : due - now;
+  if (queries_.capture(shard_, tick_, {answer_bytes, until_due, checkpoint_.is_awaited()})) return kNever;
   if (now < due) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
     return queries_.has_query_for(tick_) ? std::min(due, now + kPollForRoom) : due;

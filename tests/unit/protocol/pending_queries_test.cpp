@@ -95,6 +95,17 @@ TEST_F(PendingQueriesTest, UnsentAnswersTogetherStayWithinTheBudget) {
   EXPECT_THAT(answered(serve(kNoNextTick, budget_bytes)), ElementsAre(3));
 }
 
+TEST_F(PendingQueriesTest, ALongQueueOfAnswersMakesWayForACheckpointThatTheRunWaitsFor) {
+  capture_time = 1us;
+  ask(kLarge, 60);
+  const PendingQueries::Budget shared{100 * MiB, kNoNextTick, true};
+  while (queries.capture(shard, 0, shared)) run_jobs(effects, queries);
+  std::vector<Send> unsent = std::exchange(effects.sends, {});
+  EXPECT_EQ(unsent.size(), MiB / large_bytes + 1);
+  unsent.clear();
+  EXPECT_TRUE(queries.capture(shard, 0, shared));
+}
+
 TEST_F(PendingQueriesTest, AnAnswerThatCanNeverFitIsRefused) {
   ask(kLarge);
   EXPECT_EQ(serve(50ms, large_bytes - 1).at(0).outcome, Outcome::no_room);
