@@ -166,6 +166,7 @@ Bytes* body_of(Message& message) {
     return frame != nullptr ? &frame->batches : nullptr;
   }
   if (auto* frame = std::get_if<Frame>(&message)) return &frame->batches;
+  if (auto* bulletin = std::get_if<Bulletin>(&message)) return &bulletin->news;
   if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;
@@ -191,6 +192,18 @@ std::optional<Message> decode_message(std::string_view head, Bytes body) {
     return std::nullopt;
   }
   return message;
+}
+
+Bytes encode_news(const ScheduleNews& news) {
+  Writer writer;
+  writer.write(news);
+  const auto text = std::make_shared<const std::string>(writer.take());
+  return {text, std::as_bytes(std::span(*text))};
+}
+
+ScheduleNews decode_news(const Bytes& bytes) {
+  if (bytes.empty()) return {};
+  return Reader(bytes.text()).next<ScheduleNews>().value_or(ScheduleNews{});
 }
 
 template <class Stored>

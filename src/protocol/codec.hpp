@@ -10,9 +10,9 @@
 namespace tickgrid {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 5;
+inline constexpr u32 kWireVersion = 6;
 /// Raised with every change to what is kept in etcd or in a chunk.
-inline constexpr u32 kStorageVersion = 4;
+inline constexpr u32 kStorageVersion = 5;
 
 /// The value of "head" in etcd: who leads, and where the log ends.
 struct Head {
@@ -39,6 +39,10 @@ struct EncodedMessage {
 EncodedMessage encode_message(Message message);
 /// Nothing if the bytes are not a message.
 std::optional<Message> decode_message(std::string_view head, Bytes body);
+
+/// The body of a Bulletin. Decoding gives no news if the bytes are empty or damaged, as if the bulletin had been lost.
+Bytes encode_news(const ScheduleNews& news);
+ScheduleNews decode_news(const Bytes& bytes);
 
 /// For Head, Entry, RunImage, Input, ArchiveRef, Archive and LogPosition. The encoding starts with kStorageVersion.
 template <class Stored>

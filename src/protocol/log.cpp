@@ -78,6 +78,8 @@ void RunState::apply(const BookChange& change) {
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
                  [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
                  [&](const Build& build) { books_.builds.push_back(build); },
+                 [&](Reservation reservation) { books_.reservations.push_back(reservation); },
+                 [&](const FailedAttempts& failures) { books_.failures = failures; },
              },
              change);
 }
@@ -96,6 +98,7 @@ void RunState::record(const TickRecord& record) {
 void RunState::save(const Manifest& manifest) {
   ensure(manifest.tick <= books_.highest_recorded, "a tick is saved before it is recorded");
   books_.previous = std::exchange(books_.saved, manifest);
+  std::erase_if(books_.reservations, [&](const Reservation& one) { return one.tick <= manifest.tick; });
   const Tick oldest_needed = books_.previous ? books_.previous->tick : kNoTick;
   const Tick needed = std::min<Tick>(books_.highest_recorded - oldest_needed, std::ssize(books_.originals));
   books_.originals.erase(books_.originals.begin(), books_.originals.end() - needed);

@@ -91,9 +91,26 @@ struct Build {
   Basis basis = Basis::first;
 };
 
+/// Room for the tiles that a live input ignites in this tick. Until they exist, no other input is accepted for it.
+struct Reservation {
+  Tick tick = 0;
+  u64 bytes = 0;
+};
+
+/// How many generations in a row have lost a worker while they tried to run this tick, which none has published.
+struct FailedAttempts {
+  Tick tick = kNoTick;
+  /// The last of them, and the worker that it lost.
+  Generation generation{};
+  WorkerId worker{};
+  u32 count = 0;
+
+  friend bool operator==(const FailedAttempts&, const FailedAttempts&) = default;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                Alarm, Ceiling, Replay, Witnessed, Build>;
+                                Alarm, Ceiling, Replay, Witnessed, Build, Reservation, FailedAttempts>;
 
 struct Entry {
   LogIndex index{};
@@ -124,6 +141,9 @@ struct Books {
   Witnessed witnessed;
   /// Oldest first. The last is in charge.
   std::vector<Build> builds;
+  /// Those for ticks after the saved one.
+  std::vector<Reservation> reservations;
+  FailedAttempts failures;
 };
 
 struct RunImage {

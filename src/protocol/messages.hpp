@@ -113,14 +113,20 @@ struct ScheduleUpdate {
   u64 previous_hash = 0;
 };
 
-/// From the leader, down the tree or directly.
-struct Bulletin {
-  Term term{};
-  Address leader;
+/// What a worker lacks of the schedule.
+struct ScheduleNews {
   /// If present, the schedule at `image_position`, for a worker that is too far behind for updates.
   std::optional<ScheduleImage> image;
   LogPosition image_position;
   std::vector<ScheduleUpdate> updates;
+};
+
+/// From the leader, down the tree or directly.
+struct Bulletin {
+  Term term{};
+  Address leader;
+  /// An encoded ScheduleNews. It may hold every input of the run, so all the copies of a bulletin share it.
+  Bytes news;
   bool paced = false;
   std::optional<Pace> pace;
   Tick survey_every = 1;
@@ -141,7 +147,11 @@ struct Activity {
 /// To every coordinator, four times a second, and to the leader at once when there is news.
 struct WorkerBeat {
   Member member;
+  /// How much it may be given of tiles, and how much it holds.
   u64 capacity_bytes = 0;
+  u64 tile_bytes = 0;
+  /// The most memory that it can ever give to the run's inputs.
+  u64 most_input_bytes = 0;
   Term term{};
   LogPosition position;
   bool missed_bulletin = false;

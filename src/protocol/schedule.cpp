@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/memory/inputs.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -42,6 +44,7 @@ Schedule::Schedule(ScheduleImage image)
       inputs_(std::move(image.inputs)),
       checkpoint_(std::move(image.checkpoint)),
       seal_(image.seal) {
+  for (const Input& input : inputs_) count_bytes(input);
   if (generation_ == Generation{}) return;
   layouts_.push_back(layout_of(std::move(image.oldest)));
   for (const Cutover& cutover : cutovers_) layouts_.push_back(newest().after(cutover));
@@ -74,6 +77,7 @@ void Schedule::apply(const ScheduleChange& change) {
   const auto add_input = [&](const Input& input) {
     ensure(input.tick > horizon(), "an input is bound to a sealed tick");
     inputs_.push_back(input);
+    count_bytes(input);
   };
   const auto seal = [&](const Seal& next) {
     ensure(next.horizon >= horizon() && next.recorded >= recorded(), "the horizon goes back");
@@ -85,6 +89,11 @@ void Schedule::apply(const ScheduleChange& change) {
   };
   std::visit(Overloaded{restart, cut_over, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; }},
              change);
+}
+
+void Schedule::count_bytes(const Input& input) {
+  input_log_bytes_ += logged_bytes(input);
+  input_memory_bytes_ += tickgrid::input_memory_bytes(input);
 }
 
 const Layout& Schedule::layout_at(Tick tick) const {

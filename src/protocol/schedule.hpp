@@ -104,6 +104,9 @@ class Schedule {
   Tick horizon() const { return seal_.horizon; }
   Tick recorded() const { return seal_.recorded; }
   const std::vector<Input>& inputs() const { return inputs_; }
+  /// The sums of what memory/inputs.hpp gives for each of the inputs.
+  u64 input_log_bytes() const { return input_log_bytes_; }
+  u64 input_memory_bytes() const { return input_memory_bytes_; }
   const std::optional<CheckpointOrder>& checkpoint() const { return checkpoint_; }
 
   /// The epochs from that of the recorded tick on. References last until the next apply().
@@ -116,11 +119,15 @@ class Schedule {
   bool awaits_commit() const;
 
  private:
+  void count_bytes(const Input& input);
+
   Generation generation_{};
   Tick generation_first_tick_ = 0;
   std::deque<Layout> layouts_;
   std::deque<Cutover> cutovers_;  ///< cutovers_[i] leads from layouts_[i] to layouts_[i + 1]
   std::vector<Input> inputs_;
+  u64 input_log_bytes_ = 0;
+  u64 input_memory_bytes_ = 0;
   std::optional<CheckpointOrder> checkpoint_;
   Seal seal_;
 };

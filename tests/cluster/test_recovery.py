@@ -96,3 +96,23 @@ def test_a_run_resumes_after_the_operator_has_stopped_it(up, tmp_path, workers_a
 def test_a_finished_run_stays_finished(up, reference):
     up(TINY, 2, tick_ms=0).finish()
     assert_published(up(TINY, 3, tick_ms=0).finish(), reference(TINY))
+
+
+@pytest.mark.parametrize("tick, event", [(0, "tick_loop_begun"), (30, "loaded")])
+def test_a_tick_that_kills_its_worker_every_time_halts_the_run(up, tmp_path, tick, event):
+    scenario = steady_fire(1000).write(tmp_path)
+    if tick > 0:
+        up(scenario, 2, tick_ms=0, ticks=tick).finish()
+    # The strike stands for a model that crashes: each worker dies as soon as it is ready for the tick.
+    cluster = up(scenario, 2, environment={"TICKGRID_STRIKE": f"{event}:kill"})
+
+    def await_halt(beyond_generation):
+        def holds(status):
+            return "rolled back 5 times" in status["reason"] and status["generation"] > beyond_generation
+
+        return cluster.await_status("a halt", holds)
+
+    halted = await_halt(0)
+    assert halted["state"] == "halted" and halted["reason"].startswith(f"tick {tick} ")
+    cluster.gateway.post("/v1/resume")
+    assert await_halt(halted["generation"])["generation"] >= halted["generation"] + 5

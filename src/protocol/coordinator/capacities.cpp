@@ -2,16 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "grid/ignition.hpp"
-#include "grid/tiles.hpp"
-
 namespace tickgrid {
-namespace {
-
-/// Counting this many tiles is quick, and tells an operator how many workers a large ignition needs.
-constexpr u64 kTilesAlwaysCounted = 1'000'000;
-
-}  // namespace
 
 std::vector<WorkerCapacity> capacities_of(const Roster& roster, const Roll& roll) {
   std::map<std::string_view, u32> machines;
@@ -44,16 +35,6 @@ std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved) {
   if (!saved) return load;
   for (const CheckpointChunk& chunk : saved->chunks) load.insert(load.end(), chunk.load.begin(), chunk.load.end());
   return load;
-}
-
-std::vector<RangeLoad> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes) {
-  const u64 bytes_each = tile_bytes(kernel.schema());
-  std::vector<RangeLoad> pieces;
-  for (const TileKey key :
-       igniting_tiles(kernel, tick, {&kAllKeys, 1}, std::max(capacity_bytes / bytes_each, kTilesAlwaysCounted))) {
-    pieces.push_back({{key, key + 1}, 0, bytes_each});
-  }
-  return pieces;
 }
 
 }  // namespace tickgrid

@@ -1,4 +1,4 @@
-// Describes workers and ignitions in the balancer's terms.
+// Describes workers and checkpoints in the balancer's terms.
 #pragma once
 
 #include "partition/balancer.hpp"
@@ -15,8 +15,5 @@ std::string describe_shortage(u32 workers_needed, std::size_t workers);
 
 /// The costs and sizes that a checkpoint recorded. Empty if there is no checkpoint.
 std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved);
-
-/// A piece of unknown cost for each tile that ignites in the tick. Far beyond `capacity_bytes`, the search gives up.
-std::vector<RangeLoad> ignitions_in(Kernel& kernel, Tick tick, u64 capacity_bytes);
 
 }  // namespace tickgrid

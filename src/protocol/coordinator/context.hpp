@@ -45,6 +45,11 @@ struct LeaderContext {
     return std::ranges::all_of(*schedule().newest().roster, [&](const Member& one) { return roll.beat_of(one); });
   }
 
+  /// A worker that was started with too little memory for the run's inputs is not used.
+  bool can_hold_inputs(const WorkerBeat& beat) const {
+    return beat.most_input_bytes >= schedule().input_memory_bytes();
+  }
+
   /// Whether the process still has ticks to step, or frames or reports that may be needed.
   bool is_needed(const Member& worker) const {
     return std::ranges::any_of(schedule().layouts(), [&](const Layout& layout) {

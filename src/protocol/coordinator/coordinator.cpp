@@ -32,6 +32,12 @@ class Coordinator final : public Machine {
                    [&](TransactionResult& answer) {
                      if (const auto result = etcd_.handle(std::move(answer))) settle(now, *result);
                    },
+                   [&](JobOutput& output) {
+                     if (leader != nullptr) leader->handle(now, output);
+                   },
+                   [&](JobDone& done) {
+                     if (leader != nullptr) leader->handle(done);
+                   },
                    [&](Terminate&) { effects_.exit = true; },
                    [](auto&) {},
                },

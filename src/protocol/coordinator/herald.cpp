@@ -1,5 +1,7 @@
 #include "protocol/coordinator/herald.hpp"
 
+#include "protocol/codec.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr u64 kMostUpdates = 128;
 
 }  // namespace
 
-Bulletin Herald::bulletin_after(Instant now, LogIndex known) const {
+Bulletin Herald::bulletin_after(Instant now, LogIndex known) {
   const LogPosition end = context_.state().position();
   Bulletin bulletin{.term = context_.log.term(),
                     .leader = context_.options.address,
@@ -17,14 +19,23 @@ Bulletin Herald::bulletin_after(Instant now, LogIndex known) const {
                     .survey_every = sealer_.survey_every(),
                     .pass_down = true};
   if (known >= end.index) return bulletin;
-  if (known == LogIndex{} || known < context_.log.base().position.index || raw(end.index) - raw(known) > kMostUpdates) {
-    bulletin.image = context_.schedule().image();
-    bulletin.image_position = end;
+  if (needs_image(known)) {
+    if (image_position_ != end) image_ = encode_news({.image = context_.schedule().image(), .image_position = end});
+    image_position_ = end;
+    bulletin.news = image_;
     return bulletin;
   }
+  ScheduleNews news;
   for (const StoredLog::Link& link : context_.log.links_after(known))
-    bulletin.updates.push_back({link.position, link.entry.schedule, link.entry.previous_hash});
+    news.updates.push_back({link.position, link.entry.schedule, link.entry.previous_hash});
+  bulletin.news = encode_news(news);
   return bulletin;
+}
+
+bool Herald::needs_image(LogIndex known) const {
+  const LogIndex end = context_.state().position().index;
+  return known < end &&
+         (known == LogIndex{} || known < context_.log.base().position.index || raw(end) - raw(known) > kMostUpdates);
 }
 
 void Herald::introduce(Instant now) {
@@ -72,12 +83,13 @@ void Herald::answer(Instant now, const WorkerBeat& beat) {
   const auto lacking = log.links_after(beat.position.index);
   // A recent entry is probably on its way, and one that a new worker lacks is of no use to it before the next restart.
   const bool behind = !lacking.empty() && (beat.missed_bulletin || lacking.front().committed_at < now - kBeatEvery);
-  const bool useful = context_.begun() && !context_.roll.is_dead(context_.schedule().newest().roster->front());
+  const bool useful = context_.begun() && context_.can_hold_inputs(beat) &&
+                      !context_.roll.is_dead(context_.schedule().newest().roster->front());
   const Metronome& metronome = publisher_.metronome();
   const bool off_pace = metronome.running() && (!beat.pace || beat.pace->id < metronome.id());
   if (behind && (useful || context_.is_needed(beat.member))) {
     Bulletin bulletin = bulletin_after(now, beat.position.index);
-    bulletin.pass_down = !bulletin.image;
+    bulletin.pass_down = !needs_image(beat.position.index);
     context_.effects.send(beat.member.address, Lane::control, std::move(bulletin));
   } else if (beat.term != log.term() || off_pace) {
     context_.effects.send(beat.member.address, Lane::control, bulletin_after(now, context_.state().position().index));

@@ -34,12 +34,16 @@ class Herald {
   };
 
   /// With all that a worker at `known` lacks.
-  Bulletin bulletin_after(Instant now, LogIndex known) const;
+  Bulletin bulletin_after(Instant now, LogIndex known);
+  bool needs_image(LogIndex known) const;
 
   const LeaderContext& context_;
   const Publisher& publisher_;
   const Sealer& sealer_;
   std::map<Address, Reader> readers_;
+  /// The last image, encoded. It may be large, and many workers may need it at once.
+  Bytes image_;
+  LogPosition image_position_;
 };
 
 }  // namespace tickgrid

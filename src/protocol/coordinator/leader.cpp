@@ -19,9 +19,11 @@ Leader::Leader(LeaderContext context, Instant now)
       publisher_(context_, now),
       notary_(context_),
       custodian_(context_),
-      intake_(context_),
-      sealer_(context_, publisher_, intake_.kernel(), now),
-      recovery_(context_, intake_.kernel()),
+      model_(context_),
+      inputs_(context_, model_),
+      sealer_(context_, publisher_, model_, now),
+      recovery_(context_, model_),
+      rollback_limit_(context_, now),
       checkpoints_(context_, context_.sidelines, publisher_, now),
       archiver_(context_),
       herald_(context_, publisher_, sealer_),
@@ -69,6 +71,17 @@ void Leader::handle(Instant now, Received received) {
              received.message);
 }
 
+void Leader::handle(Instant now, JobOutput& output) {
+  model_.handle(output);
+  inputs_.handle(output);
+  next_review_ = now;
+}
+
+void Leader::handle(const JobDone& done) {
+  model_.handle(done);
+  inputs_.handle(done);
+}
+
 void Leader::hear(Instant now, const WorkerBeat& beat) {
   cross_check(beat.position);
   if (doubt_) return;
@@ -83,6 +96,7 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   }
   herald_.answer(now, beat);
   recovery_.hear(beat);
+  rollback_limit_.hear(beat);
   // An entry under way might call on it.
   const bool free =
       !context_.log.appending() && !context_.is_needed(beat.member) && !checkpoints_.awaits(beat.member.id);
@@ -174,8 +188,10 @@ void Leader::draft(Instant now, Entry& entry) {
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
     entry.books.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
   const bool may_compute = !context_.awaits_upgrade();
+  rollback_limit_.count(now, entry);
+  const bool halted = alarmed() || rollback_limit_.halts(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
-  const bool may_restart = find_change<Manifest>(entry.books) == nullptr && (!alarmed() || recovery_.from_cold());
+  const bool may_restart = find_change<Manifest>(entry.books) == nullptr && (!halted || recovery_.from_cold());
   if (may_compute && may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {
@@ -183,6 +199,7 @@ void Leader::draft(Instant now, Entry& entry) {
     if (may_compute && context_.begun()) draft_ticks(now, entry);
   }
   notary_.propose(entry);
+  rollback_limit_.propose(entry);
   if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);
   if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
 }
@@ -192,6 +209,7 @@ void Leader::close_generation() {
   started_cold_ = recovery_.from_cold();
   if (!started_cold_) return;
   alarm_.clear();
+  rollback_limit_.reset();
   if (intent_ == Intent::stop) intent_ = Intent::run;
 }
 
@@ -199,8 +217,9 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   const Schedule& schedule = context_.schedule();
   Seal seal{schedule.horizon(), publisher_.tick()};
   const Tick limit = seal_limit();
-  if (!alarmed() && recovery_.cause().empty()) {
-    intake_.propose(entry);
+  const bool is_sound = !alarmed() && recovery_.cause().empty();
+  if (is_sound) {
+    inputs_.propose(entry);
     // A sealer that is out of room seals nothing, but must go on looking for some.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : notary_.highest_horizon(entry);
     seal.horizon = sealer_.extend(now, std::min(limit, trusted), entry);
@@ -210,6 +229,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   const Duration tick = context_.options.period > Duration{} ? context_.options.period : publisher_.interval();
   notary_.move_ceiling(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick, entry);
   if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
+  if (is_sound) inputs_.vet_next(entry);
 }
 
 bool Leader::stores_have_quorum() const { return !choose_copysets(context_.roll, context_.books(), 0).empty(); }
@@ -231,6 +251,7 @@ void Leader::committed(Instant now, const Entry& entry) {
     publisher_.restart(now);
     sealer_.restart(recovery_.load_of_cut());
     recovery_.restart();
+    rollback_limit_.restart();
     checkpoints_.restart(now);
   }
   // A pause is not a delay to be caught up with.

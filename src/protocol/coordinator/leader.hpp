@@ -4,9 +4,10 @@
 #include "protocol/coordinator/checkpoints.hpp"
 #include "protocol/coordinator/custodian.hpp"
 #include "protocol/coordinator/herald.hpp"
-#include "protocol/coordinator/intake.hpp"
+#include "protocol/coordinator/input_queue.hpp"
 #include "protocol/coordinator/notary.hpp"
 #include "protocol/coordinator/recovery.hpp"
+#include "protocol/coordinator/rollback_limit.hpp"
 
 namespace tickgrid {
 
@@ -20,6 +21,8 @@ class Leader {
   /// Beats are on the roll already.
   void handle(Instant now, Received received);
   void handle(Instant now, const LinkBroken& broken) { archiver_.handle(now, broken); }
+  void handle(Instant now, JobOutput& output);
+  void handle(const JobDone& done);
   /// Returns false if the term is over.
   bool handle(Instant now, const TransactionResult& result);
   Instant advance(Instant now);
@@ -71,9 +74,11 @@ class Leader {
   Publisher publisher_;
   Notary notary_;
   Custodian custodian_;
-  Intake intake_;
+  LeaderModel model_;
+  InputQueue inputs_;
   Sealer sealer_;
   Recovery recovery_;
+  RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;
   Archiver archiver_;
   Herald herald_;

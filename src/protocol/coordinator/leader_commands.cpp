@@ -28,7 +28,10 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   std::visit(Overloaded{
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },
                  [&](const Command::Save&) { checkpoints_.request(published); },
-                 [&](Intent intent) { intent_ = intent; },
+                 [&](Intent intent) {
+                   intent_ = intent;
+                   if (intent == Intent::run) rollback_limit_.reset();
+                 },
                  [&](const Alarm& alarm) { raise(alarm.reason); },
                  [](const auto&) {},
              },
@@ -44,6 +47,7 @@ void Leader::serve_requests(Instant now) {
     request.reply->request = key.second;
     context_.effects.send(key.first, Lane::control, *request.reply);
   }
+  inputs_.forget_refusals();
 }
 
 std::optional<CommandReply> Leader::serve(const Request& request) {
@@ -58,11 +62,12 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
     if (context_.books().intent != intent || context_.log.appending() || doubt_ || !notary_.is_witnessed(intent_entry_))
       return std::nullopt;
+    if (!rollback_limit_.is_logged()) return std::nullopt;
     return CommandReply{.tick = std::max(context_.rest_tick(), context_.must_reach())};
   };
   return std::visit(
       Overloaded{
-          [&](const Command::AddInput& input) { return intake_.submit(input); },
+          [&](const Command::AddInput& input) { return inputs_.submit(input); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Command::Save&) { return saved >= request.tick ? Reply({.tick = saved}) : std::nullopt; },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },

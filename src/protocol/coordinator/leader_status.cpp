@@ -66,9 +66,10 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
   if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
   if (!recovery_.cause().empty()) {
+    if (rollback_limit_.halts(now) && !cold) return {halted, rollback_limit_.describe()};
     const Recovery::Obstacle& obstacle = recovery_.obstacle();
     if (obstacle.lasting) return {halted, obstacle.reason};
-    if (!cold) return {recovering, recovery_.cause()};
+    if (!cold) return {recovering, recovery_.cause() + (obstacle.reason.empty() ? "" : "; " + obstacle.reason)};
     return {starting, obstacle.reason.empty() ? "waiting for the workers to report" : obstacle.reason};
   }
   if (recovery_.may_be_cold()) return {starting, "no worker has been heard yet"};
@@ -78,7 +79,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     if (intent_ != Intent::run && schedule.horizon() >= seal_limit())
       return {halted, intent_ == Intent::pause ? "paused by the operator" : "stopped by the operator"};
   }
-  const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_);
+  const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_);
   if (stall && stall->is_blocked) return {halted, stall->reason};
   const auto stall_or = [&](const std::string& usual) { return stall ? stall->reason : usual; };
   const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);

@@ -116,9 +116,7 @@ std::string Recovery::find_cause() const {
   if (!stays_at_rest) return {};
   const std::vector<WorkerCapacity> capacities = capacities_of(*schedule.newest().roster, context_.roll);
   const auto asks_to_leave = [](const WorkerCapacity& worker) { return worker.leaving && worker.capacity_bytes > 0; };
-  return std::ranges::any_of(capacities, asks_to_leave) && size_up(Leavers::excused).fullness <= 1
-             ? "a worker is leaving"
-             : "";
+  return std::ranges::any_of(capacities, asks_to_leave) && fits_without_leavers() ? "a worker is leaving" : "";
 }
 
 /// While ticks run, a worker that cannot save hands over its tiles. At rest they can only be computed again.
@@ -128,7 +126,7 @@ std::string Recovery::find_unsavable() const {
   if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
   const Roster& roster = *schedule.newest().roster;
   const auto held = std::ranges::find_if(roster, [&](const Member& one) { return context_.sidelines.holds(one.id); });
-  if (held == roster.end() || size_up(Leavers::excused).fullness > 1) return {};
+  if (held == roster.end() || !fits_without_leavers()) return {};
   return fmt::format("worker {} cannot reach the stores", raw(held->id));
 }
 
@@ -146,7 +144,7 @@ Roster Recovery::volunteers(Leavers leavers) const {
   Roster roster;
   for (const auto& [id, heard] : context_.roll.workers()) {
     // One that has never heard a leader may not be able to, and exits at once if it is told to stop.
-    if (heard.beat.term == Term{}) continue;
+    if (heard.beat.term == Term{} || !context_.can_hold_inputs(heard.beat)) continue;
     if (leavers == Leavers::called || !(heard.beat.leaving || context_.sidelines.holds(id)))
       roster.push_back(heard.beat.member);
   }
@@ -159,6 +157,14 @@ bool Recovery::muster(Instant now) {
   if (may_be_cold() && !from_cold()) return false;
   const Roll& roll = context_.roll;
   const std::size_t present = volunteers(Leavers::called).size();
+  const auto is_too_small = [&](const auto& worker) { return !context_.can_hold_inputs(worker.second.beat); };
+  if (present == 0 && std::ranges::any_of(roll.workers(), is_too_small)) {
+    obstacle_ = {
+        fmt::format("no worker has room for the run's inputs, which take {} MiB in each; raise --worker-memory",
+                    context_.schedule().input_memory_bytes() / MiB + 1),
+        true};
+    return false;
+  }
   const u32 expected = from_cold() && now - roll.last_arrival() < kLastCall ? context_.options.expected_workers : 1;
   if (present < std::max(expected, 1U)) {
     obstacle_ = {fmt::format("{} of {} workers are here", present, context_.options.expected_workers), !from_cold()};
@@ -169,10 +175,10 @@ bool Recovery::muster(Instant now) {
 }
 
 std::vector<RangeLoad> Recovery::load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
-                                             u64 capacity_bytes) const {
+                                             std::span<const RangeLoad> ignitions) const {
   std::vector<RangeLoad> held = saved_load(saved);
   if (first_tick > context_.last_tick()) return held;
-  std::vector<RangeLoad> coming = not_yet_in(LoadMap(held), ignitions_in(kernel_, first_tick, capacity_bytes));
+  std::vector<RangeLoad> coming = not_yet_in(LoadMap(held), ignitions);
   for (RangeLoad& piece : coming) piece.cost_ns = piece.bytes;
   if (const auto added = added_loads_.find(first_tick); added != added_loads_.end()) {
     // What overflowed includes the tiles that ignite there.
@@ -190,9 +196,16 @@ const std::optional<Manifest>& Recovery::starting_point() const {
   return chunk_lost_ ? context_.books().previous : context_.books().saved;
 }
 
-Recovery::Prospect Recovery::size_up(Leavers leavers) const {
+bool Recovery::fits_without_leavers() const {
+  const std::optional<Prospect> next = size_up(Leavers::excused);
+  return next && next->fullness <= 1;
+}
+
+std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   const std::optional<Manifest>& saved = starting_point();
   Prospect next{.roster = volunteers(leavers), .first_tick = saved ? saved->tick + 1 : 0};
+  const std::optional<std::vector<RangeLoad>> ignitions = model_.ignitions_to_start(next.first_tick);
+  if (!ignitions) return std::nullopt;
   next.capacities = capacities_of(next.roster, context_.roll);
   // If cuts from this very tick have overflowed before, the next leaves more room, until it needs more workers.
   const double trusted = overflow_ && overflow_->first_tick == next.first_tick ? std::pow(0.9, attempts_) : 1;
@@ -201,7 +214,7 @@ Recovery::Prospect Recovery::size_up(Leavers leavers) const {
     worker.capacity_bytes = u64(double(worker.capacity_bytes) * trusted);
   }
   const u64 capacity_bytes = total_capacity_bytes(next.capacities);
-  next.load = load_to_cut(saved, next.first_tick, capacity_bytes);
+  next.load = load_to_cut(saved, next.first_tick, *ignitions);
   next.fullness = double(total_of(next.load).bytes + 1) / (kUsableShare * double(capacity_bytes + 1));
 
   // A generation that is started for want of memory keeps nobody in reserve.
@@ -216,9 +229,14 @@ Recovery::Prospect Recovery::size_up(Leavers leavers) const {
 
 bool Recovery::propose(Instant now, Entry& entry) {
   if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
-  Prospect next = size_up(Leavers::excused);
+  std::optional<Prospect> prospect = size_up(Leavers::excused);
   // A drain waits while the others have no room for its tiles.
-  if (next.fullness > 1) next = size_up(Leavers::called);
+  if (prospect && prospect->fullness > 1) prospect = size_up(Leavers::called);
+  if (!prospect) {
+    obstacle_ = {model_.describe_wait()};
+    return false;
+  }
+  Prospect& next = *prospect;
   if (next.fullness > 1) {
     const std::size_t workers = next.capacities.size();
     obstacle_ = {describe_shortage(u32(std::min(std::ceil(next.fullness * double(workers)), 1e9)), workers), true};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/capacities.hpp"
+#include "protocol/coordinator/leader_model.hpp"
 
 namespace tickgrid {
 
@@ -14,7 +15,7 @@ class Recovery {
     bool lasting = false;
   };
 
-  Recovery(const LeaderContext& context, Kernel& kernel) : context_(context), kernel_(kernel) {}
+  Recovery(const LeaderContext& context, LeaderModel& model) : context_(context), model_(model) {}
 
   void restart();
   void hear(const WorkerBeat& beat);
@@ -62,12 +63,15 @@ class Recovery {
   bool muster(Instant now);
   Roster volunteers(Leavers leavers) const;
   const std::optional<Manifest>& starting_point() const;
-  Prospect size_up(Leavers leavers) const;
-  std::vector<RangeLoad> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick, u64 capacity_bytes) const;
+  /// Nothing while the model has yet to say what ignites in its first tick.
+  std::optional<Prospect> size_up(Leavers leavers) const;
+  bool fits_without_leavers() const;
+  std::vector<RangeLoad> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
+                                     std::span<const RangeLoad> ignitions) const;
   void send_load_order(const Member& member) const;
 
   const LeaderContext& context_;
-  Kernel& kernel_;
+  LeaderModel& model_;
   std::string cause_;
   Instant cause_since_;
   Instant next_attempt_ = Instant::min();

@@ -23,18 +23,18 @@ Tick ticks_in(Duration span, Duration tick) { return (span + tick) / (tick + 1ns
 
 }  // namespace
 
-Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, Kernel& kernel, Instant now)
+Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Instant now)
     : context_(context),
       publisher_(publisher),
-      kernel_(kernel),
-      balancer_(kernel.schema().reach),
+      model_(model),
+      balancer_(context.scenario.kernel->schema().reach),
       surveyed_(context.schedule().generation_first_tick()),
       next_repartition_(now + context.options.repartition_every) {
   balancer_.assume(saved_load(context.books().saved));
 }
 
 void Sealer::restart(std::span<const RangeLoad> load) {
-  balancer_ = Balancer(kernel_.schema().reach);
+  balancer_ = Balancer(context_.scenario.kernel->schema().reach);
   balancer_.assume(load);
   surveys_.clear();
   surveyed_ = context_.schedule().generation_first_tick();
@@ -97,7 +97,9 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   while (horizon < wanted) {
     // The tick after the last is sealed only so that the last may run.
     if (horizon == context_.last_tick()) return horizon + 1;
-    std::optional<Cutover> cutover = plan(layout, horizon + 1);
+    const std::optional<std::vector<RangeLoad>> ignitions = model_.ignitions_to_seal(horizon + 1);
+    if (!ignitions) break;
+    std::optional<Cutover> cutover = plan(layout, horizon + 1, *ignitions);
     if (workers_needed_ > 0) break;
     ++horizon;
     if (!cutover) continue;
@@ -129,8 +131,9 @@ std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Worker
     const WorkerBeat& beat = heard.beat;
     const bool follows = beat.term == context_.log.term() && beat.generation == context_.schedule().generation();
     const auto has_id = [id = id](const Layout& each) { return find_member(*each.roster, id) != nullptr; };
-    if (follows && !beat.leaving && !context_.sidelines.holds(id) && beat.phase == WorkerBeat::Phase::idle &&
-        !has_id(layout) && std::ranges::none_of(context_.schedule().layouts(), has_id)) {
+    if (follows && context_.can_hold_inputs(beat) && !beat.leaving && !context_.sidelines.holds(id) &&
+        beat.phase == WorkerBeat::Phase::idle && !has_id(layout) &&
+        std::ranges::none_of(context_.schedule().layouts(), has_id)) {
       members.push_back(beat.member);
     }
   }
@@ -153,9 +156,8 @@ bool Sealer::outgrows(double share_of_memory, Situation situation) const {
   return balancer_.workers_needed(situation) > 0;
 }
 
-std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick) {
+std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::span<const RangeLoad> ignitions) {
   std::vector<WorkerCapacity> capacities = capacities_for(*layout.roster);
-  const std::vector<RangeLoad> ignitions = ignitions_in(kernel_, tick, context_.roll.capacity_bytes());
   Cutover cutover{.epoch = successor(layout.epoch),
                   .first_tick = tick,
                   .joining = joiners(layout, capacities, balancer_.expected_load(tick, ignitions))};

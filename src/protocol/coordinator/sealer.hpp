@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/capacities.hpp"
+#include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/link_budgets.hpp"
 #include "protocol/coordinator/publisher.hpp"
 
@@ -9,8 +10,7 @@ namespace tickgrid {
 /// Keeps the horizon ahead of the workers, and asks the balancer for each tick's table as it is sealed.
 class Sealer {
  public:
-  /// `kernel` has every input in the log.
-  Sealer(const LeaderContext& context, const Publisher& publisher, Kernel& kernel, Instant now);
+  Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Instant now);
 
   /// `load` is what the new generation is expected to start with.
   void restart(std::span<const RangeLoad> load);
@@ -34,11 +34,11 @@ class Sealer {
   std::vector<WorkerCapacity> capacities_for(const Roster& roster) const;
   bool is_wary() const;
   bool outgrows(double share_of_memory, Situation situation) const;
-  std::optional<Cutover> plan(const Layout& layout, Tick tick);
+  std::optional<Cutover> plan(const Layout& layout, Tick tick, std::span<const RangeLoad> ignitions);
 
   const LeaderContext& context_;
   const Publisher& publisher_;
-  Kernel& kernel_;
+  LeaderModel& model_;
   Balancer balancer_;
   LinkBudgets budgets_;
   std::map<Tick, LoadSample> surveys_;

@@ -17,7 +17,8 @@ Refusal::Kind kind_of(CommandReply::Outcome outcome) {
 
 bool shows(const RunState& log, const Command::Action& action, Done done) {
   if (const auto* input = std::get_if<Command::AddInput>(&action)) {
-    return std::ranges::count(log.witnessed_inputs(), input->key, &Input::key) > 0;
+    const auto of_its_tick = std::ranges::equal_range(log.witnessed_inputs(), done.tick, {}, &Input::tick);
+    return std::ranges::count(of_its_tick, input->key, &Input::key) > 0;
   }
   return !std::holds_alternative<Command::Save>(action) || log.books().witnessed.saved_tick >= done.tick;
 }

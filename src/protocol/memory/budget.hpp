@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/basics.hpp"
+#include "protocol/memory/inputs.hpp"
 
 namespace tickgrid {
 
@@ -18,14 +18,17 @@ constexpr u64 least_worker_memory_bytes(u32 threads) { return worker_headroom_by
 class MemoryBudget {
  public:
   MemoryBudget(u64 memory_bytes, u32 threads)
-      : unreserved_(double(memory_bytes - std::min(memory_bytes, worker_headroom_bytes(threads)))),
-        spendable_(unreserved_) {}
+      : unreserved_(double(memory_bytes - std::min(memory_bytes, worker_headroom_bytes(threads)))) {}
 
   /// Sets aside the memory of the inbox's index. The headroom covers the first of it, and the balancer is always left
   /// something to plan on.
   void set_aside(u64 index_bytes) {
-    spendable_ = unreserved_ - std::clamp(double(index_bytes) - double(4 * MiB), 0.0, unreserved_ / 2);
+    for_index_ = std::clamp(double(index_bytes) - double(4 * MiB), 0.0, unreserved_ / 2);
   }
+
+  void set_aside_for_inputs(u64 input_memory_bytes) { for_inputs_ = double(beyond_headroom(input_memory_bytes)); }
+  /// At least half of the memory beyond the headroom stays for the grid.
+  u64 most_input_bytes() const { return kInputBytesInHeadroom + u64(unreserved_ / 2); }
 
   void observe(u64 tile_bytes, u64 sent_bytes) {
     if (tile_bytes == 0) return;
@@ -39,7 +42,7 @@ class MemoryBudget {
   }
 
   /// The worker refuses to make a tile beyond this.
-  u64 most_tile_bytes() const { return u64(spendable_ / tile_copies()); }
+  u64 most_tile_bytes() const { return u64(spendable() / tile_copies()); }
   /// The same in a tick with this many bytes of messages so far, which may be far more than earlier ticks had.
   u64 most_tile_bytes(u64 sent_bytes, u64 received_bytes) const {
     const double messages = kSentCopies * double(sent_bytes) + kReceivedCopies * double(received_bytes);
@@ -60,7 +63,7 @@ class MemoryBudget {
     return u64(kReceivedCopies * surplus / tile_copies());
   }
   /// Fewer bytes of messages than this fit in what the balancer leaves free, wherever they arrive.
-  u64 negligible_message_bytes() const { return u64(spendable_ / 64); }
+  u64 negligible_message_bytes() const { return u64(spendable() / 64); }
 
   /// How much memory should have been touched already: enough for the tiles and for the next checkpoint, whose share
   /// also serves the tiles that are made in between.
@@ -88,10 +91,12 @@ class MemoryBudget {
   double received_share() const { return std::min(message_share_, kMostReceivedShare); }
   /// How many times a tile is held, with its messages.
   double tile_copies() const { return kTileCopies + kSentCopies * message_share_ + kReceivedCopies * received_share(); }
-  double left_after(double bytes) const { return std::max(spendable_ - bytes, 0.0); }
+  double spendable() const { return std::max(unreserved_ - for_index_ - for_inputs_, 0.0); }
+  double left_after(double bytes) const { return std::max(spendable() - bytes, 0.0); }
 
   double unreserved_;
-  double spendable_;
+  double for_index_ = 0;
+  double for_inputs_ = 0;
   double message_share_ = 0.05;
   int ticks_averaged_ = 0;
 };

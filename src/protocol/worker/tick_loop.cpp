@@ -187,7 +187,8 @@ void TickLoop::reach_boundary() {
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
   if (const auto& expect_memory = context_.options.expect_memory)
-    expect_memory(budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
+    expect_memory(
+        budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
     effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));
@@ -383,6 +384,7 @@ Instant TickLoop::busy_poll_until() const {
 void TickLoop::describe(WorkerBeat& beat) const {
   beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
   beat.whole_tick = whole_tick_;
+  beat.tile_bytes = shard_->tiles().bytes();
   beat.missed_bulletin |= short_of_lookahead();
   beat.uploading = checkpoint_.uploading();
   beat.stuck_order = checkpoint_.stuck_order();

@@ -1,6 +1,7 @@
 // The worker: it follows the leader's schedule, and runs one tick loop in each generation that has it in its roster.
 #include <fmt/format.h>
 
+#include "protocol/codec.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
 namespace tickgrid {
@@ -130,8 +131,10 @@ class Worker final : public Machine {
     context_.survey_every = std::max<Tick>(bulletin.survey_every, 1);
     if (bulletin.pace) context_.metronome.follow(now, *bulletin.pace);
 
-    if (update_schedule(bulletin)) {
-      if (bulletin.pass_down) pass_down(now, bulletin);
+    ScheduleNews news = decode_news(bulletin.news);
+    const bool is_image = news.image.has_value();
+    if (update_schedule(std::move(news))) {
+      if (bulletin.pass_down) pass_down(now, bulletin, is_image);
       take_up_schedule(now);
     }
     if (new_leader && loop_) loop_->leader_changed();
@@ -139,14 +142,14 @@ class Worker final : public Machine {
   }
 
   /// Returns whether the schedule has advanced.
-  bool update_schedule(const Bulletin& bulletin) {
+  bool update_schedule(ScheduleNews news) {
     const LogIndex before = context_.position.index;
     const Generation generation = context_.schedule.generation();
-    if (bulletin.image && bulletin.image_position.index > before) {
-      context_.schedule = Schedule(*bulletin.image);
-      context_.position = bulletin.image_position;
+    if (news.image && news.image_position.index > before) {
+      context_.schedule = Schedule(std::move(*news.image));
+      context_.position = news.image_position;
     }
-    for (const ScheduleUpdate& update : bulletin.updates) {
+    for (const ScheduleUpdate& update : news.updates) {
       if (update.position.index <= context_.position.index) continue;
       if (update.position.index != successor(context_.position.index) ||
           update.previous_hash != context_.position.hash) {
@@ -164,7 +167,7 @@ class Worker final : public Machine {
     return context_.position.index > before;
   }
 
-  void pass_down(Instant now, Bulletin bulletin) {
+  void pass_down(Instant now, Bulletin bulletin, bool is_image) {
     if (context_.schedule.layouts().empty()) return;
     const Layout& layout = context_.schedule.newest();
     const Member* self = context_.member_in(layout);
@@ -172,13 +175,14 @@ class Worker final : public Machine {
     bulletin.pace = context_.metronome.pace(now);
     const TreePlace place = place_in_tree(*layout.roster, *self);
     for (const Member* child : place.children) effects_.send(child->address, Lane::control, bulletin);
-    if (context_.paced && place.parent == nullptr && place.opposite != nullptr && !bulletin.image) {
+    if (context_.paced && place.parent == nullptr && place.opposite != nullptr && !is_image) {
       effects_.send(place.opposite->address, Lane::control, bulletin);
     }
   }
 
   void take_up_schedule(Instant now) {
     const Schedule& schedule = context_.schedule;
+    budget_.set_aside_for_inputs(schedule.input_memory_bytes());
     if (alarm_.empty()) model_.add_sealed_inputs();
     const auto first =
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
@@ -198,6 +202,7 @@ class Worker final : public Machine {
   WorkerBeat describe(Instant now) const {
     WorkerBeat beat{.member = context_.options.self,
                     .capacity_bytes = budget_.capacity_bytes(),
+                    .most_input_bytes = budget_.most_input_bytes(),
                     .term = context_.term,
                     .position = context_.position,
                     .missed_bulletin = missed_bulletin_,

@@ -1,4 +1,4 @@
-// A message's head. Whatever is accepted must survive being passed on.
+// A message's head, or a bulletin's body. Whatever is accepted must survive being passed on.
 #include <boost/mp11/algorithm.hpp>
 
 #include "fuzz/fuzz.hpp"
@@ -11,12 +11,14 @@ std::vector<std::string> seeds() {
   const auto add = [&](auto message) { heads.push_back(encode_message(std::move(message)).head); };
   boost::mp11::mp_for_each<Message>(add);
   add(Feed{.image = RunImage{}, .entries = {Entry{}}});
-  add(Bulletin{.image = ScheduleImage{}, .updates = {{.changes = {ScheduleChange{}}}}, .pace = Pace{}});
+  add(Bulletin{.pace = Pace{}});
+  heads.emplace_back(encode_news({.image = ScheduleImage{}, .updates = {{.changes = {ScheduleChange{}}}}}).text());
   add(Keep{.chunks = {ChunkRef{}}, .stores = {{.address = "host:1"}}});
   return heads;
 }
 
 void try_input(std::string_view input) {
+  decode_news(Bytes::copy_of(input));
   const std::optional<Message> message = decode_message(input, {});
   if (!message) return;
   const std::string head = encode_message(*message).head;

@@ -5,6 +5,8 @@
 #include <boost/core/demangle.hpp>
 #include <boost/pfr/core.hpp>
 
+#include "protocol/codec.hpp"
+
 namespace tickgrid::sim {
 namespace {
 
@@ -58,7 +60,10 @@ std::string show(const T& value) {
 
 }  // namespace
 
-std::string describe(const Message& message) { return show(message); }
+std::string describe(const Message& message) {
+  const auto* bulletin = std::get_if<Bulletin>(&message);
+  return show(message) + (bulletin != nullptr ? " " + show(decode_news(bulletin->news)) : "");
+}
 std::string describe(const Entry& entry) { return show(entry); }
 
 }  // namespace tickgrid::sim

@@ -105,9 +105,10 @@ class Writer {
     detail(field("applied", tally.applied.count));
   }
   void add(const Bulletin& bulletin) {
-    detail("image", bulletin.image.has_value());
+    const ScheduleNews news = decode_news(bulletin.news);
+    detail("image", news.image.has_value());
     std::set<std::string> changes;
-    for (const ScheduleUpdate& update : bulletin.updates) {
+    for (const ScheduleUpdate& update : news.updates) {
       for (const ScheduleChange& change : update.changes) changes.insert(kind_of(change));
     }
     for (const std::string& change : changes) detail(change);
@@ -164,6 +165,7 @@ class Writer {
     detail(tick_word("saved_tick", witnessed.saved_tick));
     detail(field("inputs", witnessed.inputs));
   }
+  void add(const FailedAttempts& failures) { say(field("count", failures.count)); }
   void add(Intent intent) { say(one_of(intent, {"run", "pause", "stop"})); }
   void add(const Alarm& alarm) { line_.remark = alarm.reason; }
 

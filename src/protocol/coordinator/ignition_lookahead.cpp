@@ -1,0 +1,91 @@
+#include "protocol/coordinator/ignition_lookahead.hpp"
+
+#include <limits>
+
+#include "grid/ignition.hpp"
+#include "grid/tiles.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Counting this many tiles tells an operator how many workers a large ignition needs.
+constexpr u64 kTilesAlwaysCounted = 1'000'000;
+/// A job goes on to another tick only until it has found this many tiles, since sealing may be waiting for it.
+constexpr u64 kEnoughTilesForOneJob = 65'536;
+/// Bounds the memory for a model that ignites a large and scattered area in every tick.
+constexpr std::size_t kMostRangesAhead = 1'000'000;
+
+IgnitedTiles find_in_tick(Kernel& model, Tick tick, u64 most_tiles) try {
+  IgnitedTiles tiles;
+  for (const TileKey key : igniting_tiles(model, tick, {&kAllKeys, 1}, most_tiles)) {
+    if (tiles.ranges.empty() || tiles.ranges.back().end != key) tiles.ranges.push_back({key, key});
+    ++tiles.ranges.back().end;
+    ++tiles.count;
+  }
+  tiles.complete = tiles.count <= most_tiles;
+  return tiles;
+} catch (const std::bad_alloc&) {
+  throw;
+} catch (const std::exception&) {
+  // A worker meets the same error when it comes to this tick, and halts the run there with the model's message.
+  return {};
+}
+
+}  // namespace
+
+IgnitionsByTick find_ignitions(Kernel& model, Tick first, Tick ticks, u64 capacity_bytes) {
+  const u64 most_tiles = std::max(2 * capacity_bytes / tile_bytes(model.schema()), kTilesAlwaysCounted);
+  IgnitionsByTick ignitions;
+  u64 found = 0;
+  for (Tick tick = first; tick < first + ticks && found < kEnoughTilesForOneJob; ++tick)
+    found += (ignitions[tick] = find_in_tick(model, tick, most_tiles)).count;
+  return ignitions;
+}
+
+std::optional<std::vector<RangeLoad>> IgnitionLookahead::at(Tick tick, const std::shared_ptr<const Kernel>& model,
+                                                            u64 capacity_bytes) {
+  if (tick > last_tick_) return std::vector<RangeLoad>{};
+  const u64 bytes_each = tile_bytes(model->schema());
+  known_.erase(known_.begin(), known_.lower_bound(tick));
+  // So many workers may have joined that the search gave up too soon.
+  if (known_.contains(tick) && !known_[tick].complete && known_[tick].count * bytes_each <= capacity_bytes)
+    known_.erase(tick);
+  if (!job_.running()) look_ahead(tick, model, capacity_bytes);
+
+  asked_ = tick;
+  if (awaited()) return std::nullopt;
+  std::vector<RangeLoad> load;
+  for (const Range range : known_[tick].ranges) {
+    for (TileKey key = range.from; key < range.end; ++key) load.push_back({{key, key + 1}, 0, bytes_each});
+  }
+  return load;
+}
+
+void IgnitionLookahead::look_ahead(Tick from, const std::shared_ptr<const Kernel>& model, u64 capacity_bytes) {
+  Tick unknown = from;
+  std::size_t ranges = 0;
+  for (auto next = known_.begin(); next != known_.end() && next->first == unknown; ++next, ++unknown)
+    ranges += next->second.ranges.size();
+  if (unknown >= from + depth_ || unknown > last_tick_ || ranges > kMostRangesAhead) return;
+  job_void_from_ = std::numeric_limits<Tick>::max();
+  job_.start(serial_job("find_ignitions",
+                        [model, unknown, ticks = std::min(depth_, last_tick_ + 1 - unknown), capacity_bytes] {
+                          return find_ignitions(*model->clone(), unknown, ticks, capacity_bytes);
+                        }));
+}
+
+void IgnitionLookahead::revise(IgnitionsByTick ignitions) {
+  const Tick first = ignitions.begin()->first;
+  job_void_from_ = std::min(job_void_from_, first);
+  known_.erase(known_.lower_bound(first), known_.end());
+  known_.merge(ignitions);
+}
+
+void IgnitionLookahead::handle(JobOutput& output) {
+  IgnitionsByTick* found = job_.output<IgnitionsByTick>(output);
+  if (found == nullptr) return;
+  found->erase(found->lower_bound(job_void_from_), found->end());
+  known_.merge(*found);
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "partition/load.hpp"
+#include "protocol/job_handle.hpp"
+#include "tickgrid/kernel.hpp"
+
+namespace tickgrid {
+
+/// The tiles that ignite in one tick.
+struct IgnitedTiles {
+  Ranges ranges;
+  u64 count = 0;
+  /// The search gives up when it has found far more than the workers can hold.
+  bool complete = true;
+};
+using IgnitionsByTick = std::map<Tick, IgnitedTiles>;
+
+/// Asks the model about `ticks` ticks, or fewer if they have many ignitions. This is model code, so only jobs call it.
+IgnitionsByTick find_ignitions(Kernel& model, Tick first, Tick ticks, u64 capacity_bytes);
+
+/// Tells the leader which tiles ignite in a tick, from what jobs have found out ahead of time.
+class IgnitionLookahead {
+ public:
+  /// It tries to know this many ticks, beginning with the one that was last asked for.
+  IgnitionLookahead(Effects& effects, Tick depth, Tick last_tick)
+      : depth_(depth), last_tick_(last_tick), job_(effects) {}
+
+  /// A range of unknown cost for each tile, or nothing if a job has yet to find them: then ask again when it has ended.
+  std::optional<std::vector<RangeLoad>> at(Tick tick, const std::shared_ptr<const Kernel>& model, u64 capacity_bytes);
+  /// The tick that was last asked for, if it is not known yet.
+  std::optional<Tick> awaited() const { return asked_ && !known_.contains(*asked_) ? asked_ : std::nullopt; }
+
+  /// The model has a new input in the first of these ticks, so what was known of that tick and later ones is void.
+  void revise(IgnitionsByTick ignitions);
+
+  void handle(JobOutput& output);
+  void handle(const JobDone& done) { job_.ends(done); }
+
+ private:
+  void look_ahead(Tick from, const std::shared_ptr<const Kernel>& model, u64 capacity_bytes);
+
+  Tick depth_;
+  Tick last_tick_;
+  IgnitionsByTick known_;
+  std::optional<Tick> asked_;
+  JobHandle job_;
+  /// The job's model lacks inputs from this tick on.
+  Tick job_void_from_ = 0;
+};
+
+}  // namespace tickgrid

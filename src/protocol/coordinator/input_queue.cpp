@@ -1,0 +1,124 @@
+#include "protocol/coordinator/input_queue.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "protocol/memory/inputs.hpp"
+
+namespace tickgrid {
+namespace {
+
+using Outcome = CommandReply::Outcome;
+
+constexpr std::size_t kMostWaiting = 256;
+/// A batch goes into one entry of the log, and the next seal waits until etcd has that.
+constexpr u64 kEnoughBatchBytes = 256 * KiB;
+
+}  // namespace
+
+InputQueue::InputQueue(const LeaderContext& context, LeaderModel& model)
+    : context_(context), model_(model), job_(context.effects) {
+  for (const Input& input : context.schedule().inputs()) logged_.emplace(input.key, logged_.size());
+}
+
+std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input) {
+  if (const auto logged = logged_.find(input.key); logged != logged_.end()) {
+    // The stores' witness is what shows it up, should etcd ever lose the entry.
+    if (logged->second >= context_.books().witnessed.inputs) return std::nullopt;
+    const Input& first = context_.schedule().inputs()[logged->second];
+    if (first.json != input.json)
+      return CommandReply{.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
+    return CommandReply{.tick = first.tick};
+  }
+  if (!refused_.empty()) {
+    if (const auto refused = refused_.find({input.key, input.json}); refused != refused_.end()) return refused->second;
+  }
+  if (!is_waiting(input.key)) {
+    if (waiting_.size() >= kMostWaiting)
+      return CommandReply{.outcome = Outcome::unavailable, .detail = "too many inputs are waiting"};
+    waiting_.push_back(input);
+  }
+  // A finished run may never draft another entry. It takes no input, but still tells a bad one from a late one.
+  if (context_.state().saved_tick() >= context_.last_tick()) start_job(context_.last_tick() + 1, {});
+  return std::nullopt;
+}
+
+bool InputQueue::is_waiting(const std::string& key) const {
+  return std::ranges::count(waiting_, key, &Command::AddInput::key) > 0 ||
+         (batch_ && std::ranges::count(batch_->inputs, key, &Input::key) > 0);
+}
+
+/// After a rollback the horizon is lower than ticks that have been published, and those must stay as they were.
+Tick InputQueue::earliest_tick(Tick horizon) const {
+  const std::vector<Input>& inputs = context_.schedule().inputs();
+  return std::max({horizon + 1, context_.must_reach() + 1, inputs.empty() ? 0 : inputs.back().tick});
+}
+
+void InputQueue::vet_next(const Entry& entry) {
+  // The room is worked out from the log, so that must first have the inputs of this entry.
+  if (waiting_.empty() || batch_ || find_change<Input>(entry.schedule) != nullptr) return;
+  const Seal* seal = find_change<Seal>(entry.schedule);
+  if (const std::optional<InputRoom> room = find_input_room(context_))
+    start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room);
+}
+
+void InputQueue::start_job(Tick earliest, const InputRoom& room) {
+  if (batch_ || !model_.newest()) return;
+  const Tick last_tick = context_.last_tick();
+  const Tick tick = std::max(earliest, std::min(earliest + margin_, last_tick));
+  batch_ = {.generation = context_.schedule().generation(), .tick = tick, .earliest = earliest};
+  for (u64 bytes = 0; !waiting_.empty() && bytes < kEnoughBatchBytes; waiting_.pop_front()) {
+    batch_->inputs.push_back({tick, std::move(waiting_.front().key), std::move(waiting_.front().json)});
+    bytes += logged_bytes(batch_->inputs.back());
+  }
+  job_.start(serial_job("vet_inputs", [model = model_.newest(), inputs = batch_->inputs, room, last_tick] {
+    return vet(*model, inputs, room, last_tick);
+  }));
+}
+
+void InputQueue::handle(JobOutput& output) {
+  VettedBatch* vetted = job_.output<VettedBatch>(output);
+  if (vetted == nullptr) return;
+  std::vector<Input> accepted;
+  for (std::size_t n = 0; n < batch_->inputs.size(); ++n) {
+    Input& input = batch_->inputs[n];
+    if (const std::optional<CommandReply>& refusal = vetted->refusals.at(n)) {
+      context_.effects.info("input_refused", refusal->detail);
+      refused_[{std::move(input.key), std::move(input.json)}] = *refusal;
+    } else {
+      accepted.push_back(std::move(input));
+    }
+  }
+  batch_->inputs = std::move(accepted);
+  batch_->vetted = std::move(*vetted);
+  if (!batch_->inputs.empty()) return;
+  batch_.reset();
+  margin_ = 0;
+}
+
+void InputQueue::propose(Entry& entry) {
+  if (!batch_ || !batch_->vetted) return;
+  Batch batch = *std::exchange(batch_, std::nullopt);
+  // A new generation may have fewer workers, and so less room.
+  if (batch.generation != context_.schedule().generation()) return put_back(std::move(batch));
+  const Tick earliest = earliest_tick(context_.schedule().horizon());
+  margin_ = batch.tick < earliest || !waiting_.empty() ? 2 * (earliest - batch.earliest) : 0;
+  if (batch.tick < earliest) return put_back(std::move(batch));
+
+  for (Input& input : batch.inputs) {
+    context_.effects.info("input_bound", fmt::format("to tick {}", input.tick));
+    logged_.emplace(input.key, logged_.size());
+    entry.schedule.emplace_back(std::move(input));
+  }
+  entry.books.insert(entry.books.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
+  model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->ignitions));
+}
+
+void InputQueue::put_back(Batch batch) {
+  context_.effects.debug("vetting_outdated", fmt::format("for tick {}", batch.tick));
+  for (Input& input : batch.inputs | std::views::reverse)
+    waiting_.push_front({std::move(input.key), std::move(input.json)});
+}
+
+}  // namespace tickgrid

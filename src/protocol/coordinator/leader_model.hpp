@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/ignition_lookahead.hpp"
+
+namespace tickgrid {
+
+/// The leader's copy of the model, with every input that is in the log or on its way there. Model code may take any
+/// time, so only jobs run it, each on a clone. The leader's own thread just holds the copy, and what the jobs found.
+class LeaderModel {
+ public:
+  /// Sealing looks this many ticks ahead, which is twice the most that one entry can seal.
+  static constexpr Tick kLookahead = 128;
+
+  /// Starts a job that adds the log's inputs.
+  explicit LeaderModel(const LeaderContext& context);
+
+  /// Null until that job has ended.
+  const std::shared_ptr<const Kernel>& newest() const { return newest_; }
+  /// The model has more inputs, which are bound to the first tick of `ignitions`.
+  void adopt(std::shared_ptr<const Kernel> model, IgnitionsByTick ignitions);
+
+  /// The tiles that ignite in the next tick to be sealed, and in the first tick of a new generation. Each gives nothing
+  /// while a job has yet to find them.
+  std::optional<std::vector<RangeLoad>> ignitions_to_seal(Tick tick) { return ignitions(sealing_, tick); }
+  std::optional<std::vector<RangeLoad>> ignitions_to_start(Tick tick) { return ignitions(starting_, tick); }
+  /// What sealing or a new generation is waiting for the model to do, if anything.
+  std::string describe_wait() const;
+
+  void handle(JobOutput& output);
+  void handle(const JobDone& done);
+
+ private:
+  std::optional<std::vector<RangeLoad>> ignitions(IgnitionLookahead& lookahead, Tick tick);
+
+  const LeaderContext& context_;
+  std::shared_ptr<const Kernel> newest_;
+  JobHandle replay_;
+  IgnitionLookahead sealing_;
+  IgnitionLookahead starting_;
+};
+
+}  // namespace tickgrid

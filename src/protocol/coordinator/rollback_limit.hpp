@@ -1,0 +1,47 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/coordinator/context.hpp"
+
+namespace tickgrid {
+
+/// Halts a run that loses a worker at the same tick in one generation after another, as when the model crashes there.
+/// The count is kept in the log, so that it outlives a leader.
+///
+/// A run of unrelated failures can look the same, and must not need an operator. So the halt ends by itself, with one
+/// more attempt, after a time that doubles with each. An operator's `resume` ends it at once.
+class RollbackLimit {
+ public:
+  static constexpr u32 kMostAttempts = 5;
+
+  RollbackLimit(const LeaderContext& context, Instant now)
+      : context_(context), failures_(context.books().failures), failed_at_(now) {}
+
+  void restart() { loaded_.clear(); }
+  void hear(const WorkerBeat& beat);
+
+  /// Counts this generation as a failed attempt, if it is one. The entry must already have its records.
+  void count(Instant now, const Entry& entry);
+  /// Allows as many attempts again.
+  void reset() { failures_.count = 0; }
+  /// Adds any change to the entry.
+  void propose(Entry& entry) const;
+  bool is_logged() const { return failures_ == context_.books().failures; }
+
+  /// Whether no new generation may start.
+  bool halts(Instant now) const;
+  std::string describe() const;
+
+ private:
+  Duration halt_length() const;
+
+  const LeaderContext& context_;
+  /// As it will be in the log.
+  FailedAttempts failures_;
+  Instant failed_at_;
+  /// The workers that have loaded their tiles in this generation.
+  std::set<WorkerId> loaded_;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,147 @@
+#include "protocol/coordinator/vetting.hpp"
+
+#include <fmt/format.h>
+
+#include "grid/tiles.hpp"
+#include "partition/plan.hpp"
+#include "protocol/coordinator/leader_model.hpp"
+#include "protocol/memory/inputs.hpp"
+
+namespace tickgrid {
+namespace {
+
+using Outcome = CommandReply::Outcome;
+
+u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
+
+/// The tiles at the site that ignite with the input, and not without it. The count stops once it is above `most`.
+u64 count_new_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most) {
+  u64 tiles = 0;
+  descend([&](Range node) {
+    const Square square = square_of(node);
+    if (tiles > most || !site.bounds.overlaps(Bounds::of(square)) || !with.ignites(square, site.tick)) return false;
+    if (node.width() == 1 && !without.ignites(square, site.tick)) ++tiles;
+    return true;
+  });
+  return tiles;
+}
+
+/// Takes inputs one by one, each from the room that those before it have left.
+class Vetting {
+ public:
+  Vetting(const Kernel& model, InputRoom room, Tick last_tick)
+      : model_(model.clone()), room_(room), last_tick_(last_tick) {}
+
+  /// Returns why it is refused, if it is. Throws if the model does.
+  std::optional<CommandReply> take(const Input& input) {
+    std::unique_ptr<Kernel> trial = model_->clone();
+    const std::optional<IgnitionSite> site = add_input(*trial, input.json, input.tick);
+    if (input.tick > last_tick_) return conflict("every tick of the run is sealed already");
+    InputRoom left = room_;
+    if (auto refusal = take_room_for_input(input, left)) return refusal;
+
+    if (site && site->tick <= last_tick_) {
+      const u64 bytes_each = tile_bytes(model_->schema());
+      const u64 most_tiles = left.free_bytes / bytes_each;
+      const u64 tiles = count_new_tiles(*trial, *model_, *site, most_tiles);
+      if (tiles > most_tiles) {
+        return CommandReply{.outcome = Outcome::invalid,
+                            .detail = fmt::format("in tick {} it ignites more than the {} cells for which the workers "
+                                                  "still have room; make it smaller, or add workers",
+                                                  site->tick, most_tiles * kTileSide * kTileSide)};
+      }
+      left.free_bytes -= tiles * bytes_each;
+      if (tiles > 0) reservations_.push_back({site->tick, tiles * bytes_each});
+    }
+    model_ = std::move(trial);
+    room_ = left;
+    return std::nullopt;
+  }
+
+  std::unique_ptr<Kernel> take_model() { return std::move(model_); }
+  const std::vector<Reservation>& reservations() const { return reservations_; }
+
+ private:
+  static CommandReply conflict(std::string detail) {
+    return {.outcome = Outcome::conflict, .detail = std::move(detail)};
+  }
+
+  static std::optional<CommandReply> take_room_for_input(const Input& input, InputRoom& room) {
+    if (logged_bytes(input) > room.log_bytes)
+      return conflict(fmt::format("the run's input log is full: it holds {} MiB at most", kMostInputLogBytes / MiB));
+    room.log_bytes -= logged_bytes(input);
+
+    const u64 before = room.input_memory_bytes;
+    room.input_memory_bytes += input_memory_bytes(input);
+    const u64 lost_bytes =
+        room.workers * (capacity_lost_to_inputs(room.input_memory_bytes) - capacity_lost_to_inputs(before));
+    if (room.input_memory_bytes > room.most_input_memory_bytes || lost_bytes > room.free_bytes) {
+      return conflict(
+          fmt::format("the workers have no room for it: every worker holds every input, and they would "
+                      "take {} KiB in each; add workers, or start them again with more --worker-memory",
+                      room.input_memory_bytes / KiB));
+    }
+    room.free_bytes -= lost_bytes;
+    return std::nullopt;
+  }
+
+  std::unique_ptr<Kernel> model_;
+  InputRoom room_;
+  Tick last_tick_;
+  std::vector<Reservation> reservations_;
+};
+
+}  // namespace
+
+std::optional<InputRoom> find_input_room(const LeaderContext& context) {
+  const Schedule& schedule = context.schedule();
+  // Every worker's tiles are those of this tick or a later one.
+  Tick held_tick = schedule.horizon() - 1;
+  for (const Member& member : *schedule.newest().roster) {
+    const WorkerBeat* beat = context.current_beat(member);
+    if (beat == nullptr || beat->phase == WorkerBeat::Phase::loading) return std::nullopt;
+    held_tick = std::min(held_tick, beat->whole_tick.value_or(held_tick));
+  }
+
+  InputRoom room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
+                 .input_memory_bytes = schedule.input_memory_bytes(),
+                 .most_input_memory_bytes = UINT64_MAX};
+  u64 taken_bytes = 0;
+  for (const auto& [id, heard] : context.roll.workers()) {
+    const WorkerBeat& beat = heard.beat;
+    if (!context.can_hold_inputs(beat)) continue;
+    const u64 held_bytes = beat.generation == schedule.generation() ? beat.tile_bytes : 0;
+    const u64 beside_tiles = most_input_memory(room.input_memory_bytes, minus(beat.capacity_bytes, held_bytes));
+    room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, beat.most_input_bytes, beside_tiles});
+    room.capacity_bytes += beat.capacity_bytes;
+    ++room.workers;
+    taken_bytes += held_bytes;
+  }
+  for (const Reservation& reserved : context.books().reservations)
+    taken_bytes += reserved.tick > held_tick ? reserved.bytes : 0;
+  room.free_bytes = minus(u64(kMostFill * double(room.capacity_bytes)), taken_bytes);
+  return room;
+}
+
+VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputRoom room, Tick last_tick) {
+  Vetting vetting(model, room, last_tick);
+  VettedBatch batch;
+  for (const Input& input : inputs) {
+    try {
+      batch.refusals.push_back(vetting.take(input));
+    } catch (const std::exception& error) {
+      batch.refusals.emplace_back(CommandReply{.outcome = Outcome::invalid, .detail = error.what()});
+    }
+  }
+  if (std::ranges::all_of(batch.refusals, &std::optional<CommandReply>::has_value)) return batch;
+
+  std::unique_ptr<Kernel> newest = vetting.take_model();
+  const Tick tick = inputs.front().tick;
+  batch.ignitions =
+      find_ignitions(*newest, tick, std::min(LeaderModel::kLookahead, last_tick + 1 - tick), room.capacity_bytes);
+  batch.reservations = vetting.reservations();
+  batch.model = std::move(newest);
+  return batch;
+}
+
+}  // namespace tickgrid

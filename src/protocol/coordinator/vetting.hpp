@@ -1,0 +1,38 @@
+// Decides which of a batch of live inputs can be taken: the model must accept each, and the workers must have room.
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/ignition_lookahead.hpp"
+
+namespace tickgrid {
+
+/// What is left for new inputs, and for the tiles that they ignite.
+struct InputRoom {
+  /// Of the input log's limit.
+  u64 log_bytes = 0;
+  /// The memory that the log takes in each worker, and the most that it may come to take.
+  u64 input_memory_bytes = 0;
+  u64 most_input_memory_bytes = 0;
+  /// For tiles, in all the workers together: their capacity, and what neither the grid nor an earlier input takes.
+  u64 capacity_bytes = 0;
+  u64 free_bytes = 0;
+  u64 workers = 0;
+};
+
+/// According to the log and the workers' heartbeats. Nothing until every worker has said what it holds.
+std::optional<InputRoom> find_input_room(const LeaderContext& context);
+
+struct VettedBatch {
+  /// For each input in turn: why it is refused, or nothing.
+  std::vector<std::optional<CommandReply>> refusals;
+  /// The rest is set only if an input was accepted. The model has those that were.
+  std::shared_ptr<const Kernel> model;
+  std::vector<Reservation> reservations;
+  /// Of the new model, from the inputs' tick on.
+  IgnitionsByTick ignitions;
+};
+
+/// All the inputs have the same tick. This is model code, so only jobs call it.
+VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputRoom room, Tick last_tick);
+
+}  // namespace tickgrid

@@ -1,0 +1,102 @@
+"""Valid inputs that are many, large or costly are taken without harm, or refused with a reason."""
+
+import json
+import math
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import assert_published, eventually
+from fires import CALM, write_scenario
+from harness.local import victim
+from harness.usage import MIB, status_bytes
+from hotspot import spot, steady_fire
+from test_inputs import ENDLESS, reference_with_logged_inputs
+
+
+def small_wildfire(folder):
+    landscape = dict(generate="uniform", fuel=102, side_m=20_000)
+    ignition = dict(x=900, y=900, radius_m=40)
+    return write_scenario(folder, ENDLESS, cell_m=10, tick_s=1, landscape=landscape, weather=CALM, ignitions=[ignition])
+
+
+def submit(cluster, document, key):
+    """The first answer that is not 503."""
+    body, headers = json.dumps(document, separators=(",", ":")), {"Idempotency-Key": key}
+
+    def definite_answer():
+        reply = cluster.gateway.request("POST", "/v1/inputs", body, headers)
+        return reply.status != 503 and reply
+
+    return eventually(f"an answer to input {key}", definite_answer)
+
+
+def submit_all(cluster, documents):
+    with ThreadPoolExecutor(16) as pool:
+        return list(pool.map(lambda numbered: submit(cluster, numbered[1], str(numbered[0])), enumerate(documents)))
+
+
+def replace_the_leader(cluster):
+    leader = cluster.gateway.status()["leader"]
+    os.kill(next(one["pid"] for one in cluster.processes("coordinator") if one["id"] == leader), signal.SIGKILL)
+
+
+def test_a_burst_of_intricate_inputs_rolls_nothing_back(up, tmp_path):
+    path = small_wildfire(tmp_path)
+    cluster = up(path, 2, tick_ms=50, worker_memory="512MiB")
+    cluster.await_tick(3)
+    cluster.gateway.post("/v1/pause")
+    scribble = [[130 + n % 3, 130 + n % 2] for n in range(6000)]
+    star = [[600 + (50 + n % 2 * 150) * f(n * math.tau / 3000) // 1 for f in (math.cos, math.sin)] for n in range(3000)]
+    inputs = [{"kind": "ignite", "line": scribble}] * 80 + [{"kind": "ignite", "perimeter": [star]}]
+    inputs += [{"kind": "firebreak", "line": [[n % 2 * 990, 10 + n % 2 * 990] for n in range(6000)]}] * 20
+    inputs += [{"kind": "wind", "speed_m_s": 3, "from_deg": degrees} for degrees in range(360)]
+    last = max(reply.json()["tick"] for reply in submit_all(cluster, inputs))
+    replace_the_leader(cluster)
+    cluster.gateway.post("/v1/resume")
+    records = cluster.stream(last + 20)
+    assert {record["generation"] for record in records} == {1}
+    assert_published(records, reference_with_logged_inputs(cluster, path, len(records)))
+
+
+def test_the_input_log_stays_within_the_workers_memory(up, tmp_path):
+    path = small_wildfire(tmp_path)
+    cluster = up(path, 2, tick_ms=50, worker_memory="96MiB")
+    cluster.await_tick(3)
+    rings = [[[n % 2, 1], [2, 2]] for n in range(4600)]
+    replies = submit_all(cluster, [{"kind": "ignite", "perimeter": rings}] * 200)
+    assert {reply.status for reply in replies} == {200, 409}
+    assert all("--worker-memory" in reply.json()["detail"] for reply in replies if reply.status == 409)
+
+    # At a rollback each worker is sent the whole log again.
+    last = max(reply.json()["tick"] for reply in replies if reply.status == 200)
+    cluster.await_tick(last + 3)
+    os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
+    last = cluster.await_status("a rollback", lambda status: status["generation"] > 1)["tick"] + 20
+    records = cluster.stream(last)
+    assert max(status_bytes(worker["pid"], "VmHWM") for worker in cluster.processes("worker")) <= 96 * MIB
+    assert_published(records, reference_with_logged_inputs(cluster, path, len(records)))
+
+    cluster.crash()
+    cluster = up(path, 2, worker_memory="48MiB")
+    cluster.await_status("a halt", lambda status: status["state"] == "halted" and "inputs" in status["reason"])
+
+
+def test_an_ignition_must_fit_beside_the_grid_and_those_still_to_come(up, tmp_path):
+    """The workers have room for about 1,250 tiles. A disc of radius 800 takes 540."""
+    cluster = up(steady_fire(ENDLESS, radius=800).write(tmp_path), 2, worker_memory="80MiB")
+    cluster.await_tick(3)
+
+    def ignite(place, radius, delay=0):
+        return submit(cluster, {"spot": spot((delay, 50_000 * place, 50_000, radius, 0))}, f"disc-{place}")
+
+    assert ignite(1, 1050).status == 400
+    assert ignite(2, 750, delay=900_000).status == 200
+    assert ignite(3, 750).status == 400
+    replace_the_leader(cluster)
+    assert ignite(4, 750).status == 400
+    cluster.await_tick(ignite(5, 100).json()["tick"] + 5)
+
+    cluster.scale(4)
+    cluster.await_workers(4)
+    cluster.await_tick(ignite(6, 750).json()["tick"] + 5)

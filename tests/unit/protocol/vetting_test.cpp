@@ -1,0 +1,134 @@
+// The model code that a leader runs as jobs: vetting inputs, and looking ahead for ignitions.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "tickgrid/model.hpp"
+
+#include "bundled.hpp"
+#include "grid/tiles.hpp"
+#include "protocol/coordinator/vetting.hpp"
+#include "protocol/memory/inputs.hpp"
+
+namespace tickgrid {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Outcome = CommandReply::Outcome;
+
+constexpr u64 kAmpleBytes = 1024 * MiB;
+constexpr Tick kLastTick = 999'999;
+
+std::shared_ptr<const Kernel> hotspot() {
+  const char* text = "model = 'hotspot'\nseed = 1\nticks = 1000000\nhotspot = { ember_rate = 0, ember_reach = 0 }";
+  return read_scenario("test", text, models::bundled(), {}).kernel;
+}
+
+/// A spot on the corner of four tiles, which it ignites `delay` ticks later.
+Input four_tiles(int place, Tick delay = 0) {
+  return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[{},{},640,9,0]]}}}})", delay, 640 * (place + 1))};
+}
+
+InputRoom room_for_tiles(u64 tiles) {
+  const u64 bytes = tiles * tile_bytes(hotspot()->schema());
+  return {.log_bytes = MiB,
+          .most_input_memory_bytes = kAmpleBytes,
+          .capacity_bytes = kAmpleBytes,
+          .free_bytes = bytes,
+          .workers = 2};
+}
+
+std::vector<Outcome> outcomes(const VettedBatch& batch) {
+  std::vector<Outcome> all;
+  for (const auto& refusal : batch.refusals) all.push_back(refusal ? refusal->outcome : Outcome::done);
+  return all;
+}
+
+TEST(Vetting, EachIgnitionTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
+  const std::array inputs{four_tiles(0, 500'000), four_tiles(1), four_tiles(2, 7), four_tiles(1),
+                          four_tiles(3, kLastTick)};
+  const VettedBatch batch = vet(*hotspot(), inputs, room_for_tiles(11), kLastTick);
+  // The fourth ignites no tile that the second does not, and the fifth comes after the run's end.
+  EXPECT_THAT(outcomes(batch),
+              ElementsAre(Outcome::done, Outcome::done, Outcome::invalid, Outcome::done, Outcome::done));
+  ASSERT_EQ(batch.reservations.size(), 2);
+  EXPECT_EQ(batch.reservations[0].tick, 500'010);
+  EXPECT_EQ(batch.reservations[0].bytes, 4 * tile_bytes(hotspot()->schema()));
+  EXPECT_EQ(batch.ignitions.at(10).count, 4);
+  EXPECT_EQ(batch.ignitions.at(17).count, 0) << "a refused input has stayed in the model";
+}
+
+TEST(Vetting, AnInputNeedsRoomInTheLogAndInEveryWorker) {
+  const std::array inputs{four_tiles(0), four_tiles(0)};
+  const auto second_refusal = [&](const InputRoom& room) {
+    const VettedBatch batch = vet(*hotspot(), inputs, room, kLastTick);
+    EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::done, Outcome::conflict));
+    return batch.refusals[1].value_or(CommandReply{}).detail;
+  };
+  InputRoom short_log = room_for_tiles(4);
+  short_log.log_bytes = 2 * logged_bytes(inputs[0]) - 1;
+  EXPECT_THAT(second_refusal(short_log), HasSubstr("input log is full"));
+
+  InputRoom small_worker = room_for_tiles(4);
+  small_worker.most_input_memory_bytes = 2 * input_memory_bytes(inputs[0]) - 1;
+  EXPECT_THAT(second_refusal(small_worker), HasSubstr("--worker-memory"));
+
+  // The second would take memory that the first one's tiles will need.
+  InputRoom promised = room_for_tiles(4);
+  promised.input_memory_bytes = kInputBytesInHeadroom - input_memory_bytes(inputs[0]);
+  EXPECT_THAT(second_refusal(promised), HasSubstr("--worker-memory"));
+}
+
+/// One tile ignites in every tick. It counts how often it is asked.
+struct Spring {
+  static constexpr std::string_view name = "spring";
+  struct Cells {
+    Plane<u8> water;
+  };
+  static constexpr std::tuple fields{Field{"water", &Cells::water}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr std::array totals{Total{"cells"}};
+  static inline int questions = 0;
+
+  explicit Spring(const Setup& /*setup*/) {}
+  static void add_input(const Settings& /*input*/, Tick /*tick*/) {}
+  static bool ignites(Square square, Tick /*tick*/) { return ++questions > 0 && square.x == 0 && square.y == 0; }
+  static void step(Tile<Spring>& /*tile*/) {}
+};
+
+TEST(Vetting, ItsCostDoesNotDependOnTheLengthOfTheRun) {
+  const std::array models{model<Spring>()};
+  const Scenario scenario = read_scenario("test", "model = 'spring'\nseed = 1\nticks = 9\nspring = {}", models, {});
+  const auto questions_for = [&](Tick last_tick) {
+    Spring::questions = 0;
+    const VettedBatch batch = vet(*scenario.kernel, std::array{Input{10, "key", "{}"}}, room_for_tiles(0), last_tick);
+    EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::done)) << "the input is blamed for the scenario's tile";
+    return Spring::questions;
+  };
+  EXPECT_EQ(questions_for(kLastTick), questions_for(1000));
+}
+
+TEST(IgnitionLookahead, AJobThatBeganBeforeAnInputSaysNothingOfTheTicksFromThatInputOn) {
+  Effects effects;
+  IgnitionLookahead lookahead(effects, 20, kLastTick);
+  const auto finish_job = [&] {
+    const JobRequest request = std::exchange(effects.jobs, {}).at(0);
+    JobOutput output{request.id, run_inline(request.job).at(0)};
+    lookahead.handle(output);
+    lookahead.handle(JobDone{request.id});
+  };
+  EXPECT_FALSE(lookahead.at(5, hotspot(), kAmpleBytes));
+  EXPECT_EQ(lookahead.awaited(), 5);
+
+  const std::shared_ptr<Kernel> newer = hotspot()->clone();
+  add_input(*newer, four_tiles(0, 3).json, 10);
+  lookahead.revise(find_ignitions(*newer, 10, 1, kAmpleBytes));
+  finish_job();
+  EXPECT_THAT(lookahead.at(9, newer, kAmpleBytes), testing::Optional(testing::IsEmpty()));
+  EXPECT_FALSE(lookahead.at(13, newer, kAmpleBytes));
+  finish_job();
+  EXPECT_THAT(lookahead.at(13, newer, kAmpleBytes), testing::Optional(testing::SizeIs(4)));
+}
+
+}  // namespace
+}  // namespace tickgrid
