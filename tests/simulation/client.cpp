@@ -9,6 +9,7 @@ using namespace gateway;
 namespace {
 
 constexpr std::size_t kMostAsked = 16;
+constexpr int kLargestBurst = 60;
 
 }  // namespace
 
@@ -27,7 +28,7 @@ Client::Client(World& world, Cluster& cluster, Referee& referee, const Plan& pla
 std::string Client::grievance() const {
   if (next_record_ < plan_.run.ticks) return fmt::format("lacks the record of tick {}", next_record_);
   if (plan_.clients && highest_answered_ < plan_.run.ticks - 1) return "has no answer from the last tick";
-  return input_ ? "does not know the fate of input " + input_->key : "";
+  return inputs_.empty() ? "" : "does not know the fate of input " + inputs_.begin()->first;
 }
 
 void Client::act() {
@@ -38,7 +39,9 @@ void Client::act() {
   look_at_run();
   if (!plan_.clients || asked_.size() >= kMostAsked) return;
   query();
-  if (input_ || (!winding_down_ && random.one_in(20))) send_input();
+  if (inputs_.empty() && !winding_down_ && random.one_in(20))
+    draw_inputs(random.one_in(5) ? random.between(2, kLargestBurst) : 1);
+  for (const auto& [key, json] : inputs_) send_input({key, json});
   if (winding_down_) {
     if (referee_.state().books().intent != Intent::run) ask(Intent::run, [](const Result&) {});
     return;
@@ -49,6 +52,7 @@ void Client::act() {
 }
 
 void Client::ask(Request request, OnResult on_result) {
+  if (!post_.process.alive()) return;
   const RequestId id{++requests_};
   asked_[id] = std::move(on_result);
   post_.process.post([this, id, request = std::move(request)](Instant now) { post_.gateway->ask(now, id, request); });
@@ -139,13 +143,16 @@ void Client::look_up_table() {
   });
 }
 
-void Client::send_input() {
-  if (!input_) {
-    const auto json = draw_input(world_.random, plan_);
-    if (!json) return;
-    input_ = {fmt::format("{}-{}", post_.id, requests_), *json};
+void Client::draw_inputs(int count) {
+  if (count > 1) world_.on_note(post_.process, {Note::Level::debug, "input_burst"});
+  for (; count > 0; --count) {
+    if (const auto json = draw_input(world_.random, plan_))
+      inputs_[fmt::format("{}-{}", post_.id, ++inputs_drawn_)] = *json;
   }
-  ask(*input_, [this, sent = *input_](const Result& result) {
+}
+
+void Client::send_input(const Command::AddInput& input) {
+  ask(input, [this, sent = input](const Result& result) {
     if (const auto* done = std::get_if<Done>(&result)) {
       referee_.see_acknowledged({done->tick, sent.key, sent.json});
     } else if (std::get<Refusal>(result).kind == Refusal::Kind::unavailable) {
@@ -155,7 +162,7 @@ void Client::send_input() {
       demand(refusal.kind != Refusal::Kind::invalid || plan_.scarce_memory_bytes > 0, "inputs",
              "a good input is refused: {}", refusal.detail);
     }
-    if (input_ && input_->key == sent.key) input_.reset();
+    inputs_.erase(sent.key);
   });
 }
 

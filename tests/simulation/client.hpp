@@ -12,7 +12,7 @@ class Client {
 
   /// From now on it asks only for what it needs to be content, and for the run to go on if it is paused.
   void wind_down() { winding_down_ = true; }
-  /// What it still waits for: every tick's record, an answer from the last tick, the fate of its input. Empty if
+  /// What it still waits for: every tick's record, an answer from the last tick, the fate of its inputs. Empty if
   /// nothing.
   std::string grievance() const;
 
@@ -28,7 +28,8 @@ class Client {
   void query();
   void look_at_run();
   void look_up_table();
-  void send_input();
+  void draw_inputs(int count);
+  void send_input(const Command::AddInput& input);
   void operate();
 
   World& world_;
@@ -46,8 +47,9 @@ class Client {
   Tick last_streamed_ = kNoTick;  ///< in this life of the gateway
   Tick highest_seen_ = kNoTick;   ///< in any life, in the stream or in an answer
   Tick highest_answered_ = kNoTick;
-  /// Sent again until it is acknowledged or refused for good.
-  std::optional<Command::AddInput> input_;
+  /// By key. Each is sent again until it is acknowledged or refused for good.
+  std::map<std::string, std::string> inputs_;
+  u64 inputs_drawn_ = 0;
 };
 
 }  // namespace tickgrid::sim

@@ -2,6 +2,7 @@
 
 #include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
+#include "timed_model.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -109,7 +110,9 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
       options.address = address;
       options.etcd_members.clear();
       for (u32 id = 0; id < plan_.etcd_members; ++id) options.etcd_members.push_back(fmt::format("etcd{}", id));
-      return make_coordinator(plan_.scenario, options);
+      Scenario scenario = plan_.scenario;
+      if (plan_.slowest_model_call > Duration{}) scenario.kernel = timed_model(plan_, world_, post.process);
+      return make_coordinator(scenario, options);
     }
     case Role::store:
       return make_store({{StoreId{post.id}, address, node}, incarnation, coordinators_, post.drive->open()});

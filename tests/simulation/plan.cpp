@@ -122,6 +122,7 @@ Plan draw_plan(Random& random, bool always_amnesia) {
   if (plan.land.width > 400) plan.slowest_step /= 4;
   plan.storm = 3s + plan.run.ticks * random.between(60ms, 150ms);
   plan.mean_fault_gap = random.scale(200ms, 3s);
+  plan.slowest_model_call = random.pick<Duration>({1ms, 300ms, 12s, 12s});
   return plan;
 }
 

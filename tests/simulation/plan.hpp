@@ -32,6 +32,8 @@ struct Plan {
   /// 0: ample.
   u64 scarce_memory_bytes = 0;
   Duration slowest_step = 100us;
+  /// Of a coordinator's calls into the model. If it is 0, they take no time.
+  Duration slowest_model_call{};
   Network::Conditions network;
 
   /// Faults strike until the storm ends.

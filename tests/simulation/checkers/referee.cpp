@@ -19,6 +19,9 @@ Referee::Referee(World& world, Cluster& cluster, const Plan& plan)
 
 void Referee::see_note(const Process& process, const Note& note) {
   if (note.event == "alarm") see_alarm(process.name() + ": " + note.text);
+  demand(note.event != "claiming" || plan_.weather != Weather::calm || plan_.slowest_model_call == Duration{} ||
+             highest_published_ == kNoTick,
+         "leader-stays", "{} deposes a leader that has met no fault: {}", process.name(), note.text);
 }
 
 void Referee::see_record(const TickRecord& record) {

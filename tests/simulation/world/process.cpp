@@ -40,10 +40,11 @@ void Process::post(std::function<void(Instant)> call) {
   wake_at(world_.timeline.now());
 }
 
-Instant Process::stopwatch() {
+Instant Process::stopwatch() { return clock_at(spend(world_.random.between(slowest_step / 2, slowest_step))); }
+
+Duration Process::spend(Duration length) {
   Duration& time = threads_->clock() != nullptr ? *threads_->clock() : busy_until_;
-  time = std::max(time, world_.timeline.now()) + world_.random.between(slowest_step / 2, slowest_step);
-  return clock_at(time);
+  return time = std::max(time, world_.timeline.now()) + length;
 }
 
 Instant Process::clock_at(Duration time) const {

@@ -44,6 +44,8 @@ class Process {
   /// The process's clock, after some work: reading it takes time, which is how stepping a tile does. In a job it
   /// takes the time of the job's thread, and not that of the state machine.
   Instant stopwatch();
+  /// Takes this much time from the thread that is running, and returns the true time that it has then.
+  Duration spend(Duration length);
 
   const std::string& name() const { return name_; }
   NodeId node() const { return node_; }

@@ -1,0 +1,60 @@
+#include "timed_model.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+class TimedModel final : public Kernel {
+ public:
+  TimedModel(const Kernel& model, const Plan& plan, World& world, Process& process)
+      : model_(model.clone()), plan_(plan), world_(world), process_(process) {
+    imported = model.imported;
+  }
+
+  const Schema& schema() const override { return model_->schema(); }
+  Description describe() const override { return model_->describe(); }
+  std::unique_ptr<Kernel> clone() const override {
+    return std::make_unique<TimedModel>(*model_, plan_, world_, process_);
+  }
+
+  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
+    take_time(200us, world_.random.one_in(12));
+    return model_->add_input(input, tick);
+  }
+
+  /// The time of a whole search is taken at its first question, which is about the whole map.
+  bool ignites(Square square, Tick tick) override {
+    // No tick can be sealed until its ignitions are known, so they must be quick where ticks have to be on time.
+    const bool may_be_slow = plan_.weather != Weather::calm || plan_.run.period == Duration{};
+    if (square.side == kMapSide) take_time(10us, may_be_slow && world_.random.one_in(500));
+    return model_->ignites(square, tick);
+  }
+
+  bool habitable(Square square, Tick tick) override { return model_->habitable(square, tick); }
+  std::vector<PageNumber> pages(Square square) const override { return model_->pages(square); }
+  void step(TileStep& step) override { model_->step(step); }
+
+ private:
+  void take_time(Duration usual, bool slow) {
+    slow &= world_.timeline.now() < plan_.storm;
+    const Duration time = slow ? world_.random.scale(usual, plan_.slowest_model_call) : usual;
+    // A note may get its process killed, which must not happen in the middle of a call.
+    const auto note = [&world = world_, &process = process_] {
+      if (process.alive()) world.on_note(process, {Note::Level::debug, "model_took_seconds"});
+    };
+    if (time > 1s) world_.timeline.after(0ms, note);
+    process_.spend(time);
+  }
+
+  std::unique_ptr<Kernel> model_;
+  const Plan& plan_;
+  World& world_;
+  Process& process_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Kernel> timed_model(const Plan& plan, World& world, Process& process) {
+  return std::make_shared<TimedModel>(*plan.scenario.kernel, plan, world, process);
+}
+
+}  // namespace tickgrid::sim
