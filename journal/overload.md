@@ -35,6 +35,13 @@ machine off from three others for 4 s: the worst gap before the next fault was 1
 it needs, for 22 s. The run fell 15 s behind, with gaps of up to 1.2 s; the saved tick grew 29 s old; and it began
 to catch up as soon as the cap was lifted. We did not run the old code under the same cap.
 
+## Checkpoints that were abandoned for being slow
+
+The leader used to abandon a checkpoint after 40 s, however well it was advancing, and all its bytes were then sent again over
+the same slow link. In the simulator, one that needed over 50 s was not saved in 150 s. Workers now report how many of their chunks
+count, and the 40 s run from the last time that number rose, so that checkpoint is saved at the first attempt
+(`tests/unit/protocol/overload_test.cpp`).
+
 ## What is left
 
 The balancer sees a worker's time and memory, not its link. It leaves a machine whose link is the limit its full share, and

@@ -162,6 +162,9 @@ struct WorkerBeat {
   std::optional<Pace> pace;
   bool leaving = false;
   bool uploading = false;
+  /// The latest checkpoint that it has begun, and how many chunks of its part count so far.
+  LogIndex latest_order{};
+  u32 stored_chunks = 0;
   /// The checkpoint for which its stores have long been silent, if any.
   LogIndex stuck_order{};
   Activity activity;

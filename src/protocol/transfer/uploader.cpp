@@ -27,6 +27,7 @@ void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset) {
 
 void Uploader::cancel_all() {
   while (!uploads_.empty()) release(uploads_.begin());
+  counted_chunks_ = 0;
 }
 
 void Uploader::handle(Instant now, const ChunkAck& ack) {
@@ -52,7 +53,10 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
     case ChunkAck::State::synced:
       route.window.forget(ack.name);
       route.copies.erase(copy);
-      if (++upload->synced == kQuorum) upload->release_at = now + kLinger;
+      if (++upload->synced == kQuorum) {
+        upload->release_at = now + kLinger;
+        ++counted_chunks_;
+      }
       if (upload->synced >= std::max(kQuorum, upload->copies)) release(upload);
       break;
   }

@@ -31,6 +31,8 @@ class Uploader {
 
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
   bool all_count() const;
+  /// How many of them kQuorum stores have synced.
+  u32 counted_chunks() const { return counted_chunks_; }
   /// How many chunks are not wholly sent to the store that is furthest behind.
   std::size_t unsent_chunks() const;
   /// Whether it still holds any chunk.
@@ -70,6 +72,7 @@ class Uploader {
 
   u64 budget_bytes_;
   bool insists_ = false;
+  u32 counted_chunks_ = 0;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;
 };

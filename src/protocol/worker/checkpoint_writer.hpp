@@ -28,6 +28,8 @@ class CheckpointWriter {
   bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
   /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
+  LogIndex latest_order() const { return part_.order; }
+  u32 stored_chunks() const { return uploader_.counted_chunks(); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 

@@ -387,6 +387,8 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.tile_bytes = shard_->tiles().bytes();
   beat.missed_bulletin |= short_of_lookahead();
   beat.uploading = checkpoint_.uploading();
+  beat.latest_order = checkpoint_.latest_order();
+  beat.stored_chunks = checkpoint_.stored_chunks();
   beat.stuck_order = checkpoint_.stuck_order();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
