@@ -137,3 +137,26 @@ The reader wrote none of these changes, and judged them from their diffs.
 `test_strangers_are_refused` started stores of three different runs on the same folder, and waited for each to log a refused link. Once
 [folders named their owner](folder-owners.md), the second store refused the folder and never dialled. Each stranger now gets an
 empty folder, so that its link is still what is tested. The assertions are unchanged.
+
+## A second reader, on all that changed after 063af41
+
+The reader wrote none of these changes, and saw the tests' diffs and the documents, but not the code.
+
+| in `tests/faults` and `tests/cluster` | verdict |
+| --- | --- |
+| The unpaced trials no longer wait for a shared-memory ring, and two are renamed. | Sound. The rings are gone, and the faults, their timing and their limits are the same. |
+| The hostile member sends its false words and its garbage over TLS, not through forged rings. | **Strictness was lost, and is restored.** The original proved that its garbage was read, by demanding that a forged ring be taken up. The replacement demanded only an answer to its hello, which a refused hello gets too. It now also demands that a link with that hello stays open. That a malformed hello must end its link is stricter than before. |
+| Each stranger has a folder of its own. | Sound. The original fails on the new program because the second store refuses the first one's folder, as is now promised. The assertions are the same. |
+| etcd's members are called with the run's certificate; `Cluster` and `Machines` take another program. | The same demands. The other changed files only gained tests. |
+
+| in `tests/unit` | verdict |
+| --- | --- |
+| `chute_test.cpp` and `AFastSpellShowsAtOnceIfSpellsAreFollowed` are deleted. | Sound if what they tested is gone. The documents say so of the rings, and do not mention the timer's option. |
+| `EveryTickIsTheReferences...` runs on 1, 2 and 7 threads; compaction must free its pages; an etcd member without a quorum is also asked directly. | Stricter, although a shard is now always given its messages before its moved tiles, where the two were shuffled together. |
+| A huge window is refused only once all owners have counted; many owners start with a smaller share; a worker without room has a refusal of its own. | Sound. They follow docs/http.md, and `test_memory.py` demands the 503. |
+| `RefusesATileTwiceOrDamaged` gives its tiles to `load`, not to `accept`. | **Narrower.** A moved tile now arrives by `adopt_tiles`, and no unit test gives that a repeated or a damaged one. |
+| `MessagesForVeryManyBlocks...` sees that the outbox is full, and flushes it itself. | **Narrower.** The outbox used to decide to send. This test no longer shows that a full one is flushed. |
+| `AsksForWhatIsNeededFirst...` passes a list that begins with the needed page. | **Narrower.** The original named that page last, and so showed that it is moved to the front. |
+| `KeepsSlicesWithinBothWorkersBudgets` turns off the allowance for an overloaded source. | **Narrower**, because the rule changed. A new test bounds the allowance where both budgets are equal. None has an overloaded source and a target with a smaller budget. |
+| `GivesEachWorkerLoadInProportionToItsThreads` allows 4% too much, in place of 7% either way. | Stricter above, but **without a bound below**: the worker with one thread may now get nothing. |
+| All others. | New names and signatures, with the same or tighter bounds. |

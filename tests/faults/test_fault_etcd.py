@@ -4,8 +4,9 @@ import time
 
 import pytest
 
-from faultlab.machine import crash_together
+from faultlab.machine import crash_together, wait_until
 from faultlab.trial import in_each_mode, under_load
+from local_etcd import flip_a_bit_after
 
 
 @in_each_mode
@@ -123,3 +124,29 @@ def test_two_of_three_machines_are_always_enough(tmp_path, gap_s):
                 with lost.down():
                     trial.goes_on()
                 trial.wait_for_etcd()
+
+
+def test_a_member_rots_while_the_leader_is_killed(tmp_path):
+    """The flipped bit is in the radius of an acknowledged input, which stays valid, so a careless reader would diverge."""
+
+    def is_set_aside(member):
+        return (member.disk / "etcd" / "set-aside-1").exists()
+
+    def rot_and_kill(member):
+        with member.paused():
+            time.sleep(0.05)  # signals take a moment
+            copies = flip_a_bit_after(member.disk / "etcd", b"606060,")
+        if copies:
+            trial.leader().kill("coordinator")
+            trial.having("worker")[0].kill("worker")
+            trial.goes_on()
+
+    with under_load(tmp_path) as trial:
+        trial.send_input({"spot": {"rounds": 1, "keys": [[tick, 5000, 606060, 20, 0] for tick in (0, 20000)]}})
+        member = trial.having("etcd")[1]
+        with trial.fault(f"{member} rots, and a new leader must tell a new worker the inputs", may_roll_back=True):
+            # The value may be written anew before anybody has read the damaged one.
+            wait_until("it is set aside", lambda: is_set_aside(member) or rot_and_kill(member))
+            trial.wait_for_etcd()
+            trial.wait_for("no member is damaged", lambda status: not status["damaged_etcd_members"])
+        assert [each for each in trial.having("etcd") if is_set_aside(each)] == [member]

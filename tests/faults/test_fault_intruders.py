@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import resource
 import socket
 import struct
 import subprocess
@@ -12,8 +13,8 @@ import tomllib
 
 import pytest
 
-from faultlab.machine import wait_until
-from faultlab.network import HUB_ADDRESS
+from faultlab.machine import LIMIT_S, crash_together, wait_until
+from faultlab.network import HUB_ADDRESS, Namespace
 from faultlab.program import HOTSPOT, TICKGRID, json_lines
 from faultlab.recorder import Gateway
 from faultlab.trial import PORT, TOGETHER, in_each_mode, under_load
@@ -137,3 +138,50 @@ def test_garbage_at_every_port(tmp_path, mode):
                         talk(address, tls, b" ".join(version.split()[:2]) + b" ", noise + b"\n")
                         talk(address, tls, b" ".join(version.split()[:2]) + b" ", random.Random(size).randbytes(size))
         assert pids == [machine.network.pids() for machine in trial.machines], "a process died"
+
+
+def test_a_flood_of_connections_locks_out_no_other_address(tmp_path):
+    """A stranger opens more silent connections than a port keeps. A newcomer from elsewhere then has a single try."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    with under_load(tmp_path, layout=TOGETHER) as trial:
+        stranger, machine, tls = Namespace(50), trial.machines[0], trial.member_tls()
+        tls.check_hostname = False
+        token = trial.gateways[0].headers["Authorization"]
+        http = f"GET /v1/status HTTP/1.1\r\nHost: {machine.address}\r\nAuthorization: {token}\r\n\r\n", b"HTTP/1.1 200"
+        link = "tickgrid 99999 0 0 0 control a:1\n", b"tickgrid "
+        pids = machine.network.pids()
+        for offset, (question, answer) in {0: http, 3: link, 10: link}.items():
+            address = machine.address, PORT + offset
+            with trial.fault(f"{address} is flooded"), contextlib.ExitStack() as flood:
+                with stranger.entered():
+                    for _ in range(5000):
+                        flood.enter_context(socket.create_connection(address, LIMIT_S))
+                with tls.wrap_socket(socket.create_connection(address, LIMIT_S)) as newcomer:
+                    newcomer.sendall(question.encode())
+                    assert newcomer.recv(512).startswith(answer)
+                trial.goes_on()
+        assert pids == machine.network.pids(), "a process died"
+
+
+def test_machines_with_each_others_disks_change_nothing(tmp_path):
+    def files(machine):
+        return {path: path.read_bytes() for path in machine.disk.glob("store/*")}
+
+    def swap_disks():
+        first.disk.rename(tmp_path / "between")
+        second.disk.rename(first.disk)
+        (tmp_path / "between").rename(second.disk)
+
+    with under_load(tmp_path) as trial:
+        first, second, *_ = trial.having("store")
+        with trial.fault("two stores are started on each other's disks, and then on their own"):
+            crash_together([first, second])
+            swap_disks()
+            for machine in (first, second):
+                before = files(machine)
+                machine.start()
+                assert machine.node.wait(LIMIT_S) == 2
+                assert before and files(machine) == before
+            swap_disks()
+            first.start()
+            second.start()

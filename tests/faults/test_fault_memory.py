@@ -16,11 +16,11 @@ def workers_asked_for(status):
     return int(found[1]) if found else 0
 
 
-def assert_within_memory(trial):
+def assert_within_memory(trial, limit_mib=LIMIT_MIB):
     for machine in trial.machines:
         for pid in machine.pids("worker"):
             peak = re.search(r"VmHWM:\s*(\d+) kB", read_proc(pid, "status"))
-            assert not peak or int(peak[1]) <= LIMIT_MIB * 1024, f"a worker of {machine} has had {peak[1]} KiB"
+            assert not peak or int(peak[1]) <= limit_mib * 1024, f"a worker of {machine} has had {peak[1]} KiB"
 
 
 @in_each_mode

@@ -9,6 +9,8 @@ import struct
 import subprocess
 import time
 
+import pytest
+
 from faultlab.machine import LIMIT_S, wait_until
 from faultlab.network import send
 from faultlab.program import HEAVY, tickgrid
@@ -106,6 +108,11 @@ def test_a_hostile_member_breaks_only_its_own_link(tmp_path):
                     link.sendall(f"{hello} {word}\n".encode())
                     await_hang_up(link)
         with trial.fault("links full of garbage"):
+            with connect() as link:  # a hello that is refused is answered too, and the garbage would then go unread
+                link.sendall(f"{hello}\n".encode())
+                link.settimeout(2)
+                with pytest.raises(TimeoutError):
+                    await_hang_up(link)
             for written in (1, 7, 8, 5000, 2**18, 2**18 + 1, 2**20):
                 for sizes in ((0, 0), (100, 0), (1, 2**18), (2**28, 2**28), (2**32 - 1, 2**32 - 1)):
                     with connect() as link:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -60,6 +61,14 @@ class Machine:
         command += [TICKGRID, "node", self.cluster, "--name", self.address, "--data", self.disk, "--stay", *options]
         with self.network.entered(), open(f"{self.disk}.log", "a") as log:
             self.node = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | environment)
+
+    def set_threads(self, threads):
+        """For its next start. It gets a copy of the cluster's folder, since the count is a setting of that."""
+        self.cluster = shutil.copytree(self.disk.with_name("cluster"), f"{self.disk}.cluster", dirs_exist_ok=True)
+        settings = Path(self.cluster, "cluster.toml")
+        text, found = re.subn(r"(?m)^(# )?threads = .*", f"threads = {threads}", settings.read_text())
+        assert found == 1
+        settings.write_text(text)
 
     def crash(self):
         self.network.kill_all()

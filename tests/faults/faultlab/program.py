@@ -11,7 +11,9 @@ REPOSITORY = Path(__file__).resolve().parents[3]
 TICKGRID = Path(os.environ.get("TICKGRID", REPOSITORY / "build/bin/tickgrid")).resolve()
 HOTSPOT = Path(__file__).resolve().parents[1] / "restless.toml"
 HEAVY = HOTSPOT.with_name("heavy.toml")
+BROAD = HOTSPOT.with_name("broad.toml")
 SHOWERS = HOTSPOT.with_name("showers.toml")
+VALLEY = HOTSPOT.with_name("valley.toml")
 WILDFIRE = REPOSITORY / "examples/wildfire.toml"
 
 

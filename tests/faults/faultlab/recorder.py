@@ -10,6 +10,7 @@ and `got_s` (after the answer came). `code` is the HTTP status, or null if no an
 
 import argparse
 import ast
+import contextlib
 import hashlib
 import http.client
 import itertools
@@ -209,6 +210,19 @@ class Recorder:
             self.ask("patches", gateway, request, read_json_window, window=window, step=step, reduce=reduce)
             yield 0.05
 
+    def ask_for_large_windows(self, gateway):
+        """Each time, it first leaves a few queries behind, on connections that it closes without reading."""
+        chance = random.Random(4)
+        path = "/v1/cells?" + urllib.parse.urlencode(dict(zip(("x", "y", "width", "height"), WHOLE_MAP), format="npy"))
+        while True:
+            with contextlib.suppress(*NO_ANSWER), contextlib.ExitStack() as abandoned:
+                for _ in range(3):
+                    connection = abandoned.enter_context(contextlib.closing(gateway.connect(timeout_s=5)))
+                    connection.request("GET", path, headers=gateway.headers)
+                yield chance.uniform(0, 0.2)
+            answer = self.ask_window(gateway, WHOLE_MAP, npy=True)
+            yield answer["cells"] * 3e-6 if answer else 0
+
     def ask_for_saves(self, gateway):
         while True:
             if self.ask("save_now", gateway, ("POST", "/v1/save", "")):
@@ -258,8 +272,9 @@ class Recorder:
         clients += [self.send_inputs(seed) for seed in (1, 2)]
         for each in (self.follow_replays, self.watch_window, self.watch_status, self.read_tables):
             clients += map(each, self.gateways)
+        further = {"patches": self.ask_for_patches, "saves": self.ask_for_saves, "large": self.ask_for_large_windows}
         for name in also:
-            clients += map({"patches": self.ask_for_patches, "saves": self.ask_for_saves}[name], self.gateways)
+            clients += map(further[name], self.gateways)
         threads = [threading.Thread(target=self.run_client, args=(client,), daemon=True) for client in clients]
         for thread in threads:
             thread.start()
@@ -297,7 +312,7 @@ def main():
     parser.add_argument("--window", type=int, nargs=4, required=True, metavar=("X", "Y", "WIDTH", "HEIGHT"))
     parser.add_argument("--authority", help="the cluster's authority.pem")
     parser.add_argument("--token-file", type=Path, help="holds the operator's token")
-    parser.add_argument("--also", nargs="*", choices=("patches", "saves"), default=[], help="further clients")
+    parser.add_argument("--also", nargs="*", choices=("patches", "saves", "large"), default=[], help="further clients")
     options = parser.parse_args()
     token = options.token_file and options.token_file.read_text().strip()
     gateways = [Gateway(url, options.authority, token) for url in options.urls]

@@ -50,7 +50,7 @@ class Trial:
     def all_but(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
 
-    def start(self, mode, tick_ms, more_options=()):
+    def start(self, mode, tick_ms, more_options=(), threads=()):
         placement = {"--machines": self.machines, "--etcd": self.having("etcd")}
         placement |= {"--coordinators": self.having("coordinator"), "--gateways": self.having("gateway")}
         placement |= {"--no-workers": self.all_but(*self.having("worker"))}
@@ -70,12 +70,16 @@ class Trial:
         for machine in self.having("gateway"):
             url = f"https://{machine.address}:{PORT}"
             self.gateways.append(recorder.Gateway(url, self.credentials / "authority.pem", token))
+        for machine, count in zip(self.having("worker"), threads):
+            machine.set_threads(count)
         for machine in self.machines:
             machine.start()
 
-    def add_machine(self, workers):
+    def add_machine(self, workers, threads=None):
         """One that the cluster's file does not list."""
         self.machines.append(Machine(len(self.machines), ("store", "worker"), self.folder, workers))
+        if threads:
+            self.machines[-1].set_threads(threads)
         self.machines[-1].start(f"--workers={workers}")
 
     def send_input(self, body):
@@ -207,13 +211,14 @@ def skip_without_rights():
 def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50, waived=(), **more):
     """Yields a running Trial. If it fails, the history, the logs and the disks stay in `folder`.
 
-    `more` may have `workers` to a machine, `options` for `tickgrid init`, and the recorder's further `clients`.
+    `more` may have `workers` to a machine, `options` for `tickgrid init`, the recorder's further `clients`, and the
+    `threads` of each machine's workers.
     """
     skip_without_rights()
     with network.hub():
         trial = Trial(folder, scenario, layout, more.get("workers", 1))
         try:
-            trial.start(mode, tick_ms, more.get("options", ()))
+            trial.start(mode, tick_ms, more.get("options", ()), more.get("threads", ()))
             access = "--authority", trial.credentials / "authority.pem"
             access += "--token-file", trial.credentials / "operator.token"
             access += ("--also", *more.get("clients", ()))
