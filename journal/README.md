@@ -27,6 +27,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Workers in reserve](reserve.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md)
 - [One overloaded machine](overload.md)
+- [Seeing a slow machine, and doing without it](slow-machines.md)
 - [Bulk bytes follow the delay](bulk-bytes.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)
@@ -65,7 +66,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | with forced moves, gap p99 within 120 ms and lag within 200 ms | 125 ms in one run of eight; 133 ms and a lag of 497 in another, both on busy hosts | share tiles within a tick, to ride out a core that the host takes away |
 | lag within 200 ms while scaling from 24 workers to 12 | 201 ms | nothing: twelve barely carry the peak |
 | the saved tick at most 15 s old, on flash-100m behind 500 Mbit/s links | 16.6 s | send two copies first, and let the stores make the third |
-| valleys-2b: no gap over 200 ms | none in one run, and one of 235 ms in the next; 102 with [an overloaded machine](overload.md) | let the balancer see a machine's link |
+| valleys-2b: no gap over 200 ms | none in one run, and one of 235 ms in the next; 102 with [an overloaded machine](overload.md) | measure again, now that [slow machines are seen](slow-machines.md) |
 | unpaced at 400 workers, 70% of the rate at 36 | 64% and 66% of that at 40 | let the workers of a machine share tiles within a tick |
 | the saved tick at most 25 s old, at the full size | 19 s; but 46 s when the leader died, and then a machine | let a new leader finish the checkpoint that is under way |
 | wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |

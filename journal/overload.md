@@ -44,8 +44,8 @@ count, and the 40 s run from the last time that number rose, so that checkpoint 
 
 ## What is left
 
-The balancer sees a worker's time and memory, not its link. It leaves a machine whose link is the limit its full share, and
-everybody waits for it. `/v1/slow-ticks` names it, and `tickgrid drain --machine` is the operator's mend.
+At that time the balancer saw a worker's time and memory, but not its link, so everybody waited for a machine whose link was the
+limit. The leader now [finds such a machine and relieves it](slow-machines.md).
 
 ## The same with 2,000 workers
 

@@ -16,7 +16,7 @@ relative to one that the story names. With the lookahead tripled and heartbeats 
 transcripts passed without a rewrite.
 
 **What they catch.** Thirteen of the sixteen planted bugs fail a transcript even with `--rewrite`. Two of those, `hasty-death` and
-`no-resend`, passed 60 seeds of the simulator. No story covers `input-in-replay`, `nobody-sidelined` or `status-goes-back`.
+`no-resend`, passed 60 seeds of the simulator. No story covers `input-in-replay`, `nobody-evicted` or `status-goes-back`.
 
 **Wrong guesses.** The first takeover story froze the old leader, and passed with fencing removed: on waking, the leader read the new
 term in the workers' heartbeats and stepped down before it could write. The story now cuts it off. The first story with an input

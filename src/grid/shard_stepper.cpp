@@ -152,6 +152,7 @@ void ShardStepper::finish(const JobThread& thread) {
   outcome_.sent_bytes = tick_->sent_bytes;
   outcome_.local_bytes = shard_->inbox_.bytes();
   outcome_.index_bytes = messages_->index_bytes();
+  outcome_.preempted = Duration(i64(times_.spike_ns));
   outcome_.stepping = Duration(i64(std::exchange(times_, {}).step_ns));
   outcome_.speed = timer_.speed();
   outcome_.overhead_ns = timer_.overhead_ns();

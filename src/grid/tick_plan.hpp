@@ -59,7 +59,8 @@ struct TickOutcome {
   u64 index_bytes = 0;  ///< see Inbox::index_bytes()
 
   Duration elapsed{};
-  Duration stepping{};  ///< in the model and in digests, added up over the threads
+  Duration stepping{};   ///< in the model and in digests, added up over the threads
+  Duration preempted{};  ///< the part of `stepping` in which the threads were not being run
   /// See TileTimer.
   double speed = 0;
   double overhead_ns = 0;

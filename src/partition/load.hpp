@@ -60,6 +60,10 @@ struct WorkerCapacity {
   u64 slice_bytes = 0;     ///< what it may normally send, and what it may normally receive, in one tick
   bool leaving = false;
   u32 threads = 1;  ///< they share each tick's work evenly
+  /// It gets only this part of the load that its speed would earn it.
+  double share = 1;
+  /// Its link is far slower than the others', so its own slice_bytes alone limit what it sends.
+  bool slow_link = false;
 };
 
 }  // namespace tickgrid

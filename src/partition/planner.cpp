@@ -210,7 +210,9 @@ void Planner::fill_newcomers() {
 /// that is about to run out of memory has no limit, because a late tick costs less than a rollback.
 double urgency_of(const WorkerLoad& source, const Thresholds& thresholds, const Goals& goals) {
   if (source.bytes_above(1) > 0) return kUnlimited;
-  return 1 + std::max(source.time_ns() - thresholds.above_even_ns(1), 0.0) / goals.shipping_ns;
+  // The time of a worker with a reduced share is overstated on purpose, and no tick waits for that part.
+  const double time_ns = source.time_ns() * source.capacity.share;
+  return 1 + std::max(time_ns - thresholds.above_even_ns(1), 0.0) / goals.shipping_ns;
 }
 
 /// `workers` are as they were before the plan. An ignition that is spread in time makes its source's other transfers no

@@ -75,7 +75,8 @@ void SpeedEstimator::observe_overheads(const LoadSample& sample) {
 WorkerSpeed SpeedEstimator::speed_of(const WorkerCapacity& worker) const {
   const auto found = speeds_.find(worker.id);
   const Record record = found == speeds_.end() ? Record{} : found->second;
-  return {record.slowness.value() * busy_per_cost_.value() / worker.threads, record.overhead_ns / worker.threads};
+  return {record.slowness.value() * busy_per_cost_.value() / worker.threads / worker.share,
+          record.overhead_ns / worker.threads};
 }
 
 }  // namespace tickgrid

@@ -17,6 +17,13 @@ enum class Lane : u8 { control, tick, bulk };
 
 // ---- Worker to worker ----
 
+/// What an end-of-tick marker carries so that its transit can be timed. See LinkMeter.
+struct MarkerStamp {
+  Duration sent_at{};  ///< by the sender's clock
+  /// The arrival of the receiver's last marker by the sender's clock, less that marker's `sent_at`.
+  std::optional<Duration> echo;
+};
+
 /// Part of what one worker sends another in one tick: messages, and tiles that change owner.
 struct Frame {
   Generation generation{};
@@ -28,6 +35,7 @@ struct Frame {
   bool last = false;
   bool ships_tiles = false;
   Bytes batches;
+  std::optional<MarkerStamp> stamp;
 };
 
 /// A frame that ships tiles has arrived. It serves only to time the link.
@@ -45,6 +53,22 @@ struct Delivery {
   Duration took{};
 };
 
+/// The transit times of two markers, one each way, added up.
+struct RoundTrip {
+  WorkerId peer{};
+  Duration took{};
+};
+
+/// A worker's frames to and from other machines since its last report.
+struct LinkUse {
+  /// Each is that of the busier direction.
+  u64 bytes = 0;
+  u64 message_bytes = 0;
+  RoundTrip slowest;
+  /// The longest round trip to any other machine than the slowest's.
+  Duration second_slowest{};
+};
+
 /// How one tick went for one worker.
 struct WorkerTick {
   WorkerId worker{};
@@ -58,6 +82,9 @@ struct WorkerTick {
   enum class Wait : u8 { nothing, neighbour, seal, inputs } waited_for = Wait::nothing;
   WorkerId neighbour{};  ///< the one whose marker came last
   std::vector<Delivery> deliveries;
+  /// The part of `busy` in which its mean thread had work, and was not being run.
+  Duration stolen{};
+  LinkUse link;
 };
 
 /// A sum over ranges that equals that of kAllKeys only if they cover every key exactly once.
@@ -229,6 +256,8 @@ struct StoreBeat {
   u64 missing_chunks = 0;
   /// Why it cannot write just now, such as a full disk. Empty if it can.
   std::string trouble;
+  /// For how long its oldest request to the disk has been waiting, to within a heartbeat.
+  Duration disk_backlog{};
 };
 
 /// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
@@ -293,6 +322,20 @@ struct GatewayBeat {
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
 
+enum class SlowCause : u8 { link, disk, processor, stores_unreachable };
+
+/// A machine that is in quarantine.
+struct SlowMachine {
+  std::string machine;
+  /// Set if it concerns only this one of the machine's workers.
+  std::optional<WorkerId> worker;
+  SlowCause cause{};
+  /// How much of its usual load it gets. It is 0 while it is evicted.
+  double share = 1;
+
+  friend bool operator==(const SlowMachine&, const SlowMachine&) = default;
+};
+
 struct Status {
   struct Spare {
     WorkerId id{};
@@ -316,6 +359,9 @@ struct Status {
   std::vector<Spare> spare;
   /// The endpoints of the members that the leader has found damaged, and reads around.
   std::vector<Address> damaged_etcd_members;
+  std::vector<SlowMachine> slow_machines;
+  /// If not 0, the cluster is too small to keep the pace, and needs this many stepping threads in all.
+  u32 cores_needed = 0;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

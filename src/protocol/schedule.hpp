@@ -50,7 +50,8 @@ struct Input {
   std::string json;
 };
 
-/// Asks the owners in tick+1 to store the state after `tick`. It replaces any order before it.
+/// Asks the owners in tick+1 to store the state after `tick`. It replaces any order before it. An order for kNoTick
+/// does nothing else.
 struct CheckpointOrder {
   LogIndex id{};
   Tick tick = 0;

@@ -24,3 +24,10 @@ add_test(NAME simulation_fails_if_a_fault_never_fired COMMAND bash -c
 # This builds nothing. `make test-planted` plants them.
 add_test(NAME planted_bugs_still_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run.py --check)
 set_tests_properties(simulation PROPERTIES TIMEOUT 3000 RUN_SERIAL ON)
+
+# Long runs with one slow machine, judged in simulated time. They would take too long under a sanitizer.
+add_executable(slow_machine_tests scenarios/slow_machine_test.cpp)
+target_link_libraries(slow_machine_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+if(NOT TICKGRID_SANITIZE)
+  gtest_discover_tests(slow_machine_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+endif()

@@ -145,6 +145,23 @@ Plan wide_plan(u32 workers) {
   return plan;
 }
 
+Plan steady_plan(u32 workers, u32 tiles_each) {
+  constexpr Tick kTicks = 100'000;
+  const auto radius = static_cast<i64>(36 * std::sqrt(workers * tiles_each));
+  const std::string settings = fmt::format(
+      "ember_rate = 2000\nember_reach = {3}\n[[hotspot.spots]]\nrounds = 1\nkeys = [[0, {0}, {0}, {1}, 0], [{2}, {0}, "
+      "{0}, {1}, 0]]\n",
+      kSeam, radius, kTicks, static_cast<i64>(32 * std::sqrt(tiles_each)));
+  return {.scenario = make_scenario("hotspot", 1, kTicks, settings),
+          .land = {kSeam - radius, kSeam - radius, 2 * radius, 2 * radius},
+          .run = {.expected_workers = workers, .ticks = kTicks, .use_all_workers = true},
+          .workers = workers,
+          .stores = workers,
+          .slowest_step = Duration(15ms) / tiles_each,
+          .network = {.latency = 500us, .node_bytes_per_s = 220e6},
+          .clients = false};
+}
+
 std::string describe(const Plan& plan) {
   constexpr std::array kWeathers{"calm", "gentle", "rough", "amnesia"};
   const CoordinatorOptions& run = plan.run;

@@ -45,6 +45,9 @@ struct Plan {
 Plan draw_plan(Random& random, bool always_amnesia);
 /// A calm run with one tile or two for each worker, in which the control plane is nearly all there is to measure.
 Plan wide_plan(u32 workers);
+/// A calm run of a steady fire, with a store beside each worker. A worker has about this many tiles, and
+/// about 30 ms of work in each tick. The run does not end.
+Plan steady_plan(u32 workers, u32 tiles_each);
 std::string describe(const Plan& plan);
 
 /// A live input that suits the scenario's model; nothing if it takes none.

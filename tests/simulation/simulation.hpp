@@ -20,6 +20,7 @@ class Simulation {
   World& world() { return world_; }
   Cluster& cluster() { return cluster_; }
   const Referee& referee() const { return referee_; }
+  Referee& referee() { return referee_; }
 
  private:
   /// What is still owed. Empty once the run is finished, saved, repaired and told to every client.

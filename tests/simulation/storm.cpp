@@ -36,6 +36,9 @@ std::span<const Storm::Kind> Storm::kinds() {
       {"slow a disk", gentle, &Storm::slow_disk},
       {"damage a file", gentle, &Storm::damage_file},
       {"swap a disk", gentle, &Storm::swap_disk},
+      {"slow a link for good", gentle, &Storm::slow_link_for_good},
+      {"slow a disk for good", gentle, &Storm::slow_disk_for_good},
+      {"steal a processor for good", gentle, &Storm::steal_processor_for_good},
       {"partition", rough, &Storm::partition},
       {"lose a node", rough, &Storm::lose_node},
       {"lose all power", rough, &Storm::lose_all_power},
@@ -228,6 +231,37 @@ bool Storm::bar_worker() {
     if (cluster_.staying_workers().size() < 3) cluster_.add_worker(false);
     return from_stores ? std::holds_alternative<ChunkPart>(send.message) : send.to.starts_with("coordinator");
   };
+  return true;
+}
+
+// ---- Slow machines ----
+
+bool Storm::may_slow(NodeId node) {
+  if (!referee_.slow_nodes.empty()) return false;
+  referee_.slow_nodes.insert(node);
+  world_.timeline.trace("FAULT", "node{} is slow from now on", node);
+  return true;
+}
+
+bool Storm::slow_link_for_good() {
+  const NodeId node = any(Role::worker).process.node();
+  if (!may_slow(node)) return false;
+  world_.network.impair(node, {.bytes_per_s = random_.pick({1e6, 4e6}), .loss = random_.pick({0.0, 0.01, 0.1})});
+  return true;
+}
+
+bool Storm::slow_disk_for_good() {
+  Post& store = any(Role::store);
+  if (!may_slow(store.process.node())) return false;
+  store.drive->added_delay = random_.scale(50ms, 800ms);
+  return true;
+}
+
+bool Storm::steal_processor_for_good() {
+  const NodeId node = any(Role::worker).process.node();
+  if (!may_slow(node)) return false;
+  for (Post& post : cluster_.posts())
+    if (post.process.node() == node) post.process.stolen_share = 0.5;
   return true;
 }
 

@@ -20,7 +20,7 @@ class Storm {
 
   const EtcdRot& etcd_rot() const { return etcd_rot_; }
 
-  /// No fault lasts longer, but for the stranding of a chunk and the barring of a worker.
+  /// No fault lasts longer, but for the stranding of a chunk, the barring of a worker, and a slow machine.
   static constexpr Duration kLongestFault = 6s;
 
  private:
@@ -58,6 +58,12 @@ class Storm {
   bool terminate_worker();
   bool destroy_worker();
   bool bar_worker();
+
+  /// Only one node is ever made slow. Returns whether this is the first.
+  bool may_slow(NodeId node);
+  bool slow_link_for_good();
+  bool slow_disk_for_good();
+  bool steal_processor_for_good();
 
   bool upset_etcd();
   bool stop_etcd();

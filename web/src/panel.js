@@ -37,19 +37,30 @@ function averaged(statuses) {
   return statuses.at(-1).workers.map((worker) => ({ ...worker, busy_ms: meanOf(times.get(worker.id)) }));
 }
 
-function showLoad(workers) {
+const SYMPTOMS = {
+  link: "slow link",
+  disk: "slow disk",
+  processor: "stolen processor time",
+  stores_unreachable: "cannot reach the stores",
+};
+
+const describeSlow = ({ machine, cause, share }) =>
+  `${machine}: ${SYMPTOMS[cause]}, ${share === 0 ? "evicted" : `${Math.round(100 * share)}% of its share`}. `;
+
+function showLoad(workers, slowMachines) {
   const times = workers.filter(({ spare }) => !spare).map(({ busy_ms }) => busy_ms);
   const busiest = Math.max(0, ...times);
   const balance = busiest / meanOf(times) || 1;
   const load = byId("load");
   while (load.children.length > workers.length) load.lastChild.remove();
   while (load.children.length < workers.length) load.append(element("div", {}, element("i"), element("span")));
-  workers.forEach(({ id, busy_ms, cells, memory_bytes, leaving, spare }, index) => {
+  workers.forEach(({ id, machine, busy_ms, cells, memory_bytes, leaving, spare }, index) => {
+    const slow = slowMachines.find((one) => one.machine === machine && (one.worker ?? id) === id);
     const column = load.children[index];
-    column.title = `Worker ${id}: ${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}. Click to drain.`;
+    column.title = `Worker ${id}: ${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}. ${slow ? describeSlow(slow) : ""}Click to drain.`;
     column.onclick = () =>
       confirm(`Drain worker ${id}?`) && operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
-    column.className = leaving || spare ? "idle" : "";
+    column.className = slow ? "slow" : leaving || spare ? "idle" : "";
     Object.assign(column.firstChild.style, { height: `${(80 * busy_ms) / (busiest || 1)}%`, background: colourOf(id) });
     column.lastChild.textContent = workers.length <= MOST_NAMED_WORKERS ? id : "";
   });
@@ -103,7 +114,7 @@ export function showPanel(model, run) {
     showState(status.state, status.reason);
     showFigures(model, status);
     if (statuses.push(status) > POLLS_AVERAGED) statuses.shift();
-    showLoad(averaged(statuses));
+    showLoad(averaged(statuses), status.slow_machines);
     showMoves(moves);
   };
   repeat(POLL_MS, poll, showUnreachable);

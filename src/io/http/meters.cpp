@@ -26,6 +26,15 @@ void add_run(MetricsPage& page, const gateway::Overview& run) {
   for (const Address& member : run.status.damaged_etcd_members) {
     page.gauge("tickgrid_run_etcd_member_damaged", "1 for each of them, by its address.", 1, label("member", member));
   }
+  page.gauge("tickgrid_run_cores_needed", "0, or how many cores a cluster that is too small for the pace needs.",
+             run.status.cores_needed);
+  page.gauge("tickgrid_run_slow_machines", "How many machines or workers are in quarantine.",
+             double(run.status.slow_machines.size()));
+  for (const SlowMachine& slow : run.status.slow_machines) {
+    const std::string worker = slow.worker ? "," + label("worker", std::to_string(raw(*slow.worker))) : "";
+    page.gauge("tickgrid_run_slow_machine_share", "For each of them, its part of its usual load; 0 if it is evicted.",
+               slow.share, label("machine", slow.machine) + worker + "," + label("cause", name_of(slow.cause)));
+  }
   if (!run.timing) return;
   const gateway::Effort effort = gateway::effort_of(run.timing->workers);
   page.gauge("tickgrid_run_lateness_seconds", "From when the latest tick was due until it was published.",

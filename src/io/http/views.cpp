@@ -53,6 +53,13 @@ json::value pending_upgrade_of(const gateway::Overview& run) {
       {"from", run.builds.back().id}, {"to", build_id()}, {"through_tick", json_tick(run.highest_recorded)}};
 }
 
+json::object slow_machine_of(const SlowMachine& slow) {
+  return {{"machine", slow.machine},
+          {"worker", slow.worker ? json::value(raw(*slow.worker)) : json::value()},
+          {"cause", name_of(slow.cause)},
+          {"share", slow.share}};
+}
+
 json::object place_of(const Georeference& place) {
   return {{"crs", place.crs},
           {"west_m", place.west_m},
@@ -106,32 +113,39 @@ std::string_view name_of(RunPhase phase) {
   return std::array{"starting", "running", "recovering", "halted", "finished"}.at(raw(phase));
 }
 
+std::string_view name_of(SlowCause cause) {
+  return std::array{"link", "disk", "processor", "stores_unreachable"}.at(raw(cause));
+}
+
 std::string status_json(const gateway::Overview& run, bool with_workers) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
-  return json_text({{"state", name_of(run.status.phase)},
-                    {"reason", run.status.reason},
-                    {"tick", json_tick(run.tick)},
-                    {"saved_tick", json_tick(run.saved_tick)},
-                    {"epoch", raw(run.epoch)},
-                    {"leader", run.leader ? json::value(raw(*run.leader)) : json::value()},
-                    {"generation", raw(run.generation)},
-                    {"current_tick", json_tick(run.status.tick)},
-                    {"last_tick", run.term == Term{} ? json::value() : json::value(run.status.last_tick)},
-                    {"at_rest", run.status.at_rest},
-                    {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
-                    {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
-                    {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
-                    {"builds", array_of(run.builds, build_of)},
-                    {"pending_upgrade", pending_upgrade_of(run)},
-                    {"cells", run.cells},
-                    {"period_ms", json_ms(run.status.period)},
-                    {"gap_ms", json_ms(run.timing ? run.timing->gap : Duration{})},
-                    {"lateness_ms", json_ms(run.timing ? run.timing->lateness : Duration{})},
-                    {"busy_ms", json_ms(effort.max_busy)},
-                    {"balance", std::round(balance * 1000) / 1000},
-                    {"workers", with_workers ? workers_of(run) : json::array()}});
+  return json_text(
+      {{"state", name_of(run.status.phase)},
+       {"reason", run.status.reason},
+       {"tick", json_tick(run.tick)},
+       {"saved_tick", json_tick(run.saved_tick)},
+       {"epoch", raw(run.epoch)},
+       {"leader", run.leader ? json::value(raw(*run.leader)) : json::value()},
+       {"generation", raw(run.generation)},
+       {"current_tick", json_tick(run.status.tick)},
+       {"last_tick", run.term == Term{} ? json::value() : json::value(run.status.last_tick)},
+       {"at_rest", run.status.at_rest},
+       {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
+       {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
+       {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
+       {"builds", array_of(run.builds, build_of)},
+       {"pending_upgrade", pending_upgrade_of(run)},
+       {"slow_machines", array_of(run.status.slow_machines, slow_machine_of)},
+       {"cores_needed", run.status.cores_needed > 0 ? json::value(run.status.cores_needed) : json::value()},
+       {"cells", run.cells},
+       {"period_ms", json_ms(run.status.period)},
+       {"gap_ms", json_ms(run.timing ? run.timing->gap : Duration{})},
+       {"lateness_ms", json_ms(run.timing ? run.timing->lateness : Duration{})},
+       {"busy_ms", json_ms(effort.max_busy)},
+       {"balance", std::round(balance * 1000) / 1000},
+       {"workers", with_workers ? workers_of(run) : json::array()}});
 }
 
 std::string model_json(const Scenario& scenario, const Description& description, const Status& status) {

@@ -8,6 +8,7 @@
 namespace tickgrid::http {
 
 std::string_view name_of(RunPhase phase);
+std::string_view name_of(SlowCause cause);
 
 std::string status_json(const gateway::Overview& run, bool with_workers);
 std::string model_json(const Scenario& scenario, const Description& description, const Status& status);

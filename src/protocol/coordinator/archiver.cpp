@@ -23,7 +23,7 @@ Instant Archiver::advance(Instant now) {
 }
 
 void Archiver::begin(Instant now) {
-  const std::vector<Copyset> copysets = choose_copysets(context_.roll, context_.books(), 0);
+  const std::vector<Copyset> copysets = choose_copysets(context_, 0);
   if (copysets.empty()) return;
   const LogIndex end = context_.state().position().index;
   const Copyset& copyset = copysets[raw(end) % copysets.size()];

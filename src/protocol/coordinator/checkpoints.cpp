@@ -9,6 +9,7 @@ namespace {
 /// long. One that is merely slow is left to finish, since starting again would only add to the load on its links.
 constexpr Duration kPatience = 40s;
 constexpr Duration kSlow = 30s;
+constexpr Duration kLongestYield = 18s;
 constexpr u32 kMostDoublings = 6;
 
 bool has_bytes(const PartStored& part) {
@@ -17,21 +18,30 @@ bool has_bytes(const PartStored& part) {
 
 }  // namespace
 
-std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 rotation) {
-  std::vector<StoreLocation> known = books.stores;
+std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation) {
+  const Roll& roll = context.roll;
+  std::vector<StoreLocation> known = context.books().stores;
   std::ranges::sort(known, {}, &StoreLocation::id);
   const auto unusable =
       std::ranges::stable_partition(known, [&](const StoreLocation& store) { return roll.is_usable(store); });
   std::set<std::string> machines;
   const auto on_new_machine = [&](const StoreLocation& store) { return machines.insert(store.machine).second; };
 
+  const auto slow = std::ranges::stable_partition(known.begin(), unusable.begin(), [&](const StoreLocation& store) {
+    return !context.quarantine.avoids_stores_of(store.machine);
+  });
+
   Copyset stores;
-  std::copy_if(known.begin(), unusable.begin(), std::back_inserter(stores), on_new_machine);
+  const auto fill_up_from = [&](const auto& candidates) {
+    for (const StoreLocation& store : candidates) {
+      if (stores.size() < kCopies && on_new_machine(store)) stores.push_back(store);
+    }
+  };
+  std::copy_if(known.begin(), slow.begin(), std::back_inserter(stores), on_new_machine);
+  fill_up_from(slow);
   if (stores.size() < kQuorum) return {};
   // A store that is away is listed if there is no other, and fetches its copies when it is back.
-  for (const StoreLocation& store : unusable) {
-    if (stores.size() < kCopies && on_new_machine(store)) stores.push_back(store);
-  }
+  fill_up_from(unusable);
   if (stores.size() <= kCopies) return {stores};
 
   std::vector<Copyset> copysets((stores.size() + kCopies - 1) / kCopies);
@@ -60,7 +70,7 @@ void Checkpoints::note_published(const Tally& tally) {
 
 void Checkpoints::add(PartStored part) {
   if (!current_ || part.order != current_->order.id) return;
-  if (has_bytes(part)) sidelines_.pardon(part.worker);
+  if (has_bytes(part)) quarantine_.note_saved(part.worker);
   current_->parts[part.worker] = std::move(part);
 }
 
@@ -78,10 +88,11 @@ void Checkpoints::save(Instant now, Entry& entry) {
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     current_.reset();
     failures_ = 0;
+    yields_until_.reset();
     blame_.clear();
   } else if (const std::string_view why = hopeless(now); !why.empty()) {
     context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
-    blame(stuck_writers());
+    blame(now, stuck_writers());
     due_at_ = now;
     current_.reset();
     ++failures_;
@@ -112,15 +123,12 @@ Roster Checkpoints::stuck_writers() const {
   return stuck;
 }
 
-void Checkpoints::blame(const Roster& stuck) {
+void Checkpoints::blame(Instant now, const Roster& stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
   // If most of all the workers cannot, spares included, the fault is more likely the stores'.
   if (2 * stuck.size() > context_.roll.workers().size()) return;
-  for (const Member& worker : stuck) {
-    context_.effects.warn("worker_sidelined", fmt::format("worker {} cannot reach the stores", raw(worker.id)));
-    sidelines_.add(worker);
-  }
+  for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
 
 std::string Checkpoints::trouble(Instant now) const {
@@ -149,8 +157,8 @@ std::string_view Checkpoints::hopeless(Instant now) const {
   if (!current_->writers) return {};
   const auto lost = [&](const Member& writer) {
     const WorkerBeat* beat = context_.current_beat(writer);
-    const bool was_sidelined = beat != nullptr && beat->phase == WorkerBeat::Phase::idle && !context_.is_needed(writer);
-    return awaits(writer.id) && (was_sidelined || roll.is_dead(writer));
+    const bool was_released = beat != nullptr && beat->phase == WorkerBeat::Phase::idle && !context_.is_needed(writer);
+    return awaits(writer.id) && (was_released || roll.is_dead(writer));
   };
   if (std::ranges::any_of(*current_->writers, lost)) return "a worker is gone with its part";
   if (!stuck_writers().empty()) return "a worker cannot reach its stores";
@@ -179,15 +187,33 @@ Manifest Checkpoints::assemble() const {
   return manifest;
 }
 
+/// A saturated link cannot carry its machine's part of a checkpoint and also hand over most of that machine's tiles.
+/// The tiles go first, since the part is then small. This happens at most once between two saves.
+bool Checkpoints::yield_to_relief(Instant now, Entry& entry) {
+  if (!quarantine_.is_relieving_a_link() || find_change<Manifest>(entry.books) != nullptr) return false;
+  if (!yields_until_) {
+    yields_until_ = now + kLongestYield;
+    if (current_) {
+      context_.effects.warn("checkpoint_abandoned",
+                            fmt::format("tick {}: a slow link is needed for moves", current_->order.tick));
+    }
+    current_.reset();
+    due_at_ = now;
+    entry.schedule.emplace_back(CheckpointOrder{successor(context_.state().position().index), kNoTick});
+  }
+  return now < *yields_until_;
+}
+
 void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry) {
   // No worker can have left this tick yet.
   const Tick tick = rest_tick.value_or(context_.rest_tick());
   const Tick saved = context_.state().saved_tick();
   const Duration every = context_.options.checkpoint_every;
   const bool awaited = rest_tick || requested_ > saved;
+  if (!awaited && yield_to_relief(now, entry)) return;
   const bool due = awaited || (every > Duration{} && now >= due_at_);
   if (!due || current_ || tick <= saved || find_change<Manifest>(entry.books) != nullptr) return;
-  std::vector<Copyset> copysets = choose_copysets(context_.roll, context_.books(), failures_);
+  std::vector<Copyset> copysets = choose_copysets(context_, failures_);
   if (copysets.empty()) return;
 
   current_ = UnderWay{

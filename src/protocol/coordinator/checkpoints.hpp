@@ -5,14 +5,15 @@
 namespace tickgrid {
 
 /// Sets of three stores on different machines, such that each usable store is in one. None without a quorum.
-std::vector<Copyset> choose_copysets(const Roll& roll, const Books& books, u32 rotation);
+/// A store whose machine is in quarantine is used only if there would otherwise be fewer than three.
+std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation);
 
 /// Orders checkpoints, one at a time, and saves a tick when every part counts and adds up to what was published.
 class Checkpoints {
  public:
   /// A new leader cannot finish the checkpoint of the one before, so its first is due at once.
-  Checkpoints(const LeaderContext& context, Sidelines& sidelines, const Publisher& publisher, Instant now)
-      : context_(context), sidelines_(sidelines), publisher_(publisher), due_at_(now) {}
+  Checkpoints(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, Instant now)
+      : context_(context), quarantine_(quarantine), publisher_(publisher), due_at_(now) {}
 
   void restart(Instant now);
   void observe(const TickRecord& record);
@@ -50,17 +51,20 @@ class Checkpoints {
   void note_progress(Instant now);
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers() const;
-  void blame(const Roster& stuck);
+  void blame(Instant now, const Roster& stuck);
+  /// Returns whether no checkpoint is to be ordered just now.
+  bool yield_to_relief(Instant now, Entry& entry);
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
 
   const LeaderContext& context_;
-  Sidelines& sidelines_;
+  Quarantine& quarantine_;
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
   Instant progressed_at_;
   Instant due_at_;
+  std::optional<Instant> yields_until_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
   /// Of the last failure, if it was a worker's.

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "protocol/coordinator/etcd_quorum.hpp"
+#include "protocol/coordinator/quarantine.hpp"
 #include "protocol/coordinator/roll.hpp"
-#include "protocol/coordinator/sidelines.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 #include "protocol/roles.hpp"
 
@@ -18,7 +18,7 @@ struct LeaderContext {
   StoredLog log;
   /// The ceiling that this leader found, until it starts a generation. Lost entries may have sealed that far.
   Tick inherited_ceiling = std::min(books().ceiling, options.ticks);
-  Sidelines sidelines;
+  Quarantine quarantine{effects};
 
   const RunState& state() const { return log.state(); }
   const Schedule& schedule() const { return state().schedule(); }

@@ -24,7 +24,7 @@ Leader::Leader(LeaderContext context, Instant now)
       sealer_(context_, publisher_, model_, now),
       recovery_(context_, model_),
       rollback_limit_(context_, now),
-      checkpoints_(context_, context_.sidelines, publisher_, now),
+      checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
       herald_(context_, publisher_, sealer_),
       intent_(context_.books().intent),
@@ -119,11 +119,24 @@ void Leader::publish(Instant now) {
       herald_.publish(*published);
       sealer_.observe(*published);
       checkpoints_.observe(published->record);
+      watch_health(now, *published);
       just_published_ = true;
     }
   } catch (const Violation& violation) {
     raise(violation.what());
   }
+}
+
+void Leader::watch_health(Instant now, const Published& published) {
+  std::optional<ClusterHealth> health =
+      health_monitor_.observe(now, published, *context_.schedule().layout_at(published.record.tick).roster);
+  if (!health) return;
+  // Without balancing, a slow machine can only be named and taken out of the copysets.
+  for (auto& [name, machine] : health->machines) {
+    if (!context_.options.balance) machine.verdict = std::min(machine.verdict, Verdict::slow);
+  }
+  context_.quarantine.observe(now, *health, !sealer_.is_short_of_room());
+  health_ = *std::move(health);
 }
 
 void Leader::raise(std::string alarm) {
@@ -147,9 +160,7 @@ Instant Leader::advance(Instant now) {
   if (now >= next_review_) {
     next_review_ = now + kReviewEvery;
     reviewed_at_ = now;
-    context_.sidelines.review(
-        now, [&](const Member& worker) { return context_.roll.beat_of(worker) != nullptr; },
-        [&](const Member& worker) { return context_.is_needed(worker); });
+    context_.quarantine.review(now, context_.roll, context_.schedule());
     recovery_.examine(now, sealer_.has_found_room());
     serve_requests(now);
     if (!context_.log.writing()) write(now);
@@ -232,7 +243,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   if (is_sound) inputs_.vet_next(entry);
 }
 
-bool Leader::stores_have_quorum() const { return !choose_copysets(context_.roll, context_.books(), 0).empty(); }
+bool Leader::stores_have_quorum() const { return !choose_copysets(context_, 0).empty(); }
 
 Tick Leader::seal_limit() const {
   const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));

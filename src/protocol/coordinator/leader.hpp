@@ -46,6 +46,7 @@ class Leader {
   void hear(Instant now, const WorkerBeat& beat);
   void cross_check(LogPosition position);
   void publish(Instant now);
+  void watch_health(Instant now, const Published& published);
   void raise(std::string alarm);
 
   void write(Instant now);
@@ -69,6 +70,7 @@ class Leader {
   // leader_status.cpp
   Status status(Instant now) const;
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
+  std::string describe_health() const;
 
   LeaderContext context_;
   Publisher publisher_;
@@ -82,6 +84,9 @@ class Leader {
   Checkpoints checkpoints_;
   Archiver archiver_;
   Herald herald_;
+  HealthMonitor health_monitor_{context_.roll, context_.options.period};
+  /// In the last window.
+  ClusterHealth health_;
 
   /// As they will be in the log.
   Intent intent_;

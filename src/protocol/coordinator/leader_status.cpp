@@ -25,7 +25,9 @@ Status Leader::status(Instant now) const {
                 .at_rest = !recovery_.may_be_cold() && publisher_.tick() == context_.rest_tick() && held,
                 .last_tick = context_.last_tick(),
                 .period = context_.options.period,
-                .damaged_etcd_members = context_.etcd.damaged_members()};
+                .damaged_etcd_members = context_.etcd.damaged_members(),
+                .slow_machines = context_.quarantine.list(),
+                .cores_needed = health_.too_small ? health_.threads_needed : 0};
   for (const auto& [id, heard] : context_.roll.workers()) {
     if (heard.beat.leaving) status.leaving.push_back(id);
     if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back({id, heard.beat.member.machine});
@@ -42,6 +44,17 @@ void Leader::add_readings(std::vector<Reading>& readings) const {
                       in_ms(checkpoints_.age(reviewed_at_)) / 1000});
   readings.push_back({"tickgrid_leader_missing_copies", "Copies of chunks that live stores have yet to fetch.",
                       double(missing_copies)});
+}
+
+std::string Leader::describe_health() const {
+  if (health_.too_small) {
+    return fmt::format("the cluster is too small to keep the pace: it needs {} cores, and is stepping on {}",
+                       health_.threads_needed, health_.threads);
+  }
+  const std::vector<SlowMachine> slow = context_.quarantine.list();
+  if (slow.empty()) return {};
+  const std::string worst = describe(std::ranges::min(slow, {}, &SlowMachine::share));
+  return slow.size() == 1 ? worst : fmt::format("{}; {} more are in quarantine", worst, slow.size() - 1);
 }
 
 std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
@@ -90,7 +103,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   }
   std::string trouble = checkpoints_.trouble(now);
   const bool begins = publisher_.tick() < schedule.generation_first_tick();
-  if (trouble.empty()) return {running, stall_or(begins ? beginning : context_.sidelines.describe())};
+  if (trouble.empty()) return {running, stall_or(begins ? beginning : describe_health())};
   return {publisher_.tick() == context_.rest_tick() && schedule.horizon() >= seal_limit() ? halted : running,
           std::move(trouble)};
 }

@@ -125,7 +125,8 @@ std::string Recovery::find_unsavable() const {
   const bool stays_at_rest = context_.books().intent != Intent::run || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
   const Roster& roster = *schedule.newest().roster;
-  const auto held = std::ranges::find_if(roster, [&](const Member& one) { return context_.sidelines.holds(one.id); });
+  const auto held =
+      std::ranges::find_if(roster, [&](const Member& one) { return context_.quarantine.is_unable_to_save(one); });
   if (held == roster.end() || !fits_without_leavers()) return {};
   return fmt::format("worker {} cannot reach the stores", raw(held->id));
 }
@@ -145,7 +146,7 @@ Roster Recovery::volunteers(Leavers leavers) const {
   for (const auto& [id, heard] : context_.roll.workers()) {
     // One that has never heard a leader may not be able to, and exits at once if it is told to stop.
     if (heard.beat.term == Term{} || !context_.can_hold_inputs(heard.beat)) continue;
-    if (leavers == Leavers::called || !(heard.beat.leaving || context_.sidelines.holds(id)))
+    if (leavers == Leavers::called || !(heard.beat.leaving || context_.quarantine.is_evicted(heard.beat.member)))
       roster.push_back(heard.beat.member);
   }
   return roster;

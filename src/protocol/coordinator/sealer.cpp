@@ -123,7 +123,7 @@ std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Worker
   const std::size_t staying = std::ranges::count(capacities, false, &WorkerCapacity::leaving);
   const std::size_t worth =
       workers_worth_using(context_.options, load, total_capacity_bytes(capacities) / std::max<u64>(staying, 1));
-  const bool short_of_room = crowded_ || workers_needed_ > 0;
+  const bool short_of_room = is_short_of_room();
   if (worth <= staying && !short_of_room) return {};
 
   std::vector<Member> members;
@@ -131,7 +131,7 @@ std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Worker
     const WorkerBeat& beat = heard.beat;
     const bool follows = beat.term == context_.log.term() && beat.generation == context_.schedule().generation();
     const auto has_id = [id = id](const Layout& each) { return find_member(*each.roster, id) != nullptr; };
-    if (follows && context_.can_hold_inputs(beat) && !beat.leaving && !context_.sidelines.holds(id) &&
+    if (follows && context_.can_hold_inputs(beat) && !beat.leaving && !context_.quarantine.is_evicted(beat.member) &&
         beat.phase == WorkerBeat::Phase::idle && !has_id(layout) &&
         std::ranges::none_of(context_.schedule().layouts(), has_id)) {
       members.push_back(beat.member);
@@ -144,7 +144,7 @@ std::vector<WorkerCapacity> Sealer::capacities_for(const Roster& roster) const {
   std::vector<WorkerCapacity> capacities = capacities_of(roster, context_.roll);
   for (WorkerCapacity& worker : capacities) {
     worker.slice_bytes = budgets_.of(worker);
-    worker.leaving |= context_.sidelines.holds(worker.id);
+    context_.quarantine.restrict(*find_member(roster, worker.id), worker);
   }
   return capacities;
 }

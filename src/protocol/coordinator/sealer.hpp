@@ -26,6 +26,8 @@ class Sealer {
   u32 workers_needed() const { return workers_needed_; }
   /// Whether the cluster was full, and has since gained the room to go on.
   bool has_found_room() const { return workers_needed_ > 0 && room_found_; }
+  /// Whether the grid takes so much of the memory that no worker should be left out.
+  bool is_short_of_room() const { return crowded_ || workers_needed_ > 0; }
 
  private:
   Tick lead() const;

@@ -28,7 +28,12 @@ void Disk::write(std::string file, Bytes bytes, Done done) {
 }
 
 void Disk::handle(Instant now, const DiskResult& result) {
-  if (auto request = pending_.extract(result.id)) request.mapped()(now, result);
+  if (auto request = pending_.extract(result.id)) request.mapped().done(now, result);
+}
+
+Duration Disk::backlog(Instant now) {
+  for (auto& [id, request] : pending_) request.seen_at = std::min(request.seen_at, now);
+  return pending_.empty() ? Duration{} : now - pending_.begin()->second.seen_at;
 }
 
 void Disk::probe(Instant now) {
@@ -48,7 +53,7 @@ void Disk::probe(Instant now) {
 }
 
 void Disk::request(DiskRequest::Kind kind, std::string file, Bytes bytes, Done done) {
-  pending_.emplace(++last_id_, std::move(done));
+  pending_.emplace(++last_id_, Pending{std::move(done)});
   effects_.disk_requests.push_back({last_id_, kind, std::move(file), std::move(bytes)});
 }
 

@@ -22,15 +22,23 @@ class Disk {
   /// After a failed write, tries one of the same size now and then until it works.
   void probe(Instant now);
 
+  /// For how long the oldest request under way has been waiting, counted from the first call that saw it.
+  Duration backlog(Instant now);
+
   /// Why the last write failed. Empty if none has, or if a probe has worked since.
   const std::string& trouble() const { return trouble_; }
 
  private:
+  struct Pending {
+    Done done;
+    Instant seen_at = kNever;
+  };
+
   void request(DiskRequest::Kind kind, std::string file, Bytes bytes, Done done);
 
   Effects& effects_;
   u64 last_id_ = 0;
-  std::map<u64, Done> pending_;
+  std::map<u64, Pending> pending_;
 
   std::string trouble_;
   Bytes probe_bytes_;

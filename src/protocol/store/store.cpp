@@ -34,6 +34,7 @@ class Store final : public Machine {
     if (now >= beat_at_) {
       beat_at_ = now + kBeatEvery;
       disk_.probe(now);
+      disk_backlog_ = disk_.backlog(now);
       intake_.drop_abandoned(now);
       keeper_.review(now);
       shelf_.scrub(now);
@@ -75,7 +76,7 @@ class Store final : public Machine {
     if (!witnessed_) return;
     effects_.send(to, Lane::control,
                   StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(),
-                            keeper_.missing_chunks(), disk_.trouble()});
+                            keeper_.missing_chunks(), disk_.trouble(), disk_backlog_});
   }
 
   void read_witness() {
@@ -120,6 +121,7 @@ class Store final : public Machine {
   store::Intake intake_;
   store::Keeper keeper_;
   Instant beat_at_ = Instant::min();
+  Duration disk_backlog_{};
 
   /// The furthest position on the disk, once that has been read, and the furthest that it has been told of.
   std::optional<LogPosition> witnessed_;

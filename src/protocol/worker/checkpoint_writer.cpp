@@ -54,20 +54,27 @@ Job pack_job(const std::shared_ptr<Snapshot>& snapshot, std::size_t first, u32 t
 
 void CheckpointWriter::begin_if_ordered(Shard& shard, Tick tick, const Ranges& ranges) {
   const std::optional<CheckpointOrder>& ordered = context_.schedule.checkpoint();
+  if (ordered && ordered->tick == kNoTick) return abandon();
   if (!ordered || ordered->tick != tick || ordered->id == part_.order) return;
   const CheckpointOrder& order = *ordered;
   effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
-  uploader_.cancel_all();
-  if (snapshot_) snapshot_->discard();
+  abandon();
   snapshot_ = shard.snapshot(ranges, kChunkBytes);
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = nearest(order.copysets, context_.options.self);
-  queued_.clear();
   spread_ = order.spread;
+  pack_more();
+}
+
+void CheckpointWriter::abandon() {
+  job_.cancel();
+  uploader_.cancel_all();
+  if (snapshot_) std::exchange(snapshot_, nullptr)->discard();
+  part_ = {};
+  queued_.clear();
   next_release_.reset();
   stored_ = stuck_ = false;
   unanswered_since_.reset();
-  pack_more();
 }
 
 void CheckpointWriter::pack_more() {

@@ -39,6 +39,7 @@ class CheckpointWriter {
     Bytes bytes;
   };
 
+  void abandon();
   void pack_more();
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
   Instant release_chunks(Instant now);

@@ -29,8 +29,8 @@ void FrameSender::send(SendBuffer buffer) {
   send(to, {.ships_tiles = buffer.tile_bytes > 0, .batches = std::move(buffer.batches)});
 }
 
-void FrameSender::finish() {
-  for (const WorkerId receiver : neighbours_.receivers) send(receiver, {.last = true});
+void FrameSender::finish(const std::function<MarkerStamp(WorkerId to)>& stamp) {
+  for (const WorkerId receiver : neighbours_.receivers) send(receiver, {.last = true, .stamp = stamp(receiver)});
   finished_tick_ = tick_;
   note_deliveries();
 }

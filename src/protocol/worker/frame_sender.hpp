@@ -16,7 +16,7 @@ class FrameSender {
   void begin(Tick tick);
   void send(SendBuffer buffer);
   /// Sends the end-of-tick markers.
-  void finish();
+  void finish(const std::function<MarkerStamp(WorkerId to)>& stamp = [](WorkerId) { return MarkerStamp{}; });
 
   void resend_to(const Address& peer);
   void handle(Instant now, const ResendRequest& request);

@@ -61,7 +61,7 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
     if (fetcher() != nullptr) fetcher()->handle(now, answer);
   };
   std::visit(Overloaded{
-                 [&](Frame& frame) { receive(std::move(frame), from); },
+                 [&](Frame& frame) { receive(now, std::move(frame), from); },
                  [&](Receipt& receipt) { sender_.handle(receipt); },
                  [&](ResendRequest& request) { sender_.handle(now, request); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
@@ -76,7 +76,8 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
              message);
 }
 
-void TickLoop::receive(Frame frame, const Address& from) {
+void TickLoop::receive(Instant now, Frame frame, const Address& from) {
+  link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::control, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame.sender, frame.tick);
   if (auto* awaiting = std::get_if<AwaitingNeighbours>(&phase_); awaiting != nullptr && awaiting->requester)
@@ -110,7 +111,10 @@ void TickLoop::handle(Instant now, const LinkBroken& broken) {
 void TickLoop::handle(Instant now, JobOutput& output) {
   if (auto* progress = shard_job_.output<StepProgress>(output)) {
     limit_received(progress->sent_bytes);
-    for (SendBuffer& buffer : progress->buffers) sender_.send(std::move(buffer));
+    for (SendBuffer& buffer : progress->buffers) {
+      link_meter_.count_sent(buffer);
+      sender_.send(std::move(buffer));
+    }
   } else if (const auto* needed = shard_job_.output<PagesNeeded>(output)) {
     page_fetcher_.require(*needed);
     phase_ = AwaitingPages{};
@@ -288,7 +292,7 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
   budget_.set_aside(last_outcome_.index_bytes);
   if (last_outcome_.overflowed) return overflow({});
 
-  sender_.finish();
+  sender_.finish([&](WorkerId to) { return link_meter_.stamp(now, to); });
   report(last_outcome_);
   limit_received(last_outcome_.sent_bytes);
   receiver_.count_local(last_outcome_.local_bytes);
@@ -312,6 +316,8 @@ void TickLoop::report(const TickOutcome& outcome) {
   timing_.busy = outcome.elapsed;
   timing_.began = began_at_ - due_at_;
   timing_.finished = finished_at_ - due_at_;
+  timing_.stolen = outcome.preempted / context_.threads();
+  timing_.link = link_meter_.take();
   timing_.deliveries = sender_.take_deliveries();
   reporter_.add({.generation = context_.schedule.generation(),
                  .tick = tick_,

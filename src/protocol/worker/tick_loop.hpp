@@ -10,6 +10,7 @@
 #include "protocol/transfer/fetcher.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
 #include "protocol/worker/frame_sender.hpp"
+#include "protocol/worker/link_meter.hpp"
 #include "protocol/worker/live_model.hpp"
 #include "protocol/worker/page_fetcher.hpp"
 #include "protocol/worker/pending_queries.hpp"
@@ -69,7 +70,7 @@ class TickLoop {
   Instant advance(Instant now, AwaitingPages& awaiting);
   Instant advance(Instant now, AwaitingNeighbours& awaiting);
 
-  void receive(Frame frame, const Address& from);
+  void receive(Instant now, Frame frame, const Address& from);
   void receive(const LoadOrder& order);
   Fetcher* fetcher() const;
   Activity activity() const;
@@ -114,6 +115,7 @@ class TickLoop {
   Neighbours neighbours_;
   FrameReceiver receiver_;
   FrameSender sender_;
+  LinkMeter link_meter_{context_};
   RetryBudget retry_budget_;
   Reporter reporter_;
   CheckpointWriter checkpoint_;

@@ -61,12 +61,13 @@ class Namespace:
 
     def __init__(self, number):
         self.address = f"198.18.0.{10 + number}"
+        self.port = f"port{number}"
         with coming_back():
             succeed(libc.unshare(CLONE_NEWNET))
             self.handle = open(OWN_NAMESPACE)
         self.path = f"/proc/{os.getpid()}/fd/{self.handle.fileno()}"
-        cable = f"link add port{number} type veth peer name eth0 netns {self.path}\n"
-        run("ip", "-batch", "-", script=cable + f"link set port{number} master hub up\n")
+        cable = f"link add {self.port} type veth peer name eth0 netns {self.path}\n"
+        run("ip", "-batch", "-", script=cable + f"link set {self.port} master hub up\n")
         with self.entered():
             run("ip", "-batch", "-", script=f"link set lo up\naddr add {self.address}/24 dev eth0\nlink set eth0 up\n")
 
@@ -89,6 +90,19 @@ class Namespace:
         while pids := self.pids():
             send(pids, signal.SIGKILL)
             time.sleep(0.02)
+
+    @contextlib.contextmanager
+    def capped(self, mbit):
+        """Limits the link to this rate each way, with a queue about as long as a switch's. Call it from the hub."""
+
+        def shape(command):
+            run("tc", "-batch", "-", script=command.format(self.port))
+            with self.entered():
+                run("tc", "-batch", "-", script=command.format("eth0"))
+
+        shape(f"qdisc add dev {{}} root tbf rate {mbit}mbit burst 128kb latency 20ms\n")
+        yield
+        shape("qdisc del dev {} root\n")
 
     def filter(self, rules):
         """Replaces the rules for arriving packets. A drop on arrival is silent, which one on leaving is not."""

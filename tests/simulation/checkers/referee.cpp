@@ -70,11 +70,20 @@ void Referee::see_status(const Feed& feed) {
   constexpr Duration kLongestUnexplained = 10s;
   const Status& status = feed.status;
   if (status.reason.starts_with("etcd has lost")) see_alarm(status.reason);
+  for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
   const Duration now = world_.timeline.now();
   auto& [tick, since] = standing_.try_emplace(feed.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
   demand(!status.reason.empty() || status.phase == RunPhase::finished || now - since < kLongestUnexplained, "explained",
          "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick, in_ms(now - since));
+}
+
+void Referee::see_quarantine(const SlowMachine& slow) const {
+  const auto is_named = [&](NodeId node) { return slow.machine == fmt::format("node{}", node); };
+  if (slow.cause == SlowCause::stores_unreachable || std::ranges::any_of(slow_nodes, is_named)) return;
+  demand(plan_.weather != Weather::calm, "healthy", "{} is called slow, though nothing is wrong with it", slow.machine);
+  demand(slow.share > 0 || plan_.weather >= Weather::rough, "healthy", "{} is evicted for passing faults",
+         slow.machine);
 }
 
 void Referee::see_entry(const Entry& entry, bool writer_lives) {

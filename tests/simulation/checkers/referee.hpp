@@ -38,12 +38,15 @@ class Referee {
   /// Excuses from here on: ticks may be late, or the saved tick may go back.
   bool ticks_may_be_late = false;
   bool checkpoint_destroyed = false;
+  /// These may be evicted.
+  std::set<NodeId> slow_nodes;
 
  private:
   void see_send(const Send& send);
   void see_entry(const Entry& entry, bool writer_lives);
   void see_published(const Published& published);
   void see_status(const Feed& feed);
+  void see_quarantine(const SlowMachine& slow) const;
   void see_alarm(std::string_view text);
 
   World& world_;

@@ -4,9 +4,10 @@ namespace tickgrid::sim {
 
 void Drive::submit(DiskRequest request, std::function<void(DiskResult)> done) {
   under_way_.emplace(++submitted_, std::move(request));
-  timeline_.after(random_.scale(100us, slowest_request), [this, number = submitted_, done = std::move(done)] {
-    if (const auto due = under_way_.extract(number)) done(perform(due.mapped()));
-  });
+  timeline_.after(added_delay + random_.scale(100us, slowest_request),
+                  [this, number = submitted_, done = std::move(done)] {
+                    if (const auto due = under_way_.extract(number)) done(perform(due.mapped()));
+                  });
 }
 
 void Drive::interrupt() {

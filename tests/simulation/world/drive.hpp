@@ -30,6 +30,8 @@ class Drive {
 
   Health health = Health::good;
   Duration slowest_request = 5ms;
+  /// Every request takes this much longer.
+  Duration added_delay{};
   /// Called when a file has become durable, and when the store has removed one.
   std::function<void(const std::string& file, bool present)> on_change = [](const std::string&, bool) {};
 

@@ -26,6 +26,7 @@ namespace {
 constexpr u64 kFramingBytes = 16;
 constexpr Duration kRedialEvery = 100ms;
 constexpr Duration kRetransmitEvery = 40ms;
+constexpr Duration kRetransmissionTimeout = 200ms;
 
 u64 wire_bytes(const EncodedMessage& message) { return kFramingBytes + message.head.size() + message.body.size(); }
 
@@ -73,7 +74,8 @@ void Network::send(const std::shared_ptr<Endpoint>& from, Send send) {
 
   const auto listener = listeners_.find(send.to);
   const NodeId to_node = listener == listeners_.end() ? from->node : listener->second->node;
-  const Duration arrival = arrival_time(from->node, to_node, wire_bytes(encoded));
+  const u64 bytes = wire_bytes(encoded);
+  const Duration arrival = pass_bottlenecks(*link, to_node, bytes, arrival_time(from->node, to_node, bytes));
   link->packets.push_back({std::max(arrival, link->broken_at + kRedialEvery), std::move(encoded)});
   if (!link->pumping) pump_at(link->packets.front().arrival, link);
 }
@@ -94,6 +96,32 @@ Duration Network::arrival_time(NodeId from, NodeId to, u64 bytes) {
   free_at = std::max(free_at, timeline_.now()) +
             Duration(static_cast<i64>(1e9 * static_cast<double>(bytes) / conditions_.node_bytes_per_s));
   return free_at + conditions_.latency + random_.between(0ns, conditions_.jitter);
+}
+
+Duration Network::pass_bottlenecks(const Link& link, NodeId to, u64 bytes, Duration arrival) {
+  const NodeId from = link.from_node;
+  for (const NodeId node : {from, to}) {
+    const auto found = impaired_.find(node);
+    if (from == to || found == impaired_.end()) continue;
+    const Impairment& impairment = found->second.impairment;
+    auto& free_at = found->second.free_at[node == from ? 0 : 1];
+    const Duration took(static_cast<i64>(1e9 * static_cast<double>(bytes) / impairment.bytes_per_s));
+    // Connections share a bottleneck fairly, so each link has a queue of its own, and those that are busy take turns.
+    std::erase_if(free_at, [&](const auto& each) { return each.second <= timeline_.now(); });
+    Duration& own = free_at.try_emplace({link.from, link.to, link.lane}, timeline_.now()).first->second;
+    const Duration start = own;
+    Duration end = start + took;
+    for (auto& [key, other] : free_at) {
+      if (other <= start) continue;
+      const Duration overlap = std::min(took, other - start);
+      end += overlap;
+      other += overlap;
+    }
+    own = end;
+    arrival += end - timeline_.now();
+    if (static_cast<double>(random_.below(10'000)) < 10'000 * impairment.loss) arrival += kRetransmissionTimeout;
+  }
+  return arrival;
 }
 
 void Network::pump_at(Duration when, const std::shared_ptr<Link>& link) {

@@ -62,6 +62,15 @@ class Network {
   void heal(NodeId from, NodeId to) { cuts_.erase(cuts_.find({from, to})); }
   bool is_cut(NodeId from, NodeId to) const { return cuts_.contains({from, to}); }
 
+  /// What a bad link does to all that a node sends and receives.
+  struct Impairment {
+    double bytes_per_s = 1e12;
+    /// This share of its messages lose their last packet, and wait for a retransmission timeout.
+    double loss = 0;
+  };
+  void impair(NodeId node, Impairment impairment) { impaired_[node] = {impairment}; }
+  void repair(NodeId node) { impaired_.erase(node); }
+
   /// Each of these strikes one in `one_in` of the endpoint's links.
   void break_links(Endpoint& from, u64 one_in);
   void stall_links(Endpoint& from, u64 one_in, Duration length);
@@ -70,6 +79,13 @@ class Network {
   std::function<bool(const Endpoint& from, const Send&)> swallows;
 
  private:
+  struct Bottleneck {
+    Impairment impairment;
+    /// For each direction, when the backlog of each link that has one ends.
+    std::array<std::map<std::tuple<Address, Address, Lane>, Duration>, 2> free_at;
+  };
+
+  Duration pass_bottlenecks(const Link& link, NodeId to, u64 bytes, Duration arrival);
   Duration arrival_time(NodeId from, NodeId to, u64 bytes);
   void pump_at(Duration when, const std::shared_ptr<Link>& link);
   void pump(const std::shared_ptr<Link>& link);
@@ -82,6 +98,7 @@ class Network {
   std::map<Address, std::vector<std::weak_ptr<Link>>> links_to_;
   std::multiset<std::pair<NodeId, NodeId>> cuts_;
   std::unordered_map<NodeId, Duration> uplink_free_at_;
+  std::map<NodeId, Bottleneck> impaired_;
 };
 
 }  // namespace tickgrid::sim

@@ -44,6 +44,9 @@ Instant Process::stopwatch() { return clock_at(spend(world_.random.between(slowe
 
 Duration Process::spend(Duration length) {
   Duration& time = threads_->clock() != nullptr ? *threads_->clock() : busy_until_;
+  const Duration time_slice = std::max<Duration>(4ms, 16 * slowest_step);
+  if (stolen_share > 0 && threads_->clock() != nullptr && world_.random.between(0ns, time_slice) < length)
+    length += std::chrono::round<Duration>(time_slice * stolen_share / (1 - stolen_share));
   return time = std::max(time, world_.timeline.now()) + length;
 }
 

@@ -55,6 +55,8 @@ class Process {
 
   /// The most time that passes between two readings of the stopwatch.
   Duration slowest_step = 100us;
+  /// For this share of the time its jobs are not run, in stretches of a few milliseconds.
+  double stolen_share = 0;
   /// For the lives that start from now on.
   Threads::Options threads;
   std::function<void()> after_advance = [] {};

@@ -1,0 +1,225 @@
+#include "protocol/coordinator/health_monitor.hpp"
+
+#include <cmath>
+
+#include "partition/speed_estimator.hpp"
+
+namespace tickgrid {
+namespace {
+
+constexpr Duration kLeastWindow = 1s;
+constexpr u32 kLeastWindowTicks = 2;
+/// Healthy links stall for up to a second, which can spoil two windows.
+constexpr u32 kWindowsToConfirm = 3;
+
+/// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
+constexpr double kOutlier = 3;
+/// Below these, nothing is a symptom however well the other machines do.
+constexpr Duration kLeastSlowRoundTrip = 50ms;
+constexpr Duration kLeastDiskBacklog = 500ms;
+constexpr double kLeastStolenShare = 0.25;
+constexpr double kLeastStolenShareOfBudget = 0.05;
+constexpr double kLeastShareOfTicksDelayed = 0.3;
+
+/// A machine delays ticks if it steps for this many times as long as the median, and for this much of the budget.
+constexpr double kLongStep = 1.25;
+constexpr double kLongStepShareOfBudget = 0.5;
+/// A slow link delays ticks if one of them takes this many budgets.
+constexpr double kLateTick = 1.1;
+constexpr Duration kLeastTickBudget = 20ms;
+/// A machine is shedding load if its share of the cells falls, and tiles are at least this share of its traffic.
+constexpr double kSheddingTraffic = 0.2;
+
+/// The mean worker can step for this share of the period. The rest is for the busiest worker and for the exchange.
+constexpr double kSustainableLoad = 0.7;
+
+}  // namespace
+
+std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published& published, const Roster& roster) {
+  if (!window_) window_ = {now, published.lateness};
+  add(now, published, roster);
+  if (window_->ticks < kLeastWindowTicks || now - window_->began < kLeastWindow) return std::nullopt;
+
+  const double busy_ms = median_over_machines([](const Sums& sums) { return sums.mean_ms(&Sums::busy); });
+  ClusterHealth health{.tick_budget = std::max({period_, Duration(i64(kLongStep * busy_ms * 1e6)), kLeastTickBudget}),
+                       .tick_interval = (now - window_->began) / window_->ticks};
+  describe_machines(health);
+  // A later finding replaces an earlier one, because a smaller share helps most with a link and least with a disk.
+  examine_disks(health);
+  examine_processors(health);
+  examine_links(health);
+  examine_size(health, published.lateness);
+  confirm(health, now - window_->began);
+  window_ = Window{
+      .began = now, .first_lateness = published.lateness, .earlier_round_trips = std::move(window_->round_trips)};
+  return health;
+}
+
+void HealthMonitor::add(Instant now, const Published& published, const Roster& roster) {
+  Window& window = *window_;
+  ++window.ticks;
+  window.longest_gap = std::max(window.longest_gap, now - std::exchange(window.last_tick_at, now));
+  for (auto& [machine, sums] : window.machines) sums.last_cells = 0;
+  for (const WorkerTick& report : published.workers) {
+    const Member* worker = find_member(roster, report.worker);
+    if (worker == nullptr) continue;
+    window.thread_time += report.busy * worker->threads;
+    Sums& sums = window.machines[worker->machine];
+    sums.threads[worker->id] = worker->threads;
+    ++sums.reports;
+    sums.busy += report.busy;
+    sums.stolen += report.stolen;
+    sums.second_slowest += report.link.second_slowest;
+    sums.bytes += report.link.bytes;
+    sums.message_bytes += report.link.message_bytes;
+    sums.last_cells += report.cells;
+    if (window.ticks == 1) sums.first_cells += report.cells;
+
+    const RoundTrip& slowest = report.link.slowest;
+    const Member* peer = slowest.took > kLeastSlowRoundTrip ? find_member(roster, slowest.peer) : nullptr;
+    if (peer != nullptr)
+      window.round_trips.push_back({worker->machine, peer->machine, published.record.tick, slowest.took});
+  }
+}
+
+double HealthMonitor::median_over_machines(auto&& measure) const {
+  std::vector<double> values;
+  for (const auto& [machine, sums] : window_->machines) values.push_back(measure(sums));
+  return median_of(values);
+}
+
+void HealthMonitor::describe_machines(ClusterHealth& health) const {
+  std::set<std::string_view> with_workers;
+  for (const auto& [id, heard] : roll_.workers()) with_workers.insert(heard.beat.member.machine);
+  health.machines_with_workers = with_workers.size();
+
+  double first_cells = 0;
+  double last_cells = 0;
+  for (const auto& [machine, sums] : window_->machines) {
+    first_cells += double(sums.first_cells);
+    last_cells += double(sums.last_cells);
+  }
+  for (const auto& [name, sums] : window_->machines) {
+    MachineHealth& machine = health.machines[name];
+    machine.workers = u32(sums.threads.size());
+    for (const auto& [worker, threads] : sums.threads) machine.threads += threads;
+    health.threads += machine.threads;
+    machine.message_bytes_per_tick = double(sums.message_bytes) / window_->ticks;
+    machine.shedding =
+        double(sums.last_cells) *
+        first_cells<double(sums.first_cells) * last_cells&& double(sums.bytes - sums.message_bytes)> kSheddingTraffic *
+        double(sums.bytes);
+  }
+}
+
+void HealthMonitor::examine_disks(ClusterHealth& health) const {
+  std::vector<double> backlogs_ms;
+  for (const auto& [id, heard] : roll_.stores()) backlogs_ms.push_back(in_ms(heard.beat.disk_backlog));
+  const double limit_ms = std::max(kOutlier * median_of(backlogs_ms), in_ms(kLeastDiskBacklog));
+  for (const auto& [id, heard] : roll_.stores()) {
+    if (in_ms(heard.beat.disk_backlog) >= limit_ms)
+      health.machines[heard.beat.location.machine].symptom = SlowCause::disk;
+  }
+}
+
+void HealthMonitor::examine_processors(ClusterHealth& health) const {
+  const auto stolen_share = [](const Sums& sums) { return in_ms(sums.stolen) / in_ms(sums.busy + 1ns); };
+  const double most_stolen = std::max(kOutlier * median_over_machines(stolen_share), kLeastStolenShare);
+  const double budget_ms = in_ms(health.tick_budget);
+  const double long_step_ms =
+      std::max(kLongStep * median_over_machines([](const Sums& sums) { return sums.mean_ms(&Sums::busy); }),
+               kLongStepShareOfBudget * budget_ms);
+  for (const auto& [name, sums] : window_->machines) {
+    if (stolen_share(sums) < most_stolen || sums.mean_ms(&Sums::stolen) < kLeastStolenShareOfBudget * budget_ms)
+      continue;
+    MachineHealth& machine = health.machines[name];
+    machine.symptom = SlowCause::processor;
+    machine.delays_ticks = sums.mean_ms(&Sums::busy) > long_step_ms;
+  }
+}
+
+/// A slow round trip is the fault of the end that has slow round trips with more machines. If each end has trouble only
+/// with the other, the fault is the path's, which relays go round.
+std::map<std::string, HealthMonitor::Delays> HealthMonitor::blame_round_trips(Duration longer_than) const {
+  std::map<std::string, std::set<std::string>> slow_peers;
+  // Packet loss strikes one connection at a time, so the window before counts as evidence too.
+  for (const auto* round_trips : {&window_->earlier_round_trips, &window_->round_trips}) {
+    for (const SlowRoundTrip& one : *round_trips) {
+      if (one.took <= longer_than) continue;
+      slow_peers[one.from].insert(one.to);
+      slow_peers[one.to].insert(one.from);
+    }
+  }
+  // Of two machines with as many slow peers, one that has no other peer is the more likely culprit.
+  const auto evidence = [&](const std::string& machine) {
+    const auto sums = window_->machines.find(machine);
+    return std::pair(slow_peers[machine].size(),
+                     sums != window_->machines.end() && sums->second.second_slowest == Duration{});
+  };
+  std::map<std::string, Delays> delays;
+  for (const SlowRoundTrip& one : window_->round_trips) {
+    if (one.took <= longer_than || evidence(one.from) == evidence(one.to)) continue;
+    Duration& longest = delays[evidence(one.from) > evidence(one.to) ? one.from : one.to][one.tick];
+    longest = std::max(longest, one.took);
+  }
+  return delays;
+}
+
+void HealthMonitor::examine_links(ClusterHealth& health) const {
+  // One slow machine may be everybody's slowest peer, so the second slowest shows what is usual.
+  const auto usual_ms = [](const Sums& sums) { return sums.mean_ms(&Sums::second_slowest); };
+  const auto bytes_per_tick = [&](const Sums& sums) { return double(sums.bytes) / window_->ticks; };
+  const double usual_rate = median_over_machines(
+      [&](const Sums& sums) { return bytes_per_tick(sums) / (sums.mean_ms(&Sums::busy) + usual_ms(sums) + 1); });
+  const double usual_round_trip_ms = median_over_machines(usual_ms);
+  // If the median link cannot keep the pace either, moving tiles would only add to the congestion.
+  if (usual_round_trip_ms > in_ms(health.tick_budget)) return;
+  const Duration slow = std::max(health.tick_budget / 2, Duration(i64(kOutlier * usual_round_trip_ms * 1e6)));
+
+  for (const auto& [name, delays] : blame_round_trips(slow)) {
+    if (!window_->machines.contains(name)) continue;
+    if (double(delays.size()) < kLeastShareOfTicksDelayed * window_->ticks) continue;
+    Duration delay{};
+    for (const auto& [tick, took] : delays) delay += took / std::ssize(delays);
+    const Sums& sums = window_->machines.at(name);
+    const double took_ms = sums.mean_ms(&Sums::busy) + in_ms(delay);
+    MachineHealth& machine = health.machines[name];
+    machine.link_bytes_per_ms = bytes_per_tick(sums) / std::min(took_ms, in_ms(health.tick_interval));
+    // A machine that merely has much to send is as quick over each byte as the others.
+    if (2 * bytes_per_tick(sums) / took_ms > usual_rate) continue;
+    machine.symptom = SlowCause::link;
+    machine.delays_ticks = in_ms(window_->longest_gap) > kLateTick * in_ms(health.tick_budget);
+  }
+}
+
+void HealthMonitor::examine_size(ClusterHealth& health, Duration lateness) {
+  if (period_ == Duration{}) return;
+  const double busy_threads = in_ms(window_->thread_time) / window_->ticks / in_ms(period_);
+  health.threads_needed = u32(std::ceil(busy_threads / kSustainableLoad));
+  const bool falls_behind = lateness > std::max(window_->first_lateness, period_);
+  if (falls_behind && health.threads_needed > health.threads)
+    overloaded_windows_ = std::min(overloaded_windows_ + 1, 2 * kWindowsToConfirm);
+  else if (overloaded_windows_ > 0)
+    --overloaded_windows_;
+  health.too_small = overloaded_windows_ >= kWindowsToConfirm && health.threads_needed > health.threads;
+}
+
+void HealthMonitor::confirm(ClusterHealth& health, Duration length) {
+  // Very late ticks make long windows, and must not delay the verdict.
+  const u32 weight = length >= 2 * kLeastWindow ? 2 : 1;
+  std::map<std::string, BadWindows> counts;
+  for (auto& [name, machine] : health.machines) {
+    const auto is_confirmed = [weight](u32& count, bool bad) {
+      if (bad) count += weight;
+      if (!bad && count > 0) --count;
+      return count >= kWindowsToConfirm && std::exchange(count, 0) > 0;
+    };
+    BadWindows count = bad_windows_[name];
+    if (is_confirmed(count.slow, machine.symptom.has_value())) machine.verdict = Verdict::slow;
+    if (is_confirmed(count.delaying, machine.delays_ticks)) machine.verdict = Verdict::delays_ticks;
+    if (count.slow + count.delaying > 0) counts[name] = count;
+  }
+  bad_windows_ = std::move(counts);
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,111 @@
+// Finds machines whose link, disk or processor is much slower than their peers'. See journal/slow-machines.md.
+#pragma once
+
+#include <set>
+
+#include "protocol/coordinator/roll.hpp"
+
+namespace tickgrid {
+
+/// What has now lasted for long enough to act on. If it goes on, the verdict is repeated some windows later.
+enum class Verdict : u8 { none, slow, delays_ticks };
+
+/// One machine in one window.
+struct MachineHealth {
+  std::optional<SlowCause> symptom;
+  /// Whether the symptom makes ticks wait, so that a smaller share would help.
+  bool delays_ticks = false;
+  Verdict verdict = Verdict::none;
+  /// Whether it is busy handing tiles to others.
+  bool shedding = false;
+  u32 workers = 0;
+  u32 threads = 0;
+  /// The link has shown that it carries at least this much.
+  double link_bytes_per_ms = 0;
+  double message_bytes_per_tick = 0;
+};
+
+/// The cluster in one window.
+struct ClusterHealth {
+  std::map<std::string, MachineHealth> machines;
+  /// How long a tick should take: the period, or longer if the typical worker needs longer.
+  Duration tick_budget{};
+  /// How long a tick did take.
+  Duration tick_interval{};
+  std::size_t machines_with_workers = 0;  ///< spares included
+  u32 threads = 0;                        ///< spares not included
+  /// How many threads keep the pace with some headroom. It is 0 in an unpaced run.
+  u32 threads_needed = 0;
+  /// Whether the run keeps falling behind although its work is spread well enough.
+  bool too_small = false;
+};
+
+/// Sums up the workers' reports over windows of about a second, and compares each machine with the median. It goes by
+/// the time that markers spent in transit, that threads were not being run and that writes were queued. It never goes
+/// by how late a worker was, because in lockstep one slow machine makes all of them late.
+class HealthMonitor {
+ public:
+  /// `period` is 0 in an unpaced run.
+  HealthMonitor(const Roll& roll, Duration period) : roll_(roll), period_(period) {}
+
+  /// Returns a result when the tick ends a window. `roster` is the tick's.
+  std::optional<ClusterHealth> observe(Instant now, const Published& published, const Roster& roster);
+
+ private:
+  /// A machine's sums over the ticks of the window.
+  struct Sums {
+    std::map<WorkerId, u32> threads;
+    u32 reports = 0;
+    Duration busy{};
+    Duration stolen{};
+    Duration second_slowest{};
+    u64 bytes = 0;
+    u64 message_bytes = 0;
+    u64 first_cells = 0;
+    u64 last_cells = 0;
+
+    double mean_ms(Duration Sums::*sum) const { return in_ms(this->*sum) / reports; }
+  };
+  struct SlowRoundTrip {
+    std::string from;
+    std::string to;
+    Tick tick = 0;
+    Duration took{};
+  };
+  struct Window {
+    Instant began;
+    Duration first_lateness{};
+    u32 ticks = 0;
+    Instant last_tick_at = began;
+    Duration longest_gap{};
+    Duration thread_time{};
+    std::map<std::string, Sums> machines;
+    std::vector<SlowRoundTrip> round_trips;
+    std::vector<SlowRoundTrip> earlier_round_trips;  ///< those of the window before
+  };
+  /// Each count rises with a bad window and falls with a good one.
+  struct BadWindows {
+    u32 slow = 0;
+    u32 delaying = 0;
+  };
+  /// For each tick, the longest round trip that is a machine's own fault.
+  using Delays = std::map<Tick, Duration>;
+
+  void add(Instant now, const Published& published, const Roster& roster);
+  double median_over_machines(auto&& measure) const;
+  std::map<std::string, Delays> blame_round_trips(Duration longer_than) const;
+  void describe_machines(ClusterHealth& health) const;
+  void examine_disks(ClusterHealth& health) const;
+  void examine_processors(ClusterHealth& health) const;
+  void examine_links(ClusterHealth& health) const;
+  void examine_size(ClusterHealth& health, Duration lateness);
+  void confirm(ClusterHealth& health, Duration length);
+
+  const Roll& roll_;
+  Duration period_;
+  std::optional<Window> window_;
+  std::map<std::string, BadWindows> bad_windows_;
+  u32 overloaded_windows_ = 0;
+};
+
+}  // namespace tickgrid

@@ -1,0 +1,46 @@
+#include "protocol/worker/link_meter.hpp"
+
+namespace tickgrid {
+
+MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
+  const auto echo = echoes_.extract(to);
+  return {now.time_since_epoch(), echo ? std::optional(echo.mapped()) : std::nullopt};
+}
+
+void LinkMeter::count_sent(const SendBuffer& buffer) {
+  if (remote(WorkerId{buffer.destination}) != nullptr) sent_.add(buffer.batches, buffer.tile_bytes > 0);
+}
+
+void LinkMeter::count_received(Instant now, const Address& from, const Frame& frame) {
+  const Member* sender = remote(frame.sender);
+  if (sender == nullptr || sender->address != from) return;
+  received_.add(frame.batches, frame.ships_tiles);
+  if (!frame.stamp) return;
+  const Duration apparent = echoes_[frame.sender] = now.time_since_epoch() - frame.stamp->sent_at;
+  if (!frame.stamp->echo) return;
+  const Duration took = apparent + *frame.stamp->echo;
+  RoundTrip& longest = round_trips_[sender->machine];
+  if (took > longest.took) longest = {frame.sender, took};
+}
+
+LinkUse LinkMeter::take() {
+  const Traffic sent = std::exchange(sent_, {});
+  const Traffic received = std::exchange(received_, {});
+  LinkUse use{.bytes = std::max(sent.messages + sent.tiles, received.messages + received.tiles),
+              .message_bytes = std::max(sent.messages, received.messages)};
+  for (const auto& [machine, round_trip] : std::exchange(round_trips_, {})) {
+    const RoundTrip shorter = round_trip.took > use.slowest.took ? std::exchange(use.slowest, round_trip) : round_trip;
+    use.second_slowest = std::max(use.second_slowest, shorter.took);
+  }
+  return use;
+}
+
+const Member* LinkMeter::remote(WorkerId worker) const {
+  for (const Layout& layout : context_.schedule.layouts()) {
+    const Member* member = find_member(*layout.roster, worker);
+    if (member != nullptr) return member->machine != context_.options.self.machine ? member : nullptr;
+  }
+  return nullptr;
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "grid/router.hpp"
+#include "protocol/worker/context.hpp"
+
+namespace tickgrid {
+
+/// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit.
+///
+/// Clocks are not synchronised, so a marker's apparent transit time includes the offset between two clocks. Each marker
+/// echoes the apparent transit time of the last one that went the other way. As in NTP, the offsets cancel in the sum,
+/// which is a round trip. It includes no time that either worker spent stepping or waiting for a third.
+class LinkMeter {
+ public:
+  explicit LinkMeter(const WorkerContext& context) : context_(context) {}
+
+  /// What the marker that is about to leave for this worker should carry.
+  MarkerStamp stamp(Instant now, WorkerId to);
+  void count_sent(const SendBuffer& buffer);
+  /// A frame that came by way of a relay is ignored, since it says nothing about the link to its sender.
+  void count_received(Instant now, const Address& from, const Frame& frame);
+
+  /// What has been measured since the last call.
+  LinkUse take();
+
+ private:
+  struct Traffic {
+    u64 messages = 0;
+    u64 tiles = 0;
+
+    void add(const Bytes& batches, bool has_tiles) { (has_tiles ? tiles : messages) += batches.size(); }
+  };
+
+  /// Null unless the worker is in a roster, and on another machine.
+  const Member* remote(WorkerId worker) const;
+
+  const WorkerContext& context_;
+  Traffic sent_;
+  Traffic received_;
+  std::map<WorkerId, Duration> echoes_;
+  /// The longest for each machine.
+  std::map<std::string, RoundTrip> round_trips_;
+};
+
+}  // namespace tickgrid

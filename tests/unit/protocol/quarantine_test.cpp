@@ -1,0 +1,87 @@
+#include "protocol/coordinator/quarantine.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tickgrid {
+namespace {
+
+class QuarantineTest : public testing::Test {
+ protected:
+  static Member worker_on(u32 machine) { return {.id = WorkerId{machine}, .machine = std::to_string(machine)}; }
+
+  /// Ends a window in which the first `slow` machines are found to delay the ticks.
+  void find_slow(u32 slow, SlowCause cause) {
+    ClusterHealth health{
+        .tick_budget = 100ms, .machines_with_workers = machines, .threads = machines, .threads_needed = threads_needed};
+    for (u32 id = 0; id < machines; ++id) {
+      health.machines[worker_on(id).machine] = {.symptom = id < slow ? std::optional(cause) : std::nullopt,
+                                                .verdict = id < slow ? Verdict::delays_ticks : Verdict::none,
+                                                .workers = 1,
+                                                .threads = 1};
+    }
+    quarantine.observe(now, health, may_evict);
+  }
+
+  /// How long it takes until the first machine's share changes.
+  Duration wait_for_change() {
+    const Instant began = now;
+    for (const double share = shares().front(); !shares().empty() && shares().front() == share;)
+      quarantine.review(now += 1s, Roll(), Schedule());
+    return now - began;
+  }
+
+  std::vector<double> shares() const {
+    std::vector<double> found;
+    for (const SlowMachine& slow : quarantine.list()) found.push_back(slow.share);
+    return found;
+  }
+
+  u32 machines = 20;
+  u32 threads_needed = 10;
+  bool may_evict = true;
+  Instant now;
+  Effects effects;
+  Quarantine quarantine{effects};
+};
+
+using testing::ElementsAre;
+
+TEST_F(QuarantineTest, AShareShrinksBeforeItsMachineIsEvicted) {
+  for (const double share : {0.5, 0.25, 0.0}) {
+    find_slow(1, SlowCause::processor);
+    EXPECT_THAT(shares(), ElementsAre(share));
+  }
+  EXPECT_TRUE(quarantine.is_evicted(worker_on(0)));
+  EXPECT_FALSE(quarantine.is_evicted(worker_on(1)));
+}
+
+TEST_F(QuarantineTest, AtMostATenthOfTheMachinesAreEvicted) {
+  for (int window = 0; window < 9; ++window) find_slow(4, SlowCause::link);
+  EXPECT_THAT(shares(), ElementsAre(0, 0, 1.0 / 16, 1.0 / 16));
+}
+
+TEST_F(QuarantineTest, NoMachineIsEvictedThatTheRestCannotDoWithout) {
+  threads_needed = machines - 1;
+  for (int window = 0; window < 9; ++window) find_slow(2, SlowCause::link);
+  EXPECT_THAT(shares(), ElementsAre(0, 1.0 / 16));
+}
+
+TEST_F(QuarantineTest, AnEvictedMachineReturnsWhenItsMemoryIsNeeded) {
+  for (int window = 0; window < 2; ++window) find_slow(1, SlowCause::link);
+  may_evict = false;
+  find_slow(0, SlowCause::link);
+  EXPECT_FALSE(quarantine.is_evicted(worker_on(0)));
+}
+
+TEST_F(QuarantineTest, TheWaitDoublesWithEachFailedTrial) {
+  find_slow(1, SlowCause::link);
+  for (const Duration wait : {20s, 40s, 80s}) {
+    find_slow(1, SlowCause::link);
+    EXPECT_THAT(shares(), ElementsAre(0));
+    EXPECT_EQ(wait_for_change(), wait);
+    EXPECT_THAT(shares(), ElementsAre(1.0 / 16));
+  }
+}
+
+}  // namespace
+}  // namespace tickgrid
