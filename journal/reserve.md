@@ -39,3 +39,17 @@ and all by 3,000.
 
 The simulator runs a fifth of its seeds with a reserve, and found one bug: a restart for
 want of memory kept the only roomy worker in reserve, for ever. The thresholds are where the table above stops hurting, not the result of a search.
+
+## Threads, unpaced runs, and letting workers go
+
+Unpaced on 400 workers, a tick of only 68 million cells took 117 ms (063af41), longer than one of a billion. The rule above did not apply
+to unpaced runs, counted no threads, and always used 64 workers, which is nearly all of 80 machines.
+
+- The thresholds are now for each thread, and only eight workers are always used.
+- An unpaced run has no period to compare its work with, and a fixed threshold cannot suit both one machine and a cloud. So the
+  leader measures the exchange: a tick's time less its longest step. It assumes that this grows in proportion to the workers, and uses
+  the number at which a step is half as long as the exchange. Stopping where they are equal would be best under that assumption,
+  but would lose up to half the speed where the exchange is mostly latency.
+- Workers leave again after 10 s with over twice as many as help.
+
+These rules are tested on a model of the tick and in the simulator. They have not been measured on many machines.

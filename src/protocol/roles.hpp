@@ -48,8 +48,8 @@ struct CoordinatorOptions {
   Duration checkpoint_every = 5s;  ///< 0: only the last tick
   /// No worker is kept as a spare for lack of load.
   bool use_all_workers = false;
-  /// Workers beyond these stay in reserve until the grid is worth spreading over them.
-  u32 always_used_workers = 64;
+  /// Workers beyond these are spares while the grid is not worth spreading over them.
+  u32 always_used_workers = 8;
   /// The log's old entries move from etcd to the stores once there are this many.
   u32 archive_every = 1024;
 };

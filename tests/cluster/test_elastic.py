@@ -101,3 +101,16 @@ def test_a_full_cluster_saves_and_halts_until_workers_join(up, reference, swelli
     assert_complete(cluster.stream(239), reference(swelling))
     assert_within_memory(cluster)
     assert all(worker in cluster.processes("worker") for worker in first_workers)
+
+
+@pytest.mark.parametrize("tick_ms", [0, 20])
+def test_workers_that_would_not_help_are_spares_unless_all_are_asked_for(up, tmp_path, tick_ms):
+    def serving(name, **options):
+        cluster = up(steady_fire(ticks=1_000_000, radius=40).write(tmp_path), 12, name, tick_ms=tick_ms, **options)
+        cluster.await_tick(20)
+        status = cluster.await_workers(12)
+        cluster.stop()
+        return sum(not worker["spare"] for worker in status["workers"])
+
+    assert serving("default") == 8
+    assert serving("all", use_all_workers=True) == 12

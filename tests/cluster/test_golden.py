@@ -29,7 +29,7 @@ def test_valleys_120m(up):
     """One core needs minutes for all of it, so all but the 24 workers stop halfway unless TICKGRID_THOROUGH is set."""
     whole = golden_records(VALLEYS_120M)
     ticks = len(whole) if os.environ.get("TICKGRID_THOROUGH") else len(whole) // 2
-    options = {"tick_ms": 0, "repartition_every": 1}
+    options = {"tick_ms": 0, "repartition_every": 1, "use_all_workers": True}
     few = [up(VALLEYS_120M, workers, name=f"on-{workers}", ticks=ticks, **options) for workers in (1, 3)]
     many = up(VALLEYS_120M, 24, name="on-24", **options)
     expected = golden.reference(VALLEYS_120M, "--ticks", ticks)
@@ -44,7 +44,7 @@ def test_valleys_120m(up):
 def test_cluster_equals_reference_while_repartitioning(up, reference, scenario, workers, cutover):
     expected = reference(scenario)
     assert totals(expected) == totals(golden_records(scenario))
-    cluster = up(scenario, workers, tick_ms=20, cutover=cutover, repartition_every=1, stay=True)
+    cluster = up(scenario, workers, tick_ms=20, cutover=cutover, repartition_every=1, stay=True, use_all_workers=True)
     records = cluster.stream(expected[-1]["tick"])
     assert_undisturbed(records, expected)
     assert_tables_sound(cluster, records)

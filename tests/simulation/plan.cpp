@@ -92,7 +92,8 @@ void draw_run(Random& random, Plan& plan) {
   run.repartition_every = random.pick<Duration>({0ms, 100ms, 500ms, 3s});
   run.checkpoint_every = random.pick<Duration>({0ms, 100ms, 1s, 1s, 5s});
   run.expected_workers = plan.workers;
-  if (run.ticks % 5 == 0) run.always_used_workers = 2;
+  run.use_all_workers = run.ticks % 5 != 0;
+  run.always_used_workers = 2;
   // Unpaced, the run would be over before the first fault if stepping were as quick as it really is.
   plan.slowest_step = run.period == 0ms ? random.scale(200us, 5ms) : random.scale(20us, 150us);
 }
@@ -132,16 +133,15 @@ Plan wide_plan(u32 workers) {
   const std::string settings =
       fmt::format("ember_rate = 100\nember_reach = 64\n[[hotspot.spots]]\nrounds = 1\nkeys = [[0, {0}, {0}, {1}, 0]]\n",
                   kSeam, radius);
-  Plan plan{
-      .scenario = make_scenario("hotspot", 1, kTicks, settings),
-      .land = {kSeam - radius, kSeam - radius, 2 * radius, 2 * radius},
-      .run = {.expected_workers = workers, .ticks = kTicks, .repartition_every = 3s, .always_used_workers = workers},
-      .workers = workers,
-      .workers_per_node = 4,
-      .stores = std::max(3u, workers / 4),
-      .etcd_members = 3,
-      .network = {.latency = 1ms, .node_bytes_per_s = 220e6},
-      .clients = false};
+  Plan plan{.scenario = make_scenario("hotspot", 1, kTicks, settings),
+            .land = {kSeam - radius, kSeam - radius, 2 * radius, 2 * radius},
+            .run = {.expected_workers = workers, .ticks = kTicks, .repartition_every = 3s, .use_all_workers = true},
+            .workers = workers,
+            .workers_per_node = 4,
+            .stores = std::max(3u, workers / 4),
+            .etcd_members = 3,
+            .network = {.latency = 1ms, .node_bytes_per_s = 220e6},
+            .clients = false};
   return plan;
 }
 

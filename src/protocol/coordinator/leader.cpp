@@ -117,7 +117,7 @@ void Leader::publish(Instant now) {
       const std::optional<Published> published = publisher_.take_next(now);
       if (!published) return;
       herald_.publish(*published);
-      sealer_.observe(*published);
+      sealer_.observe(now, *published);
       checkpoints_.observe(published->record);
       watch_health(now, *published);
       just_published_ = true;

@@ -220,8 +220,7 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
 
   // A generation that is started for want of memory keeps nobody in reserve.
   if (outgrown_ || overflow_) return next;
-  const std::size_t worth = workers_worth_using(context_.options, total_of(next.load),
-                                                capacity_bytes / std::max<u64>(next.capacities.size(), 1));
+  const std::size_t worth = WorkerDemand(context_.options).workers_worth_using(total_of(next.load), next.capacities);
   next.roster = choose_spares(next.roster, {}, worth);
   std::erase_if(next.capacities,
                 [&](const WorkerCapacity& worker) { return find_member(next.roster, worker.id) == nullptr; });

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "protocol/coordinator/spares.hpp"
-
 namespace tickgrid {
 namespace {
 
@@ -42,7 +40,10 @@ void Sealer::restart(std::span<const RangeLoad> load) {
   workers_needed_ = 0;
 }
 
-void Sealer::observe(const Published& published) { budgets_.observe(published.workers, context_.options.period); }
+void Sealer::observe(Instant now, const Published& published) {
+  demand_.observe(now, published.workers);
+  budgets_.observe(published.workers, context_.options.period);
+}
 
 void Sealer::observe(ProfileReport report) {
   const Schedule& schedule = context_.schedule();
@@ -119,10 +120,8 @@ bool Sealer::cutover_prepared() const {
 
 /// As many as the grid is worth of the spare workers that have shown that they can hear the leader.
 std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const WorkerCapacity> capacities,
-                                    RangeLoad load) const {
+                                    std::size_t worth) const {
   const std::size_t staying = std::ranges::count(capacities, false, &WorkerCapacity::leaving);
-  const std::size_t worth =
-      workers_worth_using(context_.options, load, total_capacity_bytes(capacities) / std::max<u64>(staying, 1));
   const bool short_of_room = is_short_of_room();
   if (worth <= staying && !short_of_room) return {};
 
@@ -144,6 +143,7 @@ std::vector<WorkerCapacity> Sealer::capacities_for(const Roster& roster) const {
   std::vector<WorkerCapacity> capacities = capacities_of(roster, context_.roll);
   for (WorkerCapacity& worker : capacities) {
     worker.slice_bytes = budgets_.of(worker);
+    worker.leaving |= demand_.is_surplus(worker.id);
     context_.quarantine.restrict(*find_member(roster, worker.id), worker);
   }
   return capacities;
@@ -158,9 +158,9 @@ bool Sealer::outgrows(double share_of_memory, Situation situation) const {
 
 std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::span<const RangeLoad> ignitions) {
   std::vector<WorkerCapacity> capacities = capacities_for(*layout.roster);
-  Cutover cutover{.epoch = successor(layout.epoch),
-                  .first_tick = tick,
-                  .joining = joiners(layout, capacities, balancer_.expected_load(tick, ignitions))};
+  const std::size_t worth = demand_.workers_worth_using(balancer_.expected_load(tick, ignitions), capacities);
+  demand_.review(*layout.roster, surveys_seen_ > 0 && !is_short_of_room() ? worth : SIZE_MAX);
+  Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = joiners(layout, capacities, worth)};
   if (!cutover.joining.empty()) capacities = capacities_for(*layout.after(cutover).roster);
   const Situation situation{.tick = tick,
                             .table = layout.table,

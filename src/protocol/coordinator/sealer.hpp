@@ -4,6 +4,7 @@
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/link_budgets.hpp"
 #include "protocol/coordinator/publisher.hpp"
+#include "protocol/coordinator/spares.hpp"
 
 namespace tickgrid {
 
@@ -14,7 +15,7 @@ class Sealer {
 
   /// `load` is what the new generation is expected to start with.
   void restart(std::span<const RangeLoad> load);
-  void observe(const Published& published);
+  void observe(Instant now, const Published& published);
   void observe(ProfileReport report);
   void request_repartition() { balancer_.request_repartition(); }
 
@@ -32,7 +33,8 @@ class Sealer {
  private:
   Tick lead() const;
   bool cutover_prepared() const;
-  std::vector<Member> joiners(const Layout& layout, std::span<const WorkerCapacity> capacities, RangeLoad load) const;
+  std::vector<Member> joiners(const Layout& layout, std::span<const WorkerCapacity> capacities,
+                              std::size_t worth) const;
   std::vector<WorkerCapacity> capacities_for(const Roster& roster) const;
   bool is_wary() const;
   bool outgrows(double share_of_memory, Situation situation) const;
@@ -43,6 +45,7 @@ class Sealer {
   LeaderModel& model_;
   Balancer balancer_;
   LinkBudgets budgets_;
+  WorkerDemand demand_{context_.options};
   std::map<Tick, LoadSample> surveys_;
   /// A survey from before a generation's first tick is not used: the next would take that tick's ignitions for growth.
   Tick surveyed_;

@@ -1,20 +1,70 @@
 #include "protocol/coordinator/spares.hpp"
 
+#include <cmath>
+
 namespace tickgrid {
 namespace {
 
 // Another worker is worth its frames once each has this much of any of these. All leave room for sudden growth.
-constexpr u64 kEnoughBytes = 16 * MiB;
-constexpr u64 kEnoughOfCapacity = 4;
-constexpr u64 kEnoughOfPeriod = 10;
+constexpr double kEnoughBytesPerThread = 16 * MiB;
+constexpr double kEnoughOfCapacity = 0.25;
+constexpr double kEnoughOfPeriod = 0.1;
+/// In an unpaced run, a step may be this much shorter than the exchange. If the exchange grows in proportion to the
+/// workers, a tick is then 6% longer than at best. If it does not grow at all, no number of workers could save over a
+/// third.
+constexpr double kExchangePerStep = 2;
+constexpr double kExchangeGain = 1.0 / 8;
+
+/// Letting workers go ships their tiles, so a lull in the load must last this long.
+constexpr Duration kLongLull = 10s;
 
 }  // namespace
 
-std::size_t workers_worth_using(const CoordinatorOptions& options, RangeLoad load, u64 capacity_bytes) {
-  if (options.use_all_workers || options.period == Duration{} || !options.balance) return SIZE_MAX;
-  const u64 by_bytes = load.bytes / (std::min(kEnoughBytes, capacity_bytes / kEnoughOfCapacity) + 1);
-  const u64 by_time = load.cost_ns * kEnoughOfPeriod / u64(options.period.count());
-  return std::max<u64>({options.always_used_workers, by_bytes + 1, by_time + 1});
+void WorkerDemand::observe(Instant now, std::span<const WorkerTick> reports) {
+  const std::optional<Instant> before = std::exchange(published_at_, now);
+  if (!before || reports.empty()) return;
+  const Duration exchange = now - *before - std::ranges::max(reports, {}, &WorkerTick::busy).busy;
+  const double sample_ns = std::max(double(exchange.count()) / double(reports.size()), 1000.0);
+  // A pause or a stall is not what the exchange costs, so one tick can raise the mean only a little.
+  const double mean_ns = exchange_ns_per_worker_.value_or(sample_ns);
+  exchange_ns_per_worker_ = std::lerp(mean_ns, std::min(sample_ns, 4 * mean_ns), kExchangeGain);
+}
+
+std::size_t WorkerDemand::workers_worth_using(RangeLoad load, std::span<const WorkerCapacity> workers) const {
+  if (options_.use_all_workers || !options_.balance) return SIZE_MAX;
+  double staying = 0;
+  double threads = 0;
+  for (const WorkerCapacity& worker : workers) {
+    if (worker.leaving) continue;
+    staying += 1;
+    threads += worker.threads;
+  }
+  if (staying == 0) return options_.always_used_workers;
+  const double bytes_each =
+      std::min(kEnoughBytesPerThread * threads, kEnoughOfCapacity * double(total_capacity_bytes(workers))) / staying;
+  const double by_bytes = double(load.bytes) / (bytes_each + 1);
+
+  // With n workers, a step takes step_ns / n, and the exchange takes up to n times its cost for each worker.
+  const double step_ns = double(load.cost_ns) * staying / threads;
+  double by_time = 0;
+  if (options_.period > Duration{})
+    by_time = step_ns / (kEnoughOfPeriod * double(options_.period.count()));
+  else if (exchange_ns_per_worker_)
+    by_time = std::sqrt(kExchangePerStep * step_ns / *exchange_ns_per_worker_);
+  return std::max<std::size_t>(options_.always_used_workers, std::size_t(std::max(by_bytes, by_time)) + 1);
+}
+
+void WorkerDemand::review(const Roster& roster, std::size_t worth) {
+  std::erase_if(surplus_, [&](WorkerId worker) { return find_member(roster, worker) == nullptr; });
+  if (worth > roster.size() - surplus_.size()) surplus_.clear();
+  if (!published_at_ || worth >= (roster.size() - surplus_.size() + 1) / 2) return oversized_since_.reset();
+  if (!oversized_since_) oversized_since_ = published_at_;
+  if (*published_at_ - *oversized_since_ < kLongLull) return;
+  // A quarter more are kept, so that they are not taken in again at once.
+  const Roster kept = choose_spares(roster, {}, worth + worth / 4);
+  for (const Member& worker : roster) {
+    if (find_member(kept, worker.id) == nullptr) surplus_.insert(worker.id);
+  }
 }
 
 Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count) {

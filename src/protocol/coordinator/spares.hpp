@@ -1,17 +1,36 @@
-// A small grid spread over hundreds of workers makes each the neighbour of nearly all, and their frames then cost far
-// more than their work. So a large paced cluster keeps some workers as spares, and adds them as the grid grows.
-// See journal/reserve.md.
+// A small grid spread over many workers makes each the neighbour of nearly all, and their frames then cost far more
+// than their work. So a run keeps the workers that would not help as spares. It takes them in as the grid grows, and
+// lets them go again when it has shrunk. See journal/reserve.md.
 #pragma once
 
 #include "protocol/coordinator/capacities.hpp"
 
 namespace tickgrid {
 
-/// How many workers, each with this capacity, a load is worth. A cost of 0 is unknown.
-std::size_t workers_worth_using(const CoordinatorOptions& options, RangeLoad load, u64 capacity_bytes);
+/// Decides how many workers a run uses.
+class WorkerDemand {
+ public:
+  explicit WorkerDemand(const CoordinatorOptions& options) : options_(options) {}
 
-/// Chooses `count` candidates so that, together with `serving`, they are spread evenly over machines. They are returned
-/// in ascending order of id.
+  /// Learns what the exchange between the steps costs. The reports are those of the tick that is published now.
+  void observe(Instant now, std::span<const WorkerTick> reports);
+  /// How many workers like those of `workers` that stay would help with a load. A cost of 0 is unknown.
+  std::size_t workers_worth_using(RangeLoad load, std::span<const WorkerCapacity> workers) const;
+
+  /// Once the roster has long been over twice the size that is worth using, chooses the workers that should leave it.
+  void review(const Roster& roster, std::size_t worth);
+  bool is_surplus(WorkerId worker) const { return surplus_.contains(worker); }
+
+ private:
+  const CoordinatorOptions& options_;
+  std::optional<Instant> published_at_;
+  /// A running mean of the time in a tick that was not the longest step, divided by the number of workers.
+  std::optional<double> exchange_ns_per_worker_;
+  std::optional<Instant> oversized_since_;
+  std::set<WorkerId> surplus_;
+};
+
+/// So many of the candidates, by ascending id, that with `serving` they are spread as evenly as can be over machines.
 Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count);
 
 }  // namespace tickgrid

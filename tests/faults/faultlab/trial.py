@@ -63,6 +63,7 @@ class Trial:
             f"--tick-ms={tick_ms}",
             "--repartition-every=0.1",
             "--checkpoint-every=1",
+            "--use-all-workers",
             *more_options,
         ]
         tickgrid("init", self.scenario, "--dir", self.cluster, "--cutover", mode, *options)

@@ -5,18 +5,66 @@
 namespace tickgrid {
 namespace {
 
+constexpr u64 kRoomy = 4096 * MiB;
+
+std::size_t worth(const WorkerDemand& demand, RangeLoad load, u64 capacity_bytes = kRoomy, u32 threads = 1) {
+  const WorkerCapacity worker{.capacity_bytes = capacity_bytes, .threads = threads};
+  return demand.workers_worth_using(load, {&worker, 1});
+}
+
 TEST(Spares, BytesTimeOrMemoryEachCallUpMoreWorkers) {
-  const CoordinatorOptions paced;
-  const u64 roomy = 4096 * MiB;
-  EXPECT_EQ(workers_worth_using(paced, {.cost_ns = 1'000'000, .bytes = 100 * MiB}, roomy), paced.always_used_workers);
-  EXPECT_GE(workers_worth_using(paced, {.bytes = 16'000 * MiB}, roomy), 400);
-  EXPECT_GE(workers_worth_using(paced, {.cost_ns = 8'000'000'000}, roomy), 400);
-  EXPECT_GE(workers_worth_using(paced, {.bytes = 800 * MiB}, 8 * MiB), 400);
-  EXPECT_EQ(workers_worth_using({.period = {}}, {}, roomy), SIZE_MAX);
+  const CoordinatorOptions options;
+  const WorkerDemand paced(options);
+  EXPECT_EQ(worth(paced, {.cost_ns = 1'000'000, .bytes = 100 * MiB}), options.always_used_workers);
+  EXPECT_GE(worth(paced, {.bytes = 16'000 * MiB}), 400);
+  EXPECT_GE(worth(paced, {.cost_ns = 8'000'000'000}), 400);
+  EXPECT_GE(worth(paced, {.bytes = 800 * MiB}, 8 * MiB), 400);
+}
+
+TEST(Spares, WorkersWithMoreThreadsAreNeededInSmallerNumbers) {
+  const CoordinatorOptions options;
+  const WorkerDemand paced(options);
+  for (const RangeLoad load : {RangeLoad{.bytes = 16'000 * MiB}, RangeLoad{.cost_ns = 8'000'000'000}})
+    EXPECT_NEAR(double(worth(paced, load, kRoomy, 5)), double(worth(paced, load)) / 5, 1);
 }
 
 TEST(Spares, NoneIsKeptIfTheOperatorAsksForAllWorkers) {
-  EXPECT_EQ(workers_worth_using({.use_all_workers = true}, {.cost_ns = 1, .bytes = 1}, 4096 * MiB), SIZE_MAX);
+  const CoordinatorOptions options{.use_all_workers = true};
+  EXPECT_EQ(worth(WorkerDemand(options), {.cost_ns = 1, .bytes = 1}), SIZE_MAX);
+}
+
+TEST(Spares, AnUnpacedRunSettlesNearTheNumberThatMakesItFastest) {
+  const CoordinatorOptions options{.period = {}};
+  constexpr Duration kWork = 400ms;
+  for (const Duration exchange_for_each : {10us, 250us, 1000us}) {
+    const auto tick_with = [&](i64 workers) { return kWork / workers + exchange_for_each * workers; };
+    WorkerDemand demand(options);
+    i64 workers = options.always_used_workers;
+    Instant now;
+    for (int tick = 0; tick < 50; ++tick) {
+      demand.observe(now += tick_with(workers), std::vector(workers, WorkerTick{.busy = kWork / workers}));
+      workers = std::max(workers, i64(worth(demand, {.cost_ns = u64(kWork.count())})));
+    }
+    Duration best = Duration::max();
+    for (i64 count = 1; count < 1000; ++count) best = std::min(best, tick_with(count));
+    EXPECT_LT(in_ms(tick_with(workers)), 1.1 * in_ms(best));
+  }
+}
+
+TEST(Spares, WorkersLeaveAfterALongLullUnlessTheLoadReturns) {
+  const CoordinatorOptions options;
+  WorkerDemand demand(options);
+  Roster roster;
+  for (u32 id = 0; id < 40; ++id) roster.push_back({.id = WorkerId{id}});
+  Instant now;
+  const auto surplus_after = [&](Duration time, std::size_t worth_using) {
+    for (const Instant end = now + time; now < end; demand.review(roster, worth_using)) demand.observe(now += 1s, {});
+    return std::ranges::count_if(roster, [&](const Member& worker) { return demand.is_surplus(worker.id); });
+  };
+  EXPECT_EQ(surplus_after(60s, 20), 0);
+  EXPECT_EQ(surplus_after(5s, 8), 0);
+  EXPECT_EQ(surplus_after(10s, 8), 30);
+  EXPECT_EQ(surplus_after(1s, 11), 0);
 }
 
 TEST(Spares, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
