@@ -49,10 +49,13 @@ In the simulator, ten machines hold 32 MB each, and one link is capped so that i
 
 | seconds after the cap | |
 | --- | --- |
-| 3 | the machine is named, and its share is cut; gaps then reach 1.8 s |
-| 13 | it has a quarter; gaps are under 200 ms, and the lag, 9.4 s, shrinks |
-| 14 | it is evicted |
-| 18 | it has no tiles left |
+| 4.4 | the machine is named, and its share is cut; gaps then reach 1.1 s |
+| 14 | it has a quarter; gaps are under 200 ms, and the lag, 11 s, shrinks |
+| 15 | it is evicted |
+| 21 | it has no tiles left |
+
+The target is 15 s, so the margin is thin: on a neighbouring commit the same run still had a gap of 1.1 s after that. Four seconds go to the
+verdict, over one to ticks that are sealed already, and eight to shipping.
 
 `tests/simulation/scenarios` has that run, and others with a stolen processor and packet loss, a slow disk, and unequal machines with stalls.
 With real processes in network namespaces, a capped machine was named, relieved and evicted without a rollback. That host was
