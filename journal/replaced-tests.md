@@ -147,6 +147,7 @@ The reader wrote none of these changes, and saw the tests' diffs and the documen
 | The unpaced trials no longer wait for a shared-memory ring, and two are renamed. | Sound. The rings are gone, and the faults, their timing and their limits are the same. |
 | The hostile member sends its false words and its garbage over TLS, not through forged rings. | **Strictness was lost, and is restored.** The original proved that its garbage was read, by demanding that a forged ring be taken up. The replacement demanded only an answer to its hello, which a refused hello gets too. It now also demands that a link with that hello stays open. That a malformed hello must end its link is stricter than before. |
 | Each stranger has a folder of its own. | Sound. The original fails on the new program because the second store refuses the first one's folder, as is now promised. The assertions are the same. |
+| Every fault trial, and two golden tests, pass `--use-all-workers`. | Sound. An unpaced run now keeps spares too, and the flag keeps each worker that a test counts on in use. But no fault trial now runs with spares. |
 | etcd's members are called with the run's certificate; `Cluster` and `Machines` take another program. | The same demands. The other changed files only gained tests. |
 
 | in `tests/unit` | verdict |
@@ -159,4 +160,5 @@ The reader wrote none of these changes, and saw the tests' diffs and the documen
 | `AsksForWhatIsNeededFirst...` passes a list that begins with the needed page. | **Narrower.** The original named that page last, and so showed that it is moved to the front. |
 | `KeepsSlicesWithinBothWorkersBudgets` turns off the allowance for an overloaded source. | **Narrower**, because the rule changed. A new test bounds the allowance where both budgets are equal. None has an overloaded source and a target with a smaller budget. |
 | `GivesEachWorkerLoadInProportionToItsThreads` allows 4% too much, in place of 7% either way. | Stricter above, but **without a bound below**: the worker with one thread may now get nothing. |
+| `Spares` no longer demands that an unpaced run use every worker. | Sound, because the rule changed. A new test demands a count whose tick is within a tenth of the best. |
 | All others. | New names and signatures, with the same or tighter bounds. |
