@@ -15,6 +15,8 @@ void Neighbours::find(const WorkerContext& context, Tick tick) {
   };
   owned = ranges_in(now);
   owned_next = ranges_in(next);
+  on_one_machine =
+      std::ranges::count(*next.roster, context.options.self.machine, &Member::machine) == std::ssize(*next.roster);
   next_table = std::make_shared<const Table>(next.table);
   const u32 reach = context.kernel->schema().reach;
   senders = owners_within_reach(now.table, owned_next, reach);
