@@ -224,6 +224,39 @@ TEST_F(OneShard, RefusesATileTwiceOrDamaged) {
   EXPECT_THROW(load_range(model->schema(), damaged.share()), Violation);
 }
 
+TEST_F(OneShard, RefusesAMovedTileTwiceOrDamaged) {
+  const SteppedTick stepped = step_and_wait(*stepper, {.tick = 0, .model = model, .owned_next = {}, .self = 1});
+  const Bytes tile = std::ranges::max(stepped.sent, {}, &SendBuffer::tile_bytes).batches;
+  const auto adopt = [&](std::vector<Bytes> tiles) {
+    run_inline(Shard::create(model->schema(), 1)->adopt_tiles(std::move(tiles)));
+  };
+  adopt({tile});
+  EXPECT_THROW(adopt({tile, tile}), Violation);
+
+  Buffer damaged;
+  damaged.append(tile.span());
+  damaged.data()[tile.size() / 2] ^= std::byte{1};
+  EXPECT_THROW(adopt({damaged.share()}), Violation);
+}
+
+/// Each of its tiles sends one message to each of 20,000 blocks.
+struct Scatter : Drizzle {
+  using Drizzle::Drizzle;
+  static u32 reach() { return kMapSide / 2; }
+  static bool ignites(Square square, Tick /*tick*/) { return square.x < 3 * kTileSide && square.y == 0; }
+  static void step(Tile<Scatter>& tile) {
+    for (u32 block = 0; block < 20'000; ++block) tile.send(Point{block * kBlockSide, 0}, Far{});
+  }
+};
+
+TEST_F(OneShard, AFullOutboxIsSentBeforeTheNextTileIsStepped) {
+  model = tickgrid::model<Scatter>().create({.settings = Settings(nullptr)});
+  shard = Shard::create(model->schema(), 1);
+  const SteppedTick stepped = step_and_wait(*ShardStepper::create(shard), {.tick = 0, .model = model, .self = 1});
+  ASSERT_EQ(stepped.sent.size(), 3);
+  for (const SendBuffer& buffer : stepped.sent) EXPECT_EQ(shard->format().messages_in(buffer.batches.span()), 20'000);
+}
+
 TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
   const TickOutcome outcome = step({.tick = 0, .model = model, .most_tile_bytes = [](u64) { return 1; }});
   EXPECT_TRUE(outcome.overflowed);

@@ -145,6 +145,18 @@ TEST(Balancer, KeepsSlicesWithinBothWorkersBudgets) {
   EXPECT_NEAR(cluster.tiles_of(1).size(), 300, 30);
 }
 
+TEST(Balancer, AnOverloadedSourceRaisesASmallTargetsBudgetByNoMoreThanItsOwn) {
+  // The source is 30 ms above an even share, so it may ship for 55 ms in place of 25.
+  Cluster cluster(3, row_of_tiles(0, 900, 50'000), kAllOnOne);
+  cluster.capacities[1].slice_bytes = 100 * KiB;
+  for (int tick = 0; tick < 100; ++tick) {
+    u64 received = 0;
+    for (const Move& move : cluster.advance()) received += move.target == WorkerId{1} ? move.expected_bytes : 0;
+    EXPECT_LE(received, 220 * KiB);
+  }
+  EXPECT_NEAR(cluster.tiles_of(1).size(), 300, 30);
+}
+
 TEST(Balancer, GivesEachWorkerLoadInProportionToItsThreads) {
   Cluster cluster(3, row_of_tiles(0, 3000, 200'000), kAllOnOne);
   cluster.capacities[1].threads = 24;
@@ -152,6 +164,7 @@ TEST(Balancer, GivesEachWorkerLoadInProportionToItsThreads) {
   cluster.settle(200);
   for (const WorkerCapacity& worker : cluster.capacities) {
     EXPECT_LE(cluster.tiles_of(raw(worker.id)).size(), 104 * worker.threads);
+    EXPECT_GE(cluster.tiles_of(raw(worker.id)).size(), 90 * worker.threads);
   }
 }
 

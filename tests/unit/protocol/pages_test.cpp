@@ -75,6 +75,13 @@ TEST_F(FetchingPages, AsksForWhatIsNeededFirstAndNoMoreThanFits) {
   EXPECT_EQ(wake, kNever);
 }
 
+TEST_F(FetchingPages, WhatAStepLacksGoesBeforeWhatWasToBePrefetched) {
+  cache.expect(Numbers{1, 2, 3, 4, 5});
+  EXPECT_FALSE(hold(Numbers{4}));
+  ask();
+  EXPECT_EQ(asked.at(0), 4);
+}
+
 TEST_F(FetchingPages, WhatOneBlockRequiresMayOverrunTheBudget) {
   fetcher.require({{0, 1, 2, 3, 4, 5, 6, 7, 8}, 7});
   ask();
