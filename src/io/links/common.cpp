@@ -12,6 +12,7 @@ namespace {
 /// TCP_RTO_MIN_US, of Linux 6.15, which Debian 12's headers lack.
 constexpr int kTcpRtoMinUs = 45;
 constexpr Duration kSilenceTimeout = 3s;
+/// For each thread, so that a machine queues as much whether its cores are one worker or many.
 constexpr int kBulkSendBufferBytes = 64 * KiB;
 
 /// The receiving end needs the short timeout too, because it caps how long an acknowledgement is delayed.
@@ -35,13 +36,13 @@ void LinkCommon::note_refusal(std::string_view direction, std::string_view peer,
                       fmt::format("the link {} {}: {}", direction, peer, refusal.what()));
 }
 
-void tune_dialled(Tcp::socket& socket, Lane lane) {
+void tune_dialled(Tcp::socket& socket, Lane lane, u32 threads) {
   tune_either_end(socket, 1s);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceTimeout / 1ms);
   // Its port may be one on which a process that is starting again wants to listen.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (lane == Lane::bulk) {
-    set_option(socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes);
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes * int(threads));
     set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1 | IPTOS_THROUGHPUT);
   }
 }

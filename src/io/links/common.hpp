@@ -29,6 +29,7 @@ struct LinkCommon {
   std::vector<Event>& events;
   Hello self;
   TlsContext tls;  ///< none: plain TCP
+  u32 threads = 1;
 
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;
@@ -38,7 +39,7 @@ struct LinkCommon {
 };
 
 /// Sets the options that journal/transport.md explains.
-void tune_dialled(Tcp::socket& socket, Lane lane);
+void tune_dialled(Tcp::socket& socket, Lane lane, u32 threads);
 void tune_accepted(Tcp::socket& socket);
 
 }  // namespace tickgrid

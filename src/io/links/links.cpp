@@ -26,7 +26,7 @@ Hello hello_of(const HostOptions& options, HostAndPort bound) {
 Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOptions& options)
     : listener_(context, options.listen),
       common_{context, events, hello_of(options, listener_.bound()),
-              options.credentials ? load_credentials(*options.credentials) : nullptr},
+              options.credentials ? load_credentials(*options.credentials) : nullptr, std::max(options.threads, 1U)},
       inbound_(common_, listener_),
       sweep_timer_(context) {
   sweep();

@@ -73,7 +73,7 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
   ErrorCode not_opened;
   socket_.open(endpoint.protocol(), not_opened);
   check(not_opened);
-  tune_dialled(socket_, lane_);
+  tune_dialled(socket_, lane_, common_.threads);
   time_out_after(kConnectTimeout);
   socket_.async_connect(endpoint, in_this_attempt([this, endpoint](ErrorCode error) {
                           check(error);

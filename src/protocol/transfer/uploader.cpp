@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kSilence = 1500ms;
 constexpr Duration kAfterBreak = 50ms;
 constexpr Duration kAfterFailure = 200ms;
-constexpr u64 kInsistentBytes = 512 * KiB;
 
 }  // namespace
 
@@ -126,7 +125,7 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
     const Upload& upload = *copy.upload;
     const u64 size = upload.bytes.size();
     while (!copy.finished) {
-      const u64 room = route.window.next_part_bytes(cap_bytes, insists_ ? kInsistentBytes : 0);
+      const u64 room = route.window.next_part_bytes(cap_bytes, least_window_bytes_);
       if (room == 0) return;
       const u64 length = std::min(room, size - copy.sent);
       effects.send(route.address, Lane::bulk,

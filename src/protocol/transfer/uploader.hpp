@@ -25,9 +25,9 @@ class Uploader {
   /// While `yield` is set, tick bytes are on their way and no bulk bytes are added. Returns when to be called next.
   Instant advance(Instant now, bool yield, Effects& effects);
 
-  /// Ticks that follow each other without a pause can keep a link's queue long for ever, and the windows shut. While
-  /// this is set, they stay open all the same.
-  void insist(bool on) { insists_ = on; }
+  /// Ticks that follow each other without a pause can keep a link's queue long for ever, and the windows shut. They
+  /// stay open to this size all the same.
+  void keep_windows_open(u64 bytes) { least_window_bytes_ = bytes; }
 
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
   bool all_count() const;
@@ -71,7 +71,7 @@ class Uploader {
   void release(std::list<Upload>::iterator upload);
 
   u64 budget_bytes_;
-  bool insists_ = false;
+  u64 least_window_bytes_ = 0;
   u32 counted_chunks_ = 0;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;

@@ -11,6 +11,7 @@ namespace {
 constexpr u64 kChunkBytes = 4 * MiB;
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
+constexpr u64 kOverdueWindowBytes = 512 * KiB;
 constexpr std::size_t kPiecesPerChunk = 4;
 constexpr Duration kLongestSilence = 5s;
 
@@ -133,7 +134,9 @@ Instant CheckpointWriter::advance(Instant now, bool yield) {
   const bool late = next_release_ && now > *next_release_;
   const Metronome& metronome = context_.metronome;
   const bool catching_up = metronome.running() && now > metronome.due(context_.schedule.horizon());
-  uploader_.insist((!context_.paced || catching_up) && (late || uploader_.unsent_chunks() > 2));
+  const bool overdue = (!context_.paced || catching_up) && (late || uploader_.unsent_chunks() > 2);
+  // In an unpaced run the window grows with the threads, as the bytes to be saved and those of the ticks do.
+  uploader_.keep_windows_open(overdue ? kOverdueWindowBytes * (context_.paced ? 1 : context_.threads()) : 0);
   if (!unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_count()) {
