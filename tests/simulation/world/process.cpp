@@ -24,8 +24,9 @@ void Process::pause(Duration length) {
   const Duration from = std::max(busy_until_, world_.timeline.now());
   busy_until_ = std::max(from, world_.timeline.now() + length);
   if (threads_) threads_->pause_until(busy_until_);
-  // The monotonic clock runs through a SIGSTOP, but not through the suspension of a virtual machine.
-  if (world_.random.one_in(3)) origin_ -= clock_at(busy_until_) - clock_at(from);
+  // The monotonic clock runs through a SIGSTOP, but not through the suspension of a virtual machine. A job may
+  // have read the clock ahead of true time, so it is stopped only if none is running, so that it never goes back.
+  if (world_.random.one_in(3) && (!threads_ || threads_->idle())) origin_ -= clock_at(busy_until_) - clock_at(from);
 }
 
 void Process::deliver(Event event) {

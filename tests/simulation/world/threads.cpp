@@ -44,7 +44,8 @@ void Threads::dispatch() {
 Threads::Running* Threads::find_work() {
   std::vector<Running*> ready;
   for (Running& running : jobs_) {
-    if (running.threads_inside == 0 || (!running.stopped && !running.tasks.empty())) ready.push_back(&running);
+    if (running.threads_inside == 0 || (running.prepared && !running.stopped && !running.tasks.empty()))
+      ready.push_back(&running);
   }
   if (ready.empty()) return nullptr;
   if (ready.size() > 1 && random_.one_in(4)) return random_.pick_from(ready);
@@ -70,7 +71,7 @@ void Threads::work_on(Running& running, u32 index) {
 void Threads::run_piece(Running& running, const JobThread& thread) {
   const Stage& stage = running.job.stages.at(running.stage);
   std::deque<std::size_t>& tasks = running.tasks;
-  if (!std::exchange(running.prepared, true)) {
+  if (!running.prepared) {
     if (running.stage == 0) *clock_ += options_.delay(running.job.name);
     tasks.resize(stage.prepare(thread));
     std::iota(tasks.begin(), tasks.end(), 0);
@@ -88,6 +89,7 @@ void Threads::run_piece(Running& running, const JobThread& thread) {
 
 void Threads::leave(Running& running, u32 thread) {
   idle_.push_back(thread);
+  running.prepared = true;
   if (--running.threads_inside == 0 && (running.stopped || running.tasks.empty())) {
     running.prepared = false;
     if (running.stopped || ++running.stage == running.job.stages.size()) {

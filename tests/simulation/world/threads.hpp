@@ -24,6 +24,7 @@ class Threads : public std::enable_shared_from_this<Threads> {
 
   void submit(JobRequest request);
   void cancel(JobId id);
+  bool idle() const { return jobs_.empty(); }
   /// No thread takes new work before then.
   void pause_until(Duration end) { paused_until_ = std::max(paused_until_, end); }
 
@@ -35,7 +36,7 @@ class Threads : public std::enable_shared_from_this<Threads> {
     JobId id;
     Job job;
     std::size_t stage = 0;
-    bool prepared = false;
+    bool prepared = false;  ///< and the time that this took has passed
     std::deque<std::size_t> tasks;
     u32 threads_inside = 0;
     bool stopped = false;
