@@ -162,3 +162,15 @@ The reader wrote none of these changes, and saw the tests' diffs and the documen
 | `GivesEachWorkerLoadInProportionToItsThreads` allows 4% too much, in place of 7% either way. | Stricter above, but **without a bound below**: the worker with one thread may now get nothing. |
 | `Spares` no longer demands that an unpaced run use every worker. | Sound, because the rule changed. A new test demands a count whose tick is within a tenth of the best. |
 | All others. | New names and signatures, with the same or tighter bounds. |
+
+Each of the five narrower unit tests was then given a companion that makes the missing demand, and the timer's test came back with its option.
+A further reader, who wrote none of them, then checked these additions and the simulator's changes.
+
+| change | verdict |
+| --- | --- |
+| The companions for a moved tile, a full outbox and an overloaded source. | Strictness is restored. |
+| The one-thread worker must get 90% of its share, where it was 93%. | **Still narrower.** |
+| The companion for the page that is needed first. | Restores only part of the demand. |
+| A suspension that stops the clock no longer hits a process while one of its jobs runs. | **Narrower.** That combination is no longer simulated. |
+| The scenarios of slow machines. | They run with one seed only, and the slow disk's demands nothing of gaps, lag or the saved tick's age. |
+| `ACappedLinkIsNamedAndRelieved` went from 8 MB a machine to 32, and from a watch of 35 s to 12, after it had failed. | **The test was right, and was weakened.** With 12 s, its limit of 40 s on the saved tick's age cannot be reached. Both stricter forms are back as disabled tests, and **both fail**: see [slow-machines.md](slow-machines.md). |

@@ -63,6 +63,9 @@ too busy for its times to mean anything. **None of this has been measured on 80 
 
 ## What is left
 
+- **The target for a capped link is not met.** Gaps must stay under 200 ms from 15 s after the cap. The enabled test watches only the
+  12 s that follow. Watched for 35 s, the worst gap is 261 ms with 32 MB a machine, and 1,515 ms with 8 MB. The cause has not been found.
+  The two `DISABLED_` tests in `slow_machine_test.cpp` show it; the system must be mended until they pass, and they must then be enabled.
 - A new leader knows nothing of the quarantine, so it takes an evicted machine back and has to find it out again.
 - Two slow machines that are both neighbours of most others raise the median, and neither is blamed.
 - The time for relief grows with the machine's state over its link's speed. Only a replica could avoid that.
