@@ -70,3 +70,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | unpaced at 400 workers, 70% of the rate at 36 | 64% and 66% of that at 40 | let the workers of a machine share tiles within a tick |
 | the saved tick at most 25 s old, at the full size | 19 s; but 46 s when the leader died, and then a machine | let a new leader finish the checkpoint that is under way |
 | wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |
+| with threads, unpaced on one machine: 0.85x of 063af41 as 1 worker of 24, and 0.9x as 4 of 6 | 0.84x to 0.96x, and 0.86x to 1.00x | cut the cost of each message, and the wait for the last thread: [threads.md](threads.md#what-was-serial) |
+| the same as 24 workers of 1 thread: at most 1.1x | 1.12x to 1.37x | [find the cause](threads.md#single-threaded-workers-are-slower), starting with the deleted shared-memory rings |
+| 75% of the rate on 8 machines remains on 80 | 67% | find out why [the busiest worker takes 1.45 times the mean](threads.md#what-is-left) |
+| storm-2b on 300 workers: the fullest has at most 2.5 times the median's cells | 2.49 and 2.87 | see [relief.md](relief.md) |
+| storm-120m behind 200 Mbit/s links: no gap over 200 ms | 46 late gaps, and 11 s behind | finish [the single upload throttle](threads.md#checkpoints-fell-behind) |

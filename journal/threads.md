@@ -70,3 +70,49 @@ We then forgot the messages, which are in the snapshot too: Santa Ana's worst ga
 
 Spare pages were moved into new buffers with `mremap`, which in a process with 24 threads interrupts all of them. Slabs and chunks are now whole
 huge pages from a best-fit list. We did not measure the old way with threads.
+
+## Sockets go before jobs
+
+With a stepping thread on every core, the thread that moves frames has to wait its turn. We gave the pool's threads a lower priority, and
+ran both versions in turn on 80 five-core machines at 5 million cells a core: 25.3 and 26.5 ticks a second with it (dda92f1), and 23.8 and 24.9
+without (28d542d). The gap's p99 fell from 93 and 119 ms to 88 and 87. We kept it.
+
+## Checkpoints fell behind
+
+On real machines the first threaded version uploaded a checkpoint at about half the old rate. The table is for storm-600m, unpaced on eight machines.
+
+| | checkpoints completed | the saved tick's greatest age, s | seconds for 420 ticks |
+| --- | --- | --- | --- |
+| 063af41 | 4 | 16.4 | 32.5 |
+| threads | 1 | 20.9 | 25.6 |
+| a least window that grows with the threads | 1, 1 | 19.6, 17.8 | 24.3, 22.6 |
+| **that, and a socket send buffer that grows with the threads** (fde2bda) | 3, 3 | 12.9, 13.1 | 26.7, 24.7 |
+
+We had guessed that the delay-based window was shut by the frames' queue. The limit was the 64 KiB send buffer of each bulk connection: a machine
+used to have five times as many of those. We did not try the larger buffer without the larger window. One paced run each showed no change in the
+gaps (worst 113 and 117 ms).
+
+A single throttle with a deadline, to replace the brakes and overrides on uploads, is in commit 6c0d6a3 with its own journal entry. It is in
+the history but not in the source: on capped links it has not yet beaten the old code, and one of its tests fails.
+
+## Single-threaded workers are slower
+
+We deleted the shared-memory rings and the close following of a core's speed before we had measured what that costs. It was allowed to cost 24
+single-threaded workers a tenth. These are ratios of medians to 063af41, from three runs each in turn, on two different machines:
+
+| | valleys-120m | storm-120m | light-120m | Santa Ana |
+| --- | --- | --- | --- | --- |
+| d7458bc, 24 workers of 1 thread | 1.36 | 1.24 | 1.23 | 1.13 |
+| 6d566e6, with the close following back, and the new balancer | 1.37 | 1.32 | 1.12 | 1.12 |
+| d7458bc, 4 of 6 | 0.92 | 0.87 | 0.95 | 0.88 |
+| d7458bc, 1 of 24 | 0.84 | 0.82 | 0.89 | 0.83 |
+
+On valleys-120m the mean worker is busy for 12 to 13 s, where it was 10 to 11, and the busiest for 18, where it was 12 to 13. We guessed that the
+close following had hidden that imbalance, and put it back. **That did not help**, and the bytes moved doubled, although the balancer changed in
+the same step. The other suspects are untested: frames now pass through sockets on a second thread, so 48 threads compete for 32 cores.
+The rings have not been tried again.
+
+## What is left
+
+On 80 machines the mean worker steps for 23 ms and the busiest for 33, where on 8 they take 20 and 23. That, and not the network, is most of the
+lost scaling: the tick takes 39 ms. We have not yet found out how much of it is the balancer's and how much the machines' own noise.
