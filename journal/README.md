@@ -27,6 +27,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Between machines, packets cost more than bytes](fewer-packets.md)
 - [One overloaded machine](overload.md)
 - [Bulk bytes follow the delay](bulk-bytes.md)
+- [One throttle for uploads, and the loops that fed an overload](upload-throttle.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)
 - [A store's writes and etcd's fsync](disk-writes.md)

@@ -29,6 +29,7 @@ frames. In the unpaced run it handled 22,000 packets a second, against 12,500 fo
   that brought its frames. So pleas go on where they work, and dwindle where they do not.
 - A report takes more ways only if it was itself on time.
 - When the run is unpaced or behind, and a checkpoint is late, its windows stay open (`Uploader::insist`). Ticks then pay for it.
+  This turned out to be a feedback loop, and [has been replaced](upload-throttle.md).
 
 **We have not had such a machine again**, so the mends are tested only by stand-ins. With 100 workers, paced, we cut one
 machine off from three others for 4 s: the worst gap before the next fault was 160 ms. Then we capped a machine at 350 Mbit/s, less than

@@ -27,6 +27,8 @@ struct Frame {
   /// The end-of-tick marker: the sender has sent frames 0 .. sequence, and will send no more.
   bool last = false;
   bool ships_tiles = false;
+  /// It is a copy, sent through a third machine in answer to a ResendRequest.
+  bool relayed = false;
   Bytes batches;
 };
 
