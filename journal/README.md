@@ -21,6 +21,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 
 **The full size**
 
+- [A worker's threads share each tick](threads.md): jobs, work stealing and copy-on-write snapshots
 - [Flat out on one machine](one-machine.md): caches, shared memory, and cores that never sleep
 - [Going round stalled links](stalls.md)
 - [Workers in reserve](reserve.md)

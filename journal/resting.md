@@ -19,3 +19,5 @@ copy for a checkpoint are on any tick's path; a paused run is the same state for
 either. The price is a second pass over memory for each checkpoint, which an unpaced run does pay for, once in five seconds.
 
 Queries cannot hold up a tick that is due for more than 15 ms: those still waiting are told to try a later tick.
+
+**Since then.** The copy for a checkpoint did make ticks late, and is now copy-on-write: see [threads.md](threads.md).

@@ -30,3 +30,5 @@ The machine was busy throughout, and the 479 ms was surely not all page faults.
 
 Smaller buffers stay with `malloc`, with fixed thresholds, so that it keeps up to 12 MiB free. A link that receives 1 MB frames
 then takes 1 page fault for each MB rather than 25.
+
+**Since then.** Workers have threads, and spares are whole huge pages that are reused without `mremap`: see [threads.md](threads.md).

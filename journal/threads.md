@@ -1,0 +1,72 @@
+# A worker's threads share each tick
+
+**The problem.** At 063af41 every core was a process. Unpaced at the full size, a tick took 92 ms while the mean worker stepped for
+16, because it waited for the slowest of 400 processes and for thousands of small packets. On one machine the last worker stepped 1.3
+times as long as the mean, because a core's speed jumps faster than any balancer can follow ([one-machine.md](one-machine.md)).
+And the thread that ran the model also sent the heartbeats, so one slow tile looked like a dead worker.
+
+[docs/performance.md](../docs/performance.md) has the results. Figures on this page are from single runs on a busy 32-core machine
+unless it says otherwise, so believe only the large differences.
+
+## Jobs keep the protocol pure
+
+| option | verdict |
+| --- | --- |
+| The state machine calls a parallel loop and waits for it | Simple, but heartbeats and sockets stop during a step, which is the defect that we had to remove |
+| One job, and so one event, for each block | The protocol's thread would wake 500 times a tick, and on a one-core machine each wake-up takes the core from the step |
+| **A job is a series of parallel loops that may emit values as it goes** | One effect starts a tick, a few events carry its frames, and one carries its outcome. The pool chains the loops without asking the state machine |
+
+We built only the third. The simulator runs the same `Job` values in a seeded order, on up to five threads for each worker. A planted bug,
+in which a step does not copy a tile for the snapshot, is caught within the first 20 seeds, so those orders do interleave.
+
+**The pool is our own**, about 300 lines. oneTBB was as fast in an earlier trial, but Debian ships it only as a shared library, and the
+program must run where nothing is installed. OpenMP's barrier waits for a thread that is descheduled even if that has no work.
+
+## A task is one tile
+
+A block of 64 tiles takes about 0.8 ms, and a small fire may be a few costly tiles in one block. So a task is one tile, and a thread keeps
+the block's messages at hand for as long as its tasks stay in that block. Stealing takes the far half of the longest run.
+
+**What failed.** A thief first sorted all of the block's messages again. On Santa Ana the fire's blocks are both the costliest and the
+most often stolen, and sorting took 42 s of processor time where 063af41 took 12. Now a block is only split by tile, and each tile's
+messages are sorted when it is stepped. That takes about 23 s, so it is still the largest thing that threads have made worse.
+
+## What was serial
+
+Our first version took 0.92, 0.87 and 0.98 times as long as 063af41 on valleys-120m, light-120m and Santa Ana (medians of three, on a
+quiet machine). We had guessed that the cost would be in waking threads. Timestamps around each stage said otherwise:
+
+| seconds in a run of valleys-120m on 24 threads | first | now |
+| --- | --- | --- |
+| waking the first thread | 0.02 | 0.02 |
+| merging the threads' messages, and listing the blocks | 0.88 | 0.42 |
+| adding up the results, and freeing memory | 0.29 | 0.21 |
+| between two jobs, which includes waiting for seals while the fire is small | 0.44 | 0.47 to 0.57 |
+| the mean thread's wait for the last | 0.76 | 0.70 to 0.95 |
+
+Embers fly 4,096 cells, so each thread writes to about 400 blocks, and one thread merged all those lists. The merge is now a parallel sample sort.
+
+We also replaced the outbox's growing buckets by a counting sort straight into the send buffer, expecting to save 4 to 7%. The profile showed
+no gain until we removed a store-forwarding stall, which was half of that function's time for wildfire's 20-byte messages. We kept it
+because it needs no memory for each bucket between flushes.
+
+**Removing idle time gains less than it should.** When all 24 cores work all the time, each works more slowly: the mean worker of 063af41
+stepped valleys-120m for 10.2 to 10.7 s in two quiet runs, and the mean thread of our first version for about 12. The likely causes are
+shared memory bandwidth and sibling hardware threads, but these virtual machines have no counters to show it.
+
+## Snapshots are copy-on-write
+
+| option | verdict |
+| --- | --- |
+| Copy everything at the boundary, in parallel | A large burn scar of sleeping tiles would be copied on the tick's path for nothing |
+| Freeze the tiles, and step into fresh copies | No locks, but each byte is copied twice, and a smoke tile's 44 KB of blank planes must be written |
+| **Copy each tile straight to its place in its chunk, when that is packed or just before the tile changes** | One copy, under a lock for each chunk. In a paced run the packing jobs do nearly all of it in the idle time |
+
+Tiles are now saved and shipped without their blank ends, so a chunk's layout is known from the index alone.
+
+**What failed.** A lone unpaced worker never waits, so it never touched the snapshot's pages ahead of time. On a virtual machine whose host takes
+back free memory, the tick after a snapshot then took up to 1,186 ms. A thread of low priority now touches them, which brought that tick to 55 ms.
+We then forgot the messages, which are in the snapshot too: Santa Ana's worst gap at a 30 ms period fell from 141 to 89 ms when we counted them.
+
+Spare pages were moved into new buffers with `mremap`, which in a process with 24 threads interrupts all of them. Slabs and chunks are now whole
+huge pages from a best-fit list. We did not measure the old way with threads.
