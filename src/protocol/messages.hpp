@@ -27,6 +27,8 @@ struct Frame {
   /// The end-of-tick marker: the sender has sent frames 0 .. sequence, and will send no more.
   bool last = false;
   bool ships_tiles = false;
+  /// It is a copy, sent through a third machine in answer to a ResendRequest.
+  bool relayed = false;
   Bytes batches;
 };
 
@@ -152,6 +154,9 @@ struct WorkerBeat {
   std::optional<Pace> pace;
   bool leaving = false;
   bool uploading = false;
+  /// The latest checkpoint that it has begun, and how many chunks of its part count so far.
+  LogIndex latest_order{};
+  u32 stored_chunks = 0;
   /// The checkpoint for which its stores have long been silent, if any.
   LogIndex stuck_order{};
   Activity activity;

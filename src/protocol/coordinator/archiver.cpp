@@ -19,7 +19,7 @@ Instant Archiver::advance(Instant now) {
   if (current_ && now - current_->began > kPatience) current_.reset();
   const bool due = log.links().size() >= context_.options.archive_every || log.bytes_after_base() >= kMostLogBytes;
   if (due && !current_ && !log.writing() && context_.begun()) begin(now);
-  return uploader_.advance(now, false, context_.effects);
+  return uploader_.advance(now, TickDemand{}, context_.effects);
 }
 
 void Archiver::begin(Instant now) {

@@ -5,7 +5,8 @@
 namespace tickgrid {
 namespace {
 
-/// A checkpoint that takes longer is tried again on other copysets, and given twice as long.
+/// A checkpoint of which no further chunk counts for this long is tried again on other copysets, and given twice as
+/// long. One that is merely slow is left to finish, since starting again would only add to the load on its links.
 constexpr Duration kPatience = 40s;
 constexpr Duration kSlow = 30s;
 constexpr u32 kMostDoublings = 6;
@@ -70,6 +71,7 @@ bool Checkpoints::awaits(WorkerId worker) const {
 
 void Checkpoints::save(Instant now, Entry& entry) {
   if (!current_) return;
+  note_progress(now);
   if (current_->writers && current_->parts.size() == current_->writers->size()) {
     if (!context_.saved_is_witnessed()) return;
     entry.books.emplace_back(assemble());
@@ -84,6 +86,18 @@ void Checkpoints::save(Instant now, Entry& entry) {
     current_.reset();
     ++failures_;
   }
+}
+
+void Checkpoints::note_progress(Instant now) {
+  if (!current_->writers) return;
+  u64 stored_chunks = 0;
+  for (const Member& writer : *current_->writers) {
+    const WorkerBeat* beat = context_.current_beat(writer);
+    if (beat != nullptr && beat->latest_order == current_->order.id) stored_chunks += beat->stored_chunks;
+  }
+  if (stored_chunks <= current_->stored_chunks) return;
+  current_->stored_chunks = stored_chunks;
+  progressed_at_ = now;
 }
 
 Roster Checkpoints::stuck_writers() const {
@@ -141,7 +155,7 @@ std::string_view Checkpoints::hopeless(Instant now) const {
   if (std::ranges::any_of(*current_->writers, lost)) return "a worker is gone with its part";
   if (!stuck_writers().empty()) return "a worker cannot reach its stores";
   const Duration patience = current_->order.spread + kPatience * (1 << std::min(failures_, kMostDoublings));
-  return age(now) > patience ? "it is taking too long" : "";
+  return now - progressed_at_ > patience ? "it is making no progress" : "";
 }
 
 Manifest Checkpoints::assemble() const {
@@ -179,7 +193,7 @@ void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry
   current_ = UnderWay{
       {successor(context_.state().position().index), tick, std::move(copysets), awaited ? Duration{} : every * 3 / 4}};
   if (publisher_.tick() == tick) note_published(publisher_.tally());
-  ordered_at_ = now;
+  ordered_at_ = progressed_at_ = now;
   due_at_ = now + every;
   entry.schedule.emplace_back(current_->order);
 }

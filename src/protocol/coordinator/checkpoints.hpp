@@ -42,9 +42,12 @@ class Checkpoints {
     Epoch epoch{};
     std::shared_ptr<const Roster> writers;
     std::map<WorkerId, PartStored> parts;
+    /// The most chunks that the writers have been known to have stored.
+    u64 stored_chunks = 0;
   };
 
   void note_published(const Tally& tally);
+  void note_progress(Instant now);
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers() const;
   void blame(const Roster& stuck);
@@ -56,6 +59,7 @@ class Checkpoints {
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
+  Instant progressed_at_;
   Instant due_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;

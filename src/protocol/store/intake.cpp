@@ -1,11 +1,12 @@
 #include "protocol/store/intake.hpp"
 
+#include "protocol/transfer/timeouts.hpp"
+
 namespace tickgrid::store {
 namespace {
 
 constexpr u64 kMaxReservedBytes = 2 * kMaxChunkBytes;
 constexpr std::size_t kMaxPartials = 4096;
-constexpr Duration kAbandonAfter = 4s;
 
 using State = ChunkAck::State;
 
@@ -40,7 +41,7 @@ void Intake::advance() {
 void Intake::drop_abandoned(Instant now) {
   for (auto each = partials_.begin(); each != partials_.end();) {
     const auto& [key, partial] = *each++;
-    if (now < partial.heard_at + kAbandonAfter) continue;
+    if (now < partial.heard_at + kUnreachableAfter) continue;
     effects_.debug("upload_abandoned", chunk_file_name(key));
     take(ChunkKey(key));
   }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/transfer/uploader.hpp"
+#include "protocol/transfer/timeouts.hpp"
 
 namespace tickgrid::store {
 
@@ -30,7 +30,7 @@ void Keeper::review(Instant now) {
     const auto known = gaps_.extract(ref.name);
     Gap& gap = gaps[ref.name] = known ? known.mapped() : Gap{ref.hash, now};
     // A chunk is listed once it counts, and its last copy may then still be waiting its turn at the uploader.
-    const bool may_come = condition == Shelf::Condition::absent && now < gap.since + Uploader::kLinger;
+    const bool may_come = condition == Shelf::Condition::absent && now < gap.since + kLeaveToRepairAfter;
     gap.fetching = gap.fetching || (!may_come && !intake_.is_receiving(key));
     if (gap.fetching) fetch(ref);
   }

@@ -22,7 +22,8 @@ void BulkWindow::sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes) {
   round_peak_bytes_ = std::max(round_peak_bytes_, flying_bytes_);
 }
 
-void BulkWindow::arrived(Instant now, const ChunkName& chunk, u64 end) {
+u64 BulkWindow::arrived(Instant now, const ChunkName& chunk, u64 end) {
+  const u64 flying_before = flying_bytes_;
   std::optional<Instant> last_sent;
   std::erase_if(flights_, [&](const Flight& flight) {
     if (flight.chunk != chunk || flight.end > end) return false;
@@ -30,9 +31,10 @@ void BulkWindow::arrived(Instant now, const ChunkName& chunk, u64 end) {
     last_sent = flight.sent;
     return true;
   });
-  if (!last_sent) return;
+  if (!last_sent) return 0;
   note_round_trip(now, now - *last_sent);
   if (*last_sent >= round_began_) end_round(now);
+  return flying_before - flying_bytes_;
 }
 
 void BulkWindow::forget(const ChunkName& chunk) {

@@ -24,8 +24,8 @@ class BulkWindow {
 
   /// The part of `chunk` that ends at offset `end` has been sent, or asked for.
   void sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes);
-  /// The chunk has arrived up to `end`.
-  void arrived(Instant now, const ChunkName& chunk, u64 end);
+  /// The chunk has arrived up to `end`. Returns how many bytes that takes out of flight.
+  u64 arrived(Instant now, const ChunkName& chunk, u64 end);
   /// Nothing more will be heard of the chunk's parts in flight.
   void forget(const ChunkName& chunk);
   /// Forgets everything in flight, and starts again from the least window.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "protocol/transfer/timeouts.hpp"
 
 namespace tickgrid {
 namespace {
@@ -10,11 +11,6 @@ namespace {
 constexpr std::size_t kChunksAtOnce = 3;
 constexpr u64 kUrgentPartBytes = 512 * KiB;
 constexpr u64 kUrgentAheadBytes = 2 * MiB;
-constexpr Duration kBetweenRounds = 250ms;
-constexpr Duration kSuspectFor = 5s;
-
-/// Grows with each silence, lest a chunk be passed for ever among stores that are all just slow.
-Duration patience(u32 silences) { return 1s * std::min(1 + silences / 2, 5u); }
 
 }  // namespace
 
@@ -54,7 +50,7 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
   wanted.stuck = wanted.lost = false;
   if (wanted.source) {
     sources_.at(*wanted.source).window.arrived(now, part.name, end);
-    wanted.due = now + patience(wanted.silences);
+    wanted.due = now + store_timeout(wanted.silences);
   }
   if (end < wanted.ref.size) return;
 
@@ -78,7 +74,7 @@ void Fetcher::handle(Instant now, const LinkBroken& broken) {
   if (broken.lane != Lane::bulk) return;
   for (auto& [name, wanted] : wanted_) {
     if (!wanted.source || sources_.at(*wanted.source).location.address != broken.peer) continue;
-    sources_.at(*wanted.source).suspect_until = now + kSuspectFor;
+    sources_.at(*wanted.source).suspect_until = now + kUnreachableAfter;
     leave_source(now, wanted);
   }
 }
@@ -89,7 +85,7 @@ Instant Fetcher::advance(Instant now, Effects& effects) {
     if (wanted.source && now >= wanted.due) {
       Source& source = sources_.at(*wanted.source);
       effects.debug("fetch_redirected", "the store at " + source.location.address + " is silent");
-      source.suspect_until = now + kSuspectFor;
+      source.suspect_until = now + kUnreachableAfter;
       ++wanted.silences;
       leave_source(now, wanted);
     }
@@ -127,7 +123,7 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
       if (sources_.contains(id)) wanted.untried.insert(id);
   }
   if (wanted.untried.empty()) {
-    wanted.due = now + kBetweenRounds;
+    wanted.due = now + kStoreRetryDelay;
     return;
   }
   const auto rank = [&](StoreId id) {
@@ -137,14 +133,14 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
   };
   wanted.source = std::ranges::min(wanted.untried, {}, rank);
   wanted.untried.erase(*wanted.source);
-  wanted.due = now + patience(wanted.silences);
+  wanted.due = now + store_timeout(wanted.silences);
 }
 
 void Fetcher::leave_source(Instant now, Wanted& wanted) {
   sources_.at(*wanted.source).window.forget(wanted.ref.name);
   wanted.source.reset();
   wanted.requested.reset();
-  wanted.due = wanted.untried.empty() ? now + kBetweenRounds : now;
+  wanted.due = wanted.untried.empty() ? now + kStoreRetryDelay : now;
   if (!wanted.untried.empty()) return;
   wanted.stuck = true;
   wanted.lost = wanted.denials == wanted.ref.stores.size();
@@ -161,7 +157,7 @@ void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
                                                      : 0;
     if (room == 0) {
       // Waiting for its turn in the window is no silence of the store's.
-      if (ahead == 0) wanted.due = now + patience(wanted.silences);
+      if (ahead == 0) wanted.due = now + store_timeout(wanted.silences);
       return;
     }
     const u64 length = std::min(room, ref.size - offset);

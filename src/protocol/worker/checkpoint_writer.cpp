@@ -9,10 +9,10 @@ namespace tickgrid {
 namespace {
 
 constexpr u64 kChunkBytes = 4 * MiB;
-/// Less than this crowds nobody, and leaves sooner in proportion.
-constexpr u64 kLeastSpreadBytes = 32 * MiB;
 constexpr std::size_t kPiecesPerChunk = 4;
-constexpr Duration kLongestSilence = 5s;
+/// In a paced run, the ticks may hold up a checkpoint by this many times its spread, and no longer than kLongestGrace.
+constexpr int kGraceInSpreads = 3;
+constexpr Duration kLongestGrace = 10s;
 
 /// One copy then costs no network, and a reload is likely to find it at home.
 const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
@@ -64,9 +64,7 @@ void CheckpointWriter::begin_if_ordered(Shard& shard, Tick tick, const Ranges& r
   copyset_ = nearest(order.copysets, context_.options.self);
   queued_.clear();
   spread_ = order.spread;
-  next_release_.reset();
   stored_ = stuck_ = false;
-  unanswered_since_.reset();
   pack_more();
 }
 
@@ -96,46 +94,23 @@ void CheckpointWriter::handle(const JobDone& done) {
   snapshot_.reset();
 }
 
-Instant CheckpointWriter::release_chunks(Instant now) {
-  if (snapshot_ || queued_.empty()) return kNever;
-  const auto time_for = [&](const Queued& chunk) {
-    return Duration(i64(double(chunk.ref.size) * release_ns_per_byte_));
-  };
-  if (!next_release_) {
-    u64 bytes = 0;
-    for (const Queued& chunk : queued_) bytes += chunk.ref.size;
-    release_ns_per_byte_ = double(spread_.count()) / double(std::max(bytes, kLeastSpreadBytes));
-    // Workers take turns, rather than all sending their first chunk at once.
-    next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
-  }
-  // A checkpoint that the workers have come to rest behind is being waited for.
-  const bool hurry = context_.schedule.recorded() + 1 == context_.schedule.horizon();
-  for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
-    uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_);
-    *next_release_ += time_for(queued_.front());
-  }
-  return queued_.empty() ? kNever : *next_release_;
+void CheckpointWriter::begin_upload(Instant now) {
+  u64 bytes = 0;
+  for (const Queued& chunk : queued_) bytes += chunk.ref.size;
+  UploadSchedule schedule(now, bytes, spread_, std::min(kGraceInSpreads * spread_, kLongestGrace));
+  for (Queued& chunk : std::exchange(queued_, {}))
+    uploader_.add(chunk.ref, std::move(chunk.bytes), copyset_, schedule.next_chunk(chunk.ref.size));
 }
 
-void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
-  uploader_.handle(now, ack);
-  unanswered_since_.reset();
-}
-
-Instant CheckpointWriter::advance(Instant now, bool yield) {
-  const Instant next_release = release_chunks(now);
-  const bool late = next_release_ && now > *next_release_;
-  const Metronome& metronome = context_.metronome;
-  const bool catching_up = metronome.running() && now > metronome.due(context_.schedule.horizon());
-  uploader_.insist((!context_.paced || catching_up) && (late || uploader_.unsent_chunks() > 2));
-  if (!unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
-  stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
-  if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_count()) {
+Instant CheckpointWriter::advance(Instant now, const TickDemand& demand) {
+  if (!snapshot_ && !queued_.empty()) begin_upload(now);
+  stuck_ = uploader_.stores_unreachable(now);
+  if (!stored_ && part_.order != LogIndex{} && !snapshot_ && uploader_.all_count()) {
     stored_ = true;
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }
-  return std::min(next_release, uploader_.advance(now, yield, effects_));
+  return uploader_.advance(now, demand, effects_);
 }
 
 void CheckpointWriter::resend() {

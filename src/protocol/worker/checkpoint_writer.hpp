@@ -9,7 +9,7 @@
 namespace tickgrid {
 
 /// A worker's part of a checkpoint. A snapshot freezes it at a tick boundary, jobs pack its chunks while the ticks go
-/// on, and the chunks are then uploaded evenly over the time that the order allows.
+/// on, and the chunks are then uploaded, with deadlines that follow from the order.
 class CheckpointWriter {
  public:
   CheckpointWriter(const WorkerContext& context, const MemoryBudget& budget, Effects& effects)
@@ -20,12 +20,14 @@ class CheckpointWriter {
 
   void handle(JobOutput& output);
   void handle(const JobDone& done);
-  void handle(Instant now, const ChunkAck& ack);
+  void handle(Instant now, const ChunkAck& ack) { uploader_.handle(now, ack); }
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
-  Instant advance(Instant now, bool yield);
+  Instant advance(Instant now, const TickDemand& demand);
   /// Tells the leader again, if the part is stored.
   void resend();
   bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
+  LogIndex latest_order() const { return part_.order; }
+  u32 stored_chunks() const { return uploader_.counted_chunks(); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 
@@ -36,8 +38,7 @@ class CheckpointWriter {
   };
 
   void pack_more();
-  /// Hands the uploader the chunks whose time has come, and returns that of the next.
-  Instant release_chunks(Instant now);
+  void begin_upload(Instant now);
 
   const WorkerContext& context_;
   const MemoryBudget& budget_;
@@ -49,14 +50,9 @@ class CheckpointWriter {
   Copyset copyset_;
   std::shared_ptr<Snapshot> snapshot_;  ///< until all its chunks are packed
   std::size_t chunk_count_ = 0;
-  std::deque<Queued> queued_;
+  std::vector<Queued> queued_;  ///< until all are packed, since the deadlines depend on their total size
   Duration spread_{};
-  /// Both are set once all chunks are packed.
-  std::optional<Instant> next_release_;
-  double release_ns_per_byte_ = 0;
   bool stored_ = false;
-  /// Since when it has been owed an answer, and has had none.
-  std::optional<Instant> unanswered_since_;
   bool stuck_ = false;
 };
 

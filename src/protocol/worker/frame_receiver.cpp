@@ -18,6 +18,14 @@ void FrameReceiver::add(Frame frame) {
   from.waiting.emplace(frame.sequence, std::move(frame));
 }
 
+bool FrameReceiver::has(const Frame& frame) const {
+  const auto tick = ticks_.find(frame.tick);
+  if (tick == ticks_.end()) return frame.tick < awaited_tick_;
+  const auto from = tick->second.find(frame.sender);
+  if (from == tick->second.end()) return false;
+  return frame.sequence < from->second.next || from->second.waiting.contains(frame.sequence);
+}
+
 void FrameReceiver::count_local(u64 bytes) {
   if (bytes > 0) count(awaited_tick_, bytes);
 }

@@ -18,6 +18,8 @@ class FrameReceiver {
   void limit_messages(u64 bytes) { most_message_bytes_ = bytes; }
 
   void add(Frame frame);
+  /// Whether it has had this frame before.
+  bool has(const Frame& frame) const;
   /// The worker's messages to itself count against the limit too, though they are never dropped.
   void count_local(u64 bytes);
 

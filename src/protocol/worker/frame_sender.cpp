@@ -5,7 +5,9 @@
 namespace tickgrid {
 namespace {
 
+/// The same frames are relayed again only after twice as long each time, since the last copy may just be queued.
 constexpr Duration kOverdueAfter = 15ms;
+constexpr u32 kMostDoublings = 6;
 /// A packet costs as much as many kilobytes, so fewer bytes of messages than this wait for more, or for the marker.
 constexpr u64 kWorthSendingBytes = 48 * KiB;
 constexpr u64 kRelayedShare = 8;
@@ -47,6 +49,7 @@ void FrameSender::send(WorkerId to, Frame frame) {
   sent.to = member->address;
   if (frame.last) sent.overdue_at = context_.options.stopwatch() + kOverdueAfter;
   relay_credit_bytes_ = std::min(relay_credit_bytes_ + frame.batches.size() / kRelayedShare, kMostRelayedBytes);
+  if (member->machine != context_.options.self.machine) remote_bytes_ += frame.batches.size();
   sent.held_bytes += frame.batches.size();
   const bool goes_now = frame.last || frame.ships_tiles || sent.held_bytes >= kWorthSendingBytes;
   sent.frames.push_back(std::move(frame));
@@ -67,11 +70,12 @@ void FrameSender::resend_to(const Address& peer) {
 void FrameSender::handle(Instant now, const ResendRequest& request) {
   const auto sent = kept_.find({request.receiver, request.tick});
   if (sent == kept_.end() || now < sent->second.overdue_at) return;
-  sent->second.overdue_at = now + kOverdueAfter;
+  sent->second.overdue_at = now + kOverdueAfter * (1 << std::min(++sent->second.times_relayed, kMostDoublings));
   for (Frame frame : sent->second.frames) {
     if (frame.sequence < request.sequence) continue;
     if (frame.batches.size() > relay_credit_bytes_) return;
     relay_credit_bytes_ -= frame.batches.size();
+    frame.relayed = true;
     frame.ships_tiles = false;  // its receipt would time the wrong link
     effects_.send(request.relay, Lane::tick, Relay{sent->second.to, Lane::tick, std::move(frame)});
   }

@@ -27,6 +27,8 @@ class FrameSender {
   void handle(const Receipt& receipt);
   /// Whether tiles that were shipped in the latest tick are still on their way.
   bool shipping() const { return shipments_.lower_bound({tick_, {}}) != shipments_.end(); }
+  /// The bytes of all the frames that it has sent to other machines, not counting repeats.
+  u64 remote_bytes() const { return remote_bytes_; }
   std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
  private:
@@ -38,6 +40,7 @@ class FrameSender {
     u64 held_bytes = 0;
     /// A request is not heeded before this, since the frames are probably just on their way.
     Instant overdue_at = kNever;
+    u32 times_relayed = 0;
   };
   struct Shipment {
     Instant began;
@@ -57,6 +60,7 @@ class FrameSender {
   Tick finished_tick_ = kNoTick;
   /// Relayed frames may add only a share to what is sent anyway, or a link that is merely slow would get slower.
   u64 relay_credit_bytes_ = 0;
+  u64 remote_bytes_ = 0;
   std::map<WorkerId, u32> sequences_;
   std::map<std::pair<WorkerId, Tick>, Sent> kept_;
   std::map<std::pair<Tick, WorkerId>, Shipment> shipments_;

@@ -10,11 +10,9 @@
 namespace tickgrid {
 namespace {
 
-constexpr Duration kAskEvery = 20ms;
 constexpr std::size_t kRelaysAtOnce = 2;
 /// After so many attempts the sender is probably waiting itself, and requests become rarer.
 constexpr u32 kEagerAttempts = 8;
-constexpr Duration kLongestBetweenRequests = 1s;
 constexpr Duration kFreeRequestEvery = 100ms;
 /// While frames keep coming, the links are busy and not stalled, and requests would only add to that. So a request
 /// needs a silence of this share of the wait so far.
@@ -34,16 +32,24 @@ bool RetryBudget::spend(Instant now) {
   return true;
 }
 
-ResendRequester::ResendRequester(const WorkerContext& context, RetryBudget& budget, Tick tick, Instant now)
+void ResendTimeout::back_off(Tick tick) {
+  if (tick <= backed_off_for_) return;
+  backed_off_for_ = tick;
+  timeout_ = std::min(2 * timeout_, kLongest);
+}
+
+ResendRequester::ResendRequester(const WorkerContext& context, RetryBudget& budget, Tick tick, Instant now,
+                                 Duration timeout)
     : context_(&context),
       budget_(&budget),
       tick_(tick),
+      timeout_(timeout),
       began_(now),
-      next_(now + 3 * kAskEvery),
+      next_(now + 3 * timeout),
       doubtful_{context.options.self.machine} {
   // In time for two attempts before the next tick is due, if there is such time.
   if (context.paced && context.metronome.running() && context.metronome.due(tick + 1) > now) {
-    next_ = std::max(now + kAskEvery, context.metronome.due(tick + 1) - 3 * kAskEvery / 2);
+    next_ = std::max(now + timeout, context.metronome.due(tick + 1) - 3 * ResendTimeout::kShortest / 2);
   }
 }
 
@@ -51,7 +57,7 @@ Instant ResendRequester::advance(Instant now, const Neighbours& neighbours, cons
                                  Effects& effects) {
   const std::vector<WorkerId> missing = receiver.missing(neighbours);
   if (std::exchange(missing_, missing.size()) > missing.size())
-    next_ = std::max(next_, now + std::min<Duration>((now - began_) / kSilenceShare, kLongestBetweenRequests));
+    next_ = std::max(next_, now + std::min<Duration>((now - began_) / kSilenceShare, ResendTimeout::kLongest));
   if (now < next_) return next_;
   const Roster& roster = *context_->schedule.layout_at(tick_).roster;
   for (const WorkerId id : missing) doubtful_.insert(find_member(roster, id)->machine);
@@ -75,8 +81,8 @@ Instant ResendRequester::advance(Instant now, const Neighbours& neighbours, cons
                                                neighbours.senders.size(),
                                                fmt::join(missing | std::views::transform(raw<WorkerId>), " ")));
   }
-  const Duration pause = kAskEvery * (1 + std::max(attempts_, kEagerAttempts) - kEagerAttempts);
-  return next_ = now + std::min(pause, kLongestBetweenRequests);
+  const Duration pause = timeout_ * (1 + std::max(attempts_, kEagerAttempts) - kEagerAttempts);
+  return next_ = now + std::min(pause, ResendTimeout::kLongest);
 }
 
 void ResendRequester::note(const Frame& frame, const Address& from, const FrameReceiver& receiver) {

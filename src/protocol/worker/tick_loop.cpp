@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "protocol/worker/measured_load.hpp"
-#include "protocol/worker/upload_timing.hpp"
 
 namespace tickgrid {
 namespace {
@@ -16,6 +15,9 @@ constexpr Tick kShortLookahead = 2;
 
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
+
+/// Uploads stop this long before a tick is due, so that the parts in flight have arrived by then.
+constexpr Duration kTimeToClearLink = 5ms;
 
 using Wait = WorkerTick::Wait;
 
@@ -81,6 +83,7 @@ void TickLoop::receive(Frame frame, const Address& from) {
   sender_.heard_from(frame.sender, frame.tick);
   if (auto* awaiting = std::get_if<AwaitingNeighbours>(&phase_); awaiting != nullptr && awaiting->requester)
     awaiting->requester->note(frame, from, receiver_);
+  if (frame.relayed && receiver_.has(frame)) resend_timeout_.back_off(frame.tick);
   receiver_.add(std::move(frame));
 }
 
@@ -150,19 +153,20 @@ Instant TickLoop::advance(Instant now) {
         },
         phase_);
   }
-  const Instant uploads_resume = uploads_resume_at(now);
-  const bool yield = now < uploads_resume && checkpoint_.uploading();
-  return std::min({next, page_fetcher_.advance(now), reporter_.advance(now), checkpoint_.advance(now, yield),
-                   yield ? uploads_resume : kNever});
+  const TickDemand demand{
+      .idle_until = idle_until(), .paced = context_.paced, .tick = tick_, .frame_bytes = sender_.remote_bytes()};
+  return std::min({next, page_fetcher_.advance(now), reporter_.advance(now), checkpoint_.advance(now, demand)});
 }
 
-Instant TickLoop::uploads_resume_at(Instant now) const {
-  if (!context_.paced) return now;
-  TickProgress progress{
-      .tick = tick_, .finished_at = finished_at_, .next_due = next_tick_due(), .shipping = sender_.shipping()};
-  if (std::holds_alternative<Stepping>(phase_)) progress.stage = TickProgress::Stage::stepping;
-  if (std::holds_alternative<AwaitingNeighbours>(phase_)) progress.stage = TickProgress::Stage::awaiting_neighbours;
-  return tickgrid::uploads_resume_at(now, progress, context_.metronome);
+Instant TickLoop::idle_until() const {
+  const bool run_at_rest = context_.schedule.recorded() + 1 == context_.schedule.horizon();
+  if (run_at_rest) return kNever;
+  // A worker often reaches the boundary long before the tiles that it ships have left the link.
+  if (sender_.shipping()) return Instant::min();
+  if (std::holds_alternative<Retired>(phase_)) return kNever;
+  const Metronome& metronome = context_.metronome;
+  if (!std::holds_alternative<AtBoundary>(phase_) || !metronome.running()) return Instant::min();
+  return metronome.due(tick_ + 1) - std::min(kTimeToClearLink, metronome.period() / 8);
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
@@ -297,7 +301,8 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
   }
   if (context_.kernel->imported) page_fetcher_.prefetch(context_.kernel, last_outcome_.blocks);
   retry_budget_.credit_tick(neighbours_.senders.size());
-  phase_ = AwaitingNeighbours{ResendRequester(context_, retry_budget_, tick_, now)};
+  resend_timeout_.decay();
+  phase_ = AwaitingNeighbours{ResendRequester(context_, retry_budget_, tick_, now, resend_timeout_.value())};
 }
 
 void TickLoop::report(const TickOutcome& outcome) {
@@ -384,6 +389,8 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.whole_tick = whole_tick_;
   beat.missed_bulletin |= short_of_lookahead();
   beat.uploading = checkpoint_.uploading();
+  beat.latest_order = checkpoint_.latest_order();
+  beat.stored_chunks = checkpoint_.stored_chunks();
   beat.stuck_order = checkpoint_.stuck_order();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();

@@ -75,7 +75,8 @@ class TickLoop {
   Activity activity() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
-  Instant uploads_resume_at(Instant now) const;
+  /// See TickDemand::idle_until.
+  Instant idle_until() const;
   bool short_of_lookahead() const;
   void reach_boundary();
   void start_survey();
@@ -115,6 +116,7 @@ class TickLoop {
   FrameReceiver receiver_;
   FrameSender sender_;
   RetryBudget retry_budget_;
+  ResendTimeout resend_timeout_;
   Reporter reporter_;
   CheckpointWriter checkpoint_;
   PendingQueries queries_;

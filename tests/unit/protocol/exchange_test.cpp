@@ -96,7 +96,7 @@ TEST_F(Exchange, AWorkerThatNeverWaitsAsksItsStoresBeforeItCallsThemSilent) {
   run_jobs(effects, writer);
   while (take_sends() == 0) {
     ASSERT_EQ(writer.stuck_order(), LogIndex{});
-    writer.advance(now += 100ms, false);
+    writer.advance(now += 100ms, {.idle_until = Instant::min(), .paced = context.paced});
   }
 }
 

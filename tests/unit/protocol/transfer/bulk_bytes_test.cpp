@@ -34,7 +34,7 @@ class Writer final : public Machine {
       effects_.send("neighbour", Lane::tick, Frame{.tick = timeline_.now().count()});
       next_frame_ = now + 7ms;
     }
-    const Instant next = uploader_.advance(now, false, effects_);
+    const Instant next = uploader_.advance(now, TickDemand{}, effects_);
     return uploader_.busy() ? std::min(next, next_frame_) : kNever;
   }
 

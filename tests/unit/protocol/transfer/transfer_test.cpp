@@ -10,7 +10,7 @@ class UploaderTest : public testing::Test {
  protected:
   Lines after(Duration wait, bool yield = false) {
     Effects effects;
-    uploader.advance(now += wait, yield, effects);
+    uploader.advance(now += wait, {.idle_until = yield ? now : now + 1h, .paced = true}, effects);
     return transcript(effects.sends);
   }
 
@@ -20,7 +20,7 @@ class UploaderTest : public testing::Test {
 };
 
 TEST_F(UploaderTest, YieldsThenCountsOnAQuorumAndLetsALaggardGo) {
-  uploader.add(chunk.ref, chunk.bytes, kStores);
+  uploader.add(chunk.ref, chunk.bytes, kStores, {now, now + 1h, now + 1h});
   EXPECT_EQ(after(0ms, true), Lines{});
   EXPECT_EQ(after(0ms), (Lines{"s0: part 0+10", "s1: part 0+10", "s2: part 0+10"}));
   uploader.handle(now, chunk.ack(0, synced));
@@ -31,7 +31,7 @@ TEST_F(UploaderTest, YieldsThenCountsOnAQuorumAndLetsALaggardGo) {
   uploader.handle(now, chunk.ack(1, synced));
   EXPECT_TRUE(uploader.all_count());
   EXPECT_TRUE(uploader.busy());
-  after(Uploader::kLinger);
+  after(kLeaveToRepairAfter);
   EXPECT_FALSE(uploader.busy());
 }
 
@@ -43,8 +43,8 @@ TEST_F(UploaderTest, ResumesAfterABreakStartsOverAfterAFailureAndAsksAfterASilen
   uploader.handle(now, chunk.ack(1, receiving, 10));
   uploader.handle(now, chunk.ack(1, failed));
   uploader.handle(now, chunk.ack(2, receiving, 10));
-  EXPECT_EQ(after(500ms), (Lines{"s0: part 4+6", "s1: part 0+10"}));
-  EXPECT_EQ(after(1s), Lines{"s2: part 10+0"});
+  EXPECT_EQ(after(kStoreTimeout / 2), (Lines{"s0: part 4+6", "s1: part 0+10"}));
+  EXPECT_EQ(after(kStoreTimeout / 2), Lines{"s2: part 10+0"});
 }
 
 class FetcherTest : public testing::Test {
