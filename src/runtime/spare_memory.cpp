@@ -1,8 +1,6 @@
 #include "runtime/spare_memory.hpp"
 
 #include <malloc.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -19,7 +17,7 @@ constexpr auto kLookEvery = std::chrono::milliseconds(1);
 constexpr u64 kLeastMarginBytes = 14 * MiB;
 constexpr u64 kMarginBytesPerThread = 4 * MiB;
 constexpr u64 kStepBytes = 3 * MiB;
-constexpr int kWarmingNiceness = 10;
+constexpr int kWarmingNiceness = 15;
 
 }  // namespace
 
@@ -63,7 +61,7 @@ void SpareMemory::expect(u64 total_bytes) {
 }
 
 void SpareMemory::keep_warming() {
-  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, 0) + kWarmingNiceness);
+  lower_thread_priority(kWarmingNiceness);
   for (std::unique_lock lock(warming_mutex_);; lock.lock()) {
     warming_changed_.wait(lock, [&] { return std::exchange(warming_wanted_, false) || stopping_; });
     if (stopping_) return;

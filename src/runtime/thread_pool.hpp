@@ -24,7 +24,7 @@ class ThreadPool {
     std::function<void()> after_task;
   };
 
-  ThreadPool(u32 threads, Callbacks callbacks);
+  ThreadPool(u32 threads, Callbacks callbacks, int niceness = 0);
   /// Cancels all jobs, and waits for the tasks that have begun.
   ~ThreadPool();
 

@@ -1,5 +1,8 @@
 #include "runtime/threads.hpp"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <csignal>
 
 namespace tickgrid {
@@ -12,6 +15,11 @@ std::thread start_background_thread(std::function<void()> work) {
   std::thread thread(std::move(work));
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return thread;
+}
+
+void lower_thread_priority(int niceness) {
+  // On Linux, each thread has a priority of its own.
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::gettid()) + niceness);
 }
 
 }  // namespace tickgrid

@@ -191,7 +191,8 @@ void TickLoop::reach_boundary() {
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
   if (const auto& expect_memory = context_.options.expect_memory)
-    expect_memory(budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
+    expect_memory(
+        budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
     effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));
