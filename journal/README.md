@@ -75,3 +75,4 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | 75% of the rate on 8 machines remains on 80 | 67% | find out why [the busiest worker takes 1.45 times the mean](threads.md#what-is-left) |
 | storm-2b on 300 workers: the fullest has at most 2.5 times the median's cells | 2.49 and 2.87 | see [relief.md](relief.md) |
 | storm-120m behind 200 Mbit/s links: no gap over 200 ms | 46 late gaps, and 11 s behind | finish [the single upload throttle](threads.md#checkpoints-fell-behind) |
+| one capped link: gaps under 200 ms from 15 s after the cap | up to 1,515 ms, in the simulator | find the cause, with [the two disabled tests](slow-machines.md#what-is-left) |
