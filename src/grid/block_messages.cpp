@@ -142,7 +142,7 @@ void BlockMessages::look_ahead(u32 n) const {
     if (strips_[n][from] != nullptr) prefetch(strips_[n][from], strip_bytes(from) + 63);
   }
   const std::span messages = std::as_bytes(far_messages_for(n));
-  prefetch(messages.data(), std::min<std::size_t>(messages.size(), 1 * KiB));
+  prefetch(messages.data(), std::min<std::size_t>(messages.size(), kPrefetchBytes));
 }
 
 std::span<const u32> BlockMessages::far_messages_for(u32 n) const {

@@ -105,10 +105,9 @@ void HealthMonitor::describe_machines(ClusterHealth& health) const {
     for (const auto& [worker, threads] : sums.threads) machine.threads += threads;
     health.threads += machine.threads;
     machine.message_bytes_per_tick = double(sums.message_bytes) / window_->ticks;
-    machine.shedding =
-        double(sums.last_cells) *
-        first_cells<double(sums.first_cells) * last_cells&& double(sums.bytes - sums.message_bytes)> kSheddingTraffic *
-        double(sums.bytes);
+    const bool share_falls = double(sums.last_cells) * first_cells < double(sums.first_cells) * last_cells;
+    const bool ships_tiles = double(sums.bytes - sums.message_bytes) > kSheddingTraffic * double(sums.bytes);
+    machine.shedding = share_falls && ships_tiles;
   }
 }
 

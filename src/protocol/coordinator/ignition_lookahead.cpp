@@ -18,8 +18,7 @@ constexpr std::size_t kMostRangesAhead = 1'000'000;
 IgnitedTiles find_in_tick(Kernel& model, Tick tick, u64 most_tiles) try {
   IgnitedTiles tiles;
   for (const TileKey key : igniting_tiles(model, tick, {&kAllKeys, 1}, most_tiles)) {
-    if (tiles.ranges.empty() || tiles.ranges.back().end != key) tiles.ranges.push_back({key, key});
-    ++tiles.ranges.back().end;
+    extend(tiles.ranges, {key, key + 1});
     ++tiles.count;
   }
   tiles.complete = tiles.count <= most_tiles;

@@ -53,8 +53,7 @@ Duration RollbackLimit::halt_length() const {
 std::string RollbackLimit::describe() const {
   return fmt::format(
       "tick {} has been rolled back {} times in a row, last for the loss of worker {}; see whether the model crashes "
-      "in "
-      "that worker's log, then run `tickgrid resume`; otherwise it is tried again after {} s",
+      "in that worker's log, then run `tickgrid resume`; otherwise it is tried again after {} s",
       failures_.tick, failures_.count, raw(failures_.worker), halt_length() / 1s);
 }
 
