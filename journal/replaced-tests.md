@@ -174,3 +174,27 @@ A further reader, who wrote none of them, then checked these additions and the s
 | A suspension that stops the clock no longer hits a process while one of its jobs runs. | **Narrower.** That combination is no longer simulated. |
 | The scenarios of slow machines. | They run with one seed only, and the slow disk's demands nothing of gaps, lag or the saved tick's age. |
 | `ACappedLinkIsNamedAndRelieved` went from 8 MB a machine to 32, and from a watch of 35 s to 12, after it had failed. | **The test was right, and was weakened.** With 12 s, its limit of 40 s on the saved tick's age cannot be reached. Both stricter forms are back as disabled tests, and **both fail**: see [slow-machines.md](slow-machines.md). |
+
+## The simulator's capped link
+
+No test changed, but the link under `ACappedLink...`, the two tests of long-lasting gaps, and the storm's slow link did.
+
+**The original was wrong in both directions.** It fixed each message's arrival when the message was sent. It charged a new
+message for the time that other connections would stay busy, which already included their waiting for each other, and so it lost
+capacity. And a message was never delayed by those sent after it, so for a while the link also delivered more than its rate. A
+first correction kept the rate in the long run, but still fixed each arrival in advance, and was rejected as more lenient than a real link.
+
+| at 1 MB/s (`world_tests/network_test.cpp`) | a real link | the original | the first correction | now |
+| --- | --- | --- | --- | --- |
+| 300 messages on 12 connections, 13.29 MB in all, end after | 13.29 s | 17.01 s | 13.29 s | 13.29 s |
+| in that run, the delivered bytes are ahead of the rate by at most | 0 | 0.16 s | 1.55 s | 0 |
+| 1, 1 and 10 MB on three connections, sent together, end after | 3, 3 and 12 s | 1, 2 and 14 s | 1, 2 and 12 s | 3, 3 and 12 s |
+
+`world/bottleneck.hpp` now shares the rate equally among the busy connections, and learns when a message has passed only when it has.
+
+**It is no less strict than a real link.** It never carries more than its rate, and saves none up while idle. In four ways it is
+harsher, of which the first three are as before: the node's ordinary queue and latency are added to the time in the bottleneck; the
+bytes of a broken connection still use it; bytes that are waiting when the link is repaired still pass slowly; and between two capped
+nodes a message passes one bottleneck whole before it enters the other. As before, it has no packet headers, and a small message does
+not wait in a queue that other connections have filled, as it would behind a first-in, first-out shaper with a large buffer.
+Loss is drawn as before, from the same random numbers. The enabled scenarios and the 2,000 seeds passed on the first try.

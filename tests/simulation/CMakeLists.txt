@@ -31,3 +31,8 @@ target_link_libraries(slow_machine_tests PRIVATE simulated_cluster GTest::gmock 
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(slow_machine_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
+
+file(GLOB world_test_sources CONFIGURE_DEPENDS world_tests/*.cpp)
+add_executable(simulated_world_tests ${world_test_sources})
+target_link_libraries(simulated_world_tests PRIVATE simulated_world GTest::gmock GTest::gtest_main)
+gtest_discover_tests(simulated_world_tests DISCOVERY_MODE PRE_TEST)
