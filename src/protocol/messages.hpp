@@ -132,6 +132,8 @@ struct Pace {
   LogIndex id{};  ///< a schedule with a higher one replaces this
   Duration elapsed{};
   Duration period{};
+  /// The schedule began with this tick. Earlier ticks are replays, and are all due together with it.
+  Tick first_tick = 0;
 };
 
 struct ScheduleUpdate {

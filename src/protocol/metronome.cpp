@@ -5,6 +5,7 @@ namespace tickgrid {
 void Metronome::start(LogIndex id, Duration period, Tick tick, Instant due) {
   id_ = id;
   period_ = period;
+  first_tick_ = tick;
   origin_ = due - tick * period;
 }
 
@@ -12,14 +13,15 @@ void Metronome::follow(Instant now, const Pace& pace) {
   if (pace.id < id_) return;
   // Two clocks drift apart by far less than this share of the time that passes.
   const Duration drift = (now - followed_at_) / 1000;
-  const Instant origin = now - pace.elapsed;
-  start(pace.id, pace.period, 0, running() && pace.id == id_ ? std::min(origin, origin_ + drift) : origin);
+  Instant origin = now - pace.elapsed;
+  if (running() && pace.id == id_) origin = std::min(origin, origin_ + drift);
+  start(pace.id, pace.period, pace.first_tick, origin + pace.first_tick * pace.period);
   followed_at_ = now;
 }
 
 std::optional<Pace> Metronome::pace(Instant now) const {
   if (!running()) return std::nullopt;
-  return Pace{id_, now - origin_, period_};
+  return Pace{id_, now - origin_, period_, first_tick_};
 }
 
 }  // namespace tickgrid

@@ -71,6 +71,17 @@ def test_a_run_resumes_on_other_workers_after_everything_is_killed(up, reference
     assert rerun[0] > saved and rerun == list(range(rerun[0], len(expected)))
 
 
+def test_the_replay_after_everything_is_killed_is_not_paced(up, reference, tmp_path):
+    """At the second run's pace, the replay alone would take over half an hour."""
+    scenario = steady_fire(ticks=2000).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=5, checkpoint_every=0)
+    published = cluster.await_tick(200)["tick"]
+    cluster.crash()
+    cluster = up(scenario, 2, tick_ms=10_000, checkpoint_every=0, stay=True)
+    assert cluster.gateway.get("/v1/cells", x=1 << 20, y=1 << 20, width=4, height=4).json()["tick"] >= published
+    assert_published(cluster.records(), reference(scenario))
+
+
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda how: how.name)
 def test_a_run_resumes_after_up_alone_is_ended(up, reference, how):
     cluster = up(TINY, 2, **BUSY)

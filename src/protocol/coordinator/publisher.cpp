@@ -10,6 +10,7 @@ void Publisher::restart(Instant now) {
   tally_ = context_.books().last_tally;
   reports_.clear();
   published_at_ = now;
+  make_replay_due(now);
 }
 
 void Publisher::add(Report report) {
@@ -72,12 +73,18 @@ void Publisher::record(Entry& entry) {
 
 void Publisher::adopt(Instant now, const Pace& pace) {
   const bool newer = !metronome_.running() || pace.id > metronome_.id();
-  if (newer && pace.period == context_.options.period) metronome_.follow(now, pace);
+  if (!newer || pace.period != context_.options.period) return;
+  metronome_.follow(now, pace);
+  make_replay_due(now);
 }
 
 void Publisher::set_pace(Instant now) {
   const LogIndex id = std::max(context_.state().position().index, successor(metronome_.id()));
-  metronome_.start(id, context_.options.period, tick_, now);
+  metronome_.start(id, context_.options.period, tick_ + ticks_to_replay(), now);
+}
+
+void Publisher::make_replay_due(Instant now) {
+  if (metronome_.running() && ticks_to_replay() > 0 && metronome_.due(tick_ + ticks_to_replay()) > now) set_pace(now);
 }
 
 }  // namespace tickgrid

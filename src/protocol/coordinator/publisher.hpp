@@ -24,6 +24,8 @@ class Publisher {
 
   /// The last tick published in this generation, or the one that it started from.
   Tick tick() const { return tick_; }
+  /// How many more ticks this generation must publish before it has passed all that an earlier one may have published.
+  Tick ticks_to_replay() const { return std::max<Tick>(context_.books().replay_through - tick_, 0); }
   const Tally& tally() const { return tally_; }
   Instant published_at() const { return published_at_; }
   /// A worker at the top of the tree whose report the next tick still lacks.
@@ -34,11 +36,13 @@ class Publisher {
   /// The fixed schedule. A new leader learns it from the workers.
   const Metronome& metronome() const { return metronome_; }
   void adopt(Instant now, const Pace& pace);
-  /// Starts the fixed schedule anew, with the next tick due in one period.
+  /// Starts the fixed schedule anew. Any ticks to be replayed are due at once, and the first new tick in one period.
   void set_pace(Instant now);
 
  private:
   void check(const Report& sum) const;
+  /// No query is answered during a replay, so the schedule is brought forward if any replayed tick would wait for it.
+  void make_replay_due(Instant now);
 
   const LeaderContext& context_;
   bool closed_ = false;

@@ -64,13 +64,19 @@ void Sealer::observe(ProfileReport report) {
 
 /// An overflow that is sealed before it is foreseen costs a rollback. So an unpaced run takes short steps, and looks
 /// often, while memory is filling or it has not yet seen how fast the grid grows.
-bool Sealer::is_wary() const { return context_.options.period == Duration{} && (filling_ || surveys_seen_ < 2); }
+bool Sealer::is_wary() const {
+  const bool unpaced = context_.options.period == Duration{} || publisher_.ticks_to_replay() > 0;
+  return unpaced && (filling_ || surveys_seen_ < 2);
+}
 
 Tick Sealer::lead() const {
-  const Duration period = context_.options.period;
-  if (is_wary()) return kLeastLead;
-  const Tick ticks = period > Duration{} ? ticks_in(kPacedLead, period) : ticks_in(kUnpacedLead, publisher_.interval());
-  return std::clamp(ticks, kLeastLead, kMostLead);
+  const auto lead_for = [](Duration span, Duration tick) {
+    return std::clamp(ticks_in(span, tick), kLeastLead, kMostLead);
+  };
+  const Tick unpaced = is_wary() ? kLeastLead : lead_for(kUnpacedLead, publisher_.interval());
+  if (context_.options.period == Duration{}) return unpaced;
+  // A replay is unpaced, but its longer lead must not reach into the new ticks, where it would delay inputs.
+  return std::max(lead_for(kPacedLead, context_.options.period), std::min(unpaced, publisher_.ticks_to_replay()));
 }
 
 Tick Sealer::survey_every() const {
