@@ -88,7 +88,7 @@ class Trial {
     const bool sampled = !samples_.empty() && samples_.front().tick + conditions_.sample_age <= tick;
     if (sampled) balancer_.observe(samples_.front());
     if (conditions_.repartition_every > 0 && tick % conditions_.repartition_every == 0) balancer_.request_repartition();
-    outcome.workers_needed = balancer_.workers_needed(situation);
+    outcome.workers_needed = balancer_.memory_fit(situation).workers_needed();
     if (outcome.workers_needed > 0) return;
     const std::vector<Move> moves = balancer_.plan(situation);
     outcome.planning_ms = processor_ms() - start_ms;

@@ -134,21 +134,12 @@ RangeLoad Balancer::expected_load(Tick tick, std::span<const RangeLoad> ignition
           static_cast<u64>(std::clamp(total.bytes, 0.0, 1e18))};
 }
 
-u32 Balancer::workers_needed(const Situation& situation) const {
+MemoryFit Balancer::memory_fit(const Situation& situation) const {
   // A guess never halts the run, because a halted run takes no sample that could correct it.
   const Forecaster& forecaster = state_->forecaster;
   double bytes = forecaster.expected_total(situation.tick).bytes - forecaster.assumed_bytes();
   bytes += forecaster.new_tiles(situation.tick, situation.ignitions).total().level.bytes;
-  double room_bytes = 0;
-  double staying = 0;
-  for (const WorkerCapacity& worker : situation.workers) {
-    if (worker.leaving) continue;
-    room_bytes += kMostFill * static_cast<double>(worker.capacity_bytes);
-    staying += 1;
-  }
-  if (bytes <= room_bytes) return 0;
-  // Ask for a tenth more than is needed, so that the run does not halt again at once.
-  return static_cast<u32>(std::clamp(std::ceil(1.1 * staying * bytes / (room_bytes + 1)), staying + 1, 1e9));
+  return {bytes, situation.workers};
 }
 
 }  // namespace tickgrid

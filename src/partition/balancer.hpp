@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "partition/load.hpp"
+#include "partition/memory_fit.hpp"
 #include "partition/tuning.hpp"
 
 namespace tickgrid {
@@ -62,9 +62,9 @@ class Balancer {
   /// The cost and the size that the whole grid is expected to have in `tick` and a little after.
   RangeLoad expected_load(Tick tick, std::span<const RangeLoad> ignitions) const;
 
-  /// 0 if the workers that stay can hold the grid as it is expected to be in `situation.tick` and a little after.
-  /// Otherwise, how many workers like them it takes in all. Nothing is sealed or planned until it is 0 again.
-  u32 workers_needed(const Situation& situation) const;
+  /// Whether the workers that stay can hold the grid as it is expected to be in `situation.tick` and a little after.
+  /// Nothing is sealed or planned until they can.
+  MemoryFit memory_fit(const Situation& situation) const;
 
  private:
   struct State;

@@ -9,9 +9,6 @@ namespace tickgrid {
 
 inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
-/// The share of their memory that the workers may fill, all together, before the run halts.
-inline constexpr double kMostFill = 0.95;
-
 /// A move as it is planned: all of it, however many ticks it will take.
 struct Transfer {
   Move move;

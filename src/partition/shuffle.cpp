@@ -1,5 +1,7 @@
 #include "partition/shuffle.hpp"
 
+#include "partition/memory_fit.hpp"
+
 namespace tickgrid {
 namespace {
 

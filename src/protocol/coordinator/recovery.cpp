@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kSettle = 100ms;
 /// A start from cold goes ahead without the workers that are still expected once none has come for this long.
 constexpr Duration kLastCall = 10s;
-/// A cut is never perfectly even.
-constexpr double kUsableShare = 0.95;
 
 /// The worker that wrote a chunk has a copy on its own machine.
 std::vector<OwnedLoad> with_writers(std::span<const RangeLoad> pieces, const std::optional<Manifest>& saved) {
@@ -199,7 +197,7 @@ const std::optional<Manifest>& Recovery::starting_point() const {
 
 bool Recovery::fits_without_leavers() const {
   const std::optional<Prospect> next = size_up(Leavers::excused);
-  return next && next->fullness <= 1;
+  return next && next->fit().fits();
 }
 
 std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
@@ -214,32 +212,31 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
     worker.leaving = false;
     worker.capacity_bytes = u64(double(worker.capacity_bytes) * trusted);
   }
-  const u64 capacity_bytes = total_capacity_bytes(next.capacities);
   next.load = load_to_cut(saved, next.first_tick, *ignitions);
-  next.fullness = double(total_of(next.load).bytes + 1) / (kUsableShare * double(capacity_bytes + 1));
 
   // A generation that is started for want of memory keeps nobody in reserve.
   if (outgrown_ || overflow_) return next;
   const std::size_t worth = WorkerDemand(context_.options).workers_worth_using(total_of(next.load), next.capacities);
-  next.roster = choose_spares(next.roster, {}, worth);
-  std::erase_if(next.capacities,
-                [&](const WorkerCapacity& worker) { return find_member(next.roster, worker.id) == nullptr; });
-  return next;
+  Prospect fewer = next;
+  fewer.roster = choose_spares(next.roster, {}, worth);
+  std::erase_if(fewer.capacities,
+                [&](const WorkerCapacity& worker) { return find_member(fewer.roster, worker.id) == nullptr; });
+  // The workers that are chosen may be smaller than the rest.
+  return fewer.fit().is_crowded() ? next : fewer;
 }
 
 bool Recovery::propose(Instant now, Entry& entry) {
   if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
   std::optional<Prospect> prospect = size_up(Leavers::excused);
   // A drain waits while the others have no room for its tiles.
-  if (prospect && prospect->fullness > 1) prospect = size_up(Leavers::called);
+  if (prospect && !prospect->fit().fits()) prospect = size_up(Leavers::called);
   if (!prospect) {
     obstacle_ = {model_.describe_wait()};
     return false;
   }
   Prospect& next = *prospect;
-  if (next.fullness > 1) {
-    const std::size_t workers = next.capacities.size();
-    obstacle_ = {describe_shortage(u32(std::min(std::ceil(next.fullness * double(workers)), 1e9)), workers), true};
+  if (const u32 needed = next.fit().workers_needed(); needed > 0) {
+    obstacle_ = {describe_shortage(needed, next.capacities.size()), true};
     next_attempt_ = now + kBeatEvery;
     return false;
   }

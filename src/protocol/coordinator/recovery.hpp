@@ -54,7 +54,8 @@ class Recovery {
     Tick first_tick = 0;
     std::vector<WorkerCapacity> capacities;
     std::vector<RangeLoad> load;
-    double fullness = 0;  ///< above 1, it does not fit
+
+    MemoryFit fit() const { return {double(total_of(load).bytes), capacities}; }
   };
   enum class Leavers : u8 { excused, called };
 

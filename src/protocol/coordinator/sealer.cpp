@@ -155,13 +155,6 @@ std::vector<WorkerCapacity> Sealer::capacities_for(const Roster& roster) const {
   return capacities;
 }
 
-bool Sealer::outgrows(double share_of_memory, Situation situation) const {
-  std::vector<WorkerCapacity> smaller(situation.workers.begin(), situation.workers.end());
-  for (WorkerCapacity& worker : smaller) worker.capacity_bytes = u64(share_of_memory * double(worker.capacity_bytes));
-  situation.workers = smaller;
-  return balancer_.workers_needed(situation) > 0;
-}
-
 std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::span<const RangeLoad> ignitions) {
   std::vector<WorkerCapacity> capacities = capacities_for(*layout.roster);
   const std::size_t worth = demand_.workers_worth_using(balancer_.expected_load(tick, ignitions), capacities);
@@ -177,16 +170,16 @@ std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::span<c
                             .balance = context_.options.balance,
                             .shipping_ns = u64(budgets_.shipping_time().count())};
   // A drain waits while the others have no room for its tiles.
-  u32 needed = total_capacity_bytes(capacities) > 0 ? balancer_.workers_needed(situation) : 1;
-  if (needed > 0) {
+  MemoryFit fit = balancer_.memory_fit(situation);
+  if (!fit.fits() || total_capacity_bytes(capacities) == 0) {
     for (WorkerCapacity& worker : capacities) worker.leaving = false;
-    needed = balancer_.workers_needed(situation);
+    fit = balancer_.memory_fit(situation);
   }
   // Forecasts waver, so without newcomers it takes a margin to go on.
-  room_found_ = needed == 0 && !(cutover.joining.empty() && outgrows(0.9, situation));
-  crowded_ = outgrows(0.5, situation);
-  filling_ = outgrows(0.25, situation);
-  if (needed > 0) workers_needed_ = needed;
+  room_found_ = fit.fits() && (!cutover.joining.empty() || fit.fullness() <= 0.9);
+  crowded_ = fit.is_crowded();
+  filling_ = fit.fullness() > 0.25;
+  if (!fit.fits()) workers_needed_ = fit.workers_needed();
   if (workers_needed_ > 0) return std::nullopt;
 
   cutover.moves = balancer_.plan(situation);

@@ -37,7 +37,6 @@ class Sealer {
                               std::size_t worth) const;
   std::vector<WorkerCapacity> capacities_for(const Roster& roster) const;
   bool is_wary() const;
-  bool outgrows(double share_of_memory, Situation situation) const;
   std::optional<Cutover> plan(const Layout& layout, Tick tick, std::span<const RangeLoad> ignitions);
 
   const LeaderContext& context_;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "grid/tiles.hpp"
-#include "partition/plan.hpp"
+#include "partition/memory_fit.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/memory/inputs.hpp"
 
@@ -107,6 +107,7 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
                  .input_memory_bytes = schedule.input_memory_bytes(),
                  .most_input_memory_bytes = UINT64_MAX};
   u64 taken_bytes = 0;
+  std::vector<WorkerCapacity> workers;
   for (const auto& [id, heard] : context.roll.workers()) {
     const WorkerBeat& beat = heard.beat;
     if (!context.can_hold_inputs(beat)) continue;
@@ -114,12 +115,13 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
     const u64 beside_tiles = most_input_memory(room.input_memory_bytes, minus(beat.capacity_bytes, held_bytes));
     room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, beat.most_input_bytes, beside_tiles});
     room.capacity_bytes += beat.capacity_bytes;
-    ++room.workers;
+    workers.push_back({.id = id, .capacity_bytes = beat.capacity_bytes});
     taken_bytes += held_bytes;
   }
   for (const Reservation& reserved : context.books().reservations)
     taken_bytes += reserved.tick > held_tick ? reserved.bytes : 0;
-  room.free_bytes = minus(u64(kMostFill * double(room.capacity_bytes)), taken_bytes);
+  room.workers = workers.size();
+  room.free_bytes = MemoryFit(double(taken_bytes), workers).free_bytes();
   return room;
 }
 

@@ -89,7 +89,7 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
     const std::vector<RangeLoad> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
     const Situation situation{
         tick, table, capacities, ignitions, any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0};
-    const u32 needed = balancer.workers_needed(situation);
+    const u32 needed = balancer.memory_fit(situation).workers_needed();
     RC_ASSERT(needed == 0 || needed > std::ranges::count(capacities, false, &WorkerCapacity::leaving));
     const std::vector<Move> moves = balancer.plan(situation);
     for (const Move& move : moves) RC_ASSERT(move.source != move.target && !capacities.at(raw(move.target)).leaving);
@@ -294,7 +294,7 @@ TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) 
   const std::vector<RangeLoad> promised = row_of_tiles(1 << 20, 1000, 0);
   for (int tick = 0; tick < 5; ++tick) cluster.advance(promised);
   for (WorkerCapacity& worker : cluster.capacities) worker.capacity_bytes = 200 * 32 * KiB;
-  EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation(promised)), 0u);
+  EXPECT_EQ(cluster.balancer.memory_fit(cluster.situation(promised)).workers_needed(), 0u);
 }
 
 TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
@@ -311,11 +311,11 @@ TEST(Balancer, SaysHowManyWorkersAFullClusterNeeds) {
   Cluster cluster(2, row_of_tiles(0, 200, 1000), kHalves);
   for (WorkerCapacity& capacity : cluster.capacities) capacity.capacity_bytes = 128 * 32 * KiB;
   cluster.advance();
-  EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation()), 0u);
+  EXPECT_EQ(cluster.balancer.memory_fit(cluster.situation()).workers_needed(), 0u);
   const std::vector<RangeLoad> ignition = row_of_tiles(1000, 200, 0);
-  ASSERT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 4u);
+  ASSERT_EQ(cluster.balancer.memory_fit(cluster.situation(ignition)).workers_needed(), 4u);
   for (const u32 id : {2, 3}) cluster.capacities.push_back({WorkerId{id}, 0, 128 * 32 * KiB, MiB});
-  EXPECT_EQ(cluster.balancer.workers_needed(cluster.situation(ignition)), 0u);
+  EXPECT_EQ(cluster.balancer.memory_fit(cluster.situation(ignition)).workers_needed(), 0u);
   cluster.advance(ignition);
   cluster.tiles.insert(cluster.tiles.end(), ignition.begin(), ignition.end());
   for (u32 worker = 0; worker < 4; ++worker) EXPECT_LE(cluster.tiles_of(worker).size(), 128u);

@@ -1,0 +1,34 @@
+// The one place that says whether a grid fits in the workers' memory. Sealing, recovery and the vetting of live inputs
+// all ask here, so that none of them lets through what another would halt for.
+#pragma once
+
+#include "partition/load.hpp"
+
+namespace tickgrid {
+
+/// The share of their memory that the workers may fill, all together. A table is never perfectly even.
+inline constexpr double kMostFill = 0.95;
+
+/// Compares a grid's bytes, as RangeLoad counts them, with the capacity of the workers that are not leaving.
+class MemoryFit {
+ public:
+  MemoryFit(double grid_bytes, std::span<const WorkerCapacity> workers);
+
+  /// The grid's share of the most that the workers may hold.
+  double fullness() const { return grid_bytes_ / room_bytes_; }
+  bool fits() const { return fullness() <= 1; }
+  /// Whether the grid takes so much of the memory that no other worker should be left out.
+  bool is_crowded() const { return fullness() > 0.5; }
+  /// By how much the grid could grow and still fit.
+  u64 free_bytes() const;
+  /// 0 if the grid fits. Otherwise, how many workers like these an operator should provide in all.
+  u32 workers_needed() const;
+
+ private:
+  double grid_bytes_;
+  /// Never quite 0, so that the fullness is always a number.
+  double room_bytes_ = 1e-9;
+  double workers_ = 0;
+};
+
+}  // namespace tickgrid
