@@ -7,6 +7,7 @@ import random
 import re
 import time
 from collections import Counter
+from contextlib import suppress
 from urllib.parse import urlsplit
 
 from .figures import LAST_STARTUP_TICK, spread
@@ -67,7 +68,7 @@ class Client:
         self._room.tick = max(self._room.tick, tick)
         self._room.answered += 1
         if self._number not in SLOW_CLIENTS and tick > LAST_STARTUP_TICK:
-            self._room.latencies_ms[kind].append((time.monotonic() - due) * 1000)
+            self._room.latencies_ms[kind].append(round((time.monotonic() - due) * 1000, 2))
 
     async def _read(self, length):
         if self._number not in SLOW_CLIENTS:
@@ -119,25 +120,50 @@ def work(gateway, scenario, numbers, pipe):
     asyncio.run(Room(gateway, scenario).run(numbers, pipe))
 
 
+def merge(tallies):
+    """The figures of all the processes' queries together, wherever they ran. None if there is no tally."""
+    if not tallies:
+        return None
+    latencies, errors, went_back, rates = zip(*tallies)
+    by_kind = {kind: [each for room in latencies for each in room[kind]] for kind in KINDS}
+    return {
+        "latency_ms": spread([each for some in by_kind.values() for each in some]),
+        "by_kind": {kind: spread(some) for kind, some in by_kind.items() if some},
+        "answered_per_s": sum(rates),
+        "errors": dict(sum(map(Counter, errors), Counter())),
+        "went_back": sum(went_back),
+    }
+
+
 class Forecasters:
     def __init__(self, gateway, scenario, share, shares):
         context = multiprocessing.get_context("spawn")
-        self._pipes = []
+        self._pipes, self._processes = [], []
         for index in range(PROCESSES):
             ours, theirs = context.Pipe()
             numbers = range(share, CLIENTS, shares)[index::PROCESSES]
-            context.Process(target=work, args=(gateway, scenario, numbers, theirs), daemon=True).start()
+            self._processes.append(context.Process(target=work, args=(gateway, scenario, numbers, theirs), daemon=True))
+            self._processes[-1].start()
             self._pipes.append(ours)
 
+    def has_failed(self):
+        return not all(process.is_alive() for process in self._processes)
+
+    def tallies(self, wait_s):
+        """Ends the load. Returns every process's tally, or None if one gives none, as before the first tick."""
+        with suppress(OSError, EOFError):
+            for pipe in self._pipes:
+                pipe.send(None)
+            if all(pipe.poll(wait_s) for pipe in self._pipes):
+                return [pipe.recv() for pipe in self._pipes]
+        return None
+
     def finish(self):
-        for pipe in self._pipes:
-            pipe.send(None)
-        latencies, errors, went_back, rates = zip(*(pipe.recv() for pipe in self._pipes))
-        by_kind = {kind: [each for room in latencies for each in room[kind]] for kind in KINDS}
-        return {
-            "latency_ms": spread([each for some in by_kind.values() for each in some]),
-            "by_kind": {kind: spread(some) for kind, some in by_kind.items() if some},
-            "answered_per_s": sum(rates),
-            "errors": dict(sum(errors, Counter())),
-            "went_back": sum(went_back),
-        }
+        if tallies := self.tallies(TIMEOUT_S):
+            return merge(tallies)
+        raise RuntimeError("a process of the forecasters gave no tally")
+
+    def kill(self):
+        for process in self._processes:
+            process.kill()
+            process.join()

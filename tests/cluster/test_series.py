@@ -1,18 +1,21 @@
 """bench/series.py, with each machine on a loopback address of its own."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster import PATIENCE_S, ROOT, TINY, eventually, processes_in
 from harness.golden import golden_file
-from harness.local import TICKGRID
+from harness.local import TICKGRID, listed_processes
 from harness.series.neighbours import neighbours
-from harness.series.plan import read_results
+from harness.series.plan import Plan, read_results
 from machines import machine_name
 
 HEADS = 3
@@ -21,16 +24,23 @@ BASE_PORT = 13700
 FIRE = {"scenario": str(ROOT / "scenarios/valleys-8m.toml")}
 
 
+def as_toml(value):
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {as_toml(each)}" for key, each in value.items()) + "}"
+    return json.dumps(value)
+
+
 class Series:
-    def __init__(self, folder, runs):
+    def __init__(self, folder, runs, clients=1):
+        self.clients = clients
         self.folder, self.copy = folder, folder / "copy"
-        self.hosts = [machine_name(index) for index in range(1 + HEADS + WORKER_MACHINES)]
+        self.hosts = [machine_name(index) for index in range(clients + HEADS + WORKER_MACHINES)]
         self.processes = []
         defaults = {"program": TICKGRID, "scenario": str(TINY), "init": ["--workers-per-machine", "1"]}
         limits = {"limit_s": PATIENCE_S, "patience_s": PATIENCE_S}
         lines = []
         for keys in [defaults | limits, *runs]:
-            lines += [*(f"{key} = {json.dumps(value)}" for key, value in keys.items()), "[[runs]]"]
+            lines += [*(f"{key} = {as_toml(value)}" for key, value in keys.items()), "[[runs]]"]
         (folder / "series.toml").write_text("\n".join(lines[:-1]))
 
     def tool(self, *words):
@@ -38,10 +48,10 @@ class Series:
         return subprocess.run([str(word) for word in command], capture_output=True, text=True)
 
     def prepare(self):
-        options = ["--base-port", BASE_PORT, "--hosts", *self.hosts]
+        options = ["--base-port", BASE_PORT, "--clients", self.clients, "--hosts", *self.hosts]
         return self.tool("prepare", self.folder / "series.toml", self.folder / "prepared", *options)
 
-    def start(self):
+    def start(self, *options):
         """From a folder that has moved, with nothing on the PATH and only the standard library."""
         prepared = self.prepare()
         assert prepared.returncode == 0, prepared.stderr
@@ -50,13 +60,14 @@ class Series:
             folders = ["--data", self.folder / f"data/{index}", "--out", self.folder / f"out/{index}"]
             words = ["-S", self.copy / "series.py", "run", self.copy, "--index", index, *folders, "--wait", PATIENCE_S]
             environment = {"PATH": "", "TICKGRID_TEST": str(self.folder)}
-            self.processes.append(subprocess.Popen([sys.executable, *map(str, words)], env=environment))
+            self.processes.append(subprocess.Popen([sys.executable, *map(str, [*words, *options])], env=environment))
 
     def statuses(self):
         return [process.wait(4 * PATIENCE_S) for process in self.processes]
 
-    def report(self):
-        done = self.tool("report", self.folder / "out", "--each-machine", "--json", self.folder / "figures.json")
+    def report(self, *options):
+        options = ["--each-machine", "--late", "--notes", "tick_loop_begun", *options]
+        done = self.tool("report", self.folder / "out", *options, "--json", self.folder / "figures.json")
         print(done.stdout, done.stderr)
         return done.returncode, json.loads((self.folder / "figures.json").read_text())
 
@@ -67,7 +78,7 @@ class Series:
 @pytest.fixture
 def series(tmp_path):
     made = []
-    yield lambda *runs: made.append(Series(tmp_path, runs)) or made[0]
+    yield lambda *runs, **options: made.append(Series(tmp_path, runs, **options)) or made[0]
     for process in made[0].processes:
         process.kill()
         process.wait()
@@ -106,6 +117,72 @@ def test_the_table_gives_the_neighbours_that_the_workers_count(series):
     computed = neighbours(client["table"]["ranges"], client["run"]["reach"])
     assert counted == {worker: len(others) for worker, others in computed.items()}
     assert len(set(counted.values())) > 1
+
+
+def test_other_clients_share_the_forecasters_load(series):
+    made = series({"forecasters": True, "tick_ms": 100, "ticks": 80, **FIRE}, {"ticks": 40}, clients=3)
+    made.start()
+    assert made.statuses() == [0] * len(made.hosts)
+    eventually("the forecasters to be gone", lambda: not processes_in(made.folder))
+
+    status, (loaded, quiet) = made.report()
+    assert status == 0
+    assert set(loaded["queries"]["by_kind"]) == {"point", "64x64", "256x256", "overview"}
+    assert [client["host"] for client in loaded["clients"]] == made.hosts[1:3]
+    assert [head["host"] for head in loaded["heads"]] == made.hosts[3:6]
+    assert all("neighbour_machines" in machine for machine in loaded["machines"])
+    assert (quiet["queries"], quiet["clients"], quiet["workers"]) == (None, [], WORKER_MACHINES)
+
+
+def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
+    init = ["--workers-per-machine", "1", "--use-all-workers"]
+    made = series({"tick_ms": 100, "ticks": 90, "init": init, "env": {"TICKGRID_LOG": "debug"}, **FIRE})
+    made.start()
+    last = len(made.hosts) - 1
+    gateway = Plan.read(made.copy).gateway(1)
+    next(gateway.ticks(first=40))
+    (worker,) = listed_processes(made.workers_of(last)[0].parents[1], "worker")
+    os.kill(worker["pid"], signal.SIGSTOP)
+    time.sleep(0.6)  # This is the length of the fault, not a wait for a condition.
+    os.kill(worker["pid"], signal.SIGCONT)
+    assert made.statuses() == [0] * len(made.hosts)
+
+    (run,) = made.report()[1]
+    assert any(f"all were waiting for worker {worker['id']}" in line for line in run["late"])
+    assert any(f": {worker['id']} ({made.hosts[last]})" in line for line in run["late"])
+    assert run["notes"]["tick_loop_begun"] == WORKER_MACHINES
+    (results,) = read_results([made.folder / "out"]).values()
+    assert results[made.hosts[0]]["statuses"][0]["state"] == "running"
+    assert "tickgrid_gateway_gap_seconds" in results[made.hosts[1]]["gateway_metrics"]
+    logs = {name: text for result in results.values() for name, text in result.get("logs", {}).items()}
+    assert '"level":"debug"' in logs[f"worker-{worker['id']}.log"]
+    of_coordinators = "".join(text for name, text in logs.items() if name.startswith("coordinator"))
+    assert '"generation_begun"' in of_coordinators and '"level":"debug"' not in of_coordinators
+
+
+def test_a_fault_lasts_from_its_tick_to_the_end_of_the_run(series):
+    last = HEADS + WORKER_MACHINES
+    made = series({"tick_ms": 100, "ticks": 80, "fault": {"tick": 40, "machine": last, "processor_share": 0.5}})
+    start_at = time.time() + 5
+    made.start("--start-at", start_at)
+    core = min(os.sched_getaffinity(0))
+    os.sched_setaffinity(made.processes[last].pid, {core})
+
+    def cores_of_busy_processes():
+        pid = made.processes[last].pid
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        busy = [int(child) for child in children if b"while True" in Path(f"/proc/{child}/cmdline").read_bytes()]
+        return [os.sched_getaffinity(child) for child in busy]
+
+    eventually("the fault", lambda: cores_of_busy_processes() == [{core}])
+    assert made.statuses() == [0] * len(made.hosts)
+    assert not processes_in(made.folder)
+
+    (results,) = read_results([made.folder / "out"]).values()
+    ticks = results[made.hosts[0]]["ticks"]
+    assert ticks[0]["unix_s"] - ticks[0]["at_s"] > start_at - 0.01
+    assert made.report()[1][0]["fault"]["tick"] >= 40
+    assert made.report("--fault-at", ticks[20]["unix_s"] - 0.0001)[1][0]["fault"]["tick"] < 20
 
 
 def test_a_bad_run_is_ended_and_the_next_goes_ahead(series, tmp_path):
@@ -155,6 +232,11 @@ def test_machines_end_their_roles_when_the_client_is_gone(series):
         ({"window": [100, 200]}, "window must be"),
         ({"ticks": 201}, "lacks the last tick"),
         ({"init": ["--no-such-option"]}, "init refuses"),
+        ({"forecasters": True}, "--clients 2"),
+        ({"env": {"A": [1]}}, "env must be"),
+        ({"fault": {"tick": 50, "machine": 3}}, "machine must be from 4 to 7"),
+        ({"fault": {"machine": 4}}, "needs either a tick"),
+        ({"fault": {"tick": 50, "machine": 4, "processor_share": 0.7}}, "processor_share must be"),
     ],
 )
 def test_a_mistake_is_found_before_any_machine_is_needed(series, keys, complaint):

@@ -1,7 +1,8 @@
 """Keeps the machines in step. Each holds one connection to the timing client, which carries lines of JSON.
 
 A machine says `hello` once, `ready` whenever nothing of a run is left on it, and `failed` if its node exits. The client
-says `start` with the number of a run in the plan, then `stop`, and at last `end`. No path or command is ever sent.
+says `start` with the number of a run in the plan, and perhaps `fault`. Then it says `measure`, which each machine answers
+with `measured`, then `stop`, and at last `end`. No path or command is ever sent.
 """
 
 import json
@@ -12,6 +13,7 @@ import time
 from contextlib import suppress
 
 LOST = {"say": "lost"}
+SEND_TIMEOUT_S = 60
 
 
 class Connection:
@@ -34,6 +36,9 @@ class Connection:
     def send(self, say, **details):
         """A broken connection is left for receive() to report."""
         with suppress(OSError):
+            if self.socket.gettimeout() is not None:
+                # The last receive() may have left a timeout that is too short for a long message.
+                self.socket.settimeout(SEND_TIMEOUT_S)
             self.socket.sendall(json.dumps({"say": say, **details}).encode() + b"\n")
 
     def receive(self, timeout_s=None):
@@ -63,6 +68,7 @@ class Barrier:
         self._connections = {}
         self._ready = set()
         self._given_up_on = set()
+        self._measured = {}
         threading.Thread(target=self._accept, daemon=True).start()
 
     def await_ready(self, machines, wait_s):
@@ -76,6 +82,15 @@ class Barrier:
         self._given_up_on.update(absent)
         return absent
 
+    def measure(self, machines, wait_s):
+        """Has the machines take their last measurements, and returns the answers of those that gave one."""
+        self._measured = {}
+        self.tell(machines, "measure")
+        deadline = time.monotonic() + wait_s
+        while set(machines) - set(self._measured) - self._given_up_on and time.monotonic() < deadline:
+            self.failure(machines, 0.1)
+        return dict(self._measured)
+
     def failure(self, machines, timeout_s):
         """Takes in one message. Returns (index, reason) if it means that one of these machines has failed."""
         try:
@@ -88,6 +103,9 @@ class Barrier:
             self._given_up_on.discard(index)
             return None
         if self._connections.get(index) is not connection:
+            return None
+        if message["say"] == "measured":
+            self._measured[index] = message
             return None
         if message is LOST:
             self._ready.discard(index)

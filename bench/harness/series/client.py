@@ -3,34 +3,41 @@
 import sys
 import threading
 import time
-from contextlib import suppress
-from dataclasses import asdict, replace
+from dataclasses import asdict
 from datetime import datetime, timezone
 
 from .. import golden
 from ..figures import LAST_STARTUP_TICK
-from ..gateway import Gateway, Refused
 from ..summary import verdict
+from . import pace
 from .barrier import Barrier
+from .diagnosis import Diagnosis
+from .fault import Fault
 from .plan import write_result
 
 FINISHED = "finished"
+MEASURING_S = 45
 
 
 class TickReader(threading.Thread):
     """Times the tick stream until the last tick, or until it is abandoned."""
 
-    def __init__(self, gateway, last_tick, began):
+    def __init__(self, gateway, last_tick):
         super().__init__(daemon=True)
         self.ticks = []
         self.outcome = None
         self.abandoned = False
-        self._gateway, self._last_tick, self._began = gateway, last_tick, began
+        self.began, self._began_unix_s = time.monotonic(), time.time()
+        self._gateway, self._last_tick = gateway, last_tick
+
+    def times(self, monotonic_s):
+        at_s = monotonic_s - self.began
+        return {"at_s": round(at_s, 5), "unix_s": round(self._began_unix_s + at_s, 3)}
 
     def run(self):
         try:
             for at_s, record in self._gateway.ticks(check=self._check):
-                self.ticks.append({**record, "at_s": round(at_s - self._began, 5)})
+                self.ticks.append({**record, **self.times(at_s)})
                 if record["tick"] >= self._last_tick:
                     break
             self.outcome = FINISHED
@@ -42,48 +49,52 @@ class TickReader(threading.Thread):
             raise InterruptedError
 
 
-def gateway_of(plan, number):
-    credentials = plan.cluster_folder(number) / "credentials"
-    url = f"https://{plan.hosts[1]}:{plan.base_port}"
-    token = (credentials / "read.token").read_text().strip()
-    return Gateway(url, str(credentials / "authority.pem"), token, plan.run(number).patience_s)
-
-
 def await_outcome(plan, number, barrier, reader):
-    limit_s = plan.run(number).limit_s
-    deadline = time.monotonic() + limit_s
+    """Returns the outcome, and the times of the run's fault if it came to that."""
+    run = plan.run(number)
+    fault, fault_times = run.fault and Fault(**run.fault), None
     while reader.outcome is None:
         if failure := barrier.failure(plan.taking_part(number), 0.1):
-            return f"failed: {plan.hosts[failure[0]]}: {failure[1]}"
-        if time.monotonic() > deadline:
-            return f"cut off after {limit_s:g} s"
-    return reader.outcome
+            return f"failed: {plan.hosts[failure[0]]}: {failure[1]}", fault_times
+        now = time.monotonic()
+        if fault and not fault_times and fault.is_due(len(reader.ticks), now - reader.began):
+            barrier.tell([fault.machine], "fault")
+            fault_times = reader.times(now)
+            print(f"run {number}: Unix time {fault_times['unix_s']}: {fault.describe(plan.hosts)}", flush=True)
+        if now > reader.began + run.limit_s:
+            return f"cut off after {run.limit_s:g} s", fault_times
+    return reader.outcome, fault_times
 
 
-def last_look(gateway):
-    """What explains a slow or stuck run, as far as the gateway still answers."""
-    seen = {}
-    with suppress(Refused, TimeoutError):
-        for name, path in {"status": "status?workers=false", "table": "table", "slow_ticks": "slow-ticks"}.items():
-            seen[name] = gateway.get(f"/v1/{path}").json()
-    return seen
+def merge_queries(plan, answers):
+    """None unless every client has answered, since a part of the load says nothing of the whole."""
+    from ..forecasters import merge  # This alone needs Python 3.11.
+
+    shares = [answers.get(index, {}).get("tallies") for index in range(1, plan.clients)]
+    return merge([tally for share in shares for tally in share]) if all(shares) else None
 
 
-def make_run(plan, number, attempt, barrier, wait_s):
-    machines = plan.taking_part(number)
+def make_run(plan, number, attempt, barrier, wait_s, start_at):
+    run, machines = plan.run(number), plan.taking_part(number)
     if absent := barrier.await_ready(machines, wait_s):
         return {"outcome": f"skipped: no word from {', '.join(plan.hosts[index] for index in absent)}", "ticks": []}
-    gateway = gateway_of(plan, number)
+    if start_at:
+        if (early_s := start_at - time.time()) < 0:
+            print(f"run {number}: it starts {-early_s:.1f} s later than --start-at asks", flush=True)
+        time.sleep(max(0, early_s))
     # Every machine counts time from this message, so their clocks need not agree.
-    reader = TickReader(gateway, plan.run(number).ticks - 1, time.monotonic())
+    reader = TickReader(plan.gateway(number), run.ticks - 1)
     barrier.tell(machines, "start", run=number, attempt=attempt)
+    diagnosis = Diagnosis(plan.gateway(number), reader.ticks, reader.began)
     reader.start()
-    outcome = await_outcome(plan, number, barrier, reader)
+    diagnosis.start()
+    outcome, fault_times = await_outcome(plan, number, barrier, reader)
     reader.abandoned = True
-    result = {"outcome": outcome, "ticks": list(reader.ticks)}
-    result.update(last_look(replace(gateway, patience_s=20 if outcome == FINISHED else 2)))
+    result = {"outcome": outcome, "ticks": list(reader.ticks), "fault": fault_times}
+    answers = barrier.measure(machines, MEASURING_S)
+    result.update(diagnosis.finish(run.tick_ms))
     barrier.tell(machines, "stop")
-    return result
+    return {**result, "queries": merge_queries(plan, answers) if run.forecasters else None}
 
 
 def counts(result):
@@ -97,29 +108,33 @@ def progress(result):
         words += [f"totals {verdict(result['totals'])}", f"tick 0 after {ticks[0]['at_s']:.1f} s"]
     if len(ticks) > LAST_STARTUP_TICK:
         words.append(f"{ticks[-1]['at_s'] - ticks[LAST_STARTUP_TICK]['at_s']:.2f} s from tick {LAST_STARTUP_TICK}")
+    if result["run"]["tick_ms"] and pace.has_figures(result):
+        words += pace.in_words(pace.of_run(result))
     if result["outcome"] != FINISHED and "status" in result:
         words.append(f"the gateway says {result['status']['state']}: {result['status']['reason']}")
     return "; ".join(words)
 
 
-def lead(plan, only, out, wait_s):
+def lead(plan, only, out, wait_s, start_at):
     """Returns 1 unless every run counts."""
     if not set(only or ()) <= set(plan.numbers()):
         sys.exit(f"--only: the runs are numbered from 1 to {len(plan.runs)}")
     # A machine's own name may resolve to loopback, where the others could not reach it.
     own = plan.hosts[0]
     barrier = Barrier((own if own.startswith("127.") else "0.0.0.0", plan.base_port), plan.identity)
-    all_count = True
+    all_count, start_times = True, iter(start_at)
+    sys.setswitchinterval(0.0002)
     try:
         # Also for those that no run needs, so that they hear of the end.
         barrier.await_ready(range(1, len(plan.hosts)), wait_s)
         for number in only or plan.numbers():
             run = plan.run(number)
             attempt = f"{datetime.now(timezone.utc):%Y%m%dT%H%M%S%f}-run{number}"
-            result = make_run(plan, number, attempt, barrier, wait_s)
+            result = make_run(plan, number, attempt, barrier, wait_s, next(start_times, None))
             totals = plan.folder / run.golden
             result["totals"] = golden.check(result["ticks"], totals.name, golden.read(totals))
-            write_result(out, attempt, own, {"number": number, "run": asdict(run), **result})
+            result.update(number=number, run=asdict(run), members=[plan.hosts[each] for each in plan.members(number)])
+            write_result(out, attempt, own, result)
             print(f"run {number}, {run.name}: {progress(result)}", flush=True)
             all_count &= counts(result)
         # When this process ends, every machine has written its results.

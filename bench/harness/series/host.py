@@ -1,38 +1,40 @@
-"""The part of a head or a worker machine: it runs `tickgrid node` for each run, measures it, and leaves nothing behind."""
+"""The part of every machine but the first: it runs a node or forecasters, measures, and leaves nothing behind."""
 
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from dataclasses import replace
 from pathlib import Path
 
+from ..gateway import UNREACHABLE
 from ..local import kill_with_children
-from ..network import call_libc
 from .barrier import LOST, Connection
+from .children import adopt_orphans, die_with_parent
+from .fault import Fault
 from .meter import Meter, interface_towards
 from .plan import write_result
 
-PR_SET_PDEATHSIG = 1
-PR_SET_CHILD_SUBREAPER = 36
-SAMPLE_EVERY_S = 0.5
 LOG_BYTES_KEPT = 8192
+COORDINATOR_LOG_BYTES_KEPT = 256 * 1024
+LONGEST_LAST_LOOK_S = 300
 
 
 def start_node(plan, number, name, scratch):
     program, cluster = plan.folder / plan.run(number).program, plan.cluster_folder(number)
+    variables = {key: str(value) for key, value in plan.run(number).env.items()}
     with open(scratch / "node.log", "wb") as log:
         return subprocess.Popen(
             [program, "node", cluster, "--name", name, "--data", scratch / "data", "--stay"],
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
-            env={**os.environ, "TICKGRID_ETCD": str(plan.folder / "programs/etcd")},
-            preexec_fn=lambda: call_libc("prctl", PR_SET_PDEATHSIG, signal.SIGKILL),
+            env={**os.environ, "TICKGRID_ETCD": str(plan.folder / "programs/etcd"), **variables},
+            preexec_fn=die_with_parent,
         )
 
 
@@ -52,50 +54,116 @@ def tail(log):
     return log.read_bytes()[-LOG_BYTES_KEPT:].decode(errors="replace")
 
 
-def watch(node, meter, connection, scratch, limit_s):
-    """Measures until the client speaks, and returns what it said."""
-    deadline = time.monotonic() + limit_s
+def kept_of(log):
+    """The end of a log. Of a coordinator's, all but the debug lines, or their beginning and end if that is too much."""
+    if not log.name.startswith("coordinator-"):
+        return tail(log)
+    with open(log, errors="replace") as lines:
+        text = "".join(line for line in lines if '"level":"debug"' not in line)
+    half, excess = COORDINATOR_LOG_BYTES_KEPT // 2, len(text) - COORDINATOR_LOG_BYTES_KEPT
+    return text if excess <= 0 else f"{text[:half]}\n[{excess} characters are left out]\n{text[-half:]}"
+
+
+class NodePart:
+    """What a head or a worker machine does in a run."""
+
+    def __init__(self, plan, number, index, scratch):
+        self._plan, self._number, self._index, self._scratch = plan, number, index, scratch
+        self._node = start_node(plan, number, plan.hosts[index], scratch)
+        self.kept = {}
+
+    def failure(self):
+        if self._node.poll() is None:
+            return None
+        said = tail(self._scratch / "node.log").strip().rpartition("\n")[2]
+        return f"node exited with {self._node.returncode}: {said}"
+
+    def measure(self):
+        """Returns what the timing client is to know."""
+        if self._index == self._plan.clients:
+            with suppress(*UNREACHABLE):
+                gateway = replace(self._plan.gateway(self._number), patience_s=5)
+                self.kept["gateway_metrics"] = gateway.request("GET", "/metrics").body.decode()
+        return {}
+
+    def close(self):
+        scratch = self._scratch
+        end_node(self._node, self._plan.cluster_folder(self._number), self._plan.hosts[self._index], scratch)
+        self.kept["logs"] = {log.name: kept_of(log) for log in [scratch / "node.log", *scratch.glob("data/logs/*.log")]}
+
+
+class ForecastersPart:
+    """What a client other than the first does in a run, with the same methods."""
+
+    def __init__(self, plan, number, index, scratch):
+        from ..forecasters import Forecasters  # This alone needs Python 3.11.
+
+        self._forecasters = Forecasters(plan.gateway(number), plan.scenario_file(number), index - 1, plan.clients - 1)
+        self.kept = {}
+
+    def failure(self):
+        return "a process of the forecasters exited" if self._forecasters.has_failed() else None
+
+    def measure(self):
+        return {"tallies": self._forecasters.tallies(wait_s=10)}
+
+    def close(self):
+        self._forecasters.kill()
+
+
+def watch(part, meter, connection, run, wait_s):
+    """Measures until the client ends the run, and returns the message with which it did."""
+    deadline = time.monotonic() + run.limit_s + wait_s
     reported = False
-    while time.monotonic() < deadline:
-        message = connection.receive(SAMPLE_EVERY_S)
-        meter.sample(last=message is not None)
-        if message:
-            return message
-        if node.poll() is not None and not reported:
-            said = tail(scratch / "node.log").strip().rpartition("\n")[2]
-            connection.send("failed", reason=f"node exited with {node.returncode}: {said}")
-            reported = True
+    with ExitStack() as faults:
+        while time.monotonic() < deadline:
+            message = connection.receive(meter.until_next_s())
+            if not message:
+                meter.sample()
+                if not reported and (reason := part.failure()):
+                    connection.send("failed", reason=reason)
+                    reported = True
+            elif message["say"] == "fault":
+                faults.enter_context(Fault(**run.fault).imposed())
+            else:
+                return message
     return LOST
 
 
 def take_part(plan, index, start, connection, data, out, wait_s):
     """Returns the client's message that ended the run."""
-    number, name = start["run"], plan.hosts[index]
+    number, role = start["run"], plan.role(index)
     scratch = Path(tempfile.mkdtemp(prefix=f"run{number}-", dir=data))
     try:
-        meter = Meter(scratch / "data")
-        node = start_node(plan, number, name, scratch)
+        meter = Meter(scratch / "data", index)
+        part = (ForecastersPart if role == "client" else NodePart)(plan, number, index, scratch)
         try:
-            ending = watch(node, meter, connection, scratch, plan.run(number).limit_s + wait_s)
+            ending = watch(part, meter, connection, plan.run(number), wait_s)
+            # No machine stops before all have measured, so the final counters show nothing of the cluster's end.
+            answer = part.measure()
+            meter.finish()
+            if ending["say"] == "measure":
+                connection.send("measured", **answer)
+                ending = connection.receive(LONGEST_LAST_LOOK_S + wait_s) or LOST
         finally:
-            end_node(node, plan.cluster_folder(number), name, scratch)
+            part.close()
         result = {
             "index": index,
-            "role": "head" if index <= plan.heads else "worker",
-            "interface": interface_towards(plan.hosts[1 if index > 1 else 2]),
+            "role": role,
+            "interface": interface_towards(plan.hosts[plan.clients + (index == plan.clients)]),
             **meter.result(),
-            "logs": {log.name: tail(log) for log in [scratch / "node.log", *scratch.glob("data/logs/*.log")]},
+            **part.kept,
         }
-        write_result(out, start["attempt"], name, result)
+        write_result(out, start["attempt"], plan.hosts[index], result)
         return ending
     finally:
         shutil.rmtree(scratch)
 
 
-def follow(plan, index, data, out, wait_s):
+def follow(plan, index, data, out, wait_s, start_at):
     if not 0 < index < len(plan.hosts):
         sys.exit(f"--index must be below {len(plan.hosts)}, the number of hosts that the folder was prepared for")
-    call_libc("prctl", PR_SET_CHILD_SUBREAPER, 1)
+    adopt_orphans()
     data.mkdir(parents=True, exist_ok=True)
     try:
         connection = Connection.dial((plan.hosts[0], plan.base_port), wait_s)
@@ -104,6 +172,7 @@ def follow(plan, index, data, out, wait_s):
     connection.send("hello", identity=plan.identity, index=index)
     # This machine may have no part in any run, but it does not wait for ever for a client that has vanished.
     longest_silence_s = wait_s + sum(run.limit_s + wait_s for run in plan.runs)
+    longest_silence_s += max([0, *(unix_s - time.time() for unix_s in start_at)])
     message = {"say": "stop"}
     while message["say"] == "stop":
         connection.send("ready")

@@ -2,7 +2,6 @@
 
 import http.client
 import os
-import re
 import socket
 import sys
 import time
@@ -13,7 +12,12 @@ from ..gateway import UNREACHABLE
 from ..local import listed_processes
 from ..usage import Usage
 
-SCRAPE_EVERY_S = 2
+SAMPLE_EVERY_S = 1
+SAMPLES_PER_SCRAPE = 10
+# Multiples of this, modulo 1, are spread evenly however many machines there are.
+GOLDEN_RATIO = 0.6180339887
+NEIGHBOURS = "tickgrid_worker_neighbours"
+KEPT_METRICS = ("tickgrid_notes_total", "tickgrid_link", "tickgrid_worker_")
 
 
 def interface_towards(host):
@@ -46,39 +50,62 @@ def processor_seconds():
     return {"user_s": round(user + nice, 2), "kernel_s": round(system + irq + softirq, 2), "stolen_s": steal}
 
 
-def scrape_neighbours(address, timeout_s):
-    """None if the worker does not answer, or has no such metric."""
+def scrape(address, timeout_s):
+    """The values of KEPT_METRICS, by their names with labels. It is empty if the process does not answer."""
     with suppress(*UNREACHABLE), closing(http.client.HTTPConnection(address, timeout=timeout_s)) as connection:
         connection.request("GET", "/metrics")
-        found = re.search(rb"^tickgrid_worker_neighbours(?:\{.*\})? (\S+)", connection.getresponse().read(), re.M)
-        return int(float(found[1])) if found else None
-    return None
+        lines = connection.getresponse().read().decode().splitlines()
+        pairs = (line.rsplit(" ", 1) for line in lines if line.startswith(KEPT_METRICS))
+        return {name: float(value) for name, value in pairs}
+    return {}
 
 
 class Meter:
     """Keeps the counters as a series in time, so that a report can take any window of ticks from it."""
 
-    def __init__(self, node_folder):
+    def __init__(self, node_folder, index):
         self._folder = node_folder
         self._began = time.monotonic()
+        self._began_processor_s = time.process_time()
         self._usage = Usage()
         self._samples = []
-        self._next_scrape_s = SCRAPE_EVERY_S
-        self.sample()
+        self._metrics = {}
+        # Each machine samples and scrapes at other moments, so that no tick meets the meters of all of them.
+        self._phase_s = index * GOLDEN_RATIO % 1 * SAMPLE_EVERY_S
+        self._scrape_turn = index % SAMPLES_PER_SCRAPE
+        self._sample()
 
-    def sample(self, last=False):
+    def until_next_s(self):
+        return max(0.001, (self._phase_s + self._began - time.monotonic()) % SAMPLE_EVERY_S)
+
+    def sample(self):
+        processes = self._sample()
+        if len(self._samples) % SAMPLES_PER_SCRAPE == self._scrape_turn:
+            self._scrape([each for each in processes if each["role"] == "worker"], 0.5)
+
+    def finish(self):
+        """A slow process may hold this up, since nothing is timed any more."""
+        self._metrics = self._scrape([each for each in self._sample() if each["role"] != "etcd"], 5)
+
+    def result(self):
+        own_s = round(time.process_time() - self._began_processor_s, 3)
+        return {"samples": self._samples, "usage": self._usage.by_role(), "metrics": self._metrics, "meter_s": own_s}
+
+    def _sample(self):
         processes = listed_processes(self._folder)
         self._usage.sample(processes)
         at_s = round(time.monotonic() - self._began, 3)
         workers_s = round(self._usage.by_role().get("worker", {}).get("cpu_s", 0), 2)
         sample = {"at_s": at_s, "traffic": traffic(), "workers_s": workers_s, **tcp(), **processor_seconds()}
-        if last or at_s >= self._next_scrape_s:
-            self._next_scrape_s = at_s + SCRAPE_EVERY_S
-            # A slow worker may hold up only the last sample, after which nothing is timed.
-            workers = [each for each in processes if each["role"] == "worker"]
-            counts = {each["id"]: scrape_neighbours(each["metrics"], 5 if last else 0.5) for each in workers}
-            sample["neighbours"] = {worker: count for worker, count in counts.items() if count is not None}
         self._samples.append(sample)
+        return processes
 
-    def result(self):
-        return {"samples": self._samples, "usage": self._usage.by_role()}
+    def _scrape(self, processes, timeout_s):
+        """Adds the workers' neighbours to the latest sample, and returns the metrics by process."""
+        metrics, neighbours = {}, {}
+        for process in processes:
+            metrics[f"{process['role']}-{process['id']}"] = found = scrape(process["metrics"], timeout_s)
+            if NEIGHBOURS in found:
+                neighbours[process["id"]] = int(found[NEIGHBOURS])
+        self._samples[-1]["neighbours"] = neighbours
+        return metrics

@@ -6,6 +6,11 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Optional
 
+from ..gateway import Gateway
+
+# Worker 17003 is the fourth on machine 17, where the first head is machine 0.
+WORKER_IDS_PER_MACHINE = 1000
+
 
 @dataclass
 class Run:
@@ -23,13 +28,18 @@ class Run:
     reach: Optional[int] = None
     limit_s: float = 300
     patience_s: float = 90
+    env: dict = field(default_factory=dict)
+    forecasters: bool = False
+    cell_bytes: int = 8
+    fault: Optional[dict] = None  # the fields of a fault.Fault
 
 
 @dataclass
 class Plan:
     folder: Path
     identity: str  # random, so that a machine with another copy of the folder is noticed
-    hosts: list  # the timing client, the heads, the worker machines
+    hosts: list  # the timing client, the other clients, the heads, the worker machines
+    clients: int
     heads: int
     base_port: int
     runs: list
@@ -43,9 +53,26 @@ class Plan:
     def cluster_folder(self, number):
         return self.folder / "runs" / str(number)
 
-    def taking_part(self, number):
+    def scenario_file(self, number):
+        """The copy from which the forecasters choose where to look."""
+        return self.cluster_folder(number) / "forecasters.toml"
+
+    def gateway(self, number):
+        credentials = self.cluster_folder(number) / "credentials"
+        url = f"https://{self.hosts[self.clients]}:{self.base_port}"
+        token = (credentials / "read.token").read_text().strip()
+        return Gateway(url, str(credentials / "authority.pem"), token, self.run(number).patience_s)
+
+    def role(self, index):
+        return "client" if index < self.clients else "head" if index < self.clients + self.heads else "worker"
+
+    def members(self, number):
         """The indices of the run's heads and worker machines."""
-        return range(1, 1 + self.heads + self.run(number).machines)
+        return range(self.clients, self.clients + self.heads + self.run(number).machines)
+
+    def taking_part(self, number):
+        """The members, and the clients that make queries if the run has any."""
+        return range(1 if self.run(number).forecasters else self.clients, self.members(number).stop)
 
     def write(self):
         contents = asdict(self)
@@ -62,7 +89,8 @@ def write_result(out, attempt, host, result):
     """`attempt` names one execution of one run, and sorts by time. The file appears whole or not at all."""
     out.mkdir(parents=True, exist_ok=True)
     partial = out / f"{attempt}-{host}.partial"
-    partial.write_bytes(gzip.compress(json.dumps({"attempt": attempt, "host": host, **result}).encode()))
+    text = json.dumps({"attempt": attempt, "host": host, **result}, separators=(",", ":"))
+    partial.write_bytes(gzip.compress(text.encode()))
     partial.rename(partial.with_suffix(".json.gz"))
 
 

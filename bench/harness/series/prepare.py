@@ -10,21 +10,24 @@ from pathlib import Path
 
 from .. import golden
 from ..local import ROOT
+from .fault import Fault
 from .plan import Plan, Run
 
 LEAST_STORES = 3
 
 
-def read_runs(series, worker_machines):
+def read_runs(series, plan):
     """Keys outside [[runs]] are defaults for every run, and `repeats` repeats the whole list."""
     defaults = tomllib.loads(series.read_text())
     listed, repeats = defaults.pop("runs", []), defaults.pop("repeats", 1)
     if not listed:
         sys.exit(f"{series}: there are no [[runs]]")
     runs = []
+    worker_machines = len(plan.hosts) - plan.clients - plan.heads
     for number, keys in enumerate(listed, 1):
         try:
             runs.append(complete({"machines": worker_machines, **defaults, **keys}, worker_machines))
+            check_roles(runs[-1], plan)
         except (KeyError, OSError, TypeError, ValueError) as error:
             sys.exit(f"{series}: run {number}: {'it lacks ' * isinstance(error, KeyError)}{error}")
     return runs * repeats
@@ -47,7 +50,19 @@ def complete(keys, worker_machines):
         raise ValueError(f"window must be two ascending ticks below {run.ticks}")
     if all(record["tick"] != run.ticks - 1 for record in golden.read(run.golden)):
         raise ValueError(f"{run.golden} lacks the last tick, {run.ticks - 1}")
+    if run.forecasters and "hotspot" not in scenario:
+        raise ValueError("forecasters need a hotspot scenario")
+    if not isinstance(run.env, dict) or not all(type(value) in (str, int, float) for value in run.env.values()):
+        raise ValueError("env must be a table of strings and numbers")
     return run
+
+
+def check_roles(run, plan):
+    if run.forecasters and plan.clients < 2:
+        raise ValueError("forecasters need --clients 2 or more, since the first client only times the ticks")
+    if run.fault is not None:
+        first_worker = plan.clients + plan.heads
+        Fault(**run.fault).check(range(first_worker, first_worker + run.machines), run.ticks)
 
 
 def copy_program(source, target):
@@ -60,10 +75,10 @@ def copy_program(source, target):
 
 
 def init_cluster(plan, number, run):
-    heads = ",".join(plan.hosts[1 : 1 + plan.heads])
+    heads = ",".join(plan.hosts[plan.clients : plan.clients + plan.heads])
     options = {
         "--dir": plan.cluster_folder(number),
-        "--machines": ",".join(plan.hosts[index] for index in plan.taking_part(number)),
+        "--machines": ",".join(plan.hosts[index] for index in plan.members(number)),
         "--no-workers": heads,
         "--no-store": heads,
         "--base-port": plan.base_port,
@@ -86,18 +101,22 @@ def fill(plan, etcd):
             programs[run.program] = f"programs/{len(programs) + 1}/tickgrid"
             copy_program(shutil.which(run.program), plan.folder / programs[run.program])
         init_cluster(plan, number, run)
+        if run.forecasters:
+            shutil.copy(run.scenario, plan.scenario_file(number))
         totals = Path(shutil.copy(run.golden, plan.cluster_folder(number))).relative_to(plan.folder)
         plan.runs[number - 1] = dataclasses.replace(run, program=programs[run.program], golden=str(totals))
     plan.write()
 
 
-def prepare(series, folder, hosts, heads, etcd, base_port):
-    etcd = shutil.which(etcd or "etcd") or sys.exit("etcd is not found; name its program with --etcd")
-    if heads < 3 or len(set(hosts)) < len(hosts):
-        sys.exit("there must be at least three heads, and no host may be named twice")
+def prepare(options):
+    folder, hosts = options.folder, options.hosts
+    etcd = shutil.which(options.etcd or "etcd") or sys.exit("etcd is not found; name its program with --etcd")
+    if options.clients < 1 or options.heads < 3 or len(set(hosts)) < len(hosts):
+        sys.exit("there must be at least one client and three heads, and no host may be named twice")
     if folder.exists():
         sys.exit(f"{folder} exists already; remove it, or name another")
-    plan = Plan(folder.resolve(), uuid.uuid4().hex, hosts, heads, base_port, read_runs(series, len(hosts) - 1 - heads))
+    plan = Plan(folder.resolve(), uuid.uuid4().hex, hosts, options.clients, options.heads, options.base_port, [])
+    plan.runs = read_runs(options.series, plan)
     folder.mkdir(parents=True)
     try:
         fill(plan, etcd)
@@ -106,5 +125,7 @@ def prepare(series, folder, hosts, heads, etcd, base_port):
         raise
     for number, run in enumerate(plan.runs, 1):
         print(f"{number:3}  {run.name}: {Path(run.scenario).stem}, {run.ticks} ticks on {run.machines} machines")
+        if run.fault:
+            print(f"     {Fault(**run.fault).describe(hosts)}")
     print(f"Copy {folder} to all {len(hosts)} machines, keeping its permissions, and start on each at once:")
     print(f"    python3 {folder}/series.py run {folder} --index I --data FOLDER --out FOLDER")

@@ -3,17 +3,17 @@
 import json
 import sys
 from bisect import bisect_left
+from collections import Counter
 from pathlib import Path
 from statistics import mean, median
 
-from .. import figures
 from ..usage import MIB
+from . import pace
 from .client import counts
+from .meter import NEIGHBOURS
 from .neighbours import neighbours
-from .plan import read_results
-
-# Worker 17003 is the fourth on machine 17, where the first head is machine 0.
-WORKER_IDS_PER_MACHINE = 1000
+from .pace import FAULT_COLUMNS, PACE_COLUMNS, cell
+from .plan import WORKER_IDS_PER_MACHINE, read_results
 
 # ---- Figures ----
 
@@ -25,7 +25,7 @@ def value_at(samples, at_s, read):
     return read(a) + (read(b) - read(a)) * min((at_s - a["at_s"]) / max(b["at_s"] - a["at_s"], 1e-9), 1)
 
 
-def machine_figures(result, window, interface, by_table):
+def machine_figures(result, number, window, interface, by_table):
     """`window` holds the records of its first and last ticks, and `by_table` each worker's neighbours."""
     samples, (first, last) = result["samples"], window
     seconds, ticks = last["at_s"] - first["at_s"], last["tick"] - first["tick"]
@@ -54,7 +54,11 @@ def machine_figures(result, window, interface, by_table):
         found["packets_out_per_tick"], found["packets_in_per_tick"] = packets_out / ticks, packets_in / ticks
         found["mib_out_per_tick"], found["mib_in_per_tick"] = bytes_out / MIB / ticks, bytes_in / MIB / ticks
 
-    number = result["index"] - 1
+    if linked := [metrics for metrics in result["metrics"].values() if NEIGHBOURS in metrics]:
+        links = [sum(value for name, value in each.items() if name.startswith("tickgrid_links")) for each in linked]
+        found["links"] = mean(links)
+        found["excess_links"] = max(count - 3 * each[NEIGHBOURS] for count, each in zip(links, linked))
+
     own = [others for worker, others in by_table.items() if worker // WORKER_IDS_PER_MACHINE == number]
     scraped = around([sample for sample in samples if sample.get("neighbours")])
     each = [count for sample in scraped for count in sample["neighbours"].values()] or [len(others) for others in own]
@@ -80,35 +84,40 @@ def window_figures(ticks):
     return found
 
 
-def run_figures(client, hosts, window, interface):
-    """A run that was cut off has figures as far as it got. One with a wrong tick has none."""
+def note_sums(hosts):
+    sums = Counter()
+    for metrics in (metrics for host in hosts for metrics in host["metrics"].values()):
+        for name, value in metrics.items():
+            if name.startswith("tickgrid_notes_total"):
+                sums[name.split('"')[1]] += int(value)
+    return sums
+
+
+def run_figures(client, hosts, options):
     run, ticks = client["run"], client["ticks"]
     found = {key: client[key] for key in ("attempt", "number", "run", "outcome", "totals")}
-    found.update(counts=counts(client), machines=[], heads=[])
-    if client["totals"]["wrong"] or len(ticks) <= figures.LAST_STARTUP_TICK + 1:
+    answers = [bool(metrics) for host in hosts for metrics in host["metrics"].values()]
+    found.update(counts=counts(client), machines=[], heads=[], clients=[], late=[])
+    found.update(notes=note_sums(hosts), scraped=f"{sum(answers)} of {len(answers)}")
+    if not pace.has_figures(client):
         return found
-    found.update(figures.of_cluster(ticks, run["tick_ms"], 0, [], []), first_tick_s=ticks[0]["at_s"])
-    first, last = window or run["window"] or found["timed_ticks"]
+    found.update(pace.of_run(client, options.fault_at))
+    found["late"] = list(pace.late_gaps(client))
+    first, last = options.window or run["window"] or found["timed_ticks"]
     if len(inside := ticks[first : last + 1]) < 2:
         return found
     found.update(window_figures(inside))
     known = "table" in client and run["reach"] is not None
     by_table = neighbours(client["table"]["ranges"], max(run["reach"], 1)) if known else {}
     for host in sorted(hosts, key=lambda host: host["index"]):
-        one = machine_figures(host, (inside[0], inside[-1]), interface, by_table)
-        found["heads" if host["role"] == "head" else "machines"].append(one)
+        number = None if host["role"] == "client" else client["members"].index(host["host"])
+        one = machine_figures(host, number, (inside[0], inside[-1]), options.interface, by_table)
+        found[{"client": "clients", "head": "heads", "worker": "machines"}[host["role"]]].append(one)
+    found["client_cores"] = max((one["user_cores"] + one["kernel_cores"] for one in found["clients"]), default=None)
     return found
 
 
 # ---- Tables ----
-
-
-def cell(form, source):
-    """A dash if a figure that it names is missing."""
-    try:
-        return form.format(**source)
-    except (KeyError, TypeError):
-        return "-"
 
 
 def table(columns, rows):
@@ -135,7 +144,7 @@ RUN_COLUMNS = {
     "tick 29 to end, s": "{finish_s:.2f}",
     "window": "{window[0]}-{window[1]}",
     "ticks/s": "{rate:.2f}",
-    "gap p50/p99/max, ms": "{gap_ms[all][p50]:.0f} / {gap_ms[all][p99]:.0f} / {gap_ms[all][max]:.0f}",
+    "gap p50/p99/max, ms": PACE_COLUMNS["gap p50/p99/max, ms"],
     "checkpoints": "{checkpoints}",
     "oldest saved, s": "{oldest_saved_s:.1f}",
     "workers": "{workers}",
@@ -146,6 +155,8 @@ MACHINE_COLUMNS = {
     "neighbours of a worker": ("neighbours", ".1f"),
     "neighbour machines": ("neighbour_machines", ".1f"),
     "connections": ("connections", ".0f"),
+    "links of a worker": ("links", ".1f"),
+    "links beyond 3 x neighbours": ("excess_links", ".0f"),
     "packets out/s": ("packets_out_per_s", ".0f"),
     "packets out/tick": ("packets_out_per_tick", ".0f"),
     "MiB out/tick": ("mib_out_per_tick", ".2f"),
@@ -165,6 +176,19 @@ def runs_table(runs):
     return table(["run", "ticks right", *RUN_COLUMNS], rows)
 
 
+def figures_table(runs, columns):
+    rows = [[f"{run['number']}: {title(run)}", *(cell(form, run) for form in columns.values())] for run in runs]
+    return table(["run", *columns], rows)
+
+
+def queries_table(runs):
+    kinds = dict.fromkeys(kind for run in runs for kind in run["queries"]["by_kind"])
+    form = "{{queries[by_kind][{0}][p50]:.0f}} / {{queries[by_kind][{0}][p99]:.0f}}"
+    columns = {"answered/s": "{queries[answered_per_s]:.0f}", "errors": "{queries[errors]}"}
+    columns.update({"went back": "{queries[went_back]}", "busiest client's cores": "{client_cores:.2f}"})
+    return figures_table(runs, {**columns, **{kind: form.format(kind) for kind in kinds}})
+
+
 def machines_table(runs):
     def mean_and_most(machines, key, form):
         values = [machine[key] for machine in machines if machine.get(key) is not None]
@@ -182,7 +206,7 @@ def machines_table(runs):
 def each_machine_table(run):
     rows = [
         [machine["host"], *(cell(f"{{{key}:{form}}}", machine) for key, form in MACHINE_COLUMNS.values())]
-        for machine in run["heads"] + run["machines"]
+        for machine in run["clients"] + run["heads"] + run["machines"]
     ]
     return table(["machine", *MACHINE_COLUMNS], rows)
 
@@ -207,13 +231,27 @@ def medians_table(runs):
     return table(["runs", "count", "tick 29 to end, s", "ticks/s"], rows)
 
 
-def report(folders, window, interface, each_machine, json_file):
+def print_pace(runs, options):
+    if paced := [run for run in runs if run["run"]["tick_ms"]]:
+        print(f"\nPaced runs:\n\n{figures_table(paced, PACE_COLUMNS)}")
+    if queried := [run for run in runs if run.get("queries")]:
+        print(f"\nQueries, with p50 / p99 in ms for each kind:\n\n{queries_table(queried)}")
+    if faulted := [run for run in runs if run.get("fault")]:
+        print(f"\nFaults:\n\n{figures_table(faulted, FAULT_COLUMNS)}")
+    for unix_s in set(options.fault_at) - {run["fault"]["unix_s"] for run in faulted}:
+        print(f"\nThe fault at {unix_s} is left out: it is not the first one during a run with figures.")
+    if options.notes:
+        columns = {"processes that answered": "{scraped}", **{name: f"{{notes[{name}]}}" for name in options.notes}}
+        print(f"\nNotes of all processes:\n\n{figures_table(runs, columns)}")
+
+
+def report(options):
     """Returns 1 unless every run counts."""
     runs = []
-    for attempt, results in read_results(folders).items():
+    for attempt, results in read_results(options.folders).items():
         hosts = [result for result in results.values() if "samples" in result]
         if clients := [result for result in results.values() if "ticks" in result]:
-            runs.append(run_figures(clients[0], hosts, window, interface))
+            runs.append(run_figures(clients[0], hosts, options))
         else:
             print(f"{attempt} is left out, since the timing client's file is missing", file=sys.stderr)
     if not runs:
@@ -222,10 +260,13 @@ def report(folders, window, interface, each_machine, json_file):
     for run in runs:
         if not run["counts"]:
             print(f"\nRun {run['number']} does not count ({run['outcome']}; ticks right: {ticks_right(run)}).")
+    print_pace(runs, options)
     print(f"\nWorker machines during the window, mean / highest:\n\n{machines_table(runs)}")
     print(f"\nMedian / worst:\n\n{medians_table(runs)}")
-    for run in runs if each_machine else []:
+    for run in runs if options.each_machine else []:
         print(f"\nRun {run['number']}: {title(run)}\n\n{each_machine_table(run)}")
-    if json_file:
-        json_file.write_text(json.dumps(runs))
+    for run in runs if options.late else []:
+        print(f"\nGaps over 200 ms in run {run['number']}: {title(run)}\n", *run["late"] or ["none"], sep="\n")
+    if options.json:
+        options.json.write_text(json.dumps(runs))
     return int(not all(run["counts"] for run in runs))
