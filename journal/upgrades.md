@@ -22,10 +22,38 @@ On 32 busy cores, `up` with the check took 2.6 s on the finished 420 ticks of `v
 The leader enforces the rule from the log, and not `up` from a file. So it holds equally for `node`, for roles started by hand, and
 for a program that is replaced under a running supervisor. The check is an ordinary client of a gateway.
 
-**Limits.**
+## What counts as a build
+
+At first a build was known by the executable's GNU build id. A model kept its physics in a shared library, that library was rebuilt,
+and `up` resumed with no check: 43 of 60 ticks were the reference of neither version. We had taken "the model is part of the program"
+for granted, because our own models are linked statically.
+
+The same id decides which processes may talk, so whatever it covers must be equal on every machine.
+
+| option | misses | cost |
+| --- | --- | --- |
+| 1. every loaded object | nothing that is loaded | One security update of glibc shuts that machine out at its next restart, and a large run can then go on only by force. Modules of the name service are loaded late, and differ between machines |
+| 2. all but the system's folders | a physics library that was installed as a package | none |
+| 3. all but glibc, by name | a model that depends on `libm`, which its rules forbid | the machines need the same copies of the model's libraries |
+| 4. 3, and `libm` if the executable imports an inexact function from it | less | The runtime itself imports five (`exp`, `pow`, `log10`, `tan`, `asinh`), one of them through toml++, so this is option 1 for `libm` until all are replaced |
+| 5. 3, and a hash of `libm`'s results on sample arguments | differences outside the sample | It also refuses mixed processors and releases for models that never call `libm` |
+
+**We chose 3, and count `libm` too once a library of the model needs it.** Such a library is often somebody else's, and was not written
+to our rules. A preloaded library that only replaces functions of `libc.so` is treated as the C library is, so that one machine can be
+traced or given faults. Any other preloaded library counts, since it can replace the model's functions. A build with no library keeps the
+executable's id.
+
+**`dlopen`.** The id is fixed when the model has been constructed, so a library that the constructor opens counts. One that is opened
+later cannot count, because the id has been given to peers by then. Recording it in the log would need an agreement between workers in
+the middle of a tick. So it is an error: before a job's result is passed on, the process hashes the addresses and ids of its loaded
+objects, and looks closer if that hash has changed. The same check finds a library that was overwritten in place, which Linux forbids
+for executables only. We did not wrap `dlopen`, because it finds libraries by its caller's search path, which a wrapper would change.
+
+## Limits
 
 - The check runs in one process. A run that does not fit one machine can only be forced. Replaying on the cluster would lift that,
-  but needs a generation that starts from tick 0 while the saved tick is kept.
+  but needs a generation that starts from tick 0 while the saved tick is kept, and a way back if a tick differs. Starting from the
+  checkpoint before would be cheaper, but that is option 4 of the first table, and it needs the whole grid in one process too.
 - Ticks that a crashed leader published and had not yet logged cannot be compared.
 - A forced build may still not contradict a logged tick: the usual comparison of replays halts the run. An interrupted `up` used to
   save and run on for a few ticks, which would have made that the usual outcome. It now stops on the tick that it saves.

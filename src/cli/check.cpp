@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/input_log.hpp"
+#include "io/process/build.hpp"
 #include "runtime/thread_pool.hpp"
 #include "tickgrid/simd.hpp"
 
@@ -31,6 +32,7 @@ int run(const CheckArguments& check, Models models) {
       fmt::print("{} fails in {}\n", scenario.model, *fault);
       return 1;
     }
+    require_unchanged_build();
   }
   fmt::print(
       "{} passes. For {} ticks it kept to its reach, left zero in inactive cells, and gave the same cells,\n"

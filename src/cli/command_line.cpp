@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "io/process.hpp"
+#include "io/process/build.hpp"
 #include "io/process/ports.hpp"
 #include "protocol/codec.hpp"
 #include "tickgrid/main.hpp"
@@ -55,8 +55,11 @@ CommandLine::CommandLine(Models models)
     : models_(models), app_("Keeps a growing, sharded grid simulation balanced while it runs.", "tickgrid") {
   app_.require_subcommand(0, 1);
   app_.get_formatter()->column_width(34);
-  app_.set_version_flag("--version", fmt::format("tickgrid {}, build {}, wire format {}, storage format {}",
-                                                 TICKGRID_VERSION, build_id(), kWireVersion, kStorageVersion));
+  // A function, since asking for the build's id now would leave out the libraries that a model's constructor loads.
+  app_.set_version_flag("--version", [] {
+    return fmt::format("tickgrid {}, build {}, wire format {}, storage format {}{}", TICKGRID_VERSION, build_id(),
+                       kWireVersion, kStorageVersion, list_build_libraries());
+  });
 }
 
 int CommandLine::execute(int argc, char** argv) {

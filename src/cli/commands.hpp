@@ -101,6 +101,7 @@ struct ExportArguments {
   /// Either this or `scenario` is given.
   RunLocation where;
   bool saved = false;
+  bool force = false;
   Path scenario;
   std::optional<Tick> ticks;
   Path inputs;

@@ -12,6 +12,7 @@
 #include "io/http/problem_types.hpp"
 #include "io/http/views.hpp"
 #include "io/process.hpp"
+#include "io/process/build.hpp"
 #include "io/process/resources.hpp"
 #include "io/process/signals.hpp"
 
@@ -61,12 +62,36 @@ Tick export_scenario(const ExportArguments& arguments, Models models) {
   return last;
 }
 
+/// Those that computed the saved tick, or have since reproduced it. The oldest is first.
+std::vector<std::string> builds_of_saved_tick(const RunState& log) {
+  std::vector<std::string> ids;
+  for (const Build& build : log.books().builds) {
+    if (build.first_tick <= log.saved_tick()) {
+      ids = {build.id};
+    } else if (build.basis == Build::Basis::verified) {
+      ids.push_back(build.id);
+    }
+  }
+  return ids;
+}
+
+/// A checkpoint holds bare planes. Their names, units and place on the map come from this program's model.
+void require_build_of_saved_tick(const RunState& log) {
+  const std::vector<std::string> ids = builds_of_saved_tick(log);
+  if (std::ranges::count(ids, build_id()) > 0) return;
+  throw UserError(
+      fmt::format("tick {} was computed by build {}, and this is build {}, whose model may read its cells differently; "
+                  "export with that build, or let `up` check this one first, or say --force",
+                  log.saved_tick(), ids.at(0), build_id()));
+}
+
 Tick export_saved(const ExportArguments& arguments, Models models) {
   const RunStorage storage(arguments.where.dir, models);
   const std::string model = model_of(storage.scenario());
   const Window whole = whole_grid(model, arguments.step);
   const RunState log = read_log(storage.etcd());
   if (!log.books().saved) throw UserError(fmt::format("{}: no tick is saved yet", arguments.where.dir.string()));
+  if (!arguments.force) require_build_of_saved_tick(log);
 
   const Audit files(log, storage.folders());
   const auto kernel = storage.scenario().kernel->clone();

@@ -9,6 +9,7 @@
 #include "io/http/server.hpp"
 #include "io/log.hpp"
 #include "io/process.hpp"
+#include "io/process/build.hpp"
 #include "io/process/ports.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/store/store.hpp"
@@ -20,7 +21,9 @@ namespace {
 Scenario become(std::string_view name, const RoleArguments& role, Models models) {
   tune_allocator();
   name_process(name, role.id);
-  return load_scenario(role.scenario, models);
+  Scenario scenario = load_scenario(role.scenario, models);
+  write_log(Note::Level::info, "build", build_id() + list_build_libraries());
+  return scenario;
 }
 
 void refuse_unprotected(const Address& address, const Path& credentials, std::string_view option, bool insecure) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "io/process/build.hpp"
 #include "io/process/import.hpp"
 
 namespace tickgrid {
@@ -20,9 +21,7 @@ std::string name_in_copy(const std::string& path) {
 
 std::string fingerprint_line(const Scenario& scenario) { return fmt::format("{:016x}\n", scenario.fingerprint); }
 
-}  // namespace
-
-Scenario load_scenario(const Path& path, Models models) {
+Scenario read_original_or_copy(const Path& path, Models models) {
   const auto fingerprint = read_file(path / kFingerprint);
   if (!fingerprint) {
     return read_scenario(
@@ -40,6 +39,14 @@ Scenario load_scenario(const Path& path, Models models) {
   if (fingerprint_line(scenario) != fingerprint) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
+  return scenario;
+}
+
+}  // namespace
+
+Scenario load_scenario(const Path& path, Models models) {
+  Scenario scenario = read_original_or_copy(path, models);
+  require_unchanged_build();  // The first time, this fixes the build, with what the model's constructor has loaded.
   return scenario;
 }
 

@@ -9,7 +9,7 @@
 #include "cli/operate.hpp"
 #include "grid/reference.hpp"
 #include "io/http/record_json.hpp"
-#include "io/process.hpp"
+#include "io/process/build.hpp"
 #include "io/process/resources.hpp"
 #include "runtime/thread_pool.hpp"
 
@@ -78,6 +78,7 @@ void upgrade_if_same(const std::vector<HttpServer>& gateways, const PendingUpgra
   for (Tick tick = 0; tick <= upgrade.through_tick; ++tick) {
     if (stop.stop_requested()) return;
     tally = grid.step();
+    require_unchanged_build();
     if (hash_results(json::parse(tally_json(scenario.kernel->schema(), tick, tally))) != published.at(tick)) {
       throw UserError(
           fmt::format("this build computes tick {} differently from what the run published; begin a new run, or go "

@@ -140,6 +140,8 @@ void add_export(CommandLine& line) {
   CLI::Option* scenario = add_path(source, "--scenario", "FILE", arguments.scenario, "Run this in one process instead");
   command.add_flag("--saved", arguments.saved, "The saved tick, even if the run is live")
       ->needs(source.get_option("--dir"));
+  command.add_flag("--force", arguments.force, "Export a saved tick even if another build computed it")
+      ->needs(source.get_option("--dir"));
   add_ticks(command, arguments.ticks);
   add_path(command, "--inputs", "FILE", arguments.inputs,
            "The inputs of the run to repeat, as GET /v1/inputs gives them");

@@ -15,6 +15,7 @@
 #include "io/log.hpp"
 #include "io/metrics_server.hpp"
 #include "io/process.hpp"
+#include "io/process/build.hpp"
 #include "io/strike.hpp"
 #include "runtime/thread_pool.hpp"
 
@@ -84,16 +85,23 @@ class Host::Loop {
  private:
   friend class Host;
 
+  /// Only jobs run model code. A job fails, and its results go nowhere, if that is no longer the code of this build.
   ThreadPool::Callbacks job_callbacks() {
     const auto report = [this](Event event) {
       asio::post(context_, [this, event = std::move(event)]() mutable { events_.push_back(std::move(event)); });
     };
     return {.output =
                 [report](JobId job, std::any value) {
+                  require_unchanged_build();
                   report(JobOutput{job, std::move(value)});
                 },
             .done =
                 [report](JobId job, std::exception_ptr error) {
+                  try {
+                    require_unchanged_build();
+                  } catch (const std::exception&) {
+                    error = std::current_exception();
+                  }
                   report(JobDone{job, std::move(error)});
                 },
             .after_task = shed_memory_};

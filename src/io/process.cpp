@@ -1,8 +1,6 @@
 #include "io/process.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <link.h>
 #include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -14,6 +12,7 @@
 #include "base/bytes.hpp"
 #include "base/pages.hpp"
 #include "io/metrics.hpp"
+#include "io/process/build.hpp"
 #include "io/unique_fd.hpp"
 
 namespace tickgrid {
@@ -22,32 +21,6 @@ namespace {
 constexpr int kMostFreeHeapBytes = 12 * MiB;
 
 const auto started = std::chrono::system_clock::now();
-
-std::string find_build_id(std::span<const std::byte> notes) {
-  const auto padded = [](std::size_t size) { return (size + 3) / 4 * 4; };
-  for (std::size_t at = 0; at + sizeof(Elf64_Nhdr) <= notes.size();) {
-    const auto note = read_value<Elf64_Nhdr>(&notes[at]);
-    at += sizeof note + padded(note.n_namesz);
-    if (note.n_type == NT_GNU_BUILD_ID) return fmt::format("{:02x}", fmt::join(notes.subspan(at, note.n_descsz), ""));
-    at += padded(note.n_descsz);
-  }
-  return {};
-}
-
-std::string read_build_id() {
-  dl_phdr_info executable{};
-  const auto take_first = [](dl_phdr_info* object, std::size_t, void* first) {
-    *static_cast<dl_phdr_info*>(first) = *object;
-    return 1;
-  };
-  ::dl_iterate_phdr(take_first, &executable);
-  for (const Elf64_Phdr& segment : std::span(executable.dlpi_phdr, executable.dlpi_phnum)) {
-    if (segment.p_type != PT_NOTE) continue;
-    const auto* start = reinterpret_cast<const std::byte*>(executable.dlpi_addr + segment.p_vaddr);
-    if (std::string id = find_build_id({start, segment.p_memsz}); !id.empty()) return id;
-  }
-  throw Violation("this program has no build id: link it with -Wl,--build-id");
-}
 
 rlimit descriptor_limit() {
   rlimit limit{};
@@ -95,11 +68,6 @@ void raise_descriptor_limit() {
   constexpr rlim_t kReadyDescriptors = 16'384;
   const UniqueFd any(::open("/", O_PATH | O_CLOEXEC));
   const UniqueFd last(::fcntl(any.get(), F_DUPFD_CLOEXEC, int(std::min(limit.rlim_cur, kReadyDescriptors) - 1)));
-}
-
-const std::string& build_id() {
-  static const std::string id = read_build_id();
-  return id;
 }
 
 void add_process_metrics(MetricsPage& page) {

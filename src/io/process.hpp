@@ -24,9 +24,6 @@ void release_idle_memory();
 /// Raises the limit on open files as far as is allowed, and makes room for many. A Host does it for itself.
 void raise_descriptor_limit();
 
-/// The linker's hash of this executable, in hex. It covers the models.
-const std::string& build_id();
-
 void add_process_metrics(MetricsPage& page);
 
 }  // namespace tickgrid

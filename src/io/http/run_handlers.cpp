@@ -6,7 +6,7 @@
 #include "io/http/handlers.hpp"
 #include "io/http/json.hpp"
 #include "io/http/views.hpp"
-#include "io/process.hpp"
+#include "io/process/build.hpp"
 
 namespace tickgrid::http {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "io/http/cells_format.hpp"
 #include "io/http/json.hpp"
-#include "io/process.hpp"
+#include "io/process/build.hpp"
 
 namespace tickgrid::http {
 namespace {

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/hash.hpp"
-#include "io/process.hpp"
+#include "io/process/build.hpp"
 
 namespace tickgrid {
 namespace {

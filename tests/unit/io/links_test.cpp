@@ -3,7 +3,7 @@
 
 #include "base/hash.hpp"
 #include "io/links/wire.hpp"
-#include "io/process.hpp"
+#include "io/process/build.hpp"
 #include "io/sockets.hpp"
 #include "unit/io/harness.hpp"
 

@@ -1,0 +1,60 @@
+// A program with one model, whose rule is in a shared library: the one that it is linked with, or else a plugin.
+#include <dlfcn.h>
+
+#include <stdexcept>
+
+#include "tickgrid/main.hpp"
+#include "tickgrid/model.hpp"
+
+extern "C" std::uint32_t warm(std::uint32_t heat);
+
+namespace {
+
+using namespace tickgrid;
+
+class Heat {
+ public:
+  static constexpr std::string_view name = "heat";
+  struct Cells {
+    Plane<std::uint32_t> heat;
+  };
+  static constexpr std::tuple fields{Field{"heat", &Cells::heat}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr std::array totals{Total{"heat"}};
+
+  /// The plugin is opened in the step of tick `open_in_tick`, or here if that is -1.
+  explicit Heat(const Setup& setup)
+      : plugin_(setup.settings["plugin"].text()), open_in_tick_(setup.settings["open_in_tick"].integer(-1, 1000)) {
+    if (!plugin_.empty() && open_in_tick_ < 0) open_plugin();
+  }
+
+  static bool ignites(Square square, Tick tick) { return tick == 0 && square.x == 0 && square.y == 0; }
+
+  void step(Tile<Heat>& tile) {
+    if (tile.tick() == open_in_tick_) open_plugin();
+    std::uint32_t& heat = tile.cells().heat[0][0];
+    heat = warm_(heat);
+    tile.add(0, heat);
+    tile.activate_where(tile.cells().heat);
+  }
+
+  static Description describe() {
+    return {.place = Georeference{.crs = "EPSG:32611", .width = kTileSide, .height = kTileSide},
+            .layers = {{.field = "heat", .stops = {{.value = 1}}}}};
+  }
+
+ private:
+  void open_plugin() {
+    void* const library = ::dlopen(plugin_.c_str(), RTLD_NOW);
+    if (library == nullptr) throw std::runtime_error(::dlerror());
+    warm_ = reinterpret_cast<decltype(warm_)>(::dlsym(library, "warm"));
+  }
+
+  std::string plugin_;
+  Tick open_in_tick_;
+  decltype(&warm) warm_ = &warm;
+};
+
+}  // namespace
+
+int main(int argc, char** argv) { return tickgrid::main(argc, argv, {tickgrid::model<Heat>()}); }
