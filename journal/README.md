@@ -38,7 +38,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [When an etcd member may vote](etcd-membership.md), and [when etcd goes back](witness.md)
 - [When a bit flips on an etcd disk](etcd-rot.md), and who may reach a local etcd
 - [What live inputs cost, and who pays](live-inputs.md), and when repeated rollbacks halt a run
-- [Starting a new generation](recovery.md): the pace of a replay
+- [Starting a new generation](recovery.md): the pace of a replay, which workers load the grid, and which deaths are counted
 - [Doing without a store](lost-stores.md)
 - [A new build must reproduce the run](upgrades.md), and [every data folder names its owner](folder-owners.md)
 - [A tick that stands still is always explained](explaining-stalls.md)

@@ -97,7 +97,7 @@ struct Reservation {
   u64 bytes = 0;
 };
 
-/// How many generations in a row have lost a worker while they tried to run this tick, which none has published.
+/// How many generations in a row have lost a worker on their way to this tick, which none has published.
 struct FailedAttempts {
   Tick tick = kNoTick;
   /// The last of them, and the worker that it lost.

@@ -38,7 +38,8 @@ struct CoordinatorOptions {
   std::string build;
   /// The endpoints of etcd's members, in the order in which the host has them.
   std::vector<Address> etcd_members = {"etcd"};
-  /// A start from cold waits for this many workers, though not for long once they stop arriving.
+  /// A start from cold waits for this many workers if the grid could use them, but not for long once they stop
+  /// arriving.
   u32 expected_workers = 1;
   Tick ticks = 0;
   Duration period = 100ms;  ///< 0: as fast as possible

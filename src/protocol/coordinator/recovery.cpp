@@ -164,8 +164,9 @@ bool Recovery::muster(Instant now) {
         true};
     return false;
   }
-  const u32 expected = from_cold() && now - roll.last_arrival() < kLastCall ? context_.options.expected_workers : 1;
-  if (present < std::max(expected, 1U)) {
+  const bool expects_more =
+      from_cold() && present < context_.options.expected_workers && now - roll.last_arrival() < kLastCall;
+  if (present == 0 || (expects_more && could_use_more_workers())) {
     obstacle_ = {fmt::format("{} of {} workers are here", present, context_.options.expected_workers), !from_cold()};
     return false;
   }
@@ -193,6 +194,15 @@ std::vector<RangeLoad> Recovery::load_to_cut(const std::optional<Manifest>& save
 
 const std::optional<Manifest>& Recovery::starting_point() const {
   return chunk_lost_ ? context_.books().previous : context_.books().saved;
+}
+
+bool Recovery::could_use_more_workers() const {
+  // Only a checkpoint says what the grid costs to step.
+  const std::optional<Prospect> next = starting_point() ? size_up(Leavers::excused) : std::nullopt;
+  if (!next || next->fit().is_crowded()) return true;
+  CoordinatorOptions by_load_alone = context_.options;
+  by_load_alone.always_used_workers = 1;
+  return WorkerDemand(by_load_alone).workers_worth_using(total_of(next->load), next->capacities) > next->roster.size();
 }
 
 bool Recovery::fits_without_leavers() const {

@@ -67,6 +67,8 @@ class Recovery {
   /// Nothing while the model has yet to say what ignites in its first tick.
   std::optional<Prospect> size_up(Leavers leavers) const;
   bool fits_without_leavers() const;
+  /// If not, a start from cold need not wait for the workers that are missing.
+  bool could_use_more_workers() const;
   std::vector<RangeLoad> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
                                      std::span<const RangeLoad> ignitions) const;
   void send_load_order(const Member& member) const;

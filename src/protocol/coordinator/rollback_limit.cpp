@@ -12,7 +12,7 @@ constexpr u32 kMostDoublings = 7;
 
 void RollbackLimit::hear(const WorkerBeat& beat) {
   if (beat.generation == context_.schedule().generation() && beat.whole_tick && context_.is_needed(beat.member))
-    loaded_.insert(beat.member.id);
+    whole_ticks_[beat.member.id] = *beat.whole_tick;
 }
 
 void RollbackLimit::count(Instant now, const Entry& entry) {
@@ -21,17 +21,16 @@ void RollbackLimit::count(Instant now, const Entry& entry) {
   const Tick tick =
       1 + std::max(context_.books().highest_recorded, published != nullptr ? published->records.back().tick : kNoTick);
   if (failures_.tick != tick) reset();
-  // A worker that dies while it loads, or in a replay well before that tick, has died of something else.
-  if (!context_.begun() || schedule.horizon() <= tick) return;
-  if (failures_.tick == tick && failures_.generation == schedule.generation()) return;
+  if (!context_.begun() || (failures_.tick == tick && failures_.generation == schedule.generation())) return;
 
-  const Roster& roster = *schedule.layout_at(tick).roster;
-  // A short replay may be over before any heartbeat has told of it.
-  const Tick first_tick = schedule.generation_first_tick();
-  const bool all_loaded = first_tick == 0 || published != nullptr || schedule.recorded() >= first_tick;
-  const auto lost = std::ranges::find_if(roster, [&](const Member& member) {
-    return (all_loaded || loaded_.contains(member.id)) && context_.roll.is_dead(member);
-  });
+  // A worker that dies in a paused or finished run, having loaded and replayed everything, was not attempting anything.
+  const auto was_at_rest = [&](const Member& member) {
+    const auto whole = whole_ticks_.find(member.id);
+    return schedule.horizon() <= tick && whole != whole_ticks_.end() && whole->second >= tick - 1;
+  };
+  const Roster& roster = *schedule.layout_at(std::min(tick, schedule.horizon())).roster;
+  const auto lost = std::ranges::find_if(
+      roster, [&](const Member& member) { return context_.roll.is_dead(member) && !was_at_rest(member); });
   if (lost == roster.end()) return;
   failures_ = {tick, schedule.generation(), lost->id, failures_.count + 1};
   failed_at_ = now;
@@ -52,8 +51,9 @@ Duration RollbackLimit::halt_length() const {
 
 std::string RollbackLimit::describe() const {
   return fmt::format(
-      "tick {} has been rolled back {} times in a row, last for the loss of worker {}; see whether the model crashes "
-      "in that worker's log, then run `tickgrid resume`; otherwise it is tried again after {} s",
+      "tick {} has been rolled back {} times in a row, last for the loss of worker {}; see in that worker's log "
+      "whether the model crashes or the worker is killed for its memory, then run `tickgrid resume`; otherwise it is "
+      "tried again after {} s",
       failures_.tick, failures_.count, raw(failures_.worker), halt_length() / 1s);
 }
 

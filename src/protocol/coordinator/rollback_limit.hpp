@@ -1,12 +1,13 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "protocol/coordinator/context.hpp"
 
 namespace tickgrid {
 
-/// Halts a run that loses a worker at the same tick in one generation after another, as when the model crashes there.
+/// Halts a run in which one generation after another loses a worker before it has published a new tick. That happens
+/// when the model crashes in that tick, or when a worker is killed for its memory while it loads or replays.
 /// The count is kept in the log, so that it outlives a leader.
 ///
 /// A run of unrelated failures can look the same, and must not need an operator. So the halt ends by itself, with one
@@ -18,7 +19,7 @@ class RollbackLimit {
   RollbackLimit(const LeaderContext& context, Instant now)
       : context_(context), failures_(context.books().failures), failed_at_(now) {}
 
-  void restart() { loaded_.clear(); }
+  void restart() { whole_ticks_.clear(); }
   void hear(const WorkerBeat& beat);
 
   /// Counts this generation as a failed attempt, if it is one. The entry must already have its records.
@@ -40,8 +41,8 @@ class RollbackLimit {
   /// As it will be in the log.
   FailedAttempts failures_;
   Instant failed_at_;
-  /// The workers that have loaded their tiles in this generation.
-  std::set<WorkerId> loaded_;
+  /// The last tick that each worker has said that it holds whole, in this generation.
+  std::map<WorkerId, Tick> whole_ticks_;
 };
 
 }  // namespace tickgrid

@@ -61,6 +61,8 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.workers = plan.run.expected_workers = u32(parse_number(value));
   else if (name == "coordinators")
     plan.coordinators = u32(parse_number(value));
+  else if (name == "always-used")
+    plan.run.always_used_workers = u32(parse_number(value));
   else if (name == "stores")
     plan.stores = u32(parse_number(value));
   else if (name == "memory")

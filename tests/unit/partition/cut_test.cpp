@@ -87,6 +87,26 @@ TEST(Cut, KeepsToMemoryWhereCheapTilesAreMany) {
   EXPECT_LE(most_held(table, pieces, &RangeLoad::bytes), 62 * MiB);
 }
 
+RC_GTEST_PROP(Cut, GivesNoWorkerMoreThanItsCapacityIfTheGridFits, ()) {
+  std::vector<WorkerCapacity> workers = capacities_for(2 + static_cast<u32>(any_up_to(20)));
+  for (WorkerCapacity& worker : workers) {
+    worker.capacity_bytes = (8 * MiB) << any_up_to(6);
+    worker.threads = 1 + static_cast<u32>(any_up_to(32));
+  }
+  const u64 most_pieces = MemoryFit(0, workers).free_bytes() / kPieceBytes;
+  auto pieces = strip(static_cast<u32>(most_pieces - any_up_to(most_pieces / 2)), 1 + any_up_to(30));
+  if (const u64 run = any_up_to(400); run >= 40) {
+    for (std::size_t i = 0; i < pieces.size(); ++i) pieces[i].owner = WorkerId{static_cast<u32>(i / run)};
+  }
+  const Table table = cut(pieces, workers);
+  std::vector<u64> held(workers.size());
+  for (const auto& [piece, owner] : pieces) {
+    for (TileKey key = piece.range.from; key < piece.range.end; ++key)
+      held[raw(table.owner_of(key))] += piece.bytes / piece.range.width();
+  }
+  for (const WorkerCapacity& worker : workers) RC_ASSERT(held[raw(worker.id)] <= worker.capacity_bytes);
+}
+
 TEST(Cut, LeavesSurvivorsTheirPiecesAndSpreadsTheRest) {
   auto pieces = strip(2400);
   const Table before = cut(pieces, capacities_for(24));
