@@ -10,6 +10,7 @@ from cluster import PATIENCE_S, assert_complete, assert_published, eventually
 from harness import golden
 from harness.local import TICKGRID
 from hotspot import steady_fire
+from machines import machine_name
 from test_upgrades import ENDLESS, assert_refused
 
 PROGRAM = str(Path(TICKGRID).with_name("library_model"))
@@ -145,19 +146,23 @@ def test_a_module_of_the_name_service_may_be_loaded_at_any_time(up, tmp_path, li
     assert up(scenario, 1, tick_ms=0, program=PROGRAM).finish()[-1]["totals"] == {"heat": 60}
 
 
-def test_a_library_that_is_overwritten_in_place_halts_the_run(up, tmp_path, libraries):
+def test_a_library_that_is_overwritten_in_place_halts_the_run(machines, tmp_path, libraries, monkeypatch):
     # With no data and no relocations, the new code simply runs where the old did.
     source = "unsigned warm(unsigned heat) { return heat + %d; }"
-    library = compile_library(libraries / "libphysics.so", source % 2, "-nostdlib")
+    original = compile_library(libraries / "libphysics.so", source % 2, "-nostdlib")
     other = compile_library(tmp_path / "other.so", source % 5, "-nostdlib")
-    cluster = up(write_scenario(tmp_path, ENDLESS), 1, tick_ms=10, program=PROGRAM)
+    monkeypatch.setattr("cluster.TICKGRID", PROGRAM)
+    heads = ",".join(map(machine_name, range(3)))
+    cluster = machines(write_scenario(tmp_path, ENDLESS), 4, tick_ms=10, no_workers=heads)
+    cluster.start(0, 1, 2, program=PROGRAM)
+    workers_copy = shutil.copy(original, tmp_path)
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path))
+    cluster.start(3, program=PROGRAM)
     cluster.await_tick(10)
-    cluster.gateway.post("/v1/pause")
-    with open(library, "r+b") as target, open(other, "rb") as origin:
-        shutil.copyfileobj(origin, target)
-    cluster.gateway.request("POST", "/v1/resume")
-    assert cluster.up.wait(PATIENCE_S) == 1 and "overwritten" in cluster.complaints()
-    assert all(record["totals"] == {"heat": 2 * (record["tick"] + 1)} for record in cluster.records())
+    with open(workers_copy, "r+b") as library:
+        library.write(other.read_bytes())
+    halted = cluster.await_status("the alarm", lambda status: "overwritten" in status["reason"])
+    assert all(record["totals"] == {"heat": 2 * (record["tick"] + 1)} for record in cluster.stream(halted["tick"]))
 
 
 def test_a_saved_tick_is_exported_only_by_a_build_that_computed_or_reproduced_it(up, tmp_path, libraries):
