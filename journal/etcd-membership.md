@@ -30,9 +30,9 @@ Before each start (`src/io/process/etcd_job.cpp`):
 | the disk's stamp is the one remembered | start from the disk, as plain Raft would |
 | any other disk, and the others take a write | a majority now holds whatever it forgot: copy the data aside, and start from the disk |
 | any other disk, and no quorum | compare, and start or wait |
-| no data, or it failed to start twice, and the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
+| no data, a damaged log, or it failed to start twice, and the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
 | no data, and every member is known never to have been in a cluster | found one |
-| no data otherwise | wait, and say so |
+| no data or a damaged log otherwise, or etcd keeps exiting and the others can do without it | wait, and say so |
 
 No step records progress. Each leaves a state from which the same table leads on, so an interruption needs no code of its
 own. The data is set aside by one rename, and only after its vote is gone.
@@ -45,6 +45,22 @@ the process but not a reboot, and is in no backup.
 entry in its member's log. It reads them from etcd's files, since a member without a quorum answers nothing. Those with the
 longest log start. Of those behind, one starts (two of five), counting any that is running already. So every quorum has a
 longest log in it, and Raft elects that. Whoever is left follows once they have a quorum. No clock is involved.
+
+**Damaged logs** (`etcd_wal.cpp`). At first we read the log without its checksums. One flipped bit in a term made that log seem the
+longest. Its etcd could not start, a sound member stayed out because it was behind, and the run never resumed.
+
+| option | leaves |
+| --- | --- |
+| 1. check the checksums, and report the sound part of the log | The damaged member can still take the one place for a member that is behind, and then fail to start |
+| 2. check them, and count a damaged log as an empty disk | A member with the longest log that cannot start for another reason, such as a damaged database, blocks the others in the same way |
+| 3. check nothing, and count a member whose etcd keeps exiting as empty | etcd takes a length that reaches into the file's zeros for a torn write. It drops that entry and all that follow, starts, and votes without them |
+
+We do both 2 and 3, since each covers what the other misses. etcd's checksum leaves out a record's length and type, so we check those
+against the record's contents. A test flips every bit of a real log in turn. A torn write is recognised by etcd's own rule, because a
+power cut can tear every member's log at once, and that must not count as damage. Only a stopped member's log is judged.
+
+Only exits count for 3, and not kills. A failing member is left out only if the rest are enough for a quorum, so a cause that all share, such
+as one full disk, changes nothing in the comparison. While it is left out it does not start, since the others no longer allow for its vote.
 
 **Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own.
 
@@ -99,7 +115,11 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
   run, and the operator must put the newer disks back, from `set-aside-N` if need be.
 - A member counts as a learner from just before its removal until its supervisor hears of its promotion. A second fault at
   either edge, together with an old disk, could still elect a short log. The witness would halt the run.
-- We read etcd's write-ahead log ourselves, so a change of its format would need one of ours.
+- We read etcd's write-ahead log ourselves, in one file, and refuse versions other than 3.4 and 3.5. We have run only 3.4.23; for 3.5 we
+  compared the source of its decoder.
+- A sector of the log that has turned to zeros looks like a torn write, to etcd and to us. After a reboot the comparison treats the shorter log
+  as an old disk. Without one, the member votes with it, and the witness is what would notice a loss.
+- A member that is left out no longer guards against another's old disk. That makes two bad disks of three, and the witness would halt the run.
 - While an empty or damaged disk rejoins there are two voters. If one dies then, the run halts until it is back; if its disk is
   lost too, that counts as two lost disks.
 - A copy taken less than one stamp (0.2 s) before the member died passes for the disk itself.

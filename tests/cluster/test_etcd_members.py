@@ -7,6 +7,7 @@ import random
 import resource
 import shutil
 import signal
+import struct
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -14,7 +15,7 @@ from pathlib import Path
 import pytest
 from cluster import TINY, eventually
 from harness.gateway import UNREACHABLE
-from local_etcd import OwnersClient
+from local_etcd import OwnersClient, database_of
 
 
 def call(member, path, **request):
@@ -158,6 +159,61 @@ def test_an_old_disk_is_left_out_when_all_start_again(etcd, up, tmp_path):
     shutil.rmtree(member["data_dir"])
     (tmp_path / "backup").rename(member["data_dir"])
     etcd.cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
+    etcd.assert_nothing_lost()
+
+
+def damage_last_entry(folder, part):
+    """Flips one bit of the last entry in a member's write-ahead log."""
+    with open(max(Path(folder).glob("member/wal/*.wal")), "r+b") as log:
+        contents, frame = log.read(1 << 20), 0
+        while word := struct.unpack_from("<Q", contents, frame)[0]:
+            if contents.startswith(b"\x08\x02", frame + 8):
+                last = frame
+            frame += 8 + (word & (1 << 56) - 1) + (word >> 56 & 7)
+        at = {"length": last + 1, "term": contents.index(b"\x08\x00\x10", last + 8) + 3}[part]
+        log.seek(at)
+        log.write(bytes([contents[at] ^ 0x40]))
+
+
+@pytest.mark.parametrize("part", ["term", "database"])
+def test_damage_to_the_member_with_the_longest_log_keeps_nobody_waiting(etcd, up, part):
+    before, (*followers, leader) = etcd.await_whole(), etcd.leader_last()
+    freeze(etcd.cluster.up.pid)
+    for follower in followers:
+        kill_unnoticed(follower["pid"])
+    assert not etcd.write([leader])  # only its own log gets the entry
+    etcd.cluster.crash()
+    if part == "database":
+        with open(database_of(leader["data_dir"]), "r+b") as database:
+            database.write(bytes(8192))
+    else:
+        damage_last_entry(leader["data_dir"], part)
+
+    etcd.cluster = up(TINY, 1, tick_ms=0, ticks=10, stay=True)
+    etcd.cluster.await_tick(9, "saved_tick")
+    assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == {
+        f"etcd-{leader['id']}"
+    }
+    etcd.assert_nothing_lost()
+
+
+def test_a_member_that_etcd_would_start_with_its_log_cut_short_does_not_vote(etcd):
+    damaged, lagging, leader = etcd.leader_last()
+    freeze(etcd.cluster.up.pid)
+    kill_unnoticed(lagging["pid"])
+    eventually("a write", lambda: etcd.write([leader]))
+    freeze(leader["pid"])
+    kill_unnoticed(damaged["pid"])
+    # The entry now seems to reach into the file's zeros, which etcd takes for a torn write and discards.
+    damage_last_entry(damaged["data_dir"], "length")
+    etcd.cluster.up.send_signal(signal.SIGCONT)
+
+    def waits():
+        assert not etcd.write([damaged, lagging])
+        return f"etcd {damaged['id']} cannot start from its data" in etcd.cluster.complaints()
+
+    eventually("it to wait", waits)
+    os.kill(leader["pid"], signal.SIGCONT)
     etcd.assert_nothing_lost()
 
 

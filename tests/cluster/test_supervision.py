@@ -76,6 +76,16 @@ def test_missing_etcd(tmp_path):
     assert not (tmp_path / "run").exists()
 
 
+@pytest.mark.parametrize("printed", ["etcd Version: 3.40.1", "etcd Version: 4.0.0", "something else"])
+def test_an_etcd_whose_log_we_cannot_read_is_refused(tmp_path, printed):
+    etcd = tmp_path / "etcd"
+    etcd.write_text(f"#!/bin/sh\necho {printed}\n")
+    etcd.chmod(0o755)
+    result = tickgrid("up", TINY, "--workers", 1, "--dir", tmp_path / "run", env={"TICKGRID_ETCD": str(etcd)})
+    assert result.returncode == 2 and printed in result.stderr and "only for etcd 3.4" in result.stderr
+    assert not (tmp_path / "run").exists()
+
+
 def test_logs_are_bounded(up):
     cluster = up(TINY, 1, stay=True)
     cluster.await_tick(0)

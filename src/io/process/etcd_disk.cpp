@@ -5,12 +5,6 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
-#include <array>
-#include <fstream>
-#include <set>
-
-#include "tickgrid/settings.hpp"
-
 namespace tickgrid {
 namespace {
 
@@ -18,78 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr int kMostSetAside = 3;
 
-u64 take_varint(std::string_view& bytes) {
-  u64 value = 0;
-  for (u32 shift = 0; !bytes.empty() && shift < 64; shift += 7) {
-    const auto byte = u8(bytes.front());
-    bytes.remove_prefix(1);
-    value |= u64(byte & 0x7f) << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
-}
-
-/// A protocol buffer of the shape that the log's records share: small-numbered integers, and then some bytes.
-struct Fields {
-  explicit Fields(std::string_view message) {
-    while (!message.empty()) {
-      const u64 tag = take_varint(message);
-      const u64 value = take_varint(message);
-      if (tag % 8 != 0) {
-        bytes = message.substr(0, value);
-        return;
-      }
-      if (tag / 8 < integers.size()) integers[tag / 8] = value;
-    }
-  }
-
-  std::array<u64, 4> integers{};
-  std::string_view bytes;
-};
-
-struct SegmentEnd {
-  RaftPosition entry;
-  RaftPosition snapshot;
-};
-
-/// Each record follows a word that has its size, and above that its padding. The rest of the file is zeros.
-SegmentEnd read_segment(const Path& path) {
-  constexpr u64 kEntry = 2;
-  constexpr u64 kSnapshot = 5;
-  std::ifstream file(path, std::ios::binary);
-  SegmentEnd end;
-  std::array<char, 64> start{};
-  for (u64 word = 0; file.read(reinterpret_cast<char*>(&word), sizeof word) && word != 0;) {
-    const u64 size = word & (UINT64_MAX >> 8);
-    const u64 taken = std::min<u64>(size, start.size());
-    if (!file.read(start.data(), std::streamsize(taken))) break;
-    file.ignore(std::streamsize(size - taken + (word >> 56 & 7)));
-    const Fields record({start.data(), taken});
-    const auto inside = Fields(record.bytes).integers;
-    if (record.integers[1] == kEntry && inside[3] != 0) end.entry = {.term = inside[2], .index = inside[3]};
-    if (record.integers[1] == kSnapshot) end.snapshot = {.term = inside[2], .index = inside[1]};
-  }
-  if (!file && !file.eof()) throw UserError(fmt::format("{}: cannot read it", path.string()));
-  return end;
-}
-
 }  // namespace
-
-bool EtcdDisk::has_data() const { return fs::exists(folder_ / "member" / "wal"); }
-
-RaftPosition EtcdDisk::position() const {
-  std::set<Path, std::greater<>> newest_first;
-  for (const auto& file : fs::directory_iterator(folder_ / "member" / "wal")) {
-    if (file.path().extension() == ".wal") newest_first.insert(file.path());
-  }
-  RaftPosition position;
-  for (const Path& segment : newest_first) {
-    const SegmentEnd end = read_segment(segment);
-    position = std::max({position, end.entry, end.snapshot});
-    if (end.entry != RaftPosition{}) break;
-  }
-  return position;
-}
 
 std::optional<i64> EtcdDisk::stamp_ms() const {
   if (!fs::exists(folder_ / "stamp")) return std::nullopt;
@@ -126,8 +49,7 @@ void EtcdDisk::set_data_aside() const {
 void EtcdDisk::copy_data_aside() const {
   const Path copy = folder_ / "copying";
   fs::remove_all(copy);
-  fs::remove(folder_ / "member" / "wal" / "0.tmp");  // etcd's spare segments
-  fs::remove(folder_ / "member" / "wal" / "1.tmp");
+  remove_spare_wal_files(folder_);
   fs::copy(folder_ / "member", copy, fs::copy_options::recursive);
   fs::rename(copy, make_room_aside());
 }

@@ -1,18 +1,8 @@
 #pragma once
 
-#include <compare>
-
-#include "io/process/files.hpp"
+#include "io/process/etcd_wal.hpp"
 
 namespace tickgrid {
-
-/// The last entry of a member's Raft log. The greater of two logs holds every committed entry that the lesser does.
-struct RaftPosition {
-  u64 term = 0;
-  u64 index = 0;
-
-  friend auto operator<=>(RaftPosition, RaftPosition) = default;
-};
 
 /// A member's folder: etcd's data, and what its supervisor notes beside it. Whatever cannot be read throws, for a
 /// failure to read must not pass for another disk.
@@ -20,9 +10,9 @@ class EtcdDisk {
  public:
   explicit EtcdDisk(Path folder) : folder_(std::move(folder)) {}
 
-  bool has_data() const;
-  /// From etcd's write-ahead log, since a member without a quorum answers no request. It may be running.
-  RaftPosition position() const;
+  bool has_data() const { return has_wal(folder_); }
+  /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
+  WalReading read_log() const { return has_data() ? read_wal(folder_) : WalReading{}; }
 
   /// When the member was last seen running; it only rises. A disk with no stamp has never been in a cluster, as far as
   /// it knows.

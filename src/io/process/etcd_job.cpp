@@ -53,9 +53,11 @@ class EtcdJob final : public Service {
     if (disk_was_swapped()) {
       scrubber_.start_afresh();
       cleared_ = false;
+      crashes_ = 0;
       stamp(Keeping::durable);
     }
-    if (!cleared_ || !disk_.has_data()) return consult_the_others(stop);
+    check_log();
+    if (!cleared_ || !has_sound_log() || is_failing()) return consult_the_others(stop);
     const bool is_of_no_use = is_damaged || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
     return is_of_no_use && others_have_quorum() ? rejoin() : start_from_disk();
   }
@@ -69,7 +71,21 @@ class EtcdJob final : public Service {
     return !is_damaged_;
   }
 
+  void ended(const Exit& exit) override {
+    if (exit.status.value_or(0) != 0 && !served_) ++crashes_;
+  }
+
  private:
+  /// Only while etcd is not running. It is never started on a damaged log, which it might cut short and then vote with.
+  void check_log() {
+    const std::string damage = disk_.read_log().damage;
+    if (!log_is_damaged_.exchange(!damage.empty()) && !damage.empty())
+      say("has a damaged write-ahead log, at " + damage);
+  }
+
+  bool has_sound_log() const { return disk_.has_data() && !log_is_damaged_; }
+  bool is_failing() const { return crashes_ >= kMostFailedStarts; }
+
   bool must_rejoin() {
     if (options_.damaged_member == DamagedMember::is_left_alone) return false;
     const std::optional<EtcdScrubber::Finding> finding = scrubber_.poll();
@@ -95,10 +111,11 @@ class EtcdJob final : public Service {
             .cleared = cleared_,
             .served = served_,
             .joining = disk_.is_joining(),
-            .position = disk_.has_data() ? disk_.position() : RaftPosition{}};
+            .failing = is_failing(),
+            .position = log_is_damaged_ ? RaftPosition{} : disk_.read_log().position};
   }
 
-  /// For a disk that is empty, or that may be old.
+  /// For a disk that is empty or damaged, or that may be old.
   std::optional<Invocation> consult_the_others(const std::stop_token& stop) {
     std::vector<std::optional<Standing>> all;
     std::vector<std::string> silent;
@@ -108,7 +125,7 @@ class EtcdJob final : public Service {
     }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
     if (may_be_up && others_have_quorum()) {
-      if (!disk_.has_data() || disk_.is_joining()) return rejoin();
+      if (!has_sound_log() || is_failing() || disk_.is_joining()) return rejoin();
       // They have taken a write without it, so a majority holds whatever it may have forgotten.
       disk_.copy_data_aside();
       return start_from_disk();
@@ -117,7 +134,9 @@ class EtcdJob final : public Service {
     if (!disk_.has_data()) {
       if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
-    } else if (may_start(all, options_.own_seat)) {
+    } else if (log_is_damaged_ || is_left_out(all, options_.own_seat)) {
+      wait("cannot start from its data, and waits until the other members have a quorum");
+    } else if (cleared_ || may_start(all, options_.own_seat)) {
       return start_from_disk();
     } else if (are_enough_to_compare(all)) {
       wait("is behind, and lets the other members elect a leader without it");
@@ -161,6 +180,8 @@ class EtcdJob final : public Service {
     disk_.set_joining(true);
     if (const auto old_self = find_self(others())) others().remove(old_self->id);
     disk_.set_data_aside();
+    log_is_damaged_ = false;
+    crashes_ = 0;
     scrubber_.start_afresh();
     cleared_ = true;
     stamp(Keeping::durable);
@@ -188,6 +209,7 @@ class EtcdJob final : public Service {
       disk_.set_joining(false);
       cleared_ = true;
       failed_starts_ = 0;
+      crashes_ = 0;
       waits_for_.clear();
       return true;
     }
@@ -265,6 +287,9 @@ class EtcdJob final : public Service {
   /// As in Standing. The beacon's thread reads them.
   std::atomic<bool> cleared_;
   std::atomic<bool> served_ = false;
+  std::atomic<bool> log_is_damaged_ = false;
+  /// How often etcd has exited by itself since it last served. Unlike failed_starts_, this leaves out kills.
+  std::atomic<u32> crashes_ = 0;
   Beacon beacon_;
 };
 

@@ -8,14 +8,14 @@
 namespace tickgrid {
 
 std::string to_text(const Standing& standing) {
-  return fmt::format("{:d} {:d} {:d} {:d} {} {}\n", standing.blank, standing.cleared, standing.served, standing.joining,
-                     standing.position.term, standing.position.index);
+  return fmt::format("{:d} {:d} {:d} {:d} {:d} {} {}\n", standing.blank, standing.cleared, standing.served,
+                     standing.joining, standing.failing, standing.position.term, standing.position.index);
 }
 
 std::optional<Standing> parse_standing(const std::string& text) {
   Standing standing;
   std::istringstream(text) >> standing.blank >> standing.cleared >> standing.served >> standing.joining >>
-      standing.position.term >> standing.position.index;
+      standing.failing >> standing.position.term >> standing.position.index;
   return to_text(standing) == text ? std::optional(standing) : std::nullopt;
 }
 
@@ -24,11 +24,21 @@ bool are_enough_to_compare(Standings all) {
   return answers >= std::min(all.size() / 2 + 2, all.size());
 }
 
+bool is_left_out(Standings all, std::size_t seat) {
+  const auto is_sound = [](const std::optional<Standing>& member) {
+    return member && !member->joining && !member->failing && member->position != RaftPosition{};
+  };
+  return all[seat]->failing && std::size_t(std::ranges::count_if(all, is_sound)) > all.size() / 2;
+}
+
 bool may_start(Standings all, std::size_t seat) {
-  if (!are_enough_to_compare(all)) return false;
+  if (!are_enough_to_compare(all) || is_left_out(all, seat)) return false;
+  const auto may_vote = [&](std::size_t at) {
+    return all[at] && !all[at]->joining && all[at]->position != RaftPosition{} && !is_left_out(all, at);
+  };
   RaftPosition longest;
-  for (const auto& member : all) {
-    if (member && !member->joining) longest = std::max(longest, member->position);
+  for (std::size_t other = 0; other < all.size(); ++other) {
+    if (may_vote(other)) longest = std::max(longest, all[other]->position);
   }
   if (all[seat]->position >= longest) return true;
 
@@ -38,9 +48,7 @@ bool may_start(Standings all, std::size_t seat) {
   };
   std::size_t behind = 1;
   for (std::size_t other = 0; other < all.size(); ++other) {
-    const auto& member = all[other];
-    const bool lags = member && !member->joining && member->position != RaftPosition{} && member->position < longest;
-    if (lags && rank(other) > rank(seat)) ++behind;
+    if (may_vote(other) && all[other]->position < longest && rank(other) > rank(seat)) ++behind;
   }
   return behind <= all.size() / 2;
 }

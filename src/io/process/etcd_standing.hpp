@@ -17,7 +17,9 @@ struct Standing {
   bool served = false;
   /// It has most likely no vote.
   bool joining = false;
-  /// Zero if it has no data.
+  /// Its etcd keeps exiting by itself before it has served, so its data is probably damaged where we do not check it.
+  bool failing = false;
+  /// Zero if it has no data, or if its log is damaged.
   RaftPosition position;
 };
 
@@ -30,6 +32,10 @@ using Standings = std::span<const std::optional<Standing>>;
 /// An acknowledged write is on a majority, less the one that has forgotten it. So it takes one more than a majority to
 /// be sure of meeting it.
 bool are_enough_to_compare(Standings all);
+
+/// Whether this is a failing member, and the sound ones are enough for a quorum. It then does not start, and they
+/// compare their logs as if its disk were empty.
+bool is_left_out(Standings all, std::size_t seat);
 
 /// Whether every quorum will still include a member with the longest log, which Raft then elects.
 bool may_start(Standings all, std::size_t seat);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 
 #include <algorithm>
@@ -9,6 +10,8 @@
 #include <sstream>
 #include <vector>
 
+#include "io/process/child.hpp"
+#include "io/process/etcd_wal.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid {
@@ -100,7 +103,9 @@ std::string host_name() {
 
 Path own_executable() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
-Path find_etcd() {
+namespace {
+
+Path search_for_etcd() {
   if (const char* chosen = std::getenv("TICKGRID_ETCD")) {
     if (is_program(chosen)) return std::filesystem::absolute(chosen);
     throw UserError(fmt::format("TICKGRID_ETCD: {} is not a program; name etcd's executable, or unset it", chosen));
@@ -112,6 +117,19 @@ Path find_etcd() {
     if (is_program(Path(folder) / "etcd")) return std::filesystem::absolute(Path(folder) / "etcd");
   }
   throw UserError("etcd is not on the PATH; install it (apt install etcd-server), or name it in TICKGRID_ETCD");
+}
+
+}  // namespace
+
+Path find_etcd() {
+  Path program = search_for_etcd();
+  const UniqueFd printed(::memfd_create("printed", MFD_CLOEXEC));
+  const Child etcd({.program = program, .arguments = {"--version"}}, printed.get(), printed.get());
+  std::optional<Exit> exit;
+  while (!exit) exit = etcd.wait(std::chrono::minutes(1));
+  // A program that cannot even say its version writes no log, and its supervisor reports each failure to start it.
+  if (exit->status == 0) require_known_wal_format(program, map_file(printed).text());
+  return program;
 }
 
 u64 random_word() {

@@ -88,6 +88,7 @@ class Supervisor::Keeper {
     if (!list(&process)) process.signal(SIGKILL);
     std::optional<Exit> exit;
     while (!(exit = process.wait(kTendEvery))) tend(process);
+    job_->ended(*exit);
     if (!list(nullptr, is_worker() && exit->status == 0)) return false;
     report(fmt::format("{}, and is started again; see {}", exit->description, log_.string()));
     return true;

@@ -30,6 +30,8 @@ class Service {
   virtual std::optional<Invocation> prepare(const std::stop_token& stop) = 0;
   /// Called several times a second while the process runs. False has it killed, and prepared again.
   virtual bool tend() { return true; }
+  /// Called when the process has ended, before the next prepare(). It must not throw.
+  virtual void ended(const Exit& /*exit*/) {}
 };
 
 /// A job that is always started in the same way.

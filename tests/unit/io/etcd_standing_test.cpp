@@ -54,6 +54,22 @@ TEST(EtcdStanding, OfTwoThatWereAboutToRejoinEitherMayStillHaveItsVote) {
   EXPECT_TRUE(may_start(all, 1));
 }
 
+TEST(EtcdStanding, AMemberThatCannotStartKeepsNoSoundOneWaiting) {
+  for (const u64 index : {5, 15, 25}) {
+    Members all{waiting(10), waiting(20), running(index)};
+    all[2]->failing = true;
+    EXPECT_TRUE(may_start(all, 0) && may_start(all, 1));
+    EXPECT_FALSE(may_start(all, 2));
+  }
+}
+
+TEST(EtcdStanding, FailingMembersStillCountIfThereIsNoQuorumWithoutThem) {
+  Members all{running(30), running(10), waiting(20)};
+  all[0]->failing = all[1]->failing = true;
+  EXPECT_TRUE(may_start(all, 0));
+  EXPECT_FALSE(may_start(all, 2));
+}
+
 TEST(EtcdStanding, HalfAnAnswerIsNone) {
   const std::string text = to_text(running(123));
   EXPECT_EQ(parse_standing(text)->position.index, 123U);

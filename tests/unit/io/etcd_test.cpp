@@ -5,7 +5,9 @@
 
 #include <boost/algorithm/string/split.hpp>
 #include <csignal>
+#include <fstream>
 
+#include "io/process/etcd_wal.hpp"
 #include "io/sockets.hpp"
 #include "protocol/coordinator/etcd_quorum.hpp"
 #include "unit/io/harness.hpp"
@@ -48,6 +50,7 @@ class EtcdCluster {
   }
 
   const EtcdOptions& options() const { return options_; }
+  Path data_dir(std::size_t member) const { return folder_.path() / fmt::format("m{}", member); }
   void signal(std::size_t member, int number) { ::kill(processes_.at(member), number); }
 
   /// Returns its peer URL.
@@ -217,6 +220,80 @@ TEST(Etcd, AMemberJoinsAsALearner) {
   EXPECT_THROW(admin.remove(learner->id + 1), EtcdError);
   EXPECT_TRUE(eventually([&] { return etcd_accepts([&] { admin.remove(learner->id); }); }));
   EXPECT_EQ(admin.members().size(), 1);
+}
+
+TEST(Etcd, AWriteAheadLogIsReadAcrossItsFiles) {
+  const EtcdCluster cluster(1);
+  EtcdOptions options = cluster.options();
+  const auto files = [&] {
+    const auto is_log = [](const auto& file) { return file.path().extension() == ".wal"; };
+    return std::ranges::count_if(std::filesystem::directory_iterator(cluster.data_dir(0) / "member/wal"), is_log);
+  };
+  // A new file has no entry at first, so the last is in the file before. One more write puts an entry in the new one.
+  for (u64 writes = 1, writes_in_two_files = 0; writes_in_two_files < 2; ++writes) {
+    options.prefix = fmt::format("/{}/", writes);
+    ASSERT_TRUE(eventually([&] { return etcd_accepts([&] { EtcdAdmin(options).claim(std::string(MiB, 'x')); }); }));
+    if (files() < 2) continue;
+    ++writes_in_two_files;
+    EXPECT_TRUE(eventually([&] {
+      const WalReading reading = read_wal(cluster.data_dir(0));
+      return reading.damage.empty() && reading.position.index > writes;
+    }));
+  }
+}
+
+/// The start of the log of a real member, which has taken a few writes of over a sector each.
+class EtcdWal : public testing::Test {
+ protected:
+  void SetUp() override {
+    const EtcdCluster cluster(1);
+    EtcdOptions options = cluster.options();
+    for (int write = 0; write < 3; ++write) {
+      options.prefix = fmt::format("/{}/", write);
+      ASSERT_TRUE(eventually([&] { return etcd_accepts([&] { EtcdAdmin(options).claim(std::string(700, 'x')); }); }));
+    }
+    const Path file = "member/wal/0000000000000000-0000000000000000.wal";
+    std::ifstream(cluster.data_dir(0) / file).read(bytes_.data(), std::ssize(bytes_));
+    used_ = bytes_.find_last_not_of('\0') + 1;
+    copy_ = folder_.path() / file;
+    std::filesystem::create_directories(copy_.parent_path());
+    std::ofstream{copy_};
+    whole_ = read(bytes_).position;
+    ASSERT_GE(whole_.index, 5U);
+  }
+
+  WalReading read(const std::string& contents) const {
+    std::fstream(copy_).write(contents.data(), std::ssize(contents));
+    std::filesystem::resize_file(copy_, contents.size());
+    return read_wal(folder_.path());
+  }
+
+  TemporaryFolder folder_;
+  Path copy_;
+  std::string bytes_ = std::string(16 * KiB, '\0');
+  std::size_t used_ = 0;
+  RaftPosition whole_;
+};
+
+TEST_F(EtcdWal, NoFlippedBitChangesThePositionUnnoticed) {
+  for (std::size_t bit = 0; bit < 8 * used_; ++bit) {
+    std::string flipped = bytes_;
+    flipped[bit / 8] = char(flipped[bit / 8] ^ 1 << bit % 8);
+    const WalReading reading = read(flipped);
+    ASSERT_TRUE(!reading.damage.empty() || reading.position == whole_) << "bit " << bit;
+  }
+}
+
+TEST_F(EtcdWal, AWriteThatWasCutShortIsNoDamage) {
+  RaftPosition before;
+  for (std::size_t written = 0; written < used_ + 512; written += 512) {
+    const std::string start = bytes_.substr(0, written);
+    const WalReading padded = read(start + std::string(bytes_.size() - written, '\0'));
+    EXPECT_EQ(padded.damage + read(start).damage, "") << written;
+    EXPECT_GE(padded.position, before);
+    before = padded.position;
+  }
+  EXPECT_EQ(before, whole_);
 }
 
 }  // namespace
