@@ -3,6 +3,7 @@
 
 #include "protocol/worker/page_fetcher.hpp"
 #include "tickgrid/random.hpp"
+#include "unit/protocol/jobs.hpp"
 
 namespace tickgrid {
 namespace {
@@ -25,6 +26,23 @@ ImportFiles sample_files() {
   }
   return pack_import("sample", records.span());
 }
+
+/// Every square needs the same pages.
+struct ModelWithPages final : Kernel {
+  explicit ModelWithPages(Numbers its_numbers) : numbers(std::move(its_numbers)) {}
+
+  std::unique_ptr<Kernel> clone() const override { return std::make_unique<ModelWithPages>(numbers); }
+  Numbers pages(Square) const override { return numbers; }
+
+  MOCK_METHOD(const Schema&, schema, (), (const, override));
+  MOCK_METHOD(Description, describe, (), (const, override));
+  MOCK_METHOD(std::optional<IgnitionSite>, add_input, (const Settings&, Tick), (override));
+  MOCK_METHOD(bool, ignites, (Square, Tick), (override));
+  MOCK_METHOD(bool, habitable, (Square, Tick), (override));
+  MOCK_METHOD(void, step, (TileStep&), (override));
+
+  Numbers numbers;
+};
 
 struct FetchingPages : testing::Test {
   FetchingPages() : cache(index_only(), 5 * kPageBytes + 200), fetcher(cache, {"a", "b"}, 0, effects) {}
@@ -75,11 +93,25 @@ TEST_F(FetchingPages, AsksForWhatIsNeededFirstAndNoMoreThanFits) {
   EXPECT_EQ(wake, kNever);
 }
 
-TEST_F(FetchingPages, WhatAStepLacksGoesBeforeWhatWasToBePrefetched) {
-  cache.expect(Numbers{1, 2, 3, 4, 5});
-  EXPECT_FALSE(hold(Numbers{4}));
-  ask();
-  EXPECT_EQ(asked.at(0), 4);
+TEST_F(FetchingPages, WhatAStepLacksGoesFirstAndThePrefetchThenGoesOn) {
+  const auto prefetch = [this] {
+    fetcher.prefetch(std::make_shared<ModelWithPages>(Numbers{1, 2, 2, 3, 4, 5, 6, 7}), {TileKey{0}});
+    run_jobs(effects, fetcher);
+  };
+  prefetch();
+  EXPECT_FALSE(hold(Numbers{3}));
+  EXPECT_EQ(ask(), "a");
+  EXPECT_THAT(asked, ElementsAre(3));
+  answer();
+  // The tick can now end, and it ends with the same blocks as the one before.
+  prefetch();
+  EXPECT_EQ(ask(), "a");
+  EXPECT_THAT(asked, ElementsAre(1, 2, 4, 5));
+  answer();
+  EXPECT_TRUE(hold(Numbers{1, 2, 3, 4, 5}));
+  EXPECT_THROW(reader.page(6), Violation);
+  EXPECT_EQ(ask(), "");
+  EXPECT_EQ(wake, kNever);
 }
 
 TEST_F(FetchingPages, WhatOneBlockRequiresMayOverrunTheBudget) {
