@@ -127,6 +127,12 @@ def a_window_from_before_its_epoch(history):
     history.answers("window")[0]["epoch"] = max(table["epoch"] for table in history.answers("table"))
 
 
+@caught_by(checker.ticks_are_published_before_they_are_saved)
+def a_saved_tick_beyond_the_published_one(history):
+    status = history.answers("status")[-1]
+    status["saved_tick"] = status["tick"] + 1
+
+
 @caught_by(checker.saved_ticks_are_never_lost)
 def a_rollback_behind_the_saved_tick(history):
     replay = next(record for record in history.answers("tick") if record["replay"])

@@ -146,14 +146,19 @@ def each_tick_has_one_epoch(history, _):
 
 
 @check
+def ticks_are_published_before_they_are_saved(history, _):
+    for answer in history.answers("tick", "status"):
+        if None not in (answer["tick"], answer["saved_tick"]) and answer["saved_tick"] > answer["tick"]:
+            yield f"saved before it was published: {answer}"
+
+
+@check
 def saved_ticks_are_never_lost(history, _):
     """No generation steps a tick again that an earlier one had called saved."""
     saved = {}
     for answer in history.answers("tick", "status"):
         if answer["saved_tick"] is not None:
             saved[answer["generation"]] = max(saved.get(answer["generation"], 0), answer["saved_tick"])
-            if answer["tick"] is not None and answer["saved_tick"] > answer["tick"]:
-                yield f"saved before it was published: {answer}"
     for generation, records in grouped(history.answers("tick"), lambda record: record["generation"]).items():
         first = min(record["tick"] for record in records)
         for earlier, tick in saved.items():
