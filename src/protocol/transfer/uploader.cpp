@@ -37,6 +37,7 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
       route.copies, [&](const Copy& each) { return each.upload->name == ack.name && each.upload->hash == ack.hash; });
   if (copy == route.copies.end()) return;
   const auto upload = copy->upload;
+  route.silent = false;
 
   switch (ack.state) {
     case ChunkAck::State::receiving:
@@ -116,6 +117,7 @@ void Uploader::rewind(Route& route, Instant resume_at) {
     copy.finished = false;
   }
   route.window.collapse();
+  route.silent = true;
   route.resume_at = resume_at;
   route.timeout_at = kNever;
 }
@@ -125,7 +127,7 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
     const Upload& upload = *copy.upload;
     const u64 size = upload.bytes.size();
     while (!copy.finished) {
-      const u64 room = route.window.next_part_bytes(cap_bytes, least_window_bytes_);
+      const u64 room = route.window.next_part_bytes(cap_bytes, route.silent ? 0 : least_window_bytes_);
       if (room == 0) return;
       const u64 length = std::min(room, size - copy.sent);
       effects.send(route.address, Lane::bulk,

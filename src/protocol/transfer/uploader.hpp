@@ -64,6 +64,8 @@ class Uploader {
     std::deque<Copy> copies;
     Instant resume_at = Instant::min();
     Instant timeout_at = kNever;
+    /// The store has not answered since the last rewind. What was sent before may still be queued on a slow link.
+    bool silent = false;
   };
 
   static void rewind(Route& route, Instant resume_at);

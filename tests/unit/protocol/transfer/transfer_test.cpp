@@ -47,6 +47,16 @@ TEST_F(UploaderTest, ResumesAfterABreakStartsOverAfterAFailureAndAsksAfterASilen
   EXPECT_EQ(after(1s), Lines{"s2: part 10+0"});
 }
 
+TEST_F(UploaderTest, KeepsAWindowOpenOnlyForAStoreThatAnswers) {
+  const Chunk large{std::string(200 * KiB, 'x')};
+  uploader.keep_windows_open(MiB);
+  uploader.add(large.ref, large.bytes, kStores);
+  EXPECT_EQ(after(0ms), (Lines{"s0: part 0+204800", "s1: part 0+204800", "s2: part 0+204800"}));
+  EXPECT_EQ(after(2s), (Lines{"s0: part 0+16384", "s1: part 0+16384", "s2: part 0+16384"}));
+  uploader.handle(now, large.ack(1, receiving, 16384));
+  EXPECT_EQ(after(0ms), Lines{"s1: part 16384+188416"});
+}
+
 class FetcherTest : public testing::Test {
  protected:
   FetcherTest() { fetcher.want(chunk.ref, kStores); }
