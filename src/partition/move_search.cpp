@@ -9,6 +9,9 @@ constexpr double kSeamSlack = 0.15;
 constexpr double kLeastPrice = 0.002;
 /// However small a distant segment is, it brings its owner neighbours as if it were this share of a worker's load.
 constexpr double kLeastDistantShare = 0.05;
+/// A source sheds one part at a time. If each search compared all its segments, one with thousands would take quadratic
+/// time, so a search that has a candidate ends after this many.
+constexpr std::size_t kMostSegmentsCompared = 64;
 
 double value_of(Load load, Load benefit) { return load.work_ns * benefit.work_ns + load.bytes * benefit.bytes; }
 
@@ -138,8 +141,10 @@ bool MoveSearch::may_move(const Segment& segment) const {
 std::optional<Candidate> MoveSearch::best_candidate(WorkerIndex source, Load most, WorkerIndex target) {
   std::optional<Candidate> best;
   double best_ratio = 0;
+  std::size_t compared = 0;
   for (const SegmentIndex segment : plan_.workers()[source].segments) {
     if (!may_move(plan_.segments()[segment])) continue;
+    if (++compared > kMostSegmentsCompared && best) break;
     for (const Side side : {Side::front, Side::back}) {
       for (const WorkerIndex taker :
            target == kNone ? targets_for(segment, side, most) : std::array{target, kNone, kNone}) {

@@ -1,5 +1,7 @@
 #include "partition/planner.hpp"
 
+#include <ranges>
+
 #include "partition/compaction.hpp"
 #include "partition/shuffle.hpp"
 
@@ -9,6 +11,10 @@ namespace {
 /// The most sources that one plan unsticks. Each needs a search of its own.
 constexpr std::size_t kMostUnstuck = 8;
 
+/// The most gaps that an ignition leaves between the segments that it cuts out of one worker's ranges. Each segment can
+/// become a row of the table, which must not grow with the number of places that ignite.
+constexpr std::size_t kMostGapsPerWorker = kProfilePieces;
+
 /// The blocks in which a map has load.
 Ranges blocks_of(const LoadMap& map) {
   Ranges blocks;
@@ -16,6 +22,33 @@ Ranges blocks_of(const LoadMap& map) {
     extend(blocks, {block_of(range.from), block_of(range.end - 1) + kBlockTiles});
   });
   return blocks;
+}
+
+/// Joins runs of igniting keys until no worker has too many gaps between them. The gaps that remain are those with the
+/// most known tiles, and then the widest, since those are the likeliest to hold tiles that nobody knows of.
+Ranges join_close_runs(const Plan& plan, const Ranges& runs) {
+  struct Gap {
+    std::pair<double, u64> size;
+    std::size_t next_run = 0;
+  };
+  std::vector<std::vector<Gap>> gaps(plan.workers().size());
+  for (std::size_t run = 1; run < runs.size(); ++run) {
+    const Range gap{runs[run - 1].end, runs[run].from};
+    const Segment& segment = plan.segments()[plan.segment_at(gap.from)];
+    if (gap.end < segment.range.end)
+      gaps[segment.owner].push_back({{plan.forecast().shipped_bytes(gap), gap.width()}, run});
+  }
+  std::vector<bool> joins_previous(runs.size());
+  for (std::vector<Gap>& owned : gaps) {
+    std::ranges::stable_sort(owned, std::greater{}, &Gap::size);
+    for (const Gap& gap : owned | std::views::drop(kMostGapsPerWorker)) joins_previous[gap.next_run] = true;
+  }
+  Ranges joined;
+  for (std::size_t run = 0; run < runs.size(); ++run) {
+    if (!joins_previous[run]) joined.push_back(runs[run]);
+    joined.back().end = runs[run].end;
+  }
+  return joined;
 }
 
 /// The passes that make up a plan. Each picks its sources and constraints, and leaves the rest to a MoveSearch.
@@ -91,7 +124,7 @@ void Planner::spread_ignitions() {
   const LoadMap& new_tiles = plan_.forecast().new_tiles;
   const Ranges igniting = goals_.measured ? new_tiles.runs_apart_from(plan_.forecast().map) : blocks_of(new_tiles);
   if (igniting.empty()) return;
-  for (const Range range : igniting) plan_.isolate(range);
+  for (const Range range : join_close_runs(plan_, igniting)) plan_.isolate(range);
   if (goals_.balance) relieve_time(MoveReason::ignition);
   const double fill = thresholds_.ceiling_fill;
   const auto overfull = plan_.ranked([&](const WorkerLoad& worker) { return worker.bytes_above(fill); });
