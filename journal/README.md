@@ -14,6 +14,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 
 - [Ranges move as slices](cutover.md): the race against `pause` and `shadow`
 - [The balancer](balancer.md), and [cores whose speed jumps](balancer-noise.md)
+- [Planning is a job](planning.md), and when sealing waits for it
 - [Keeping each worker in one place](locality.md)
 - [Relieving a worker faster than a fire grows](relief.md)
 - [Finding neighbours](neighbours.md)

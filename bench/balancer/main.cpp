@@ -105,6 +105,7 @@ void apply(const std::string& setting, Case& trial) {
       {"link_mbit_s", &conditions.link_mbit_s},
       {"contention", &conditions.contention},
       {"sample_every", &conditions.sample_every},
+      {"planning_ticks", &conditions.planning_ticks},
       {"recut_every", &conditions.recut_every},
       {"repartition_every", &conditions.repartition_every},
       {"ticks", &trial.fire.ticks},

@@ -24,6 +24,12 @@ struct Worker {
   std::vector<RangeLoad> tiles;
 };
 
+struct PendingPlan {
+  MovePlan plan;
+  Tick ready_at = 0;
+  std::vector<Move> moves_since;
+};
+
 class Trial {
  public:
   Trial(const Fire& fire, const Conditions& conditions)
@@ -71,6 +77,28 @@ class Trial {
     for (WorkerCapacity& capacity : capacities_) capacity.leaving = raw(capacity.id) >= workers;
   }
 
+  /// As in a leader, one plan is made at a time, and a tick with ignitions waits for a plan of its own.
+  void replan(const Situation& situation, std::span<const RangeLoad> ignitions) {
+    const Tick tick = situation.tick;
+    if (next_plan_ && (tick >= next_plan_->ready_at || !ignitions.empty())) {
+      plan_ = std::move(next_plan_->plan);
+      plan_.catch_up(tick, table_, next_plan_->moves_since);
+      next_plan_.reset();
+    }
+    if (next_plan_) return;
+    std::optional<LoadSample> sample;
+    for (; !samples_.empty() && samples_.front().tick + conditions_.sample_age <= tick; samples_.pop_front())
+      sample = std::move(samples_.front());
+    if (sample) balancer_.observe(*sample);
+    balancer_.ignite(tick, ignitions);
+    MovePlan plan = balancer_.plan(situation, plan_);
+    if (sample && ignitions.empty() && conditions_.planning_ticks > 0) {
+      next_plan_ = {std::move(plan), tick + conditions_.planning_ticks};
+    } else {
+      plan_ = std::move(plan);
+    }
+  }
+
   void seal(Tick tick, TickOutcome& outcome) {
     const std::vector<RangeLoad> ignitions = fire_.ignitions_at(tick);
     if (conditions_.link_mbit_s > 0) {
@@ -79,20 +107,16 @@ class Trial {
     const Situation situation{tick,
                               table_,
                               capacities_,
-                              ignitions,
-                              conditions_.budget_ns,
-                              conditions_.sliced,
-                              conditions_.balance,
-                              static_cast<u64>(network_.budgets().shipping_time().count())};
+                              {conditions_.budget_ns, conditions_.sliced, conditions_.balance,
+                               static_cast<u64>(network_.budgets().shipping_time().count())}};
     const double start_ms = processor_ms();
-    const bool sampled = !samples_.empty() && samples_.front().tick + conditions_.sample_age <= tick;
-    if (sampled) balancer_.observe(samples_.front());
     if (conditions_.repartition_every > 0 && tick % conditions_.repartition_every == 0) balancer_.request_repartition();
-    outcome.workers_needed = balancer_.memory_fit(situation).workers_needed();
+    replan(situation, ignitions);
+    outcome.workers_needed = plan_.memory_fit(tick, capacities_).workers_needed();
     if (outcome.workers_needed > 0) return;
-    const std::vector<Move> moves = balancer_.plan(situation);
+    const std::vector<Move> moves = plan_.take_moves(situation);
     outcome.planning_ms = processor_ms() - start_ms;
-    if (sampled) samples_.pop_front();
+    if (next_plan_) next_plan_->moves_since.insert(next_plan_->moves_since.end(), moves.begin(), moves.end());
 
     outcome.moves = moves.size();
     std::map<std::pair<WorkerId, Side>, double> links;
@@ -227,6 +251,8 @@ class Trial {
   const Conditions& conditions_;
   Dice dice_;
   Balancer balancer_;
+  MovePlan plan_;
+  std::optional<PendingPlan> next_plan_;
   Network network_;
   std::vector<Shipment> shipments_;  ///< of the current tick
   std::vector<Worker> workers_;      ///< by id

@@ -25,6 +25,8 @@ struct Conditions {
   Tick sample_every = 2;
   /// From a sample's tick to the first tick that is planned with it.
   Tick sample_age = 6;
+  /// How many more ticks are sealed with the previous plan while the plan for a sample is being made.
+  Tick planning_ticks = 0;
   Tick repartition_every = 0;
   /// If not 0, the balancer is replaced by its rival: stop this often, and cut one range each from the latest costs.
   Tick recut_every = 0;

@@ -5,8 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "partition/memory_fit.hpp"
-#include "partition/tuning.hpp"
+#include "partition/move_plan.hpp"
 
 namespace tickgrid {
 
@@ -19,25 +18,7 @@ struct OwnedLoad {
 /// coarse, and there may be none. Each stays with its owner if that is one of `workers` and the balance allows it.
 Table cut(std::span<const OwnedLoad> loads, std::span<const WorkerCapacity> workers);
 
-/// The tick that is about to be sealed.
-struct Situation {
-  Tick tick = 0;
-  /// The table of the tick before. It holds every move that was returned earlier, whether or not a sample shows it yet.
-  const Table& table;
-  /// Every owner in `table`, and any worker that has just joined.
-  std::span<const WorkerCapacity> workers;
-  /// The tiles that may ignite in `tick`, ascending and disjoint. Some may exist already. A cost of 0 is unknown.
-  std::span<const RangeLoad> ignitions;
-  /// The time between ticks, or 0 when the run goes as fast as it can.
-  u64 budget_ns = 0;
-  /// Whether moves are cut to fit the workers' slice_bytes. If not, each epoch pauses the run, so there are few.
-  bool sliced = true;
-  /// If this is not set, only drains, requests and memory limits move anything.
-  bool balance = true;
-  /// How long it takes a worker to ship its slice_bytes.
-  u64 shipping_ns = 25'000'000;
-};
-
+/// Makes plans. Its work grows with the grid and with the ignitions, so a leader calls it only from jobs.
 class Balancer {
  public:
   /// `reach` is the model's, in cells.
@@ -52,19 +33,16 @@ class Balancer {
   /// Samples come every few ticks, in ascending order of tick, and are some ticks older than the one being sealed.
   void observe(const LoadSample& sample);
 
-  /// Asks for a needless move of a tenth of the cells, starting with the next epoch.
+  /// Tells it which tiles may ignite in `tick`, ascending and disjoint. Some may exist already, and a cost of 0 is
+  /// unknown. It must be told before it observes a sample of a later tick. It may be told of a tick again.
+  void ignite(Tick tick, std::span<const RangeLoad> tiles);
+
+  /// Asks for a needless move of a tenth of the cells, starting with the next plan.
   void request_repartition();
 
-  /// The moves that take effect in `situation.tick`. It must be called once for each tick, in order, and every move
-  /// that it returns must be carried out. A leaving worker ends up with no range at all.
-  std::vector<Move> plan(const Situation& situation);
-
-  /// The cost and the size that the whole grid is expected to have in `tick` and a little after.
-  RangeLoad expected_load(Tick tick, std::span<const RangeLoad> ignitions) const;
-
-  /// Whether the workers that stay can hold the grid as it is expected to be in `situation.tick` and a little after.
-  /// Nothing is sealed or planned until they can.
-  MemoryFit memory_fit(const Situation& situation) const;
+  /// The plan for `situation.tick` and the ticks after it, which takes the place of `current`. It shares out the keys
+  /// of all the ignitions from that tick on. A leaving worker ends up with no range at all.
+  MovePlan plan(const Situation& situation, MovePlan current);
 
  private:
   struct State;

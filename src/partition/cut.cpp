@@ -57,10 +57,11 @@ Table as_owned(std::span<const OwnedLoad> loads, std::span<const WorkerCapacity>
   return table;
 }
 
-Table revised(Table table, std::span<const WorkerCapacity> workers, Forecaster& forecaster) {
+Table revised(Table table, std::span<const WorkerCapacity> workers, const Forecaster& forecaster,
+              const Forecast& forecast) {
   const Tuning tuning;
   for (int revision = 0; revision < kRevisions; ++revision) {
-    Plan plan(table, workers, forecaster, forecaster.forecast(0));
+    Plan plan(table, workers, forecaster, forecast.at(0));
     const std::vector<Transfer> transfers =
         plan_transfers(plan, {.tolerance = 2 * tuning.tolerance, .compact = true}, {}, tuning);
     if (transfers.empty()) break;
@@ -88,13 +89,14 @@ Table cut(std::span<const OwnedLoad> loads, std::span<const WorkerCapacity> work
   }
   Forecaster forecaster{Tuning{}};
   forecaster.observe(sample);
-  const LoadMap& map = forecaster.forecast(0).map;
+  const Forecast forecast = forecaster.forecast(0);
+  const LoadMap& map = forecast.at(0).map;
 
   Table table = as_owned(loads, staying);
   if (table == Table{{{0, kNobody}}}) table = even_cut(map, staying, &Load::work_ns, &WorkerCapacity::threads);
   std::vector<WorkerCapacity> with_nobody = staying;
   with_nobody.push_back({.id = kNobody, .leaving = true});
-  table = revised(std::move(table), with_nobody, forecaster);
+  table = revised(std::move(table), with_nobody, forecaster, forecast);
   return table.ranges_of(kNobody).empty() ? table
                                           : even_cut(map, staying, &Load::bytes, &WorkerCapacity::capacity_bytes);
 }

@@ -44,7 +44,7 @@ Estimate updated(Estimate before, Load measured, double ticks, Gains gains) {
 
 void Forecaster::assume(std::span<const RangeLoad> load) {
   measured_ = LoadMap(load);
-  expected_is_current_ = false;
+  forecast_.reset();
 }
 
 void Forecaster::observe(const LoadSample& sample) {
@@ -64,7 +64,7 @@ void Forecaster::observe(const LoadSample& sample) {
     measured_.append(piece->range, estimate);
   }
   tick_ = sample.tick;
-  expected_is_current_ = false;
+  forecast_.reset();
 }
 
 /// Puts the pieces of all the profiles in the order of the curve, and leaves out any that overlaps an earlier one.
@@ -135,7 +135,8 @@ LoadMap Forecaster::new_tiles(Tick tick, std::span<const RangeLoad> ignitions) c
   const double ns_per_byte = known.work_ns > 0 && known.bytes > 0 ? known.work_ns / known.bytes : kGuessedNsPerByte;
   std::vector<RangeLoad> added;
   for (RangeLoad load : ignitions) {
-    if (last_ignition_tick_ == tick - 1 && overlaps(last_ignited_, load.range)) continue;
+    // A live input can add ignitions to a tick after those of later ticks have been counted.
+    if (last_ignition_tick_ >= tick - 1 && overlaps(last_ignited_, load.range)) continue;
     if (load.cost_ns == 0)
       load.cost_ns = static_cast<u64>(std::min(static_cast<double>(load.bytes) * ns_per_byte, 1e18));
     added.push_back(load);
@@ -145,46 +146,58 @@ LoadMap Forecaster::new_tiles(Tick tick, std::span<const RangeLoad> ignitions) c
   return LoadMap(added);
 }
 
-bool Forecaster::ignite(Tick tick, std::span<const RangeLoad> ignitions) {
+void Forecaster::ignite(Tick tick, std::span<const RangeLoad> ignitions) {
   LoadMap added = new_tiles(tick, ignitions);
   last_ignition_tick_ = tick;
   last_ignited_.clear();
   for (const RangeLoad& load : ignitions) extend(last_ignited_, load.range);
-  if (added.total().level.bytes <= 0) return false;
+  if (added.total().level.bytes <= 0) return;
   if (ignitions_.size() == kMostIgnitions) ignitions_.pop_front();
-  ignitions_.push_back({tick, std::move(added)});
-  expected_is_current_ = false;
-  return true;
+  ignitions_.insert(std::ranges::upper_bound(ignitions_, tick, {}, &Ignition::tick), {tick, std::move(added)});
+  forecast_.reset();
 }
 
-LoadForecast Forecaster::forecast_on(const LoadMap& map, Tick tick) const {
+Forecast Forecaster::forecast(Tick tick) {
+  const auto coming = std::ranges::lower_bound(ignitions_, tick, {}, &Ignition::tick);
+  if (forecast_ && (coming == ignitions_.end() || forecast_->expects_new_tiles(tick))) return *forecast_;
+
+  Forecast next;
+  next.tuning_ = tuning_;
+  next.sample_tick_ = tick_;
+  next.sampled_ = measured_.total();
+  work_ticks_ = next.at(tick).work_ticks;
+  LoadMap additions = advance_fronts(measured_, work_ticks_, tuning_.front_growth);
+  LoadMap new_tiles;
+  for (auto ignition = ignitions_.begin(); ignition != ignitions_.end(); ++ignition) {
+    if (ignition == coming) {
+      next.first_ignition_ = ignition->tick;
+      next.existing_ = std::make_shared<const LoadMap>(measured_ + additions);
+    }
+    if (ignition >= coming) new_tiles = new_tiles + ignition->map;
+    additions = additions + ignition->map;
+    next.ignited_.emplace_back(ignition->tick, ignition->map.total().level);
+  }
+  next.new_tiles_ = std::make_shared<const LoadMap>(std::move(new_tiles));
+  next.map_ = std::make_shared<const LoadMap>(measured_ + additions);
+  return forecast_.emplace(std::move(next));
+}
+
+LoadForecast Forecast::at(Tick tick) const {
   static const LoadMap nothing;
-  const auto age = static_cast<double>(std::max<Tick>(tick - tick_.value_or(tick), 0));
-  const bool ignites = !ignitions_.empty() && ignitions_.back().tick == tick;
-  return {.map = map,
-          .new_tiles = ignites ? ignitions_.back().map : nothing,
-          .existing = ignites ? before_last_ignition_ : map,
+  const auto age = static_cast<double>(std::max<Tick>(tick - sample_tick_.value_or(tick), 0));
+  return {.map = *map_,
+          .new_tiles = expects_new_tiles(tick) ? *new_tiles_ : nothing,
+          .existing = expects_new_tiles(tick) ? *existing_ : *map_,
           .elapsed_ticks = std::min(age, tuning_.most_trend_ticks),
           .work_ticks = std::min(age + tuning_.lead_ticks, tuning_.most_trend_ticks),
           .bytes_ticks = std::min(age, tuning_.most_trend_ticks) + kHeadroomTicks};
 }
 
-LoadForecast Forecaster::forecast(Tick tick) {
-  if (!std::exchange(expected_is_current_, true)) {
-    work_ticks_ = forecast_on(measured_, tick).work_ticks;
-    LoadMap additions = advance_fronts(measured_, work_ticks_, tuning_.front_growth);
-    for (const Ignition& ignition : ignitions_) {
-      if (ignition.tick == tick) before_last_ignition_ = measured_ + additions;
-      additions = additions + ignition.map;
-    }
-    expected_ = measured_ + additions;
+Load Forecast::total(Tick tick) const {
+  Load total = at(tick).expect(sampled_);
+  for (const auto& [ignition_tick, load] : ignited_) {
+    if (ignition_tick <= tick) total = total + load;
   }
-  return forecast_on(expected_, tick);
-}
-
-Load Forecaster::expected_total(Tick tick) const {
-  Load total = forecast_on(measured_, tick).expect(measured_.total());
-  for (const Ignition& ignition : ignitions_) total = total + ignition.map.total().level;
   return total;
 }
 

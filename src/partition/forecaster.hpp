@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 
 #include "partition/load_forecast.hpp"
@@ -10,6 +11,35 @@
 
 namespace tickgrid {
 
+/// What a Forecaster expected when it was asked. It never changes and is cheap to copy, so one thread can read it while
+/// another goes on with the Forecaster.
+class Forecast {
+ public:
+  /// The result refers to maps that this object shares with its copies.
+  LoadForecast at(Tick tick) const;
+  /// The whole grid's load in `tick` and a little after.
+  Load total(Tick tick) const;
+  /// The part of that which is only assumed.
+  double assumed_bytes() const { return measured() ? 0 : sampled_.level.bytes; }
+  bool measured() const { return sample_tick_.has_value(); }
+  /// Whether new tiles ignite in `tick` or later, and all of them are still to come.
+  bool expects_new_tiles(Tick tick) const { return first_ignition_ && tick <= *first_ignition_; }
+
+ private:
+  friend class Forecaster;
+
+  Tuning tuning_;
+  std::optional<Tick> sample_tick_;
+  Estimate sampled_;
+  std::vector<std::pair<Tick, Load>> ignited_;  ///< what each tick adds that the sample lacks
+  /// The load with ignitions, and with growth where it will happen.
+  std::shared_ptr<const LoadMap> map_ = std::make_shared<const LoadMap>();
+  /// If some ignitions are still to come: the first one's tick, their part of `map_`, and all the rest.
+  std::optional<Tick> first_ignition_;
+  std::shared_ptr<const LoadMap> new_tiles_;
+  std::shared_ptr<const LoadMap> existing_;
+};
+
 class Forecaster {
  public:
   explicit Forecaster(const Tuning& tuning) : tuning_(tuning) {}
@@ -17,19 +47,13 @@ class Forecaster {
   /// Uses `load` in place of a measurement until the first sample comes.
   void assume(std::span<const RangeLoad> load);
   void observe(const LoadSample& sample);
-  /// The load that `ignitions` add in `tick`. Tiles that exist already, or that also ignited in the tick before, add
-  /// none.
-  LoadMap new_tiles(Tick tick, std::span<const RangeLoad> ignitions) const;
-  /// Counts the new tiles among `ignitions` until a sample has measured them. Returns whether there are any.
-  bool ignite(Tick tick, std::span<const RangeLoad> ignitions);
+  /// Counts the new tiles among `ignitions` until a sample has measured them. Tiles that exist already, or that also
+  /// ignited in the tick before, add no load.
+  void ignite(Tick tick, std::span<const RangeLoad> ignitions);
 
   bool measured() const { return tick_.has_value(); }
-  /// The result is valid until the next observe() or ignite().
-  LoadForecast forecast(Tick tick);
-  /// The whole grid's load in `tick` and a little after.
-  Load expected_total(Tick tick) const;
-  /// The part of that which is only assumed.
-  double assumed_bytes() const { return measured() ? 0 : measured_.total().level.bytes; }
+  /// `tick` is the first that is not sealed. The ignitions from then on are still to come.
+  Forecast forecast(Tick tick);
   WorkerSpeed speed_of(const WorkerCapacity& worker) const { return speeds_.speed_of(worker); }
   double noise() const { return speeds_.noise(); }
 
@@ -50,18 +74,16 @@ class Forecaster {
   void sort_pieces(const LoadSample& sample);
   void attach_history(Tick tick);
   std::vector<double> slowness_seen(const LoadSample& sample) const;
-  LoadForecast forecast_on(const LoadMap& map, Tick tick) const;
+  LoadMap new_tiles(Tick tick, std::span<const RangeLoad> ignitions) const;
 
   Tuning tuning_;
   std::optional<Tick> tick_;  ///< of the last sample
   double work_ticks_ = 8;     ///< how far trends were last followed
   LoadMap measured_;
-  std::deque<Ignition> ignitions_;  ///< the new tiles that no sample has measured yet
+  std::deque<Ignition> ignitions_;  ///< the new tiles that no sample has measured yet, by ascending tick
   Ranges last_ignited_;             ///< all tiles, new or not, that ignite in `last_ignition_tick_`
   Tick last_ignition_tick_ = 0;
-  LoadMap expected_;  ///< with ignitions, and with growth where it will happen
-  LoadMap before_last_ignition_;
-  bool expected_is_current_ = false;
+  std::optional<Forecast> forecast_;  ///< the last one, unless there has been news since
   SpeedEstimator speeds_;
   std::vector<Measurement> measurements_;  ///< a member only so that its storage is reused
 };

@@ -7,7 +7,7 @@ namespace tickgrid {
 /// The load that is expected in the tick that is being planned, and a little after it.
 struct LoadForecast {
   const LoadMap& map;
-  /// The two parts of `map`: the tiles that ignite in this very tick, and all the rest. A move ships only the rest.
+  /// The two parts of `map`: the tiles that have yet to ignite, and all the rest. A move ships only the rest.
   const LoadMap& new_tiles;
   const LoadMap& existing;
   /// For how many ticks trends are followed: to reach this tick, and to plan for work and for memory.

@@ -55,8 +55,8 @@ struct CoordinatorOptions {
   u32 archive_every = 1024;
 };
 
-/// Two, so that a slow job for an input leaves a thread for the jobs that sealing waits for.
-inline constexpr u32 kCoordinatorThreads = 2;
+/// One each for vetting inputs, finding ignitions and planning, so that none of these waits for another.
+inline constexpr u32 kCoordinatorThreads = 3;
 
 std::unique_ptr<Machine> make_coordinator(const Scenario& scenario, CoordinatorOptions options);
 

@@ -3,10 +3,11 @@
 import json
 import math
 import os
+import random
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import assert_published, eventually
+from cluster import assert_published, assert_undisturbed, eventually
 from fires import CALM, write_scenario
 from harness.local import victim
 from harness.usage import MIB, status_bytes
@@ -57,6 +58,17 @@ def test_a_burst_of_intricate_inputs_rolls_nothing_back(up, tmp_path):
     records = cluster.stream(last + 20)
     assert {record["generation"] for record in records} == {1}
     assert_published(records, reference_with_logged_inputs(cluster, path, len(records)))
+
+
+def test_thousands_of_strikes_before_the_first_survey_depose_no_leader(up, tmp_path, reference):
+    dice = random.Random(1)
+    strikes = [dict(x=dice.randrange(99_000), y=dice.randrange(99_000), time_s=2) for _ in range(5000)]
+    landscape = dict(generate="uniform", fuel=102, side_m=100_000)
+    path = write_scenario(tmp_path, 6, cell_m=1, tick_s=1, landscape=landscape, weather=CALM, ignitions=strikes)
+    cluster = up(path, 4, worker_memory="2GiB")
+    records = cluster.stream(5)
+    assert sum(log.read_text().count('"leading"') for log in tmp_path.rglob("coordinator-*.log")) == 1
+    assert_undisturbed(records, reference(path))
 
 
 def test_the_input_log_stays_within_the_workers_memory(up, tmp_path):

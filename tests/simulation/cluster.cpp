@@ -73,7 +73,9 @@ std::vector<LogPosition> Cluster::witnessed_beyond(LogIndex index) {
 Post& Cluster::add(Role role, u32 id, NodeId node) {
   Post& post = posts_.emplace_back(world_, role, id, node);
   post.process.slowest_step = world_.random.between(plan_.slowest_step / 2, plan_.slowest_step);
-  if (role == Role::coordinator) post.process.threads.count = kCoordinatorThreads;
+  if (role == Role::coordinator)
+    post.process.threads = {kCoordinatorThreads,
+                            [this](std::string_view job) { return planning_time(job, plan_, world_); }};
   post.process.on_end = [this, &post](bool finished) {
     post.gateway = nullptr;
     post.retired |= finished && post.role == Role::worker;

@@ -53,6 +53,15 @@ class TimedModel final : public Kernel {
 
 }  // namespace
 
+Duration planning_time(std::string_view job, const Plan& plan, World& world) {
+  if (plan.slowest_model_call == Duration{} || (job != "plan_moves" && job != "sum_load" && job != "cut_table"))
+    return {};
+  // A tick with a large ignition waits for its plan, so plans must be quick where ticks have to be on time.
+  const bool may_be_slow =
+      (plan.weather != Weather::calm || plan.run.period == Duration{}) && world.timeline.now() < plan.storm;
+  return world.random.scale(50us, may_be_slow && world.random.one_in(8) ? plan.slowest_model_call : 30ms);
+}
+
 std::shared_ptr<const Kernel> timed_model(const Plan& plan, World& world, Process& process) {
   return std::make_shared<TimedModel>(*plan.scenario.kernel, plan, world, process);
 }

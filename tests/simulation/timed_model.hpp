@@ -9,4 +9,8 @@ namespace tickgrid::sim {
 /// While the storm lasts, some calls take many seconds.
 std::shared_ptr<const Kernel> timed_model(const Plan& plan, World& world, Process& process);
 
+/// How long one of a coordinator's jobs takes apart from its calls into the model. While the storm lasts, some of those
+/// that plan take many seconds.
+Duration planning_time(std::string_view job, const Plan& plan, World& world);
+
 }  // namespace tickgrid::sim

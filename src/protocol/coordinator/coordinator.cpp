@@ -36,7 +36,7 @@ class Coordinator final : public Machine {
                      if (leader != nullptr) leader->handle(now, output);
                    },
                    [&](JobDone& done) {
-                     if (leader != nullptr) leader->handle(done);
+                     if (leader != nullptr) leader->handle(now, done);
                    },
                    [&](Terminate&) { effects_.exit = true; },
                    [](auto&) {},

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/hash.hpp"
 #include "grid/ignition.hpp"
 #include "grid/tiles.hpp"
 
@@ -16,11 +17,12 @@ constexpr u64 kEnoughTilesForOneJob = 65'536;
 constexpr std::size_t kMostRangesAhead = 1'000'000;
 
 IgnitedTiles find_in_tick(Kernel& model, Tick tick, u64 most_tiles) try {
-  IgnitedTiles tiles;
+  IgnitedTiles tiles{.bytes_each = tile_bytes(model.schema())};
   for (const TileKey key : igniting_tiles(model, tick, {&kAllKeys, 1}, most_tiles)) {
     extend(tiles.ranges, {key, key + 1});
     ++tiles.count;
   }
+  tiles.hash = hash_bytes(std::as_bytes(std::span(tiles.ranges)));
   tiles.complete = tiles.count <= most_tiles;
   return tiles;
 } catch (const std::bad_alloc&) {
@@ -41,30 +43,39 @@ IgnitionsByTick find_ignitions(Kernel& model, Tick first, Tick ticks, u64 capaci
   return ignitions;
 }
 
-std::optional<std::vector<RangeLoad>> IgnitionLookahead::at(Tick tick, const std::shared_ptr<const Kernel>& model,
-                                                            u64 capacity_bytes) {
-  if (tick > last_tick_) return std::vector<RangeLoad>{};
-  const u64 bytes_each = tile_bytes(model->schema());
-  known_.erase(known_.begin(), known_.lower_bound(tick));
-  // So many workers may have joined that the search gave up too soon.
-  if (known_.contains(tick) && !known_[tick].complete && known_[tick].count * bytes_each <= capacity_bytes)
-    known_.erase(tick);
-  if (!job_.running()) look_ahead(tick, model, capacity_bytes);
-
-  asked_ = tick;
-  if (awaited()) return std::nullopt;
+std::vector<RangeLoad> IgnitedTiles::load() const {
   std::vector<RangeLoad> load;
-  for (const Range range : known_[tick].ranges) {
+  for (const Range range : ranges) {
     for (TileKey key = range.from; key < range.end; ++key) load.push_back({{key, key + 1}, 0, bytes_each});
   }
   return load;
+}
+
+std::shared_ptr<const IgnitedTiles> IgnitionLookahead::at(Tick tick, const std::shared_ptr<const Kernel>& model,
+                                                          u64 capacity_bytes) {
+  if (tick > last_tick_) return std::make_shared<const IgnitedTiles>();
+  known_.erase(known_.begin(), known_.lower_bound(tick));
+  // So many workers may have joined that the search gave up too soon.
+  if (const auto tiles = known(tick); tiles && !tiles->complete && tiles->bytes() <= capacity_bytes) known_.erase(tick);
+  if (!job_.running()) look_ahead(tick, model, capacity_bytes);
+  asked_ = tick;
+  return known(tick);
+}
+
+std::shared_ptr<const IgnitedTiles> IgnitionLookahead::known(Tick tick) const {
+  const auto found = known_.find(tick);
+  return found != known_.end() ? found->second : nullptr;
+}
+
+void IgnitionLookahead::learn(IgnitionsByTick ignitions) {
+  for (auto& [tick, tiles] : ignitions) known_.emplace(tick, std::make_shared<const IgnitedTiles>(std::move(tiles)));
 }
 
 void IgnitionLookahead::look_ahead(Tick from, const std::shared_ptr<const Kernel>& model, u64 capacity_bytes) {
   Tick unknown = from;
   std::size_t ranges = 0;
   for (auto next = known_.begin(); next != known_.end() && next->first == unknown; ++next, ++unknown)
-    ranges += next->second.ranges.size();
+    ranges += next->second->ranges.size();
   if (unknown >= from + depth_ || unknown > last_tick_ || ranges > kMostRangesAhead) return;
   job_void_from_ = std::numeric_limits<Tick>::max();
   job_.start(serial_job("find_ignitions",
@@ -77,14 +88,14 @@ void IgnitionLookahead::revise(IgnitionsByTick ignitions) {
   const Tick first = ignitions.begin()->first;
   job_void_from_ = std::min(job_void_from_, first);
   known_.erase(known_.lower_bound(first), known_.end());
-  known_.merge(ignitions);
+  learn(std::move(ignitions));
 }
 
 void IgnitionLookahead::handle(JobOutput& output) {
   IgnitionsByTick* found = job_.output<IgnitionsByTick>(output);
   if (found == nullptr) return;
   found->erase(found->lower_bound(job_void_from_), found->end());
-  known_.merge(*found);
+  learn(std::move(*found));
 }
 
 }  // namespace tickgrid

@@ -14,6 +14,12 @@ struct IgnitedTiles {
   u64 count = 0;
   /// The search gives up when it has found far more than the workers can hold.
   bool complete = true;
+  u64 bytes_each = 0;
+  u64 hash = 0;  ///< of `ranges`
+
+  u64 bytes() const { return count * bytes_each; }
+  /// A range of unknown cost for each tile. There may be millions, so only jobs call this.
+  std::vector<RangeLoad> load() const;
 };
 using IgnitionsByTick = std::map<Tick, IgnitedTiles>;
 
@@ -27,8 +33,10 @@ class IgnitionLookahead {
   IgnitionLookahead(Effects& effects, Tick depth, Tick last_tick)
       : depth_(depth), last_tick_(last_tick), job_(effects) {}
 
-  /// A range of unknown cost for each tile, or nothing if a job has yet to find them: then ask again when it has ended.
-  std::optional<std::vector<RangeLoad>> at(Tick tick, const std::shared_ptr<const Kernel>& model, u64 capacity_bytes);
+  /// Null if a job has yet to find the tiles: then ask again when it has ended. Earlier ticks are forgotten.
+  std::shared_ptr<const IgnitedTiles> at(Tick tick, const std::shared_ptr<const Kernel>& model, u64 capacity_bytes);
+  /// Null unless the tiles have been found already.
+  std::shared_ptr<const IgnitedTiles> known(Tick tick) const;
   /// The tick that was last asked for, if it is not known yet.
   std::optional<Tick> awaited() const { return asked_ && !known_.contains(*asked_) ? asked_ : std::nullopt; }
 
@@ -40,10 +48,11 @@ class IgnitionLookahead {
 
  private:
   void look_ahead(Tick from, const std::shared_ptr<const Kernel>& model, u64 capacity_bytes);
+  void learn(IgnitionsByTick ignitions);
 
   Tick depth_;
   Tick last_tick_;
-  IgnitionsByTick known_;
+  std::map<Tick, std::shared_ptr<const IgnitedTiles>> known_;
   std::optional<Tick> asked_;
   JobHandle job_;
   /// The job's model lacks inputs from this tick on.

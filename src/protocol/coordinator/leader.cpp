@@ -22,7 +22,7 @@ Leader::Leader(LeaderContext context, Instant now)
       model_(context_),
       inputs_(context_, model_),
       sealer_(context_, publisher_, model_, now),
-      recovery_(context_, model_),
+      recovery_(context_, model_, cutter_),
       rollback_limit_(context_, now),
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
@@ -74,12 +74,17 @@ void Leader::handle(Instant now, Received received) {
 void Leader::handle(Instant now, JobOutput& output) {
   model_.handle(output);
   inputs_.handle(output);
+  sealer_.handle(output);
+  cutter_.handle(output);
   next_review_ = now;
 }
 
-void Leader::handle(const JobDone& done) {
+void Leader::handle(Instant now, const JobDone& done) {
   model_.handle(done);
   inputs_.handle(done);
+  sealer_.handle(done);
+  cutter_.handle(done);
+  next_review_ = now;
 }
 
 void Leader::hear(Instant now, const WorkerBeat& beat) {

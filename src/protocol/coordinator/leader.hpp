@@ -22,7 +22,7 @@ class Leader {
   void handle(Instant now, Received received);
   void handle(Instant now, const LinkBroken& broken) { archiver_.handle(now, broken); }
   void handle(Instant now, JobOutput& output);
-  void handle(const JobDone& done);
+  void handle(Instant now, const JobDone& done);
   /// Returns false if the term is over.
   bool handle(Instant now, const TransactionResult& result);
   Instant advance(Instant now);
@@ -79,6 +79,7 @@ class Leader {
   LeaderModel model_;
   InputQueue inputs_;
   Sealer sealer_;
+  TableCutter cutter_{context_.effects};
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;

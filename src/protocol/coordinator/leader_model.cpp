@@ -41,8 +41,8 @@ void LeaderModel::adopt(std::shared_ptr<const Kernel> model, IgnitionsByTick ign
   sealing_.revise(std::move(ignitions));
 }
 
-std::optional<std::vector<RangeLoad>> LeaderModel::ignitions(IgnitionLookahead& lookahead, Tick tick) {
-  return newest_ ? lookahead.at(tick, newest_, context_.roll.capacity_bytes()) : std::nullopt;
+std::shared_ptr<const IgnitedTiles> LeaderModel::ignitions(IgnitionLookahead& lookahead, Tick tick) {
+  return newest_ ? lookahead.at(tick, newest_, context_.roll.capacity_bytes()) : nullptr;
 }
 
 std::string LeaderModel::describe_wait() const {

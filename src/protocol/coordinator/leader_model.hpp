@@ -20,10 +20,12 @@ class LeaderModel {
   /// The model has more inputs, which are bound to the first tick of `ignitions`.
   void adopt(std::shared_ptr<const Kernel> model, IgnitionsByTick ignitions);
 
-  /// The tiles that ignite in the next tick to be sealed, and in the first tick of a new generation. Each gives nothing
+  /// The tiles that ignite in the next tick to be sealed, and in the first tick of a new generation. Each gives null
   /// while a job has yet to find them.
-  std::optional<std::vector<RangeLoad>> ignitions_to_seal(Tick tick) { return ignitions(sealing_, tick); }
-  std::optional<std::vector<RangeLoad>> ignitions_to_start(Tick tick) { return ignitions(starting_, tick); }
+  std::shared_ptr<const IgnitedTiles> ignitions_to_seal(Tick tick) { return ignitions(sealing_, tick); }
+  std::shared_ptr<const IgnitedTiles> ignitions_to_start(Tick tick) { return ignitions(starting_, tick); }
+  /// The same for a tick after the next to be sealed. Nothing waits for it.
+  std::shared_ptr<const IgnitedTiles> ignitions_ahead(Tick tick) const { return sealing_.known(tick); }
   /// What sealing or a new generation is waiting for the model to do, if anything.
   std::string describe_wait() const;
 
@@ -31,7 +33,7 @@ class LeaderModel {
   void handle(const JobDone& done);
 
  private:
-  std::optional<std::vector<RangeLoad>> ignitions(IgnitionLookahead& lookahead, Tick tick);
+  std::shared_ptr<const IgnitedTiles> ignitions(IgnitionLookahead& lookahead, Tick tick);
 
   const LeaderContext& context_;
   std::shared_ptr<const Kernel> newest_;

@@ -92,7 +92,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     if (intent_ != Intent::run && schedule.horizon() >= seal_limit())
       return {halted, intent_ == Intent::pause ? "paused by the operator" : "stopped by the operator"};
   }
-  const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_);
+  const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
   if (stall && stall->is_blocked) return {halted, stall->reason};
   const auto stall_or = [&](const std::string& usual) { return stall ? stall->reason : usual; };
   const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);

@@ -4,7 +4,6 @@
 
 #include <cmath>
 
-#include "partition/load_map.hpp"
 #include "protocol/coordinator/spares.hpp"
 
 namespace tickgrid {
@@ -14,18 +13,7 @@ namespace {
 constexpr Duration kSettle = 100ms;
 /// A start from cold goes ahead without the workers that are still expected once none has come for this long.
 constexpr Duration kLastCall = 10s;
-
-/// The worker that wrote a chunk has a copy on its own machine.
-std::vector<OwnedLoad> with_writers(std::span<const RangeLoad> pieces, const std::optional<Manifest>& saved) {
-  std::vector<OwnedLoad> owned;
-  for (const RangeLoad& piece : pieces) {
-    owned.push_back({piece});
-    if (!saved) continue;
-    const auto end_of = [](const CheckpointChunk& chunk) { return chunk.range.end; };
-    owned.back().owner = std::ranges::upper_bound(saved->chunks, piece.range.from, {}, end_of)->ref.name.worker;
-  }
-  return owned;
-}
+constexpr const char* kCuttingTable = "the leader is dividing the grid among the workers";
 
 }  // namespace
 
@@ -33,6 +21,8 @@ void Recovery::restart() {
   cause_.clear();
   obstacle_ = {};
   chunk_lost_ = false;
+  cutter_.clear();
+  overflowed_.clear();
   if (overflow_) overflow_->cut_for = context_.schedule().generation_first_tick() >= overflow_->tick;
   added_loads_.erase(added_loads_.begin(), added_loads_.lower_bound(context_.schedule().generation_first_tick()));
 }
@@ -53,12 +43,8 @@ void Recovery::hear(const WorkerBeat& beat) {
     overflow_ = Overflow{tick};
   overflow_->generation = generation;
   overflow_->first_tick = context_.schedule().generation_first_tick();
-  std::vector<RangeLoad>& added = added_loads_[tick];
-  std::erase_if(added, [&](const RangeLoad& known) {
-    return std::ranges::any_of(*beat.overflow,
-                               [&](const RangeLoad& piece) { return piece.range.overlaps(known.range); });
-  });
-  added = overlay(added, *beat.overflow);
+  if (overflowed_.insert(beat.member.id).second)
+    added_loads_[tick].push_back(std::make_shared<const std::vector<RangeLoad>>(*beat.overflow));
 }
 
 void Recovery::send_load_order(const Member& member) const {
@@ -174,24 +160,6 @@ bool Recovery::muster(Instant now) {
   return now - roll.last_arrival() >= kSettle && std::ranges::all_of(roll.workers(), heard_since);
 }
 
-std::vector<RangeLoad> Recovery::load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
-                                             std::span<const RangeLoad> ignitions) const {
-  std::vector<RangeLoad> held = saved_load(saved);
-  if (first_tick > context_.last_tick()) return held;
-  std::vector<RangeLoad> coming = not_yet_in(LoadMap(held), ignitions);
-  for (RangeLoad& piece : coming) piece.cost_ns = piece.bytes;
-  if (const auto added = added_loads_.find(first_tick); added != added_loads_.end()) {
-    // What overflowed includes the tiles that ignite there.
-    Ranges overflowed;
-    for (const RangeLoad& piece : added->second) overflowed.push_back(piece.range);
-    std::erase_if(coming, [&](const RangeLoad& piece) { return overlaps(overflowed, piece.range); });
-    coming = overlay(coming, added->second);
-  }
-  const double cost_per_byte = double(total_of(held).cost_ns + 1) / double(total_of(held).bytes + 1);
-  for (RangeLoad& piece : coming) piece.cost_ns = u64(double(piece.cost_ns) * cost_per_byte);
-  return overlay(held, coming);
-}
-
 const std::optional<Manifest>& Recovery::starting_point() const {
   return chunk_lost_ ? context_.books().previous : context_.books().saved;
 }
@@ -202,7 +170,7 @@ bool Recovery::could_use_more_workers() const {
   if (!next || next->fit().is_crowded()) return true;
   CoordinatorOptions by_load_alone = context_.options;
   by_load_alone.always_used_workers = 1;
-  return WorkerDemand(by_load_alone).workers_worth_using(total_of(next->load), next->capacities) > next->roster.size();
+  return WorkerDemand(by_load_alone).workers_worth_using(next->load->total, next->capacities) > next->roster.size();
 }
 
 bool Recovery::fits_without_leavers() const {
@@ -213,8 +181,11 @@ bool Recovery::fits_without_leavers() const {
 std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   const std::optional<Manifest>& saved = starting_point();
   Prospect next{.roster = volunteers(leavers), .first_tick = saved ? saved->tick + 1 : 0};
-  const std::optional<std::vector<RangeLoad>> ignitions = model_.ignitions_to_start(next.first_tick);
+  const std::shared_ptr<const IgnitedTiles> ignitions = model_.ignitions_to_start(next.first_tick);
   if (!ignitions) return std::nullopt;
+  const auto added = added_loads_.find(next.first_tick);
+  next.load = cutter_.load(saved, ignitions, added != added_loads_.end() ? added->second : OverflowReports{});
+  if (!next.load) return std::nullopt;
   next.capacities = capacities_of(next.roster, context_.roll);
   // If cuts from this very tick have overflowed before, the next leaves more room, until it needs more workers.
   const double trusted = overflow_ && overflow_->first_tick == next.first_tick ? std::pow(0.9, attempts_) : 1;
@@ -222,11 +193,10 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
     worker.leaving = false;
     worker.capacity_bytes = u64(double(worker.capacity_bytes) * trusted);
   }
-  next.load = load_to_cut(saved, next.first_tick, *ignitions);
 
   // A generation that is started for want of memory keeps nobody in reserve.
   if (outgrown_ || overflow_) return next;
-  const std::size_t worth = WorkerDemand(context_.options).workers_worth_using(total_of(next.load), next.capacities);
+  const std::size_t worth = WorkerDemand(context_.options).workers_worth_using(next.load->total, next.capacities);
   Prospect fewer = next;
   fewer.roster = choose_spares(next.roster, {}, worth);
   std::erase_if(fewer.capacities,
@@ -241,13 +211,19 @@ bool Recovery::propose(Instant now, Entry& entry) {
   // A drain waits while the others have no room for its tiles.
   if (prospect && !prospect->fit().fits()) prospect = size_up(Leavers::called);
   if (!prospect) {
-    obstacle_ = {model_.describe_wait()};
+    const std::string wait = model_.describe_wait();
+    obstacle_ = {wait.empty() ? kCuttingTable : wait};
     return false;
   }
   Prospect& next = *prospect;
   if (const u32 needed = next.fit().workers_needed(); needed > 0) {
     obstacle_ = {describe_shortage(needed, next.capacities.size()), true};
     next_attempt_ = now + kBeatEvery;
+    return false;
+  }
+  const std::shared_ptr<const Table> table = cutter_.table(next.load, next.capacities);
+  if (!table) {
+    obstacle_ = {kCuttingTable};
     return false;
   }
 
@@ -260,7 +236,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
   entry.schedule.emplace_back(Restart{.generation = successor(schedule.generation()),
                                       .epoch = successor(used),
                                       .first_tick = next.first_tick,
-                                      .table = cut(with_writers(next.load, starting_point()), next.capacities),
+                                      .table = *table,
                                       .roster = std::move(next.roster)});
   load_of_cut_ = std::move(next.load);
   return true;

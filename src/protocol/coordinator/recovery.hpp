@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/capacities.hpp"
 #include "protocol/coordinator/leader_model.hpp"
+#include "protocol/coordinator/table_cutter.hpp"
 
 namespace tickgrid {
 
@@ -15,7 +16,8 @@ class Recovery {
     bool lasting = false;
   };
 
-  Recovery(const LeaderContext& context, LeaderModel& model) : context_(context), model_(model) {}
+  Recovery(const LeaderContext& context, LeaderModel& model, TableCutter& cutter)
+      : context_(context), model_(model), cutter_(cutter) {}
 
   void restart();
   void hear(const WorkerBeat& beat);
@@ -34,7 +36,7 @@ class Recovery {
   /// Adds a Restart to the entry, if one is called for and can be made. Returns whether it has.
   bool propose(Instant now, Entry& entry);
   /// The load for which the table of the last Restart was cut.
-  const std::vector<RangeLoad>& load_of_cut() const { return load_of_cut_; }
+  std::shared_ptr<const std::vector<RangeLoad>> load_of_cut() const { return {load_of_cut_, &load_of_cut_->pieces}; }
 
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
   std::optional<Tick> barrier() const;
@@ -53,9 +55,9 @@ class Recovery {
     Roster roster;
     Tick first_tick = 0;
     std::vector<WorkerCapacity> capacities;
-    std::vector<RangeLoad> load;
+    std::shared_ptr<const StartingLoad> load;
 
-    MemoryFit fit() const { return {double(total_of(load).bytes), capacities}; }
+    MemoryFit fit() const { return {double(load->total.bytes), capacities}; }
   };
   enum class Leavers : u8 { excused, called };
 
@@ -64,27 +66,28 @@ class Recovery {
   bool muster(Instant now);
   Roster volunteers(Leavers leavers) const;
   const std::optional<Manifest>& starting_point() const;
-  /// Nothing while the model has yet to say what ignites in its first tick.
+  /// Nothing while jobs have yet to find what ignites in its first tick, and to sum up its load.
   std::optional<Prospect> size_up(Leavers leavers) const;
   bool fits_without_leavers() const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;
-  std::vector<RangeLoad> load_to_cut(const std::optional<Manifest>& saved, Tick first_tick,
-                                     std::span<const RangeLoad> ignitions) const;
   void send_load_order(const Member& member) const;
 
   const LeaderContext& context_;
   LeaderModel& model_;
+  TableCutter& cutter_;
   std::string cause_;
   Instant cause_since_;
   Instant next_attempt_ = Instant::min();
   Obstacle obstacle_;
   bool chunk_lost_ = false;
   bool outgrown_ = false;
-  std::vector<RangeLoad> load_of_cut_;
+  std::shared_ptr<const StartingLoad> load_of_cut_;
   std::optional<Overflow> overflow_;
   /// What the ticks that overflowed would add. One may be started from again after a later one has overflowed too.
-  std::map<Tick, std::vector<RangeLoad>> added_loads_;
+  std::map<Tick, OverflowReports> added_loads_;
+  /// The workers whose overflows in this generation are among those. Each repeats its own in every heartbeat.
+  std::set<WorkerId> overflowed_;
   /// How many more generations have overflowed, in whichever tick, since one first did from the same saved tick.
   u32 attempts_ = 0;
 };

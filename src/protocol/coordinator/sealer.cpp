@@ -25,19 +25,31 @@ Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderM
     : context_(context),
       publisher_(publisher),
       model_(model),
-      balancer_(context.scenario.kernel->schema().reach),
-      surveyed_(context.schedule().generation_first_tick()),
       next_repartition_(now + context.options.repartition_every) {
-  balancer_.assume(saved_load(context.books().saved));
+  restart(std::make_shared<const std::vector<RangeLoad>>(saved_load(context.books().saved)));
 }
 
-void Sealer::restart(std::span<const RangeLoad> load) {
-  balancer_ = Balancer(context_.scenario.kernel->schema().reach);
-  balancer_.assume(load);
+void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load) {
+  const Schedule& schedule = context_.schedule();
+  balancer_.emplace(context_.effects, context_.scenario.kernel->schema().reach, std::move(load));
+  horizon_ = schedule.horizon();
+  if (context_.begun()) layout_ = schedule.newest();
+  workers_.clear();
+  awaits_plan_ = false;
   surveys_.clear();
-  surveyed_ = context_.schedule().generation_first_tick();
+  surveyed_ = schedule.generation_first_tick();
   surveys_seen_ = 0;
   workers_needed_ = 0;
+}
+
+void Sealer::request_repartition() {
+  balancer_->request_repartition();
+  plan_if_due();
+}
+
+void Sealer::handle(const JobDone& done) {
+  balancer_->handle(done, horizon_ + 1, layout_.table);
+  plan_if_due();
 }
 
 void Sealer::observe(Instant now, const Published& published) {
@@ -55,7 +67,8 @@ void Sealer::observe(ProfileReport report) {
   survey.profiles.push_back(std::move(report.profile));
   if (survey.profiles.size() == schedule.layout_at(report.tick).roster->size()) {
     std::ranges::sort(survey.profiles, {}, &Profile::worker);
-    balancer_.observe(survey);
+    balancer_->observe(std::move(survey));
+    plan_if_due();
     surveyed_ = report.tick;
     ++surveys_seen_;
   }
@@ -88,33 +101,81 @@ Tick Sealer::survey_every() const {
 
 Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   const Schedule& schedule = context_.schedule();
-  Tick horizon = schedule.horizon();
+  ensure(horizon_ == schedule.horizon(), "a seal was drafted, but is not in the log");
   const Tick wanted = std::min(limit, publisher_.tick() + 1 + lead());
-  if (horizon >= wanted || !context_.hears_whole_roster()) return horizon;
+  awaits_plan_ = false;
+  if (horizon_ >= wanted || !context_.hears_whole_roster()) return horizon_;
   if (schedule.awaits_commit()) {
-    if (!cutover_prepared()) return horizon;
+    if (!cutover_prepared()) return horizon_;
     context_.effects.debug("cutover_committing", fmt::format("epoch {}", raw(schedule.newest().epoch)));
   }
   if (context_.options.repartition_every > Duration{} && now >= next_repartition_) {
     next_repartition_ = now + context_.options.repartition_every;
-    request_repartition();
+    balancer_->request_repartition();
   }
+  if (workers_.empty()) workers_ = capacities_for(*layout_.roster);
+  seal_through(wanted, entry);
 
-  Layout layout = schedule.newest();
-  while (horizon < wanted) {
-    // The tick after the last is sealed only so that the last may run.
-    if (horizon == context_.last_tick()) return horizon + 1;
-    const std::optional<std::vector<RangeLoad>> ignitions = model_.ignitions_to_seal(horizon + 1);
-    if (!ignitions) break;
-    std::optional<Cutover> cutover = plan(layout, horizon + 1, *ignitions);
-    if (workers_needed_ > 0) break;
-    ++horizon;
-    if (!cutover) continue;
-    layout = layout.after(*cutover);
-    entry.schedule.emplace_back(*cutover);
-    if (cutover->pauses) break;
+  // The next entry will probably seal as many ticks as this one, so their ignitions are planned meanwhile.
+  const Tick next_wanted = workers_needed_ > 0 ? horizon_ : wanted + (horizon_ - schedule.horizon());
+  for (Tick tick = horizon_ + 1; tick <= next_wanted; ++tick) {
+    if (auto tiles = model_.ignitions_ahead(tick)) balancer_->expect(tick, std::move(tiles));
   }
-  return horizon;
+  plan_if_due();
+  return horizon_;
+}
+
+void Sealer::seal_through(Tick wanted, Entry& entry) {
+  while (horizon_ < wanted) {
+    const Tick tick = horizon_ + 1;
+    // The tick after the last is sealed only so that the last may run.
+    if (tick > context_.last_tick()) {
+      horizon_ = tick;
+      return;
+    }
+    std::shared_ptr<const IgnitedTiles> tiles = model_.ignitions_to_seal(tick);
+    if (!tiles) return;
+    balancer_->expect(tick, std::move(tiles));
+
+    // Whether the grid fits can only be said once the forecast has the new tiles.
+    awaits_plan_ = !is_small(balancer_->uncounted_bytes(tick), tick);
+    if (awaits_plan_) return;
+    std::vector<Member> joining = choose_workers(tick);
+    check_memory(tick, !joining.empty());
+    awaits_plan_ = workers_needed_ == 0 && should_await_plan(tick, wanted);
+    if (awaits_plan_ || workers_needed_ > 0) return;
+
+    const std::optional<Cutover> cutover = next_cutover(std::move(joining));
+    horizon_ = tick;
+    if (!cutover) continue;
+    layout_ = layout_.after(*cutover);
+    entry.schedule.emplace_back(*cutover);
+    if (cutover->pauses) return;
+  }
+}
+
+/// Most plans take a few milliseconds, and a tick that is sealed without one has its moves a whole entry later. So a
+/// seal is put off for a small part of the lead. After that, sealing goes on with the current plan, unless a worker
+/// could then run out of memory.
+bool Sealer::should_await_plan(Tick tick, Tick wanted) const {
+  if (!is_small(balancer_->unplanned_bytes(tick, workers_), tick)) return true;
+  const bool is_outdated = balancer_->lacks_sample() || !balancer_->plan().is_for(workers_);
+  const bool is_overdue = wanted - context_.schedule().horizon() > lead() / 4;
+  return is_outdated && (is_wary() || !is_overdue);
+}
+
+Situation Sealer::situation() const {
+  return {.tick = horizon_ + 1,
+          .table = layout_.table,
+          .workers = workers_,
+          .policy = {.budget_ns = u64(context_.options.period.count()),
+                     .sliced = context_.options.cutover == CutoverMode::slices,
+                     .balance = context_.options.balance,
+                     .shipping_ns = u64(budgets_.shipping_time().count())}};
+}
+
+void Sealer::plan_if_due() {
+  if (!workers_.empty()) balancer_->plan_if_due(situation());
 }
 
 bool Sealer::cutover_prepared() const {
@@ -155,40 +216,52 @@ std::vector<WorkerCapacity> Sealer::capacities_for(const Roster& roster) const {
   return capacities;
 }
 
-std::optional<Cutover> Sealer::plan(const Layout& layout, Tick tick, std::span<const RangeLoad> ignitions) {
-  std::vector<WorkerCapacity> capacities = capacities_for(*layout.roster);
-  const std::size_t worth = demand_.workers_worth_using(balancer_.expected_load(tick, ignitions), capacities);
-  demand_.review(*layout.roster, surveys_seen_ > 0 && !is_short_of_room() ? worth : SIZE_MAX);
-  Cutover cutover{.epoch = successor(layout.epoch), .first_tick = tick, .joining = joiners(layout, capacities, worth)};
-  if (!cutover.joining.empty()) capacities = capacities_for(*layout.after(cutover).roster);
-  const Situation situation{.tick = tick,
-                            .table = layout.table,
-                            .workers = capacities,
-                            .ignitions = ignitions,
-                            .budget_ns = u64(context_.options.period.count()),
-                            .sliced = context_.options.cutover == CutoverMode::slices,
-                            .balance = context_.options.balance,
-                            .shipping_ns = u64(budgets_.shipping_time().count())};
+/// Sets `workers_`, and returns those of them that have yet to join.
+std::vector<Member> Sealer::choose_workers(Tick tick) {
+  const MovePlan& plan = balancer_->plan();
+  workers_ = capacities_for(*layout_.roster);
+  const std::size_t worth = demand_.workers_worth_using(plan.expected_load(tick), workers_);
+  demand_.review(*layout_.roster, plan.measured() && !is_short_of_room() ? worth : SIZE_MAX);
+  const Cutover cutover{
+      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = joiners(layout_, workers_, worth)};
+  if (!cutover.joining.empty()) workers_ = capacities_for(*layout_.after(cutover).roster);
+  return cutover.joining;
+}
+
+/// Whether so many new tiles would neither slow a worker much nor overflow it, even if all fell to that one.
+bool Sealer::is_small(u64 ignited_bytes, Tick tick) const {
+  if (ignited_bytes == 0) return true;
+  u64 bytes_each = balancer_->plan().expected_load(tick).bytes / layout_.roster->size();
+  for (const WorkerCapacity& worker : workers_) bytes_each = std::min(bytes_each, worker.capacity_bytes);
+  return double(ignited_bytes) <= (1 - kMostFill) * double(bytes_each);
+}
+
+void Sealer::check_memory(Tick tick, bool has_joiners) {
   // A drain waits while the others have no room for its tiles.
-  MemoryFit fit = balancer_.memory_fit(situation);
-  if (!fit.fits() || total_capacity_bytes(capacities) == 0) {
-    for (WorkerCapacity& worker : capacities) worker.leaving = false;
-    fit = balancer_.memory_fit(situation);
+  MemoryFit fit = balancer_->plan().memory_fit(tick, workers_);
+  if (!fit.fits() || total_capacity_bytes(workers_) == 0) {
+    for (WorkerCapacity& worker : workers_) worker.leaving = false;
+    fit = balancer_->plan().memory_fit(tick, workers_);
   }
   // Forecasts waver, so without newcomers it takes a margin to go on.
-  room_found_ = fit.fits() && (!cutover.joining.empty() || fit.fullness() <= 0.9);
+  room_found_ = fit.fits() && (has_joiners || fit.fullness() <= 0.9);
   crowded_ = fit.is_crowded();
   filling_ = fit.fullness() > 0.25;
   if (!fit.fits()) workers_needed_ = fit.workers_needed();
-  if (workers_needed_ > 0) return std::nullopt;
+}
 
-  cutover.moves = balancer_.plan(situation);
-  cutover.pauses = !situation.sliced && !cutover.moves.empty();
-  std::optional<Table> next;
-  for (const WorkerCapacity& worker : capacities) {
+std::optional<Cutover> Sealer::next_cutover(std::vector<Member> joining) {
+  const Situation next = situation();
+  Cutover cutover{.epoch = successor(layout_.epoch),
+                  .first_tick = next.tick,
+                  .moves = balancer_->take_moves(next),
+                  .joining = std::move(joining)};
+  cutover.pauses = !next.policy.sliced && !cutover.moves.empty();
+  std::optional<Table> table;
+  for (const WorkerCapacity& worker : workers_) {
     if (!worker.leaving) continue;
-    if (!next) next = layout.table.after(cutover.moves);
-    if (next->ranges_of(worker.id).empty()) cutover.leaving.push_back(worker.id);
+    if (!table) table = layout_.table.after(cutover.moves);
+    if (table->ranges_of(worker.id).empty()) cutover.leaving.push_back(worker.id);
   }
   if (cutover.moves.empty() && cutover.joining.empty() && cutover.leaving.empty()) return std::nullopt;
   return cutover;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/background_balancer.hpp"
 #include "protocol/coordinator/capacities.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/link_budgets.hpp"
@@ -8,20 +9,24 @@
 
 namespace tickgrid {
 
-/// Keeps the horizon ahead of the workers, and asks the balancer for each tick's table as it is sealed.
+/// Keeps the horizon ahead of the workers, and takes each tick's moves from the balancer's latest plan.
 class Sealer {
  public:
   Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Instant now);
 
   /// `load` is what the new generation is expected to start with.
-  void restart(std::span<const RangeLoad> load);
+  void restart(std::shared_ptr<const std::vector<RangeLoad>> load);
   void observe(Instant now, const Published& published);
   void observe(ProfileReport report);
-  void request_repartition() { balancer_.request_repartition(); }
+  void request_repartition();
+  void handle(JobOutput& output) { balancer_->handle(output); }
+  void handle(const JobDone& done);
 
   /// Adds cutovers to the entry, and returns the new horizon, which is at most `limit`.
   Tick extend(Instant now, Tick limit, Entry& entry);
 
+  /// Whether the next tick cannot be sealed until a plan has been made.
+  bool awaits_plan() const { return awaits_plan_; }
   Tick survey_every() const;
   /// If not 0, the grid is about to outgrow the workers, and takes this many.
   u32 workers_needed() const { return workers_needed_; }
@@ -37,17 +42,31 @@ class Sealer {
                               std::size_t worth) const;
   std::vector<WorkerCapacity> capacities_for(const Roster& roster) const;
   bool is_wary() const;
-  std::optional<Cutover> plan(const Layout& layout, Tick tick, std::span<const RangeLoad> ignitions);
+  Situation situation() const;
+  void plan_if_due();
+  void seal_through(Tick wanted, Entry& entry);
+  bool should_await_plan(Tick tick, Tick wanted) const;
+  std::vector<Member> choose_workers(Tick tick);
+  bool is_small(u64 ignited_bytes, Tick tick) const;
+  void check_memory(Tick tick, bool has_joiners);
+  std::optional<Cutover> next_cutover(std::vector<Member> joining);
 
   const LeaderContext& context_;
   const Publisher& publisher_;
   LeaderModel& model_;
-  Balancer balancer_;
+  /// Each generation has its own.
+  std::optional<BackgroundBalancer> balancer_;
+  /// The horizon and its layout, as they will be once the last entry that was drafted is in the log.
+  Tick horizon_ = kNoTick;
+  Layout layout_;
+  /// The workers as they were when sealing was last tried, with any that were to join.
+  std::vector<WorkerCapacity> workers_;
+  bool awaits_plan_ = false;
   LinkBudgets budgets_;
   WorkerDemand demand_{context_.options};
   std::map<Tick, LoadSample> surveys_;
   /// A survey from before a generation's first tick is not used: the next would take that tick's ignitions for growth.
-  Tick surveyed_;
+  Tick surveyed_ = 0;
   Instant next_repartition_;
   u32 workers_needed_ = 0;
   bool room_found_ = false;

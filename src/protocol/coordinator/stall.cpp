@@ -37,7 +37,7 @@ Stall blame_a_worker(Instant now, const LeaderContext& context, const Publisher&
 
 /// Why the leader does not seal the next tick.
 std::string explain_missing_seal(const LeaderContext& context, const Notary& notary, const Checkpoints& checkpoints,
-                                 const LeaderModel& model) {
+                                 const LeaderModel& model, const Sealer& sealer) {
   if (const std::vector<u32> behind = notary.stores_behind(); !behind.empty())
     return fmt::format("the leader is waiting for these stores to sync the log: {}", fmt::join(behind, ", "));
   for (const Member& member : *context.schedule().newest().roster) {
@@ -45,6 +45,9 @@ std::string explain_missing_seal(const LeaderContext& context, const Notary& not
       return fmt::format("the leader does not hear worker {}", raw(member.id));
   }
   if (std::string wait = model.describe_wait(); !wait.empty()) return wait;
+  if (sealer.awaits_plan())
+    return fmt::format("the leader is planning which workers hold the tiles of tick {}",
+                       context.schedule().horizon() + 1);
   // A run that is to pause, to end or to be spread over more memory saves first.
   if (std::string wait = checkpoints.describe_wait(); !wait.empty()) return wait;
   return fmt::format("the workers are waiting for coordinator {} to seal tick {}", raw(context.options.id),
@@ -54,12 +57,13 @@ std::string explain_missing_seal(const LeaderContext& context, const Notary& not
 }  // namespace
 
 std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const Publisher& publisher,
-                                const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model) {
+                                const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model,
+                                const Sealer& sealer) {
   if (now - publisher.published_at() <= kStall + 2 * (context.options.period + publisher.interval()))
     return std::nullopt;
   if (publisher.tick() < context.rest_tick() || context.schedule().awaits_commit())
     return blame_a_worker(now, context, publisher);
-  return Stall{explain_missing_seal(context, notary, checkpoints, model)};
+  return Stall{explain_missing_seal(context, notary, checkpoints, model, sealer)};
 }
 
 }  // namespace tickgrid

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "protocol/coordinator/checkpoints.hpp"
-#include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/notary.hpp"
+#include "protocol/coordinator/sealer.hpp"
 
 namespace tickgrid {
 
@@ -17,6 +17,7 @@ struct Stall {
 /// Nothing unless the next tick is long overdue. The next tick is always waiting for a worker, for the workers' reports
 /// or for its seal, so an overdue tick always gets an explanation. The run must have begun.
 std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const Publisher& publisher,
-                                const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model);
+                                const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model,
+                                const Sealer& sealer);
 
 }  // namespace tickgrid

@@ -23,13 +23,18 @@ class Cluster {
     return own;
   }
 
-  Situation situation(std::span<const RangeLoad> ignitions = {}) const {
-    return {.tick = tick_ + 1,
-            .table = table,
-            .workers = capacities,
-            .ignitions = ignitions,
-            .balance = balance,
-            .shipping_ns = shipping_ns};
+  Situation situation() const {
+    return {tick_ + 1, table, capacities, {.balance = balance, .shipping_ns = shipping_ns}};
+  }
+
+  /// Plans the next tick without a new sample.
+  MovePlan& replan(std::span<const RangeLoad> ignitions = {}) {
+    balancer.ignite(tick_ + 1, ignitions);
+    return plan = balancer.plan(situation(), plan);
+  }
+
+  u32 workers_needed(std::span<const RangeLoad> ignitions = {}) {
+    return replan(ignitions).memory_fit(tick_ + 1, capacities).workers_needed();
   }
 
   std::vector<Move> advance(std::span<const RangeLoad> ignitions = {}) {
@@ -39,7 +44,11 @@ class Cluster {
       sample.profiles.push_back({.worker = capacity.id, .pieces = summary});
     }
     balancer.observe(sample);
-    std::vector<Move> moves = balancer.plan(situation(ignitions));
+    return advance_without_sample(ignitions);
+  }
+
+  std::vector<Move> advance_without_sample(std::span<const RangeLoad> ignitions) {
+    std::vector<Move> moves = replan(ignitions).take_moves(situation());
     table = table.after(moves);
     ++tick_;
     return moves;
@@ -55,6 +64,7 @@ class Cluster {
   bool balance = true;
   u64 shipping_ns = 25'000'000;
   Balancer balancer{64};
+  MovePlan plan;
 
  private:
   Tick tick_ = 0;
@@ -74,6 +84,9 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
   Table table = any_table(workers, 12);
   Balancer balancer(static_cast<u32>(any_magnitude(15)));
   std::vector<WorkerCapacity> capacities(workers);
+  MovePlan plan;
+  std::optional<MovePlan> next_plan;
+  std::vector<Move> moves_since;
   for (Tick tick = 0; tick < 12; ++tick) {
     for (u32 id = 0; id < workers; ++id) {
       if (tick == 0 || any_up_to(9) == 0)
@@ -87,11 +100,17 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
     if (any_up_to(1) == 0) balancer.observe(sample);
     if (any_up_to(4) == 0) balancer.request_repartition();
     const std::vector<RangeLoad> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
-    const Situation situation{
-        tick, table, capacities, ignitions, any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0};
-    const u32 needed = balancer.memory_fit(situation).workers_needed();
+    const Situation situation{tick, table, capacities, {any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0}};
+    balancer.ignite(tick + static_cast<Tick>(any_up_to(2)), ignitions);
+    if (!next_plan) next_plan = balancer.plan(situation, plan);
+    if (any_up_to(2) > 0) {
+      plan = *std::exchange(next_plan, std::nullopt);
+      plan.catch_up(tick, table, std::exchange(moves_since, {}));
+    }
+    const u32 needed = plan.memory_fit(tick, capacities).workers_needed();
     RC_ASSERT(needed == 0 || needed > std::ranges::count(capacities, false, &WorkerCapacity::leaving));
-    const std::vector<Move> moves = balancer.plan(situation);
+    const std::vector<Move> moves = plan.take_moves(situation);
+    if (next_plan) moves_since.insert(moves_since.end(), moves.begin(), moves.end());
     for (const Move& move : moves) RC_ASSERT(move.source != move.target && !capacities.at(raw(move.target)).leaving);
     table = table.after(moves);
     RC_ASSERT(table.valid());
@@ -266,19 +285,56 @@ TEST(Balancer, MovesNothingButAnIgnitionUntilItHasMeasuredTheLoad) {
   // The unknown tiles lie between two ignitions, as well as before them.
   cluster.tiles.push_back({{500'000, 500'001}, 50'000, 32 * KiB});
   const std::vector<RangeLoad> ignition = overlay(row_of_tiles(4096, 1000, 0), row_of_tiles(1 << 20, 2000, 0));
-  const Table after = quarters.after(cluster.balancer.plan(cluster.situation(ignition)));
+  cluster.advance_without_sample(ignition);
   for (const RangeLoad& tile : cluster.tiles)
-    EXPECT_EQ(after.owner_of(tile.range.from), quarters.owner_of(tile.range.from));
-  cluster.table = after;
+    EXPECT_EQ(cluster.table.owner_of(tile.range.from), quarters.owner_of(tile.range.from));
   cluster.tiles = ignition;
   for (u32 worker = 0; worker < 3; ++worker) EXPECT_NEAR(cluster.tiles_of(worker).size(), 1000, 100);
+}
+
+/// One tile in each of many blocks that are far apart.
+std::vector<RangeLoad> strikes(TileKey from, u64 count) {
+  std::vector<RangeLoad> tiles;
+  for (u64 strike = 0; strike < count; ++strike) tiles.push_back(row_of_tiles(from + strike * 4096, 1, 0).front());
+  return tiles;
+}
+
+TEST(Balancer, SpreadsScatteredIgnitionsWithoutARangeForEach) {
+  for (const bool measured : {false, true}) {
+    Cluster cluster(8, row_of_tiles(0, 8, 50'000), kAllOnOne);
+    if (measured) cluster.settle(3);
+    // The second storm falls between the strikes of the first, which no sample has shown yet.
+    for (const TileKey from : {1 << 20, (1 << 20) + 1024}) {
+      const std::vector<RangeLoad> storm = strikes(from, 600);
+      cluster.advance_without_sample(storm);
+      cluster.tiles = overlay(cluster.tiles, storm);
+      EXPECT_LE(cluster.table.rows.size(), 2 * 8 * kProfilePieces / 3);
+      for (u32 worker = 0; worker < 8; ++worker)
+        EXPECT_LE(cluster.tiles_of(worker).size(), 1.2 * double(cluster.tiles.size()) / 8);
+    }
+  }
+}
+
+TEST(Balancer, ATargetReceivesNoMoreForAPlanThatCameLate) {
+  // Both plans fill worker 1 up to half of the tiles, but from opposite ends.
+  Cluster cluster(2, row_of_tiles(0, 1000, 50'000), kAllOnOne);
+  cluster.capacities[0].slice_bytes = cluster.capacities[1].slice_bytes = 1;
+  cluster.advance();
+  MovePlan late = cluster.balancer.plan(cluster.situation(), cluster.plan);
+  const Range planned = late.transfers().at(0).move.range;
+  const Range other_end = planned.contains(200) ? Range{700, 1000} : Range{0, 300};
+  const std::vector<Move> meanwhile{{other_end, WorkerId{0}, WorkerId{1}}};
+  cluster.table = cluster.table.after(meanwhile);
+  late.catch_up(cluster.situation().tick, cluster.table, meanwhile);
+  while (!late.transfers().empty()) cluster.table = cluster.table.after(late.take_moves(cluster.situation()));
+  EXPECT_NEAR(cluster.tiles_of(1).size(), 470, 40);
 }
 
 TEST(Balancer, GivesAnEarlyIgnitionToTheWorkersThatACheckpointLeftRoomOn) {
   Cluster cluster(2, row_of_tiles(0, 500, 50'000), kHalves);
   cluster.balancer.assume(cluster.tiles);
   const std::vector<RangeLoad> ignition = row_of_tiles(1 << 20, 300, 0);
-  cluster.table = kHalves.after(cluster.balancer.plan(cluster.situation(ignition)));
+  cluster.advance_without_sample(ignition);
   cluster.tiles = overlay(cluster.tiles, ignition);
   EXPECT_NEAR(cluster.tiles_of(0).size(), 400, 40);
 }
@@ -286,7 +342,7 @@ TEST(Balancer, GivesAnEarlyIgnitionToTheWorkersThatACheckpointLeftRoomOn) {
 TEST(Balancer, KnowsFromACheckpointThatASourceHasItsTilesAlready) {
   Cluster cluster(2, row_of_tiles(0, 500, 50'000), kHalves);
   cluster.balancer.assume(cluster.tiles);
-  EXPECT_TRUE(cluster.balancer.plan(cluster.situation(row_of_tiles(0, 500, 0))).empty());
+  EXPECT_TRUE(cluster.advance_without_sample(row_of_tiles(0, 500, 0)).empty());
 }
 
 TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) {
@@ -294,7 +350,7 @@ TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) 
   const std::vector<RangeLoad> promised = row_of_tiles(1 << 20, 1000, 0);
   for (int tick = 0; tick < 5; ++tick) cluster.advance(promised);
   for (WorkerCapacity& worker : cluster.capacities) worker.capacity_bytes = 200 * 32 * KiB;
-  EXPECT_EQ(cluster.balancer.memory_fit(cluster.situation(promised)).workers_needed(), 0u);
+  EXPECT_EQ(cluster.workers_needed(promised), 0u);
 }
 
 TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {
@@ -311,11 +367,11 @@ TEST(Balancer, SaysHowManyWorkersAFullClusterNeeds) {
   Cluster cluster(2, row_of_tiles(0, 200, 1000), kHalves);
   for (WorkerCapacity& capacity : cluster.capacities) capacity.capacity_bytes = 128 * 32 * KiB;
   cluster.advance();
-  EXPECT_EQ(cluster.balancer.memory_fit(cluster.situation()).workers_needed(), 0u);
+  EXPECT_EQ(cluster.workers_needed(), 0u);
   const std::vector<RangeLoad> ignition = row_of_tiles(1000, 200, 0);
-  ASSERT_EQ(cluster.balancer.memory_fit(cluster.situation(ignition)).workers_needed(), 4u);
+  ASSERT_EQ(cluster.workers_needed(ignition), 4u);
   for (const u32 id : {2, 3}) cluster.capacities.push_back({WorkerId{id}, 0, 128 * 32 * KiB, MiB});
-  EXPECT_EQ(cluster.balancer.memory_fit(cluster.situation(ignition)).workers_needed(), 0u);
+  EXPECT_EQ(cluster.workers_needed(ignition), 0u);
   cluster.advance(ignition);
   cluster.tiles.insert(cluster.tiles.end(), ignition.begin(), ignition.end());
   for (u32 worker = 0; worker < 4; ++worker) EXPECT_LE(cluster.tiles_of(worker).size(), 128u);

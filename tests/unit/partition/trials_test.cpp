@@ -57,6 +57,19 @@ TEST(Trials, MemoryIsNeverExceededInANearlyFullCluster) {
   }
 }
 
+TEST(Trials, PlansThatComeLateKeepTheBalanceAndTheMemoryLimit) {
+  for (const Fire& fire : {with_scar(kTiles), sudden(kTiles)}) {
+    Conditions conditions = small();
+    conditions.capacity_bytes = static_cast<u64>(kTiles / kWorkers * 1.3) * fire.tile_bytes;
+    const double prompt_balance = run_trial(fire, conditions).quantile(0.8, balance_of);
+    conditions.planning_ticks = 4;
+    const Outcome outcome = run_trial(fire, conditions);
+    EXPECT_EQ(std::ssize(outcome.ticks), fire.ticks);
+    EXPECT_LE(outcome.quantile(1, &TickOutcome::fullest, 0), 1);
+    EXPECT_LT(outcome.quantile(0.8, balance_of), 1.1 * prompt_balance);
+  }
+}
+
 TEST(Trials, ASourceThatKeepsIgnitingTakesMemoryOnlyOnce) {
   for (const Fire& fire : {with_steady_source(kTiles), with_pulsing_source(kTiles)}) {
     Conditions conditions = small();

@@ -124,10 +124,10 @@ TEST(IgnitionLookahead, AJobThatBeganBeforeAnInputSaysNothingOfTheTicksFromThatI
   add_input(*newer, four_tiles(0, 3).json, 10);
   lookahead.revise(find_ignitions(*newer, 10, 1, kAmpleBytes));
   finish_job();
-  EXPECT_THAT(lookahead.at(9, newer, kAmpleBytes), testing::Optional(testing::IsEmpty()));
+  EXPECT_THAT(lookahead.at(9, newer, kAmpleBytes), testing::Pointee(testing::Field(&IgnitedTiles::count, 0)));
   EXPECT_FALSE(lookahead.at(13, newer, kAmpleBytes));
   finish_job();
-  EXPECT_THAT(lookahead.at(13, newer, kAmpleBytes), testing::Optional(testing::SizeIs(4)));
+  EXPECT_THAT(lookahead.at(13, newer, kAmpleBytes), testing::Pointee(testing::Field(&IgnitedTiles::count, 4)));
 }
 
 }  // namespace
