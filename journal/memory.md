@@ -58,3 +58,33 @@ Four workers of 64 MiB, ticks of a few milliseconds, 40 runs each, on a busy mac
 
 We guessed that the surveys were too old. The moves of a bad run showed otherwise: none between ticks 72 and 108. Up to 64 ticks are
 sealed at once, and trends are followed for 32, so the grid could go from under half full, by the forecast, to overfull within one seal.
+
+## Telling an operator once how many workers are enough
+
+With embers that fall on empty land, eight workers of 64 MiB asked for 9, then 10, and so on in six to ten steps, up to 16 to 21. We
+logged each worker's planned and actual load, and found four causes.
+
+- **Newcomers overstated their capacity.** A worker's capacity depends on how many messages its tiles send. One that had never held
+  a tile assumed few, and offered 14.0 MB where the others had learnt to offer 6.7. So the next cut gave it twice what it could hold. The leader
+  now sends the whole grid's share of messages, and a worker without tiles takes that as its own.
+- **The leader planned on old capacities.** A worker's report counted as a sign of life, but only its heartbeat has its capacity. After an
+  overflow the leader now waits for a heartbeat from each.
+- **The cut left its headroom in the wrong place.** It evens out work, and so filled the owners of empty land to about 85% while
+  others had room. After an overflow it now leaves a like share free on every worker.
+- **The known load is a lower bound.** Only the workers that overflow report theirs, and only for one tick. Here tick 0's embers all
+  fall in one place and tick 1's are scattered, which the leader cannot know until tick 0 has run. So after an overflow it asks for
+  enough workers that the known load fills half of them, and repeats that number while it may still be enough.
+
+| version | runs | runs that were told more than one number | last number |
+| --- | --- | --- | --- |
+| before | 4 | 4, in 7 or 8 steps | 16 to 18 |
+| newcomers take the grid's share of messages | 6 | 5, in up to 4 steps | 11 to 17 |
+| and an even cut, and a margin of a half | 16 | 1 | 13 to 20 |
+| **and fresh heartbeats, a margin of as much again, and the same number repeated** | 20 | 0 | 17 or 18 |
+| the same, with an operator who adds one worker at a time | 8 | 0 | 17 or 18 |
+
+The price is that the advice is generous: when workers were added one at a time, the run finished on 11 to 14. A halt that the forecast
+foresees, or a saved tick that does not fit, still asks for only a tenth more than the least, because there the whole load is known.
+
+**A wrong guess.** We took the second round of overflows to come from the inbox's index, which is set aside on each worker and does not
+move with the ranges. Weighing it as load changed neither the advice nor the overflows, so we took that out again.

@@ -15,10 +15,9 @@ MemoryFit::MemoryFit(double grid_bytes, std::span<const WorkerCapacity> workers)
 
 u64 MemoryFit::free_bytes() const { return static_cast<u64>(std::clamp(room_bytes_ - grid_bytes_, 0.0, 1e18)); }
 
-u32 MemoryFit::workers_needed() const {
+u32 MemoryFit::workers_needed(double target_fullness) const {
   if (fits()) return 0;
-  // Ask for a tenth more than is needed, so that the run does not halt again at once.
-  return static_cast<u32>(std::clamp(std::ceil(1.1 * workers_ * fullness()), workers_ + 1, 1e9));
+  return static_cast<u32>(std::clamp(std::ceil(workers_ * fullness() / target_fullness), workers_ + 1, 1e9));
 }
 
 }  // namespace tickgrid

@@ -12,17 +12,20 @@ inline constexpr double kMostFill = 0.95;
 /// Compares a grid's bytes, as RangeLoad counts them, with the capacity of the workers that are not leaving.
 class MemoryFit {
  public:
+  static constexpr double kCrowded = 0.5;
+
   MemoryFit(double grid_bytes, std::span<const WorkerCapacity> workers);
 
   /// The grid's share of the most that the workers may hold.
   double fullness() const { return grid_bytes_ / room_bytes_; }
   bool fits() const { return fullness() <= 1; }
   /// Whether the grid takes so much of the memory that no other worker should be left out.
-  bool is_crowded() const { return fullness() > 0.5; }
+  bool is_crowded() const { return fullness() > kCrowded; }
   /// By how much the grid could grow and still fit.
   u64 free_bytes() const;
-  /// 0 if the grid fits. Otherwise, how many workers like these an operator should provide in all.
-  u32 workers_needed() const;
+  /// 0 if the grid fits. Otherwise, how many workers like these it takes in all to bring the fullness down to the
+  /// target. By default that is a tenth more than the least, so that the run does not halt again at once.
+  u32 workers_needed(double target_fullness = 1 / 1.1) const;
 
  private:
   double grid_bytes_;

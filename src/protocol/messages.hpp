@@ -159,6 +159,8 @@ struct Bulletin {
   bool paced = false;
   std::optional<Pace> pace;
   Tick survey_every = 1;
+  /// The whole grid's MemoryBudget::message_share(), if it is known.
+  std::optional<double> message_share;
   bool pass_down = false;
 };
 
@@ -179,6 +181,8 @@ struct WorkerBeat {
   /// How much it may be given of tiles, and how much it holds.
   u64 capacity_bytes = 0;
   u64 tile_bytes = 0;
+  /// See MemoryBudget::message_share(). Its capacity allows for that many messages.
+  double message_share = 0;
   /// The most memory that it can ever give to the run's inputs.
   u64 most_input_bytes = 0;
   Term term{};

@@ -79,10 +79,13 @@ def test_every_cell_throws_an_ember_from_the_first_tick(up, tmp_path):
 def test_embers_that_fall_on_empty_land_are_weighed(up, reference, tmp_path):
     scenario = disc(tmp_path, 1100, ticks=20, ember_rate=65536, ember_reach=30_000)
     cluster = up(scenario, 8, tick_ms=0, worker_memory="64MiB", checkpoint_every=0.1, stay=True)
+    advice = set()
     while (status := await_end(cluster))["state"] != "finished":
         assert_within(cluster, 64)
         needed = int(re.search(r"needs (\d+) workers", status["reason"])[1])
         assert needed <= 20
+        advice.add(needed)
+        assert len(advice) == 1, "the operator was told one number, and then another"
         cluster.scale(needed)
         cluster.await_status("the newcomers to count", lambda now: now["reason"] != status["reason"])
     assert_within(cluster, 64)

@@ -17,6 +17,7 @@ Bulletin Herald::bulletin_after(Instant now, LogIndex known) {
                     .paced = context_.options.period > Duration{},
                     .pace = publisher_.metronome().pace(now),
                     .survey_every = sealer_.survey_every(),
+                    .message_share = context_.roll.message_share(),
                     .pass_down = true};
   if (known >= end.index) return bulletin;
   if (needs_image(known)) {

@@ -15,6 +15,13 @@ constexpr Duration kSettle = 100ms;
 constexpr Duration kLastCall = 10s;
 constexpr const char* kCuttingTable = "the leader is dividing the grid among the workers";
 
+/// A cut for even work fills some workers nearly to their capacity while others have room. The load of a tick that has
+/// never run whole is only roughly known, so this lowers all the capacities until every worker keeps a like share free.
+void share_headroom(const MemoryFit& fit, std::span<WorkerCapacity> capacities) {
+  const double share = std::max(fit.fullness(), MemoryFit::kCrowded);
+  for (WorkerCapacity& worker : capacities) worker.capacity_bytes = u64(share * double(worker.capacity_bytes));
+}
+
 }  // namespace
 
 void Recovery::restart() {
@@ -35,14 +42,17 @@ void Recovery::hear(const WorkerBeat& beat) {
   if (!beat.overflow) return;
 
   const Tick tick = beat.whole_tick.value_or(kNoTick) + 1;
+  const std::size_t workers = context_.schedule().newest().roster->size();
   if (overflow_ && overflow_->generation != generation) {
-    const bool in_vain = overflow_->first_tick == context_.schedule().generation_first_tick();
+    const bool in_vain =
+        overflow_->first_tick == context_.schedule().generation_first_tick() && workers <= overflow_->workers;
     attempts_ = in_vain ? attempts_ + 1 : 0;
   }
   if (!overflow_ || tick < overflow_->tick || (tick > overflow_->tick && overflow_->cut_for))
     overflow_ = Overflow{tick};
   overflow_->generation = generation;
   overflow_->first_tick = context_.schedule().generation_first_tick();
+  overflow_->workers = workers;
   if (overflowed_.insert(beat.member.id).second)
     added_loads_[tick].push_back(std::make_shared<const std::vector<RangeLoad>>(*beat.overflow));
 }
@@ -71,6 +81,10 @@ std::optional<Tick> Recovery::barrier() const {
 
 void Recovery::examine(Instant now, bool outgrown) {
   outgrown_ = outgrown;
+  if (overflow_ && context_.state().saved_tick() >= overflow_->tick) {
+    overflow_.reset();
+    workers_advised_ = attempts_ = 0;
+  }
   std::string cause = find_cause();
   if (cause.empty()) obstacle_ = {};
   if (!cause.empty() && cause_.empty()) {
@@ -156,7 +170,10 @@ bool Recovery::muster(Instant now) {
     obstacle_ = {fmt::format("{} of {} workers are here", present, context_.options.expected_workers), !from_cold()};
     return false;
   }
-  const auto heard_since = [&](const auto& worker) { return worker.second.at >= cause_since_; };
+  // A tick that overflows one worker may lower the capacity of all, and only their heartbeats tell of that.
+  const auto heard_since = [&](const auto& worker) {
+    return (overflow_ ? worker.second.beat_at : worker.second.at) >= cause_since_;
+  };
   return now - roll.last_arrival() >= kSettle && std::ranges::all_of(roll.workers(), heard_since);
 }
 
@@ -187,7 +204,7 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   next.load = cutter_.load(saved, ignitions, added != added_loads_.end() ? added->second : OverflowReports{});
   if (!next.load) return std::nullopt;
   next.capacities = capacities_of(next.roster, context_.roll);
-  // If cuts from this very tick have overflowed before, the next leaves more room, until it needs more workers.
+  // If cuts from this very tick have overflowed before, the capacities count for less, until it needs more workers.
   const double trusted = overflow_ && overflow_->first_tick == next.first_tick ? std::pow(0.9, attempts_) : 1;
   for (WorkerCapacity& worker : next.capacities) {
     worker.leaving = false;
@@ -205,6 +222,14 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   return fewer.fit().is_crowded() ? next : fewer;
 }
 
+/// After an overflow only part of the load is known: the workers that overflowed have told of theirs, for one tick. So
+/// this asks for a wide margin, and keeps to its number for as long as that may be enough.
+u32 Recovery::workers_to_ask_for(const MemoryFit& fit) {
+  if (!overflow_) return fit.workers_needed();
+  if (workers_advised_ < fit.workers_needed(1)) workers_advised_ = fit.workers_needed(MemoryFit::kCrowded);
+  return workers_advised_;
+}
+
 bool Recovery::propose(Instant now, Entry& entry) {
   if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
   std::optional<Prospect> prospect = size_up(Leavers::excused);
@@ -216,11 +241,12 @@ bool Recovery::propose(Instant now, Entry& entry) {
     return false;
   }
   Prospect& next = *prospect;
-  if (const u32 needed = next.fit().workers_needed(); needed > 0) {
-    obstacle_ = {describe_shortage(needed, next.capacities.size()), true};
+  if (!next.fit().fits()) {
+    obstacle_ = {describe_shortage(workers_to_ask_for(next.fit()), next.capacities.size()), true};
     next_attempt_ = now + kBeatEvery;
     return false;
   }
+  if (overflow_) share_headroom(next.fit(), next.capacities);
   const std::shared_ptr<const Table> table = cutter_.table(next.load, next.capacities);
   if (!table) {
     obstacle_ = {kCuttingTable};

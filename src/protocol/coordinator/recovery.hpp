@@ -44,9 +44,10 @@ class Recovery {
  private:
   struct Overflow {
     Tick tick = 0;
-    /// The generation in which it was last seen, and where that started.
+    /// The generation in which it was last seen, where that started, and on how many workers.
     Generation generation{};
     Tick first_tick = 0;
+    std::size_t workers = 0;
     bool cut_for = false;
   };
 
@@ -71,6 +72,7 @@ class Recovery {
   bool fits_without_leavers() const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;
+  u32 workers_to_ask_for(const MemoryFit& fit);
   void send_load_order(const Member& member) const;
 
   const LeaderContext& context_;
@@ -83,12 +85,16 @@ class Recovery {
   bool chunk_lost_ = false;
   bool outgrown_ = false;
   std::shared_ptr<const StartingLoad> load_of_cut_;
+  /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
+  /// How many workers the operator has been asked for because of it.
+  u32 workers_advised_ = 0;
   /// What the ticks that overflowed would add. One may be started from again after a later one has overflowed too.
   std::map<Tick, OverflowReports> added_loads_;
   /// The workers whose overflows in this generation are among those. Each repeats its own in every heartbeat.
   std::set<WorkerId> overflowed_;
-  /// How many more generations have overflowed, in whichever tick, since one first did from the same saved tick.
+  /// How many more generations have overflowed, in whichever tick, since one first did from the same saved tick and
+  /// with as many workers.
   u32 attempts_ = 0;
 };
 

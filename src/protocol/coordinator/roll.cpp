@@ -19,6 +19,7 @@ void Roll::pass_time(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepEvery;
   strike_off_the_dead();
+  update_message_share();
   const auto lately = [&](const auto& store) { return now_ - store.second.at < kLately; };
   if (std::cmp_less(std::ranges::count_if(stores_, lately), kQuorum)) began_ = now;
 }
@@ -44,6 +45,16 @@ void Roll::strike_off_the_dead() {
   strike_off(workers_, [&](const auto& heard) { gone_.insert(heard.beat.member.incarnation); });
   strike_off(stores_, [&](const auto& heard) { stores_last_heard_[heard.beat.location.id] = heard.at; });
   strike_off(gateways_, [](const auto&) {});
+}
+
+void Roll::update_message_share() {
+  double tile_bytes = 0;
+  double sent_bytes = 0;
+  for (const auto& [id, heard] : workers_) {
+    tile_bytes += double(heard.beat.tile_bytes);
+    sent_bytes += double(heard.beat.tile_bytes) * heard.beat.message_share;
+  }
+  if (tile_bytes > 0) message_share_ = sent_bytes / tile_bytes;
 }
 
 bool Roll::hear(const WorkerBeat& beat) {

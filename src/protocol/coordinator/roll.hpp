@@ -47,6 +47,8 @@ class Roll {
   }
   /// Of all the living workers.
   u64 capacity_bytes() const;
+  /// The mean of the workers' message shares, weighted by their tiles, when they were last seen to hold any.
+  std::optional<double> message_share() const { return message_share_; }
   Instant last_arrival() const { return last_arrival_; }
 
   /// Alive, at this address, and able to write.
@@ -62,6 +64,7 @@ class Roll {
  private:
   void forgive(Duration frozen);
   void strike_off_the_dead();
+  void update_message_share();
 
   /// Nobody's silence counts from before this. It moves on while no quorum of stores is heard, for then it may be this
   /// process that is cut off, and no generation could run anyway.
@@ -69,6 +72,7 @@ class Roll {
   Instant now_;
   Instant next_sweep_;
   Instant last_arrival_;
+  std::optional<double> message_share_;
   std::map<WorkerId, Heard<WorkerBeat>> workers_;
   std::map<StoreId, Heard<StoreBeat>> stores_;
   std::map<Address, Heard<GatewayBeat>> gateways_;

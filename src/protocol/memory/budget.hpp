@@ -12,6 +12,9 @@ constexpr u64 worker_headroom_bytes(u32 threads) { return 32 * MiB + (threads - 
 /// The least --worker-memory that leaves room for any tiles.
 constexpr u64 least_worker_memory_bytes(u32 threads) { return worker_headroom_bytes(threads) + 16 * MiB; }
 
+/// What is assumed for MemoryBudget::message_share() until some tile has been stepped.
+inline constexpr double kUsualMessageShare = 0.05;
+
 /// How a worker's memory limit is shared out. Its tiles are held twice while a checkpoint is uploaded, and a tick's
 /// messages several times over. Each tile comes with room to send its usual share of messages, and to receive as much
 /// up to a point. Any more is counted as load on the range that receives it.
@@ -31,14 +34,24 @@ class MemoryBudget {
   u64 most_input_bytes() const { return kInputBytesInHeadroom + u64(unreserved_ / 2); }
 
   void observe(u64 tile_bytes, u64 sent_bytes) {
-    if (tile_bytes == 0) return;
+    holds_tiles_ = tile_bytes > 0;
+    if (!holds_tiles_) return;
     ticks_averaged_ = std::min(ticks_averaged_ + 1, 8);
     message_share_ += (share(tile_bytes, sent_bytes) - message_share_) / ticks_averaged_;
   }
 
   /// After a tick that did not fit, there is no time to average over its messages.
   void observe_overflow(u64 tile_bytes, u64 sent_bytes) {
+    holds_tiles_ = tile_bytes > 0;
     message_share_ = std::max(message_share_, share(tile_bytes, sent_bytes));
+  }
+
+  /// The bytes of messages that a tile sends in a tick, for each of its own bytes.
+  double message_share() const { return message_share_; }
+  /// A worker without tiles has no share of its own, and takes the whole grid's. Otherwise it would offer more capacity
+  /// than it will have once it is given tiles, and its loads would not be comparable with other workers'.
+  void assume_message_share(double of_grid) {
+    if (!holds_tiles_ && of_grid >= 0) message_share_ = std::min(of_grid, kMostMessageShare);
   }
 
   /// The worker refuses to make a tile beyond this.
@@ -83,9 +96,10 @@ class MemoryBudget {
   /// This tick's, the next one's, and a checkpoint's.
   static constexpr double kReceivedCopies = 3;
   static constexpr double kMostReceivedShare = 0.25;
+  static constexpr double kMostMessageShare = 4;
 
   static double share(u64 tile_bytes, u64 sent_bytes) {
-    return tile_bytes > 0 ? std::min(double(sent_bytes) / double(tile_bytes), 4.0) : 0;
+    return tile_bytes > 0 ? std::min(double(sent_bytes) / double(tile_bytes), kMostMessageShare) : 0;
   }
 
   double received_share() const { return std::min(message_share_, kMostReceivedShare); }
@@ -97,8 +111,9 @@ class MemoryBudget {
   double unreserved_;
   double for_index_ = 0;
   double for_inputs_ = 0;
-  double message_share_ = 0.05;
+  double message_share_ = kUsualMessageShare;
   int ticks_averaged_ = 0;
+  bool holds_tiles_ = false;
 };
 
 }  // namespace tickgrid

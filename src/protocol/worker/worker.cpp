@@ -129,6 +129,7 @@ class Worker final : public Machine {
     context_.leader = bulletin.leader;
     context_.paced = bulletin.paced;
     context_.survey_every = std::max<Tick>(bulletin.survey_every, 1);
+    if (bulletin.message_share) budget_.assume_message_share(*bulletin.message_share);
     if (bulletin.pace) context_.metronome.follow(now, *bulletin.pace);
 
     ScheduleNews news = decode_news(bulletin.news);
@@ -202,6 +203,7 @@ class Worker final : public Machine {
   WorkerBeat describe(Instant now) const {
     WorkerBeat beat{.member = context_.options.self,
                     .capacity_bytes = budget_.capacity_bytes(),
+                    .message_share = budget_.message_share(),
                     .most_input_bytes = budget_.most_input_bytes(),
                     .term = context_.term,
                     .position = context_.position,
