@@ -53,11 +53,33 @@ whole log for each of its children at a rollback, and so did the leader.
 
 Room for an acknowledged ignition is a `Reservation` in the log, so a new leader need not count the tiles again.
 
+## The messages of an ignition
+
+An ignition was weighed by its tiles alone. A strip-firing pattern with 54 MiB of tiles sends 126 MiB of messages in its first tick. Two
+workers of 256 MiB acknowledged it, and the run halted on that tick.
+
+| option | why not |
+| --- | --- |
+| assume that the new tiles send as many messages as the grid's do | the capacity allows for that already, and this input sends far more |
+| let the model declare the most that a tile can send | every model would need it, and the bound would refuse nearly all large inputs |
+| step all the tiles that ignite | a large ignition would take seconds, and a slow input is vetted twice |
+| **step a sample of 256 of the tiles on an empty grid, with and without the input** | chosen. It asks nothing new of a model. That input is now refused in 0.4 s |
+
+Counting the messages at their exact size was not enough. An input whose embers scatter over empty land, and which took 77% of the
+free capacity, was acknowledged and still halted the run, because the leader learns where messages land only by overflowing. So the load of
+the messages counts twice, which is [the margin after an overflow](memory.md#telling-an-operator-once-how-many-workers-are-enough). Eight
+such inputs within 15% of the new limit then all ran, after two rollbacks each. The price is that some inputs that would have fitted are refused:
+the strip pattern is taken up to about 145 strips, and 200 ran well. A refusal can be mended, and an acknowledgement cannot.
+
+The leader now runs a model's `step`. A step that throws gets its input refused, which is better than an alarm. One that crashes takes the
+leader with it, but the input is then not in the log.
+
 ## Repeated rollbacks
 
 The first version halted after five failed attempts at one tick until an operator resumed it. Within 2,000 seeds the simulator found
 a storm that killed five different workers just so, after which the run never went on. A leader cannot tell that from a model that crashes. So the
-halt ends by itself after 30 s, for one more attempt, and the time doubles with each failure.
+halt ends by itself after 30 s, for one more attempt, and the time doubles with each failure. Deaths before that tick
+[now count too](recovery.md#every-death-before-a-new-tick-is-counted).
 
 ## What the bursts found
 

@@ -91,7 +91,8 @@ struct Build {
   Basis basis = Basis::first;
 };
 
-/// Room for the tiles that a live input ignites in this tick. Until they exist, no other input is accepted for it.
+/// Room for the tiles that a live input ignites in this tick, and for their messages. Until they exist, no other input
+/// is accepted for it.
 struct Reservation {
   Tick tick = 0;
   u64 bytes = 0;

@@ -11,7 +11,7 @@ from cluster import assert_published, assert_undisturbed, eventually
 from fires import CALM, write_scenario
 from harness.local import victim
 from harness.usage import MIB, status_bytes
-from hotspot import spot, steady_fire
+from hotspot import Hotspot, spot, steady_fire
 from test_inputs import ENDLESS, reference_with_logged_inputs
 
 
@@ -112,3 +112,19 @@ def test_an_ignition_must_fit_beside_the_grid_and_those_still_to_come(up, tmp_pa
     cluster.scale(4)
     cluster.await_workers(4)
     cluster.await_tick(ignite(6, 750).json()["tick"] + 5)
+
+
+def test_an_ignition_must_fit_with_the_messages_that_it_sends_at_once(up, tmp_path):
+    """Every cell throws an ember. The tiles of the largest disc take half of the room."""
+    path = Hotspot([spot((0, 9000, 9000, 10, 0))], ENDLESS, ember_rate=65536, ember_reach=200).write(tmp_path)
+    cluster = up(path, 2, worker_memory="96MiB")
+    cluster.await_tick(3)
+    for radius in range(900, 0, -50):
+        reply = submit(cluster, {"spot": spot((0, 50_000, 50_000, radius, 0))}, f"disc-{radius}")
+        if reply.status == 200:
+            break
+        assert reply.status == 400 and "messages" in reply.json()["detail"]
+    assert 400 <= radius < 900
+    last = reply.json()["tick"] + 10
+    status = cluster.await_status("its ticks", lambda now: now["tick"] >= last or "out of memory" in now["reason"])
+    assert status["tick"] >= last, status["reason"]

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "grid/ignition_trial.hpp"
 #include "grid/tiles.hpp"
 #include "partition/memory_fit.hpp"
 #include "protocol/coordinator/leader_model.hpp"
@@ -14,16 +15,35 @@ using Outcome = CommandReply::Outcome;
 
 u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
-/// The tiles at the site that ignite with the input, and not without it. The count stops once it is above `most`.
-u64 count_new_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most) {
-  u64 tiles = 0;
+/// The tiles at an input's site that ignite.
+struct SiteTiles {
+  std::vector<TileKey> keys;
+  /// How many of them would not ignite without the input.
+  u64 added = 0;
+};
+
+/// The search stops once more than `most_added` have been added.
+SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most_added) {
+  SiteTiles tiles;
   descend([&](Range node) {
     const Square square = square_of(node);
-    if (tiles > most || !site.bounds.overlaps(Bounds::of(square)) || !with.ignites(square, site.tick)) return false;
-    if (node.width() == 1 && !without.ignites(square, site.tick)) ++tiles;
+    if (tiles.added > most_added || !site.bounds.overlaps(Bounds::of(square)) || !with.ignites(square, site.tick))
+      return false;
+    if (node.width() > 1) return true;
+    tiles.keys.push_back(node.from);
+    if (!without.ignites(square, site.tick)) ++tiles.added;
     return true;
   });
   return tiles;
+}
+
+/// How many more bytes of messages the tiles send with the input than without it, in the tick in which they ignite.
+u64 added_sent_bytes(const Kernel& with, const Kernel& without, Tick tick, const SiteTiles& tiles) try {
+  const u64 before = tiles.added < tiles.keys.size() ? estimate_sent_bytes(without, tick, tiles.keys) : 0;
+  return minus(estimate_sent_bytes(with, tick, tiles.keys), before);
+} catch (const Violation&) {
+  // This machine's copy of the imported pages may be damaged, and that is no fault of the input.
+  return 0;
 }
 
 /// Takes inputs one by one, each from the room that those before it have left.
@@ -41,17 +61,7 @@ class Vetting {
     if (auto refusal = take_room_for_input(input, left)) return refusal;
 
     if (site && site->tick <= last_tick_) {
-      const u64 bytes_each = tile_bytes(model_->schema());
-      const u64 most_tiles = left.free_bytes / bytes_each;
-      const u64 tiles = count_new_tiles(*trial, *model_, *site, most_tiles);
-      if (tiles > most_tiles) {
-        return CommandReply{.outcome = Outcome::invalid,
-                            .detail = fmt::format("in tick {} it ignites more than the {} cells for which the workers "
-                                                  "still have room; make it smaller, or add workers",
-                                                  site->tick, most_tiles * kTileSide * kTileSide)};
-      }
-      left.free_bytes -= tiles * bytes_each;
-      if (tiles > 0) reservations_.push_back({site->tick, tiles * bytes_each});
+      if (auto refusal = take_room_for_ignition(*trial, *site, left)) return refusal;
     }
     model_ = std::move(trial);
     room_ = left;
@@ -64,6 +74,10 @@ class Vetting {
  private:
   static CommandReply conflict(std::string detail) {
     return {.outcome = Outcome::conflict, .detail = std::move(detail)};
+  }
+
+  static CommandReply too_large(const std::string& why) {
+    return {.outcome = Outcome::invalid, .detail = why + "; make it smaller, or add workers"};
   }
 
   static std::optional<CommandReply> take_room_for_input(const Input& input, InputRoom& room) {
@@ -82,6 +96,30 @@ class Vetting {
                       room.input_memory_bytes / KiB));
     }
     room.free_bytes -= lost_bytes;
+    return std::nullopt;
+  }
+
+  std::optional<CommandReply> take_room_for_ignition(Kernel& trial, const IgnitionSite& site, InputRoom& room) {
+    const u64 bytes_each = tile_bytes(model_->schema());
+    const u64 most_tiles = room.free_bytes / bytes_each;
+    const SiteTiles tiles = find_site_tiles(trial, *model_, site, most_tiles);
+    if (tiles.added > most_tiles) {
+      return too_large(fmt::format("in tick {} it ignites more than the {} cells for which the workers still have room",
+                                   site.tick, most_tiles * kTileSide * kTileSide));
+    }
+    const u64 sent_bytes = added_sent_bytes(trial, *model_, site.tick, tiles);
+    const u64 for_tiles = tiles.added * bytes_each;
+    const u64 for_messages = MemoryBudget::message_load_bytes(for_tiles, sent_bytes, room.message_share);
+    // The balancer cannot plan for where the messages will arrive, so they get the same margin as after an overflow.
+    const u64 bytes = for_tiles + u64(double(for_messages) / MemoryFit::kCrowded);
+    if (bytes > room.free_bytes) {
+      return too_large(
+          fmt::format("in tick {} the cells that it ignites send {} KiB of messages, and with those it "
+                      "takes {} KiB of the workers' capacity, of which {} KiB are free",
+                      site.tick, sent_bytes / KiB, bytes / KiB, room.free_bytes / KiB));
+    }
+    room.free_bytes -= bytes;
+    if (bytes > 0) reservations_.push_back({site.tick, bytes});
     return std::nullopt;
   }
 
@@ -105,7 +143,8 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
 
   InputRoom room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
                  .input_memory_bytes = schedule.input_memory_bytes(),
-                 .most_input_memory_bytes = UINT64_MAX};
+                 .most_input_memory_bytes = UINT64_MAX,
+                 .message_share = context.roll.message_share().value_or(kUsualMessageShare)};
   u64 taken_bytes = 0;
   std::vector<WorkerCapacity> workers;
   for (const auto& [id, heard] : context.roll.workers()) {

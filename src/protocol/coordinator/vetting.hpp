@@ -6,7 +6,7 @@
 
 namespace tickgrid {
 
-/// What is left for new inputs, and for the tiles that they ignite.
+/// What is left for new inputs, and for the tiles that they ignite and those tiles' messages.
 struct InputRoom {
   /// Of the input log's limit.
   u64 log_bytes = 0;
@@ -17,6 +17,8 @@ struct InputRoom {
   u64 capacity_bytes = 0;
   u64 free_bytes = 0;
   u64 workers = 0;
+  /// The MemoryBudget::message_share() for which that capacity allows.
+  double message_share = kUsualMessageShare;
 };
 
 /// According to the log and the workers' heartbeats. Nothing until every worker has said what it holds.

@@ -72,8 +72,14 @@ class MemoryBudget {
   u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
   /// How much of that is taken by the messages that a range receives, beyond what its tiles bring room for.
   u64 surplus_load_bytes(u64 tile_bytes, u64 received_bytes) const {
-    const double surplus = std::max(double(received_bytes) - received_share() * double(tile_bytes), 0.0);
+    const double surplus = std::max(double(received_bytes) - received_share(message_share_) * double(tile_bytes), 0.0);
     return u64(kReceivedCopies * surplus / tile_copies());
+  }
+  /// How much more capacity some new tiles take because of the messages that they send in a tick, wherever those
+  /// arrive, on workers that have this message_share() so far.
+  static u64 message_load_bytes(u64 tile_bytes, u64 sent_bytes, double message_share) {
+    const double memory = kTileCopies * double(tile_bytes) + (kSentCopies + kReceivedCopies) * double(sent_bytes);
+    return u64(std::max(memory / tile_copies(message_share) - double(tile_bytes), 0.0));
   }
   /// Fewer bytes of messages than this fit in what the balancer leaves free, wherever they arrive.
   u64 negligible_message_bytes() const { return u64(spendable() / 64); }
@@ -102,9 +108,12 @@ class MemoryBudget {
     return tile_bytes > 0 ? std::min(double(sent_bytes) / double(tile_bytes), kMostMessageShare) : 0;
   }
 
-  double received_share() const { return std::min(message_share_, kMostReceivedShare); }
+  static double received_share(double message_share) { return std::min(message_share, kMostReceivedShare); }
   /// How many times a tile is held, with its messages.
-  double tile_copies() const { return kTileCopies + kSentCopies * message_share_ + kReceivedCopies * received_share(); }
+  static double tile_copies(double message_share) {
+    return kTileCopies + kSentCopies * message_share + kReceivedCopies * received_share(message_share);
+  }
+  double tile_copies() const { return tile_copies(message_share_); }
   double spendable() const { return std::max(unreserved_ - for_index_ - for_inputs_, 0.0); }
   double left_after(double bytes) const { return std::max(spendable() - bytes, 0.0); }
 

@@ -5,6 +5,9 @@
 #include "tickgrid/model.hpp"
 
 #include "bundled.hpp"
+#include "grid/ignition.hpp"
+#include "grid/ignition_trial.hpp"
+#include "grid/shard_stepper.hpp"
 #include "grid/tiles.hpp"
 #include "protocol/coordinator/vetting.hpp"
 #include "protocol/memory/inputs.hpp"
@@ -19,8 +22,9 @@ using Outcome = CommandReply::Outcome;
 constexpr u64 kAmpleBytes = 1024 * MiB;
 constexpr Tick kLastTick = 999'999;
 
-std::shared_ptr<const Kernel> hotspot() {
-  const char* text = "model = 'hotspot'\nseed = 1\nticks = 1000000\nhotspot = { ember_rate = 0, ember_reach = 0 }";
+std::shared_ptr<const Kernel> hotspot(u32 ember_rate = 0) {
+  const std::string text = fmt::format(
+      "model = 'hotspot'\nseed = 1\nticks = 1000000\nhotspot = {{ ember_rate = {}, ember_reach = 0 }}", ember_rate);
   return read_scenario("test", text, models::bundled(), {}).kernel;
 }
 
@@ -56,6 +60,42 @@ TEST(Vetting, EachIgnitionTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
   EXPECT_EQ(batch.reservations[0].bytes, 4 * tile_bytes(hotspot()->schema()));
   EXPECT_EQ(batch.ignitions.at(10).count, 4);
   EXPECT_EQ(batch.ignitions.at(17).count, 0) << "a refused input has stayed in the model";
+}
+
+constexpr u32 kEveryCell = 65536;
+
+Input disc(u32 radius) {
+  return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[0,64000,64000,{},0]]}}}})", radius)};
+}
+
+TEST(Vetting, AnIgnitionNeedsRoomForTheMessagesThatItSendsAtOnce) {
+  // The disc has about 830 tiles. An ember from every cell is nearly as many bytes as those.
+  const std::array inputs{disc(1000)};
+  EXPECT_THAT(outcomes(vet(*hotspot(), inputs, room_for_tiles(900), kLastTick)), ElementsAre(Outcome::done));
+  const VettedBatch refused = vet(*hotspot(kEveryCell), inputs, room_for_tiles(2500), kLastTick);
+  ASSERT_THAT(outcomes(refused), ElementsAre(Outcome::invalid));
+  EXPECT_THAT(refused.refusals[0].value_or(CommandReply{}).detail, HasSubstr("messages"));
+
+  const VettedBatch taken = vet(*hotspot(kEveryCell), inputs, room_for_tiles(5000), kLastTick);
+  ASSERT_EQ(taken.reservations.size(), 1);
+  EXPECT_GT(taken.reservations[0].bytes, room_for_tiles(2500).free_bytes);
+}
+
+TEST(Vetting, MoreCellsInTilesThatIgniteAnywayNeedRoomForTheirMessages) {
+  // Both discs lie in the same four tiles, and the third adds no cell to the second.
+  const std::array inputs{disc(2), disc(60), disc(60)};
+  EXPECT_THAT(outcomes(vet(*hotspot(kEveryCell), inputs, room_for_tiles(5), kLastTick)),
+              ElementsAre(Outcome::done, Outcome::invalid, Outcome::invalid));
+  EXPECT_EQ(vet(*hotspot(kEveryCell), inputs, room_for_tiles(100), kLastTick).reservations.size(), 2);
+}
+
+TEST(Vetting, ASampleOfTheTilesGivesNearlyTheMessagesOfAll) {
+  const std::shared_ptr<Kernel> model = hotspot(kEveryCell)->clone();
+  add_input(*model, disc(2000).json, 10);
+  const auto stepper = ShardStepper::create(Shard::create(model->schema(), 1));
+  const double sent_bytes = double(step_and_wait(*stepper, {.tick = 10, .model = model}).outcome.sent_bytes);
+  const u64 estimate = estimate_sent_bytes(*model, 10, igniting_tiles(*model, 10, {&kAllKeys, 1}));
+  EXPECT_NEAR(double(estimate), sent_bytes, 0.05 * sent_bytes);
 }
 
 TEST(Vetting, AnInputNeedsRoomInTheLogAndInEveryWorker) {
