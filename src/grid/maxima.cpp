@@ -35,22 +35,28 @@ u64 occupied_columns(const TileRecord& tile, Run band) {
   return occupied;
 }
 
-/// How the window's patches divide one tile.
-struct TileRuns {
+/// Calls visit(tile, band, runs) for each band of rows in each of the block's tiles, with those runs across the band
+/// that have an active cell.
+void for_each_band(TileKey key, const Tiles::Block& block, const Window& window, auto&& visit) {
   std::vector<Run> across;
   std::vector<Run> down;
-
-  void find(const TileRecord& tile, const Window& window) {
+  std::vector<Run> active;
+  for_each_tile_in(key, block, window.box, [&](const TileRecord& tile) {
     const Point origin = origin_of(tile.key);
     find_runs(origin.x, window.box.x, window.box.width, window.step, across);
     find_runs(origin.y, window.box.y, window.box.height, window.step, down);
-  }
-};
+    for (const Run band : down) {
+      const u64 occupied = occupied_columns(tile, band);
+      active.clear();
+      std::ranges::copy_if(across, std::back_inserter(active), [&](Run run) { return (occupied & run.bits()) != 0; });
+      visit(tile, band, std::span<const Run>(active));
+    }
+  });
+}
 
 /// The window's patches that touch one block, numbered line by line.
 class BlockPatches {
  public:
-  BlockPatches() = default;
   BlockPatches(TileKey block, const Window& window)
       : across_(span_of(origin_of(block).x, window.box.x, window.box.width, window.step)),
         down_(span_of(origin_of(block).y, window.box.y, window.box.height, window.step)) {}
@@ -96,22 +102,34 @@ std::array<T, kTileSide> column_maxima(const Plane<T>& plane, const Mask& active
   return most;
 }
 
+/// Writes the rows of one block.
 class Maxima {
  public:
-  Maxima(const Schema& schema, const Window& window, Buffer& rows) : schema_(schema), window_(window), rows_(rows) {
+  Maxima(TileKey block, const Schema& schema, const Window& window, std::byte* rows)
+      : schema_(schema), window_(window), rows_(rows), patches_(block, window), offsets_(patches_.size(), kNoRow) {
     for (const FieldLayout& field : schema.fields) {
       visit_type(field, [&]<class T>(T) { lowest_.append_value(std::numeric_limits<T>::lowest()); });
     }
   }
 
-  void add(TileKey key, const Tiles::Block& block) {
-    patches_ = BlockPatches(key, window_);
-    offsets_.assign(patches_.size(), kNoRow);
-    block_start_ = rows_.size();
-    for_each_tile_in(key, block, window_.box, [&](const TileRecord& tile) {
-      runs_.find(tile, window_);
-      for (const Run band : runs_.down) add(tile, band);
-    });
+  void add(const TileRecord& tile, Run band, std::span<const Run> runs) {
+    targets_.clear();
+    for (const Run run : runs) targets_.push_back({run, row_of(run.patch, band.patch)});
+    std::size_t field_offset = sizeof(Point);
+    for (const FieldLayout& field : schema_.fields) {
+      visit_type(field, [&]<class T>(T) {
+        if (field.offset + tile.blank_bytes >= schema_.cells_bytes) {
+          for (const Target& target : targets_) raise_value(rows_ + target.row_offset + field_offset, T{});
+          return;
+        }
+        const auto most =
+            column_maxima(*reinterpret_cast<const Plane<T>*>(tile.cells() + field.offset), tile.active, band);
+        for (const auto& [run, row_offset] : targets_) {
+          raise_value(rows_ + row_offset + field_offset, *std::max_element(&most[run.from], most.data() + run.end));
+        }
+      });
+      field_offset += field.value_bytes;
+    }
   }
 
  private:
@@ -120,78 +138,45 @@ class Maxima {
     std::size_t row_offset = 0;
   };
 
-  void add(const TileRecord& tile, Run band) {
-    const u64 occupied = occupied_columns(tile, band);
-    targets_.clear();
-    for (const Run run : runs_.across) {
-      if ((occupied & run.bits()) != 0) targets_.push_back({run, row_of(run.patch, band.patch)});
-    }
-    std::size_t field_offset = sizeof(Point);
-    for (const FieldLayout& field : schema_.fields) {
-      visit_type(field, [&]<class T>(T) {
-        if (field.offset + tile.blank_bytes >= schema_.cells_bytes) {
-          for (const Target& target : targets_) raise_value(rows_.data() + target.row_offset + field_offset, T{});
-          return;
-        }
-        const auto most =
-            column_maxima(*reinterpret_cast<const Plane<T>*>(tile.cells() + field.offset), tile.active, band);
-        for (const auto& [run, row_offset] : targets_) {
-          raise_value(rows_.data() + row_offset + field_offset,
-                      *std::max_element(&most[run.from], most.data() + run.end));
-        }
-      });
-      field_offset += field.value_bytes;
-    }
-  }
-
   /// Where the patch's row is, after making it if need be.
   std::size_t row_of(u64 column, u64 line) {
     u32& offset = offsets_[patches_.number_of(column, line)];
     if (offset == kNoRow) {
-      offset = u32(rows_.size() - block_start_);
-      rows_.append_value(Point{u32(window_.box.x + column * window_.step), u32(window_.box.y + line * window_.step)});
-      rows_.append(lowest_.span());
+      offset = std::exchange(written_bytes_, written_bytes_ + sizeof(Point) + lowest_.size());
+      const Point corner{u32(window_.box.x + column * window_.step), u32(window_.box.y + line * window_.step)};
+      std::memcpy(rows_ + offset, &corner, sizeof corner);
+      std::ranges::copy(lowest_.span(), rows_ + offset + sizeof corner);
     }
-    return block_start_ + offset;
+    return offset;
   }
 
   static constexpr u32 kNoRow = ~u32{0};
 
   const Schema& schema_;
   const Window& window_;
-  Buffer& rows_;
+  std::byte* rows_;
+  u32 written_bytes_ = 0;
   Buffer lowest_;
-  /// For the current block: its patches, where its rows begin, and how far beyond that each patch's row is.
   BlockPatches patches_;
-  std::size_t block_start_ = 0;
-  std::vector<u32> offsets_;
-  TileRuns runs_;
+  std::vector<u32> offsets_;  ///< of each patch's row
   std::vector<Target> targets_;
 };
 
 }  // namespace
 
-u64 count_maxima(const Tiles& tiles, const Window& window) {
-  u64 rows = 0;
-  TileRuns runs;
-  for_each_block_in(tiles, window.box, [&](TileKey key, const Tiles::Block& block) {
-    // A patch is counted once for each tile in which it has an active cell.
-    u64 counted = 0;
-    for_each_tile_in(key, block, window.box, [&](const TileRecord& tile) {
-      runs.find(tile, window);
-      for (const Run band : runs.down) {
-        const u64 occupied = occupied_columns(tile, band);
-        counted += std::ranges::count_if(runs.across, [&](Run run) { return (occupied & run.bits()) != 0; });
-      }
-    });
-    rows += std::min(counted, BlockPatches(key, window).size());
+u64 count_maxima(TileKey key, const Tiles::Block& block, const Window& window) {
+  const BlockPatches patches(key, window);
+  std::vector<u8> active(patches.size());
+  for_each_band(key, block, window, [&](const TileRecord& /*tile*/, Run band, std::span<const Run> runs) {
+    for (const Run run : runs) active[patches.number_of(run.patch, band.patch)] = 1;
   });
-  return rows;
+  return std::ranges::count(active, 1);
 }
 
-void append_maxima(const Tiles& tiles, const Schema& schema, const Window& window, Buffer& rows) {
-  Maxima maxima(schema, window, rows);
-  for_each_block_in(tiles, window.box, [&](TileKey key, const Tiles::Block& block) { maxima.add(key, block); });
+void copy_maxima(TileKey key, const Tiles::Block& block, const Schema& schema, const Window& window, std::byte* rows) {
+  Maxima maxima(key, schema, window, rows);
+  for_each_band(key, block, window,
+                [&](const TileRecord& tile, Run band, std::span<const Run> runs) { maxima.add(tile, band, runs); });
 }
 
 void raise_row(std::byte* row, const std::byte* other, const Schema& schema) {

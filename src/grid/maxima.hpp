@@ -5,12 +5,12 @@
 
 namespace tickgrid {
 
-/// As count_rows().
-u64 count_maxima(const Tiles& tiles, const Window& window);
+/// In how many of the window's patches one block has an active cell.
+u64 count_maxima(TileKey key, const Tiles::Block& block, const Window& window);
 
-/// Appends a row for each block and each patch in which that block has an active cell. It reads every cell in the box
-/// once. Working block by block keeps its memory independent of the window's shape.
-void append_maxima(const Tiles& tiles, const Schema& schema, const Window& window, Buffer& rows);
+/// Writes a row for each of those patches. It reads each of the block's cells in the box once. Working block by block
+/// keeps its memory independent of the window's shape.
+void copy_maxima(TileKey key, const Tiles::Block& block, const Schema& schema, const Window& window, std::byte* rows);
 
 /// Raises each field of `row` to that of `other`.
 void raise_row(std::byte* row, const std::byte* other, const Schema& schema);

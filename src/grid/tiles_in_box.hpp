@@ -7,7 +7,7 @@
 
 namespace tickgrid {
 
-/// Calls visit(key, block) for each block that overlaps the box, in key order.
+/// Calls visit(entry) with the index entry of each block that overlaps the box, in key order.
 void for_each_block_in(const Tiles& tiles, const Box& box, auto&& visit) {
   const auto key_nearest = [](i64 x, i64 y) {
     return key_of({u32(std::clamp<i64>(x, 0, kMapSide - 1)), u32(std::clamp<i64>(y, 0, kMapSide - 1))});
@@ -16,9 +16,9 @@ void for_each_block_in(const Tiles& tiles, const Box& box, auto&& visit) {
   const TileKey last = key_nearest(box.x + box.width - 1, box.y + box.height - 1);
   const auto& blocks = tiles.blocks();
   for (auto at = blocks.lower_bound(block_of(key_nearest(box.x, box.y))); at != blocks.end(); ++at) {
-    const auto& [key, block] = *at;
+    const TileKey key = at->first;
     if (key > last) break;
-    if (box.overlaps(square_of({key, key + kBlockTiles}))) visit(key, block);
+    if (box.overlaps(square_of({key, key + kBlockTiles}))) visit(*at);
   }
 }
 
@@ -27,12 +27,6 @@ void for_each_tile_in(TileKey key, const Tiles::Block& block, const Box& box, au
   for_each_column(block.present, [&](int n) {
     if (box.overlaps(square_of({key + n, key + n + 1}))) visit(std::as_const(*block.tiles[n]));
   });
-}
-
-/// Calls visit(tile) for each tile that overlaps the box.
-void for_each_tile_in(const Tiles& tiles, const Box& box, auto&& visit) {
-  for_each_block_in(tiles, box,
-                    [&](TileKey key, const Tiles::Block& block) { for_each_tile_in(key, block, box, visit); });
 }
 
 }  // namespace tickgrid

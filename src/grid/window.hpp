@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
-#include "grid/keys.hpp"
+#include "grid/tiles.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid {
@@ -24,10 +24,9 @@ struct Window {
   constexpr u64 columns() const { return (box.width - 1) / step + 1; }
   constexpr u64 rows() const { return (box.height - 1) / step + 1; }
   constexpr u64 patches() const { return columns() * rows(); }
+  constexpr u64 most_cells_read() const { return reduce == Reduce::max ? u64(box.width) * u64(box.height) : patches(); }
   /// Whether capturing it may read so many cells that it takes more than a millisecond or two.
-  constexpr bool is_large() const {
-    return (reduce == Reduce::max ? u64(box.width) * u64(box.height) : patches()) > kSmallWindowCells;
-  }
+  constexpr bool is_large() const { return most_cells_read() > kSmallWindowCells; }
 
   friend constexpr auto operator<=>(const Window&, const Window&) = default;
 };
@@ -44,16 +43,40 @@ inline std::size_t row_bytes(const Schema& schema) {
   return bytes;
 }
 
-class Tiles;
+/// Copies a window's rows out of some tiles, one block at a time, so that several threads can share the work.
+///
+/// First count() every block, then allocate(), and then copy() every block. Calls for different blocks may overlap.
+/// The tiles are only read, and must not change meanwhile. Besides the answer, which is allocated once, it takes 24
+/// bytes for each block, and at most 300 KiB for each call that is running.
+class WindowCapture {
+ public:
+  WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window);
 
-// The next two functions only read the tiles, so any number of threads may call them at once.
+  /// How many blocks overlap the window.
+  std::size_t blocks() const { return parts_.size(); }
+  /// Reads only activity masks.
+  void count(std::size_t block);
+  /// The rows that have been counted.
+  u64 rows() const;
+  /// Returns the memory that copy() then fills with rows, in no promised order. A patch of maxima has a row for each
+  /// block in which it has an active cell.
+  Bytes allocate();
+  void copy(std::size_t block) const;
 
-/// How many rows capture() would return: exactly for samples, and at most for maxima. It reads only activity masks.
-u64 count_rows(const Tiles& tiles, const Window& window);
+ private:
+  struct Part {
+    const Tiles::Index::value_type* block = nullptr;
+    u64 rows = 0;
+    std::byte* destination = nullptr;
+  };
 
-/// The window's rows among these tiles, in no promised order. A patch of maxima may have a row for each block that it
-/// touches. Given count_rows() as `expected_rows`, it allocates the answer once, and at most 300 KiB besides.
-Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window, u64 expected_rows = 0);
+  const Schema& schema_;
+  Window window_;
+  std::vector<Part> parts_;
+};
+
+/// All the steps of a WindowCapture, on the calling thread.
+Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window);
 
 /// Joins what several owners have captured into rows that are sorted by y, then x, with one for each patch.
 Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window& window);

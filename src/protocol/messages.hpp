@@ -445,6 +445,8 @@ struct Query {
   Tick tick = 0;
   Window window;
   u64 most_cells = kMaxWindowCells;  ///< an owner that has more copies none, and answers `too_large`
+  /// Among the small or the large windows of one tick, an owner answers the highest first.
+  Duration priority{};
 };
 
 struct QueryPart {
@@ -456,7 +458,8 @@ struct QueryPart {
   /// With `rows`: the epoch of tick+1. With `late`: the earliest tick that it could still answer for.
   Epoch epoch{};
   Tick earliest = 0;
-  u64 cells = 0;  ///< with `too_large`: how many the owner has in the window
+  bool deferred = false;  ///< with `late`: the query came in time, but the owner had no time or memory left for it
+  u64 cells = 0;          ///< with `too_large`: how many the owner has in the window
   /// For how long large windows have so far kept the owner from a tick that is due.
   Duration tick_delay{};
   Bytes rows;

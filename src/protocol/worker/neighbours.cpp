@@ -15,6 +15,9 @@ void Neighbours::find(const WorkerContext& context, Tick tick) {
   };
   owned = ranges_in(now);
   owned_next = ranges_in(next);
+  gains_ranges = !std::ranges::all_of(owned_next, [&](Range range) {
+    return std::ranges::any_of(owned, [&](Range held) { return held.from <= range.from && range.end <= held.end; });
+  });
   on_one_machine =
       std::ranges::count(*next.roster, context.options.self.machine, &Member::machine) == std::ssize(*next.roster);
   next_table = std::make_shared<const Table>(next.table);

@@ -10,6 +10,7 @@ struct Neighbours {
   Epoch next_epoch{};
   Ranges owned;
   Ranges owned_next;
+  bool gains_ranges = false;        ///< in the next tick
   std::vector<WorkerId> senders;    ///< owners in the tick, within reach of what it owns in the next
   std::vector<WorkerId> receivers;  ///< owners in the next tick, within reach of what it owns in this one
   bool on_one_machine = false;      ///< the whole roster

@@ -5,7 +5,7 @@ namespace {
 
 /// As many as one gateway lets wait, which is about 2 MiB of the worker's reserve.
 constexpr std::size_t kMostWaiting = 8192;
-/// A job starts no capture after this long, so that it can be told in time of a tick that has become due.
+/// A job starts no batch after this long, so that it can be told in time of a tick that has become due.
 constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
 
@@ -18,10 +18,16 @@ struct Capture {
   Query query;
   std::optional<u64> rows;
   std::optional<QueryPart> answer;
-  Duration done_after{};  ///< the start of the job
 };
 
-/// What the threads of one job share. They take the queries in order, whichever task they were given.
+/// A job's output.
+struct Captured {
+  std::vector<Capture> captures;
+  Duration took{};
+};
+
+/// What the threads of one job share. The job takes its queries in order, in batches. All threads count a batch's
+/// windows and then copy them, and each task is one block of one window, so that no window is left to a single thread.
 class Captures {
  public:
   std::shared_ptr<const Shard> shard;
@@ -31,38 +37,79 @@ class Captures {
   /// No answer is made while more than this is unsent.
   u64 most_backlog_bytes = 0;
   Epoch epoch{};
-  std::vector<Capture> captures;
+  Captured result;
 
-  std::size_t begin() {
-    began_ = stopwatch();
-    return captures.size();
+  /// Where each batch ends. A batch may read about as many cells as one small window for each thread.
+  std::vector<std::size_t> batch_ends() const {
+    std::vector<std::size_t> ends;
+    u64 cells = 0;
+    for (std::size_t end = 1; end <= result.captures.size(); ++end) {
+      cells += result.captures[end - 1].query.window.most_cells_read();
+      if (cells < kSmallWindowCells * shard->threads() && end < result.captures.size()) continue;
+      ends.push_back(end);
+      cells = 0;
+    }
+    return ends;
   }
 
-  void capture_next() {
-    if (stopped_) return;
-    Capture& next = captures[next_++];
-    next.answer = answer(next);
-    next.done_after = stopwatch() - began_;
-    if (!next.answer || next.done_after >= kJobTime) stopped_ = true;
+  /// Begins the batch that ends at `end`, if there is still time and room, and returns the number of blocks to count.
+  std::size_t begin_batch(std::size_t end) {
+    tasks_.clear();
+    if (stopped_) return 0;
+    end_batch();
+    if (result.took >= kJobTime) stopped_ = true;
+    while (!stopped_ && windows_.size() < end) {
+      windows_.emplace_back(shard->tiles(), shard->format().schema(), result.captures[windows_.size()].query.window);
+      add_tasks(windows_.size() - 1);
+    }
+    return tasks_.size();
+  }
+
+  void count(std::size_t task) { windows_[tasks_[task].window].count(tasks_[task].block); }
+
+  /// Allocates the batch's answers for as long as there is room, and returns the number of blocks to copy.
+  std::size_t admit_batch() {
+    tasks_.clear();
+    for (; !stopped_ && admitted_ < windows_.size(); ++admitted_) {
+      Capture& capture = result.captures[admitted_];
+      capture.rows = windows_[admitted_].rows();
+      capture.answer = answer(capture.query, windows_[admitted_]);
+      stopped_ = !capture.answer;
+      if (capture.answer && !capture.answer->rows.empty()) add_tasks(admitted_);
+    }
+    return tasks_.size();
+  }
+
+  void copy(std::size_t task) const { windows_[tasks_[task].window].copy(tasks_[task].block); }
+
+  /// Reads the stopwatch, unless it has been read since the last batch.
+  void end_batch() {
+    if (std::exchange(timed_, windows_.size()) == windows_.size()) return;
+    const Instant now = stopwatch();
+    if (windows_.empty()) began_ = now;
+    result.took = now - began_;
   }
 
  private:
-  /// Nothing if the query has to wait until earlier answers have been sent.
-  std::optional<QueryPart> answer(Capture& capture) const {
-    const Query& query = capture.query;
-    const Schema& schema = shard->format().schema();
-    if (!capture.rows) capture.rows = count_rows(shard->tiles(), query.window);
-    const u64 rows = *capture.rows;
-    const u64 bytes = rows * row_bytes(schema);
+  struct Task {
+    std::size_t window = 0;
+    std::size_t block = 0;
+  };
+
+  void add_tasks(std::size_t window) {
+    for (std::size_t block = 0; block < windows_[window].blocks(); ++block) tasks_.push_back({window, block});
+  }
+
+  /// Its rows are still to be copied. Nothing if the query has to wait until earlier answers have been sent.
+  std::optional<QueryPart> answer(const Query& query, WindowCapture& window) const {
+    const u64 rows = window.rows();
+    const u64 bytes = rows * row_bytes(shard->format().schema());
     if (rows > std::min(query.most_cells, kMaxWindowCells))
       return QueryPart{.outcome = Outcome::too_large, .cells = rows};
     if (bytes > budget_bytes) return QueryPart{.outcome = Outcome::no_room};
-    for (u64 unsent = *unsent_bytes; unsent + bytes <= budget_bytes && unsent <= most_backlog_bytes;) {
-      if (unsent_bytes->compare_exchange_weak(unsent, unsent + bytes))
-        return QueryPart{.epoch = epoch,
-                         .rows = track(tickgrid::capture(shard->tiles(), schema, query.window, rows), bytes)};
-    }
-    return std::nullopt;
+    if (*unsent_bytes + bytes > budget_bytes || *unsent_bytes > most_backlog_bytes) return std::nullopt;
+    *unsent_bytes += bytes;
+    return QueryPart{.epoch = epoch, .rows = track(window.allocate(), bytes)};
   }
 
   /// The same rows, for which `bytes` count as unsent for as long as anybody holds them.
@@ -72,15 +119,34 @@ class Captures {
   }
 
   Instant began_;
-  std::atomic<std::size_t> next_ = 0;
-  std::atomic<bool> stopped_ = false;
+  std::vector<WindowCapture> windows_;  ///< of the batches so far
+  std::size_t admitted_ = 0;
+  std::optional<std::size_t> timed_;  ///< how many windows there were when the stopwatch was last read
+  std::vector<Task> tasks_;
+  bool stopped_ = false;
 };
+
+Job capture_job(const std::shared_ptr<Captures>& captures) {
+  Job job{"capture"};
+  for (const std::size_t end : captures->batch_ends()) {
+    job.stages.push_back({[captures, end](const JobThread&) { return captures->begin_batch(end); },
+                          [captures](const JobThread&, std::size_t task) { captures->count(task); }});
+    job.stages.push_back({[captures](const JobThread&) { return captures->admit_batch(); },
+                          [captures](const JobThread&, std::size_t task) { captures->copy(task); }});
+  }
+  job.stages.push_back(serial_stage([captures](const JobThread& thread) {
+    captures->end_batch();
+    thread.emit(std::move(captures->result));
+  }));
+  return job;
+}
 
 }  // namespace
 
 void PendingQueries::add(const Address& from, const Query& query) {
-  Key key{query.tick, query.window.is_large(), query.request, from};
-  if (query.tick < earliest_ || waiting_.size() >= kMostWaiting) return reply_late(key, earliest_);
+  Key key{query.tick, query.window.is_large(), -query.priority, query.request, from};
+  if (query.tick < earliest_ || waiting_.size() >= kMostWaiting)
+    return reply(key, {.outcome = Outcome::late, .earliest = earliest_});
   waiting_.try_emplace(std::move(key), Waiting{query});
 }
 
@@ -90,11 +156,12 @@ bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tic
   if (until_next_tick_ != Duration::max()) {
     if (spent_.tick_delay >= kMostTickDelay) return false;
     while (has_query_for(tick) && waiting_.begin()->first.large && spent_.on_large_windows >= kMostLargeWindowTime)
-      reply_late(waiting_.extract(waiting_.begin()).key(), tick + 1);
+      defer_first(tick + 1);
   }
   const u64 most_backlog_bytes = budget.shares_link ? kMostUnsentOnSharedLink : UINT64_MAX;
   if (!has_query_for(tick) || *unsent_bytes_ > most_backlog_bytes) return false;
   const auto& [first_key, first] = *waiting_.begin();
+  if (first_key.large && budget.only_small_windows) return false;
   const u64 first_bytes = first.rows.value_or(0) * row_bytes(shard->format().schema());
   if (first.rows && first_bytes <= budget.unsent_bytes && *unsent_bytes_ + first_bytes > budget.unsent_bytes)
     return false;
@@ -112,23 +179,19 @@ bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tic
        at != waiting_.end() && capturing_.size() < kMostCapturesPerThread * shard->threads(); ++at) {
     if (at->first.tick != tick || at->first.large != first_key.large) break;
     capturing_.push_back(at);
-    job->captures.push_back({at->second.query, at->second.rows});
+    job->result.captures.push_back({at->second.query, at->second.rows});
   }
-  job_.start({"capture",
-              {{[job](const JobThread&) { return job->begin(); },
-                [job](const JobThread&, std::size_t) { job->capture_next(); }},
-               serial_stage([job](const JobThread& thread) { thread.emit(std::move(job->captures)); })}});
+  job_.start(capture_job(job));
   return true;
 }
 
 void PendingQueries::handle(JobOutput& output) {
-  auto* captures = job_.output<std::vector<Capture>>(output);
-  if (captures == nullptr) return;
+  auto* captured = job_.output<Captured>(output);
+  if (captured == nullptr) return;
   const bool large = capturing_.front()->first.large;
-  if (until_next_tick_ != Duration::max())
-    charge(large, std::ranges::max(*captures, {}, &Capture::done_after).done_after);
+  if (until_next_tick_ != Duration::max()) charge(large, captured->took);
   for (std::size_t n = 0; n < capturing_.size(); ++n) {
-    Capture& capture = (*captures)[n];
+    Capture& capture = captured->captures[n];
     capturing_[n]->second.rows = capture.rows;
     if (!capture.answer) continue;
     if (large) capture.answer->tick_delay = spent_.tick_delay_by_large_windows;
@@ -148,8 +211,7 @@ void PendingQueries::charge(bool large, Duration took) {
 void PendingQueries::leave(Tick tick) {
   earliest_ = tick + 1;
   spent_ = {};
-  while (!waiting_.empty() && waiting_.begin()->first.tick < earliest_)
-    reply_late(waiting_.extract(waiting_.begin()).key(), earliest_);
+  while (!waiting_.empty() && waiting_.begin()->first.tick < earliest_) defer_first(earliest_);
 }
 
 void PendingQueries::reply(const Key& key, QueryPart part) {
@@ -158,8 +220,8 @@ void PendingQueries::reply(const Key& key, QueryPart part) {
   effects_.send(key.from, Lane::tick, std::move(part));
 }
 
-void PendingQueries::reply_late(const Key& key, Tick earliest) {
-  reply(key, {.outcome = Outcome::late, .earliest = earliest});
+void PendingQueries::defer_first(Tick earliest) {
+  reply(waiting_.extract(waiting_.begin()).key(), {.outcome = Outcome::late, .earliest = earliest, .deferred = true});
 }
 
 }  // namespace tickgrid

@@ -9,13 +9,14 @@
 
 namespace tickgrid {
 
-/// Holds queries until the worker is at the boundary after their tick, has jobs capture their windows
-/// there, and bounds what that costs.
+/// Holds queries until the worker has the cells of their tick, has jobs capture their windows, and bounds what that
+/// costs.
 ///
 /// Memory: a window is counted before it is copied, and all unsent answers together fit in the budget.
 /// Time: queries may use the time until the next tick is due, and kMostTickDelay beyond it. Large windows come last,
 /// and get only kMostLargeWindowTime of that. A capture is never interrupted, so either limit can be passed by one
-/// capture on each thread. A query that gets no time is told that it is late, and the gateway binds it to a later tick.
+/// batch of windows, which all threads share. A query that gets no time is deferred, and the gateway binds it to a
+/// later tick.
 class PendingQueries {
  public:
   static constexpr Duration kMostTickDelay = 15ms;
@@ -27,13 +28,15 @@ class PendingQueries {
     Duration until_next_tick{};
     /// Whether the run is waiting for a checkpoint that leaves by the same link as the answers.
     bool shares_link = false;
+    /// For when the next tick may become ready at any moment.
+    bool only_small_windows = false;
   };
 
   PendingQueries(const WorkerContext& context, Effects& effects, Tick earliest)
       : context_(context), effects_(effects), job_(effects), earliest_(earliest) {}
 
   void add(const Address& from, const Query& query);
-  /// Starts a job that answers queries of `tick`, which the shard holds whole, unless there are no queries, no time or
+  /// Starts a job that answers queries of `tick`, whose cells the shard holds, unless there are no queries, no time or
   /// no memory for one. Returns whether a job is running. The shard must not be changed until none is.
   bool capture(const std::shared_ptr<const Shard>& shard, Tick tick, Budget budget);
   void handle(JobOutput& output);
@@ -47,6 +50,7 @@ class PendingQueries {
   struct Key {
     Tick tick = 0;
     bool large = false;
+    Duration negated_priority{};
     u64 request = 0;
     Address from;
 
@@ -70,7 +74,8 @@ class PendingQueries {
   /// Books a job that took so long.
   void charge(bool large, Duration took);
   void reply(const Key& key, QueryPart part);
-  void reply_late(const Key& key, Tick earliest);
+  /// Tells the gateway that there was no time for the first waiting query.
+  void defer_first(Tick earliest);
 
   const WorkerContext& context_;
   Effects& effects_;

@@ -205,9 +205,7 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   if (!std::exchange(boundary.surveyed, true) && (tick_ + 1) % context_.survey_every == 0) start_survey();
 
   const Instant due = next_tick_due();
-  const u64 answer_bytes = budget_.answer_bytes(shard_->tiles().bytes(), shard_->inbox().bytes());
-  const Duration until_due = due == kNever ? Duration::max() : due - now;
-  if (queries_.capture(shard_, tick_, {answer_bytes, until_due, checkpoint_.is_awaited()})) return kNever;
+  if (queries_.capture(shard_, tick_, query_budget(due == kNever ? Duration::max() : due - now))) return kNever;
   if (now < due) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
     return queries_.has_query_for(tick_) ? std::min(due, now + kPollForRoom) : due;
@@ -218,6 +216,20 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   }
   begin_tick(now, due);
   return kNever;
+}
+
+PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
+  const u64 message_bytes = std::max(shard_->inbox().bytes(), inherited_message_bytes_);
+  return {budget_.answer_bytes(shard_->tiles().bytes(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
+}
+
+/// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
+/// messages are for the next tick, so unless they also bring tiles, its cells are final already.
+void TickLoop::capture_while_waiting(Instant now) {
+  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges) return;
+  PendingQueries::Budget budget = query_budget(Duration::max());
+  budget.only_small_windows = true;
+  queries_.capture(shard_, tick_, budget);
 }
 
 Instant TickLoop::next_tick_due() const {
@@ -366,6 +378,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   }
   if (!receiver_.missing(neighbours_).empty()) {
     timing_.waited_for = Wait::neighbour;
+    capture_while_waiting(now);
     return awaiting.requester ? awaiting.requester->advance(now, neighbours_, receiver_, effects_) : kNever;
   }
   if (shard_job_.running()) return kNever;

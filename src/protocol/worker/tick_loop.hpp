@@ -2,8 +2,8 @@
 //
 //   Loading --> AtBoundary(t) --> Stepping(t+1) --> AwaitingNeighbours(t+1) --> AtBoundary(t+1) --> ...
 //
-// Only at a boundary does it hold a tick whole, so that is when it answers queries and takes snapshots. All work on the
-// shard is done by jobs. This class decides when each may run, and never calls the model itself.
+// Only at a boundary does it hold a tick whole, so that is when it takes snapshots and answers most queries. All work
+// on the shard is done by jobs. This class decides when each may run, and never calls the model itself.
 #pragma once
 
 #include "grid/shard_stepper.hpp"
@@ -79,6 +79,8 @@ class TickLoop {
   Instant uploads_resume_at(Instant now) const;
   bool short_of_lookahead() const;
   void reach_boundary();
+  PendingQueries::Budget query_budget(Duration until_next_tick) const;
+  void capture_while_waiting(Instant now);
   void start_survey();
   void begin_tick(Instant now, Instant due);
   TickPlan plan_tick() const;

@@ -49,9 +49,12 @@ class Windows : public testing::Test {
   }
 
   void check(const Window& window) const {
-    const u64 counted = count_rows(tiles, window);
-    const Bytes captured = capture(tiles, schema, window, counted);
-    EXPECT_LE(captured.size(), counted * row_bytes(schema));
+    WindowCapture capture(tiles, schema, window);
+    for (std::size_t block = 0; block < capture.blocks(); ++block) capture.count(block);
+    const u64 counted = capture.rows();
+    const Bytes captured = capture.allocate();
+    for (std::size_t block = capture.blocks(); block-- > 0;) capture.copy(block);
+    EXPECT_EQ(captured.size(), counted * row_bytes(schema));
     const Bytes rows = join_rows({&captured, 1}, schema, window);
     std::vector<Cells::value_type> found;
     for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += row_bytes(schema)) {

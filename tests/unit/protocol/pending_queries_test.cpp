@@ -19,6 +19,24 @@ constexpr Window kLarge{{0, 0, 1000, 1000}};
 constexpr u64 kCells = kTileSide * kTileSide;
 constexpr Duration kNoNextTick = Duration::max();
 
+/// A model that fills the first tile of each of the first few blocks in the top row.
+template <i64 kBlocks>
+struct Blocks {
+  static constexpr std::string_view name = "blocks";
+  struct Cells {
+    Plane<u64> value;
+  };
+  static constexpr std::tuple fields{Field{"value", &Cells::value}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr std::array totals{Total{"none"}};
+
+  explicit Blocks(const tickgrid::Setup& /*setup*/) {}
+  static bool ignites(Square square, Tick /*tick*/) {
+    return square.y == 0 && square.x % kBlockSide == 0 && square.x < kBlocks * kBlockSide;
+  }
+  static void step(Tile<Blocks>& tile) { tile.active().fill(~u64{0}); }
+};
+
 /// A worker that holds one full tile of tick 0.
 struct PendingQueriesTest : testing::Test {
   PendingQueriesTest() {
@@ -26,21 +44,6 @@ struct PendingQueriesTest : testing::Test {
     context.schedule.apply(Seal{.horizon = 5});
     step_and_wait(*ShardStepper::create(shard), {0, context.kernel});
   }
-
-  /// A model that fills the first tile.
-  struct OneTile {
-    static constexpr std::string_view name = "one tile";
-    struct Cells {
-      Plane<u64> value;
-    };
-    static constexpr std::tuple fields{Field{"value", &Cells::value}};
-    static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
-    static constexpr std::array totals{Total{"none"}};
-
-    explicit OneTile(const tickgrid::Setup& /*setup*/) {}
-    static bool ignites(Square square, Tick /*tick*/) { return square.x == 0 && square.y == 0; }
-    static void step(Tile<OneTile>& tile) { tile.active().fill(~u64{0}); }
-  };
 
   void ask(const Window& window, int times = 1, Tick tick = 0) {
     for (int i = 0; i < times; ++i) queries.add("gateway", {.request = ++last_request, .tick = tick, .window = window});
@@ -68,7 +71,7 @@ struct PendingQueriesTest : testing::Test {
   Duration capture_time = 8ms;
   Instant now;
   WorkerContext context{.options = {.stopwatch = [this] { return now += capture_time; }},
-                        .kernel = model<OneTile>().create({.settings = Settings(nullptr)})};
+                        .kernel = model<Blocks<1>>().create({.settings = Settings(nullptr)})};
   u64 large_bytes = kCells * row_bytes(context.kernel->schema());
   std::shared_ptr<Shard> shard = Shard::create(context.kernel->schema(), 1);
   Effects effects;
@@ -139,6 +142,49 @@ TEST_F(PendingQueriesTest, ATickThatIsDueWaitsOnlySoLongAndTheGatewayIsToldHowLo
   EXPECT_EQ(parts.back().tick_delay, 16ms);
   queries.leave(0);
   EXPECT_EQ(effects.sends.size(), 7);
+}
+
+TEST_F(PendingQueriesTest, TheHighestPriorityIsAnsweredFirst) {
+  ask(kLarge, 9);
+  queries.add("gateway", {.request = 99, .window = kLarge, .priority = 1ms});
+  EXPECT_THAT(answered(serve(90ms)), ElementsAre(99, 1, 2));
+}
+
+TEST_F(PendingQueriesTest, TheGatewayIsToldWhetherAQueryCameTooLateOrGotNoTime) {
+  ask(kSmall);
+  queries.leave(0);
+  ask(kSmall);
+  const std::vector<QueryPart> parts = serve(90ms);
+  EXPECT_TRUE(parts.at(0).deferred);
+  EXPECT_FALSE(parts.at(1).deferred);
+}
+
+TEST_F(PendingQueriesTest, ALargeWindowIsNotBegunWhileTheNextTickMayBecomeReady) {
+  ask(kLarge);
+  ask(kSmall);
+  while (queries.capture(shard, 0, {100 * MiB, kNoNextTick, false, true})) run_jobs(effects, queries);
+  ASSERT_EQ(effects.sends.size(), 1);
+  EXPECT_THAT(answered(serve(90ms)), ElementsAre(2, 1));
+}
+
+TEST_F(PendingQueriesTest, EachBlockOfAWindowIsATaskThatAnyThreadMayTake) {
+  constexpr std::size_t kBlocks = 12;
+  shard = Shard::create(context.kernel->schema(), 4);
+  step_and_wait(*ShardStepper::create(shard), {0, model<Blocks<kBlocks>>().create({.settings = Settings(nullptr)})});
+  for (const Reduce reduce : {Reduce::sample, Reduce::max}) {
+    const Window window{{0, 0, kBlocks * kBlockSide, kBlockSide}, 32, reduce};
+    ask(window);
+    ASSERT_TRUE(queries.capture(shard, 0, {100 * MiB, kNoNextTick}));
+    std::vector<std::size_t> tasks;
+    for (Stage& stage : effects.jobs.at(0).job.stages) {
+      stage.prepare = [&tasks, prepare = stage.prepare](const JobThread& thread) {
+        return tasks.emplace_back(prepare(thread));
+      };
+    }
+    run_jobs(effects, queries);
+    EXPECT_THAT(tasks, ElementsAre(kBlocks, kBlocks, 0));
+    EXPECT_EQ(serve(kNoNextTick).at(0).rows.size(), kBlocks * 4 * row_bytes(context.kernel->schema()));
+  }
 }
 
 TEST_F(PendingQueriesTest, AQueryThatIsSentAgainWhileItWaitsIsCapturedOnce) {
