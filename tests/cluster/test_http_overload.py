@@ -150,6 +150,18 @@ def test_a_query_ends_with_its_client(burning):
         assert not select.select([earlier], [], [], 0)[0]
 
 
+def test_an_address_with_many_maps_waiting_does_not_take_all_the_turns(up, tmp_path, sockets):
+    cluster = up(steady_fire(ticks=1_000_000, radius=100).write(tmp_path), 2)
+    cluster.await_tick(0)
+    gateway = cluster.gateway
+    target = f"/v1/cells?y={(1 << 20) - 500}&width=4000&height=1000&step=64&reduce=max&x="
+    for n in range(1000):
+        sockets.enter_context(ask(connect(gateway, "127.0.0.66"), f"{target}{(1 << 20) - 2000 + n}"))
+    eventually("the maps to queue up", lambda: metric(gateway, "tickgrid_gateway_waiting_queries") > 800)
+    assert gateway.request("GET", f"{target}{(1 << 20) - 500}").status == 200
+    assert metric(gateway, "tickgrid_gateway_waiting_queries") > 400
+
+
 @pytest.mark.parametrize("target", ["/v1/status", "/v1/ticks?from=999999"])
 def test_a_reader_that_leaks_connections_loses_its_own(burning, sockets, target):
     gateway = burning.gateway

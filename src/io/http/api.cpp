@@ -126,8 +126,10 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
     write_log(Note::Level::error, "request_failed", bug.what());
     response = Problem(500, bug.what()).response();
   }
-  services.meters.count_request(name, response.status, std::chrono::steady_clock::now() - began);
+  const Instant ready = std::chrono::steady_clock::now();
+  services.meters.count_request(name, response.status, ready - began);
   co_await connection.write(response);
+  services.meters.count_sending(name, std::chrono::steady_clock::now() - ready);
 }
 
 }  // namespace tickgrid::http

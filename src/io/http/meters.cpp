@@ -51,6 +51,24 @@ void Meters::count_request(std::string_view route, unsigned status, Duration too
   request_times_[route].observe(took);
 }
 
+void Meters::count_query(Instant asked, const gateway::QueryTimes& times, Instant rendered) {
+  const std::scoped_lock lock(mutex_);
+  Instant began = asked;
+  for (const auto& [phase, ended] : {std::pair{"binding", times.bound},
+                                     {"publication", times.published},
+                                     {"owners", times.answered},
+                                     {"rendering", rendered}}) {
+    // A query that has joined an equal one skips what that had already done.
+    query_phases_[phase].observe(std::max(ended, began) - began);
+    began = std::max(ended, began);
+  }
+}
+
+void Meters::count_sending(std::string_view route, Duration took) {
+  const std::scoped_lock lock(mutex_);
+  send_times_[route].observe(took);
+}
+
 void Meters::count_tick(Instant now) {
   const std::scoped_lock lock(mutex_);
   if (last_tick_) gaps_.observe(now - *last_tick_);
@@ -59,7 +77,8 @@ void Meters::count_tick(Instant now) {
 
 std::string Meters::page(const gateway::Overview& run, u64 response_bytes) const {
   std::unique_lock lock(mutex_);
-  const auto [requests, request_times, gaps] = std::tuple(requests_, request_times_, gaps_);
+  const auto [requests, request_times, send_times, query_phases, gaps] =
+      std::tuple(requests_, request_times_, send_times_, query_phases_, gaps_);
   lock.unlock();
 
   MetricsPage page;
@@ -68,8 +87,18 @@ std::string Meters::page(const gateway::Overview& run, u64 response_bytes) const
   page.gauge("tickgrid_gateway_waiting_queries", "Queries that have no answer yet.", double(run.waiting_queries));
   page.gauge("tickgrid_gateway_response_bytes", "Responses that are being rendered or have not been read yet.",
              double(response_bytes));
-  page.counter("tickgrid_gateway_rebound_queries_total", "Times that a query had to be bound to another tick.",
-               double(run.rebound_queries));
+  const gateway::Rebindings& rebound = run.rebound_queries;
+  for (const auto& [cause, count] : {std::pair{"late", rebound.late},
+                                     {"deferred", rebound.deferred},
+                                     {"counted", rebound.counted},
+                                     {"stranded", rebound.stranded}}) {
+    page.counter("tickgrid_gateway_rebound_queries_total", "Times that a query had to be bound to another tick.",
+                 double(count), label("cause", cause));
+  }
+  for (const auto& [phase, times] : query_phases) {
+    page.histogram("tickgrid_gateway_query_phase_seconds", "Where the time of each answered query went.", times,
+                   label("phase", phase));
+  }
   for (const auto& [key, count] : requests) {
     page.counter("tickgrid_gateway_requests_total", "HTTP requests that were answered.", double(count),
                  label("route", key.first) + "," + label("code", std::to_string(key.second)));
@@ -77,6 +106,10 @@ std::string Meters::page(const gateway::Overview& run, u64 response_bytes) const
   for (const auto& [route, times] : request_times) {
     page.histogram("tickgrid_gateway_request_seconds", "Time until a response was ready.", times,
                    label("route", route));
+  }
+  for (const auto& [route, times] : send_times) {
+    page.histogram("tickgrid_gateway_send_seconds", "Time from then until the network had taken all but its end.",
+                   times, label("route", route));
   }
   return page.text();
 }

@@ -13,6 +13,9 @@ class Meters {
  public:
   /// `route` must outlive this.
   void count_request(std::string_view route, unsigned status, Duration took);
+  /// For a query that was asked and rendered at these times.
+  void count_query(Instant asked, const gateway::QueryTimes& times, Instant rendered);
+  void count_sending(std::string_view route, Duration took);
   void count_tick(Instant now);
 
   std::string page(const gateway::Overview& run, u64 response_bytes) const;
@@ -21,6 +24,8 @@ class Meters {
   mutable std::mutex mutex_;
   std::map<std::pair<std::string_view, unsigned>, u64> requests_;
   std::map<std::string_view, Histogram> request_times_;
+  std::map<std::string_view, Histogram> send_times_;
+  std::map<std::string_view, Histogram> query_phases_;
   Histogram gaps_;
   std::optional<Instant> last_tick_;
 };

@@ -18,6 +18,8 @@ enum class RequestId : u64 {};
 struct AskCells {
   Window window;
   Tick min_tick = 0;
+  /// When not all queries can be served, each source gets an equal share.
+  std::string source;
 };
 
 /// Answered with an EpochTable: by default that of the latest published tick.
@@ -37,11 +39,27 @@ using Request = std::variant<AskCells, AskTable, AskRecords, Command::Action>;
 
 // ---- Answers ----
 
+/// When a query passed each step, by the gateway's clock.
+struct QueryTimes {
+  Instant bound;      ///< to the tick that answered it
+  Instant published;  ///< that tick
+  Instant answered;   ///< the tick was published, and all its owners' parts had come
+};
+
+/// How often queries had to be bound to another tick, by cause.
+struct Rebindings {
+  u64 late = 0;      ///< an owner had left the tick
+  u64 deferred = 0;  ///< an owner had no time or memory left in the tick
+  u64 counted = 0;   ///< the window had to be counted before it was copied
+  u64 stranded = 0;  ///< the run went back, or came to rest before the tick
+};
+
 struct Cells {
   Tick tick = 0;
   Epoch epoch{};
   /// Each owner's rows, unsorted.
   std::vector<Bytes> parts;
+  QueryTimes times;
 };
 
 struct EpochTable {

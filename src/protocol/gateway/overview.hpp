@@ -29,7 +29,7 @@ struct Overview {
   u64 moves = 0;
   u64 slow_ticks = 0;
   u64 waiting_queries = 0;
-  u64 rebound_queries = 0;
+  Rebindings rebound_queries;
 };
 
 }  // namespace tickgrid::gateway

@@ -56,15 +56,27 @@ Epoch epoch_at(Tick tick, const RunView& run) {
 
 void Queries::ask(Instant now, RequestId request, const AskCells& query, Answers& answers) {
   if (waiting_ >= kMostWaiting) return answers.push_back(unavailable(request, "too many queries are waiting"));
-  unbound_.push_back({request, query, now, now + kPatience});
+  const auto backlog = backlogs_.try_emplace({query.source, query.window.is_large()}).first;
+  unbound_.push_back({request, query, now, now + kPatience, backlog});
+  ++backlog->second;
   ++waiting_;
 }
 
+void Queries::forget(const Waiter& waiter) {
+  if (--waiter.backlog->second == 0) backlogs_.erase(waiter.backlog);
+  --waiting_;
+}
+
 void Queries::remove_waiters(auto&& leaves) {
-  waiting_ -= std::erase_if(unbound_, leaves);
+  const auto forgets = [&](const Waiter& waiter) {
+    if (!leaves(waiter)) return false;
+    forget(waiter);
+    return true;
+  };
+  std::erase_if(unbound_, forgets);
   for (auto next = flights_.begin(); next != flights_.end();) {
     const auto at = next++;
-    waiting_ -= std::erase_if(at->second.waiters, leaves);
+    std::erase_if(at->second.waiters, forgets);
     if (at->second.waiters.empty()) land(at);
   }
 }
@@ -79,9 +91,21 @@ std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& ru
                                   run.state.books().replay_through});
   if (earliest > latest) return std::nullopt;
   if (run.status.at_rest) return earliest == run.status.tick ? std::optional(earliest) : std::nullopt;
-  // A late owner says where it is. One that was late again moves faster than a query travels, and needs a head start.
-  const Tick head_start = (Tick{1} << std::clamp(waiter.times_late - 1, 0, 8)) - 1;
-  return std::min(std::max(run.ticks.current() + 1, earliest) + head_start, latest);
+  // A late owner says where it is. A run that has outrun a query twice moves faster than the query travels, which then
+  // needs a head start.
+  const Tick head_start = (Tick{1} << std::clamp(waiter.times_outrun - 1, 0, 8)) - 1;
+  Tick tick = std::min(std::max(run.ticks.current() + 1, earliest) + head_start, latest);
+  if (ahead_.empty()) return tick;
+  // Asking for a tick that one owner has left would make all the others capture their parts for nothing.
+  for (const WorkerId owner : owners_in(run.state.schedule().layout_at(tick + 1).table, waiter.query.window.box)) {
+    if (const auto known = ahead_.find(owner); known != ahead_.end()) tick = std::max(tick, known->second);
+  }
+  return std::min(tick, latest);
+}
+
+void Queries::bind_all(Instant now, const RunView& run) {
+  std::ranges::stable_sort(unbound_, std::greater{}, [now](const Waiter& waiter) { return waiter.priority(now); });
+  std::erase_if(unbound_, [&](const Waiter& waiter) { return bind(now, waiter, run); });
 }
 
 bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
@@ -108,14 +132,16 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
                 .waiters = {waiter},
                 .reserved_bytes = bytes,
                 .next_send = now,
-                .send_every = kFirstResend};
+                .send_every = kFirstResend,
+                .bound = now,
+                .published_when_bound = published_};
   for (const WorkerId owner : owners_in(layout.table, window.box)) {
     const Member* member = find_member(*layout.roster, owner);
     ensure(member != nullptr, "an owner is not in the roster");
     flight.awaited[owner] = member->address;
   }
   const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size()));
-  flight.query = {next_number_++, generation_, *tick, window, std::min(share, kMaxWindowCells)};
+  flight.query = {next_number_++, generation_, *tick, window, std::min(share, kMaxWindowCells), waiter.priority(now)};
   places_[flight.query.request] = place;
   flights_[place] = std::move(flight);
   reserved_bytes_ += bytes;
@@ -131,18 +157,31 @@ std::vector<Queries::Waiter> Queries::land(Flights::iterator flight) {
   return waiters;
 }
 
-void Queries::unbind(Flights::iterator flight, auto&& amend) {
+void Queries::unbind(Flights::iterator flight, u64& cause, auto&& amend) {
   for (Waiter& waiter : land(flight)) {
     amend(waiter);
     unbound_.push_back(waiter);
-    ++rebound_;
+    ++cause;
   }
 }
 
 void Queries::answer(Flights::iterator flight, Result result, Answers& answers) {
   Answer& shared = answers.emplace_back(Answer{{}, std::move(result)});
-  for (const Waiter& waiter : land(flight)) shared.requests.push_back(waiter.request);
-  waiting_ -= shared.requests.size();
+  for (const Waiter& waiter : land(flight)) {
+    shared.requests.push_back(waiter.request);
+    forget(waiter);
+  }
+}
+
+void Queries::handle_late(Flights::iterator flight, const QueryPart& part) {
+  if (part.earliest <= flight->second.query.tick) return;
+  // An owner that has deferred a query may still have time for others in the same tick.
+  if (!part.deferred) ahead_[part.worker] = std::max(ahead_[part.worker], part.earliest);
+  const bool outrun = !part.deferred && published_ > flight->second.published_when_bound;
+  unbind(flight, part.deferred ? rebound_.deferred : rebound_.late, [&](Waiter& waiter) {
+    waiter.earliest = part.earliest;
+    waiter.times_outrun += outrun ? 1 : 0;
+  });
 }
 
 void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
@@ -157,13 +196,7 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
   Flight& flight = at->second;
   if (!flight.awaited.contains(part.worker)) return;
 
-  if (part.outcome == QueryPart::Outcome::late) {
-    if (part.earliest <= flight.query.tick) return;
-    return unbind(at, [&](Waiter& waiter) {
-      waiter.earliest = part.earliest;
-      ++waiter.times_late;
-    });
-  }
+  if (part.outcome == QueryPart::Outcome::late) return handle_late(at, part);
   if (part.outcome == QueryPart::Outcome::no_room) {
     const char* why = "a worker is too short of memory for so large an answer; narrow the window, or add workers";
     return answer(at, Refusal{Refusal::Kind::no_room, why}, answers);
@@ -185,7 +218,8 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
     answer(at, Refusal{Refusal::Kind::too_large, advice}, answers);
   } else if (flight.largest_withheld > 0 && flight.awaited.empty()) {
     // The answer fits. The share leaves room for growth and moves, and is rounded so that equal queries still meet.
-    unbind(at, [share = 2 * std::bit_ceil(flight.largest_withheld)](Waiter& waiter) { waiter.share_cells = share; });
+    unbind(at, rebound_.counted,
+           [share = 2 * std::bit_ceil(flight.largest_withheld)](Waiter& waiter) { waiter.share_cells = share; });
   }
 }
 
@@ -199,21 +233,25 @@ void Queries::handle(Instant now, const LinkBroken& broken) {
 
 void Queries::note_progress(Instant now) {
   for (Waiter& waiter : unbound_) {
-    if (waiter.times_late == 0) waiter.deadline = std::min(now + kPatience, waiter.asked + kLongestWait);
+    if (waiter.earliest == 0) waiter.deadline = std::min(now + kPatience, waiter.asked + kLongestWait);
   }
 }
 
 void Queries::refuse_all(const std::string& why, Answers& answers) {
   while (!flights_.empty()) answer(flights_.begin(), Refusal{Refusal::Kind::unavailable, why}, answers);
-  for (const Waiter& waiter : std::exchange(unbound_, {})) answers.push_back(unavailable(waiter.request, why));
-  waiting_ = 0;
+  remove_waiters([&](const Waiter& waiter) {
+    answers.push_back(unavailable(waiter.request, why));
+    return true;
+  });
 }
 
 Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answers& answers) {
   unbind_stranded(run);
-  release(run.ticks.current(), answers);
+  published_ = run.ticks.current();
+  std::erase_if(ahead_, [&](const auto& owner) { return owner.second <= published_ + 1; });
+  release(now, answers);
   if (now >= next_expiry_) expire(now, run, answers);
-  std::erase_if(unbound_, [&](const Waiter& waiter) { return bind(now, waiter, run); });
+  bind_all(now, run);
   if (now >= next_send_) send_due(now, effects);
   return waiting_ == 0 ? kNever : std::min(next_send_, next_expiry_);
 }
@@ -222,19 +260,23 @@ void Queries::unbind_stranded(const RunView& run) {
   const auto as_it_is = [](Waiter&) {};
   if (const Generation generation = run.state.schedule().generation(); generation != generation_) {
     generation_ = generation;
-    while (!flights_.empty()) unbind(flights_.begin(), as_it_is);
-    for (Waiter& waiter : unbound_) waiter.earliest = waiter.times_late = 0;
+    while (!flights_.empty()) unbind(flights_.begin(), rebound_.stranded, as_it_is);
+    ahead_.clear();
+    for (Waiter& waiter : unbound_) waiter.earliest = waiter.times_outrun = 0;
   }
   while (run.status.at_rest && !flights_.empty() && flights_.rbegin()->second.query.tick > run.status.tick) {
-    unbind(std::prev(flights_.end()), as_it_is);
+    unbind(std::prev(flights_.end()), rebound_.stranded, as_it_is);
   }
 }
 
-void Queries::release(Tick published, Answers& answers) {
-  for (auto next = flights_.begin(); next != flights_.end() && next->second.query.tick <= published;) {
+void Queries::release(Instant now, Answers& answers) {
+  for (auto next = flights_.begin(); next != flights_.end() && next->second.query.tick <= published_;) {
     const auto at = next++;
     Flight& flight = at->second;
-    if (flight.awaited.empty()) answer(at, Cells{flight.query.tick, flight.epoch, std::move(flight.parts)}, answers);
+    if (!flight.published) flight.published = now;
+    if (!flight.awaited.empty()) continue;
+    const QueryTimes times{flight.bound, *flight.published, now};
+    answer(at, Cells{flight.query.tick, flight.epoch, std::move(flight.parts), times}, answers);
   }
 }
 

@@ -33,19 +33,29 @@ class Queries {
   Instant advance(Instant now, const RunView& run, Effects& effects, Answers& answers);
 
   std::size_t waiting() const { return waiting_; }
-  u64 rebound() const { return rebound_; }
+  const Rebindings& rebound() const { return rebound_; }
 
  private:
+  /// The small or the large windows of one source.
+  using Flow = std::pair<std::string, bool>;
+  /// How many queries are waiting in each flow that has any.
+  using Backlogs = std::map<Flow, i64>;
+
   struct Waiter {
     RequestId request{};
     AskCells query;
     Instant asked;
     Instant deadline;
+    Backlogs::iterator backlog;
     /// From `late` answers, which hold only for the generation that gave them.
     Tick earliest = 0;
-    int times_late = 0;
+    int times_outrun = 0;  ///< it was late, and a tick had been published while it travelled
     /// How many cells one owner may send, once the owners have counted them; 0 until then.
     u64 share_cells = 0;
+
+    /// The time that it has waited, over the number of queries in its flow. By Little's law that is the inverse of the
+    /// rate at which the flow is served, so serving the highest first gives all flows with a backlog the same rate.
+    Duration priority(Instant now) const { return (now - asked) / backlog->second; }
   };
 
   /// One window of one tick, asked of all its owners.
@@ -62,6 +72,9 @@ class Queries {
     u64 reserved_bytes = 0;
     Instant next_send;
     Duration send_every{};
+    Instant bound;
+    Tick published_when_bound = kNoTick;
+    std::optional<Instant> published;
   };
 
   /// Waiters that agree in all of this share a flight.
@@ -75,17 +88,20 @@ class Queries {
   using Flights = std::map<Place, Flight>;
 
   std::optional<Tick> choose_tick(const Waiter& waiter, const RunView& run) const;
+  void bind_all(Instant now, const RunView& run);
   bool bind(Instant now, const Waiter& waiter, const RunView& run);
   /// Ends a flight, and hands back those who waited for it.
   std::vector<Waiter> land(Flights::iterator flight);
-  void unbind(Flights::iterator flight, auto&& amend);
+  void unbind(Flights::iterator flight, u64& cause, auto&& amend);
+  void handle_late(Flights::iterator flight, const QueryPart& part);
+  void forget(const Waiter& waiter);
   void answer(Flights::iterator flight, Result result, Answers& answers);
 
   /// Removes the waiters for which `leaves` returns true, and the flights that nobody waits for any more.
   void remove_waiters(auto&& leaves);
 
   void unbind_stranded(const RunView& run);
-  void release(Tick published, Answers& answers);
+  void release(Instant now, Answers& answers);
   void expire(Instant now, const RunView& run, Answers& answers);
   void send_due(Instant now, Effects& effects);
 
@@ -96,12 +112,16 @@ class Queries {
   Flights flights_;
   std::map<u64, Place> places_;  ///< by Query::request
   std::size_t waiting_ = 0;
+  Backlogs backlogs_;
+  Tick published_ = kNoTick;
+  /// The earliest tick of each owner that has said that it is beyond the next tick to be published.
+  std::map<WorkerId, Tick> ahead_;
   u64 reserved_bytes_ = 0;
   Instant next_send_ = kNever;
   Instant next_expiry_;
   /// No large window is bound before this, because the last ones delayed a tick.
   Instant large_windows_resume_;
-  u64 rebound_ = 0;
+  Rebindings rebound_;
 };
 
 }  // namespace tickgrid::gateway

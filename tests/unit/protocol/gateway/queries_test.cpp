@@ -23,6 +23,14 @@ class GatewayQueries : public Stage {
     }
   }
 
+  void say_late(const Query& query, WorkerId owner, Tick earliest, bool deferred = false) {
+    hear(QueryPart{.request = query.request,
+                   .worker = owner,
+                   .outcome = QueryPart::Outcome::late,
+                   .earliest = earliest,
+                   .deferred = deferred});
+  }
+
   void count(const Query& query, WorkerId owner, u64 cells) {
     hear(
         QueryPart{.request = query.request, .worker = owner, .outcome = QueryPart::Outcome::too_large, .cells = cells});
@@ -70,6 +78,57 @@ TEST_F(GatewayQueries, ALateOwnerMovesTheWholeQueryToALaterTick) {
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
   answer(second, {kWest});
   EXPECT_EQ(take_answer<Cells>().tick, second.tick);
+}
+
+TEST_F(GatewayQueries, NoQueryAsksForATickThatOneOfItsOwnersIsKnownToHaveLeft) {
+  ask(AskCells{kBothOwners});
+  say_late(take_query(), kEast, 2);
+  take_query();
+  ask(AskCells{{{1, 1, 100, 1}}});
+  EXPECT_EQ(take_query().tick, 2);
+  ask(AskCells{{{0, 0, 1, 1}}});
+  EXPECT_EQ(take_sent<Query>().at(0).tick, 0);
+}
+
+TEST_F(GatewayQueries, AnOwnerThatHasDeferredOneQueryIsStillAskedOthersInThatTick) {
+  ask(AskCells{kBothOwners});
+  say_late(take_query(), kEast, 1, true);
+  EXPECT_EQ(take_query().tick, 1);
+  ask(AskCells{{{1, 1, 100, 1}}});
+  EXPECT_EQ(take_query().tick, 0);
+  EXPECT_EQ(gateway.overview().rebound_queries.deferred, 1U);
+}
+
+TEST_F(GatewayQueries, AQueryGetsAHeadStartOnlyIfTicksComeFasterThanItTravels) {
+  commit({}, {Seal{50, kNoTick}});
+  ask(AskCells{kBothOwners});
+  say_late(take_query(), kWest, 1);
+  say_late(take_query(), kEast, 2);
+  say_late(take_query(), kEast, 3, true);
+  Query query = take_query();
+  EXPECT_EQ(query.tick, 3);
+
+  publish({0, 1, 2, 3});
+  say_late(query, kEast, 5);
+  query = take_query();
+  publish({4, 5});
+  say_late(query, kEast, 7);
+  EXPECT_EQ(take_query().tick, 8);
+}
+
+TEST_F(GatewayQueries, AnAnswerSaysWhenItPassedEachStep) {
+  const Instant asked = now;
+  ask(AskCells{kBothOwners});
+  wait(10ms);
+  say_late(take_query(), kEast, 1);
+  wait(20ms);
+  publish({0, 1});
+  wait(30ms);
+  answer(take_query(), {kWest, kEast});
+  const QueryTimes times = take_answer<Cells>().times;
+  EXPECT_EQ(times.bound - asked, 10ms);
+  EXPECT_EQ(times.published - asked, 30ms);
+  EXPECT_EQ(times.answered - asked, 60ms);
 }
 
 TEST_F(GatewayQueries, AfterARollbackNothingIsAnsweredBelowTheOldHorizon) {
@@ -192,6 +251,42 @@ TEST_F(GatewayQueries, MapsOfTheSameLandTakeTurns) {
   answer(take_query(), {kWest, kEast});
   publish({0});
   EXPECT_EQ(take_query().tick, 1);
+}
+
+TEST_F(GatewayQueries, SourcesGetEqualSharesOfTheTurnsHoweverManyMapsEachKeepsWaiting) {
+  constexpr Tick kTicks = 40;
+  commit({}, {Seal{kTicks + 5, kNoTick}});
+  i64 maps = 0;
+  const auto ask_map = [&](bool greedy) {
+    ask(AskCells{{{0, 0, 4000 + ++maps, 4000}, greedy ? 8 : 16, Reduce::max}, 0, greedy ? "greedy" : "modest"});
+  };
+  for (int i = 0; i < 500; ++i) ask_map(true);
+  for (int i = 0; i < 2; ++i) ask_map(false);
+  std::map<bool, int> turns;
+  for (Tick tick = 0; tick < kTicks; ++tick) {
+    const Query query = take_query();
+    answer(query, {kWest, kEast});
+    wait(100ms);
+    feed();
+    publish({tick});
+    const bool greedy = query.window.step == 8;
+    ++turns[greedy];
+    ask_map(greedy);
+  }
+  EXPECT_GE(turns[false], kTicks / 2 - 2);
+}
+
+TEST_F(GatewayQueries, ADeferredQueryOvertakesThoseOfASourceWithALongBacklog) {
+  for (i64 n = 0; n < 20; ++n) ask(AskCells{{{0, 0, 100 + n, 1}}, 0, "greedy"});
+  wait(50ms);
+  const Query greedy = take_sent<Query>().front();
+  ask(AskCells{kBothOwners, 0, "modest"});
+  const Query modest = take_query();
+  wait(50ms);
+  say_late(greedy, kEast, 1, true);
+  const Duration greedy_priority = take_query().priority;
+  say_late(modest, kEast, 1, true);
+  EXPECT_GT(take_query().priority, greedy_priority);
 }
 
 }  // namespace
