@@ -19,6 +19,7 @@ from harness.gateway import Gateway
 from harness.local import TICKGRID, LocalCluster
 from harness.network import Network
 from harness.observer import Observer, RemoteCluster
+from harness.query_phases import query_phases
 from harness.summary import summary
 
 
@@ -99,6 +100,8 @@ def observe(options):
         observer = Observer(cluster, options.events, options.input_every)
         observer.follow(options.ticks - 1)
         queries = forecasters.finish() if options.forecasters else None
+        if queries:
+            queries["phases"] = query_phases([cluster.gateway.get("/metrics").body.decode()])
         return observer, queries, cluster.gateway.get("/v1/slow-ticks").json()["slow_ticks"]
 
 

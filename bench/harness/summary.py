@@ -72,6 +72,9 @@ def client_rows(figures):
             f" {queries['went_back']} went back"
         )
         yield "  p99 by kind", ", ".join(f"{kind} {some['p99']:.0f}" for kind, some in queries["by_kind"].items())
+        phases = queries["phases"]
+        yield "  p90 / p99", ", ".join(f"{phase} {ms}" for phase, ms in phases["p90_p99_within_ms"].items())
+        yield "  rebound", ", ".join(f"{cause} {count}" for cause, count in phases["rebound"].items())
 
 
 def summary(title, figures):

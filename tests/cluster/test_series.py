@@ -120,7 +120,7 @@ def test_the_table_gives_the_neighbours_that_the_workers_count(series):
 
 
 def test_other_clients_share_the_forecasters_load(series):
-    made = series({"forecasters": True, "tick_ms": 100, "ticks": 80, **FIRE}, {"ticks": 40}, clients=3)
+    made = series({"forecasters": True, "gateways": 3, "tick_ms": 100, "ticks": 80, **FIRE}, {"ticks": 40}, clients=3)
     made.start()
     assert made.statuses() == [0] * len(made.hosts)
     eventually("the forecasters to be gone", lambda: not processes_in(made.folder))
@@ -128,6 +128,9 @@ def test_other_clients_share_the_forecasters_load(series):
     status, (loaded, quiet) = made.report()
     assert status == 0
     assert set(loaded["queries"]["by_kind"]) == {"point", "64x64", "256x256", "overview"}
+    # The first gateway has no forecasters, so these figures come from the other two.
+    phases = loaded["query_phases"]["p90_p99_within_ms"]
+    assert list(phases) == ["binding", "publication", "owners", "rendering", "sending"]
     assert [client["host"] for client in loaded["clients"]] == made.hosts[1:3]
     assert [head["host"] for head in loaded["heads"]] == made.hosts[3:6]
     assert all("neighbour_machines" in machine for machine in loaded["machines"])

@@ -80,9 +80,9 @@ class NodePart:
 
     def measure(self):
         """Returns what the timing client is to know."""
-        if self._index == self._plan.clients:
+        if (head := self._index - self._plan.clients) < self._plan.run(self._number).gateways:
             with suppress(*UNREACHABLE):
-                gateway = replace(self._plan.gateway(self._number), patience_s=5)
+                gateway = replace(self._plan.gateway(self._number, head), patience_s=5)
                 self.kept["gateway_metrics"] = gateway.request("GET", "/metrics").body.decode()
         return {}
 
@@ -98,7 +98,8 @@ class ForecastersPart:
     def __init__(self, plan, number, index, scratch):
         from ..forecasters import Forecasters  # This alone needs Python 3.11.
 
-        self._forecasters = Forecasters(plan.gateway(number), plan.scenario_file(number), index - 1, plan.clients - 1)
+        gateway = plan.gateway(number, index)
+        self._forecasters = Forecasters(gateway, plan.scenario_file(number), index - 1, plan.clients - 1)
         self.kept = {}
 
     def failure(self):

@@ -30,6 +30,7 @@ class Run:
     patience_s: float = 90
     env: dict = field(default_factory=dict)
     forecasters: bool = False
+    gateways: int = 1
     cell_bytes: int = 8
     fault: Optional[dict] = None  # the fields of a fault.Fault
 
@@ -57,9 +58,10 @@ class Plan:
         """The copy from which the forecasters choose where to look."""
         return self.cluster_folder(number) / "forecasters.toml"
 
-    def gateway(self, number):
+    def gateway(self, number, turn=0):
+        """The run's gateways are on its first heads, and `turn` goes round them."""
         credentials = self.cluster_folder(number) / "credentials"
-        url = f"https://{self.hosts[self.clients]}:{self.base_port}"
+        url = f"https://{self.hosts[self.clients + turn % self.run(number).gateways]}:{self.base_port}"
         token = (credentials / "read.token").read_text().strip()
         return Gateway(url, str(credentials / "authority.pem"), token, self.run(number).patience_s)
 

@@ -60,6 +60,8 @@ def complete(keys, worker_machines):
 def check_roles(run, plan):
     if run.forecasters and plan.clients < 2:
         raise ValueError("forecasters need --clients 2 or more, since the first client only times the ticks")
+    if not 1 <= run.gateways <= plan.heads:
+        raise ValueError(f"gateways must be from 1 to {plan.heads}, since each needs a head")
     if run.fault is not None:
         first_worker = plan.clients + plan.heads
         Fault(**run.fault).check(range(first_worker, first_worker + run.machines), run.ticks)
@@ -79,6 +81,7 @@ def init_cluster(plan, number, run):
     options = {
         "--dir": plan.cluster_folder(number),
         "--machines": ",".join(plan.hosts[index] for index in plan.members(number)),
+        "--gateways": ",".join(plan.hosts[plan.clients : plan.clients + run.gateways]),
         "--no-workers": heads,
         "--no-store": heads,
         "--base-port": plan.base_port,

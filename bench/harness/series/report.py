@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 from statistics import mean, median
 
+from ..query_phases import PHASES, query_phases
 from ..usage import MIB
 from . import pace
 from .client import counts
@@ -102,6 +103,7 @@ def run_figures(client, hosts, options):
     if not pace.has_figures(client):
         return found
     found.update(pace.of_run(client, options.fault_at))
+    found["query_phases"] = query_phases([host["gateway_metrics"] for host in hosts if "gateway_metrics" in host])
     found["late"] = list(pace.late_gaps(client))
     first, last = options.window or run["window"] or found["timed_ticks"]
     if len(inside := ticks[first : last + 1]) < 2:
@@ -189,6 +191,11 @@ def queries_table(runs):
     return figures_table(runs, {**columns, **{kind: form.format(kind) for kind in kinds}})
 
 
+def query_phases_table(runs):
+    columns = {phase: f"{{query_phases[p90_p99_within_ms][{phase}]}}" for phase in PHASES}
+    return figures_table(runs, {**columns, "bound again": "{query_phases[rebound]}"})
+
+
 def machines_table(runs):
     def mean_and_most(machines, key, form):
         values = [machine[key] for machine in machines if machine.get(key) is not None]
@@ -236,6 +243,7 @@ def print_pace(runs, options):
         print(f"\nPaced runs:\n\n{figures_table(paced, PACE_COLUMNS)}")
     if queried := [run for run in runs if run.get("queries")]:
         print(f"\nQueries, with p50 / p99 in ms for each kind:\n\n{queries_table(queried)}")
+        print(f"\nTheir phases at the gateways, with bounds on p90 / p99 in ms:\n\n{query_phases_table(queried)}")
     if faulted := [run for run in runs if run.get("fault")]:
         print(f"\nFaults:\n\n{figures_table(faulted, FAULT_COLUMNS)}")
     for unix_s in set(options.fault_at) - {run["fault"]["unix_s"] for run in faulted}:
