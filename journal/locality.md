@@ -40,6 +40,39 @@ Messages fall little, because an ember flies about as far as a region is wide. T
 clusters, and 4 to 5 ranges for each worker where there were 2 to 4.5. A plan for 400 workers took 17 ms of a busy machine's
 processor time, where it took 7 to 11.
 
+## What each part is worth
+
+Each cell has the imbalance, the bytes moved, and the neighbours and the ranges of a worker, by `balancer_bench` with that part left out.
+They are means of two seeds, which differ by up to 0.04, 0.2, about 1 and about 0.3. In the rows without `merge_segments` they differ by more.
+
+| `peak-2b`, without | 40 x 10 | 80 x 5 | 300 x 1 |
+| --- | --- | --- | --- |
+| nothing | 1.11 / 1.49 / 11.3 / 3.9 | 1.12 / 1.83 / 14.8 / 4.1 | 1.17 / 2.23 / 29.2 / 4.3 |
+| `merge_segments` | 1.09 / 1.32 / 13.3 / 10.2 | 1.10 / 1.59 / 18.2 / 10.5 | 1.16 / 1.99 / 34.2 / 10.1 |
+| `free_workers` | 1.10 / 1.55 / 11.4 / 4.0 | 1.11 / 1.77 / 15.4 / 4.4 | 1.17 / 2.19 / 30.8 / 4.4 |
+| `shed_outliers` | 1.09 / 1.42 / 11.3 / 3.7 | 1.11 / 1.71 / 15.7 / 4.0 | 1.17 / 2.17 / 33.3 / 4.2 |
+| recentring | 1.10 / 1.46 / 12.2 / 4.1 | 1.12 / 1.79 / 15.2 / 4.2 | 1.16 / 2.25 / 29.1 / 4.2 |
+| recentring and `shed_outliers` | 1.09 / 1.40 / 11.4 / 3.8 | 1.11 / 1.73 / 15.6 / 4.2 | 1.17 / 2.19 / 32.4 / 4.3 |
+| recentring and `free_workers` | 1.10 / 1.47 / 13.1 / 4.4 | 1.11 / 1.64 / 18.1 / 5.0 | 1.18 / 2.12 / 38.8 / 4.9 |
+| all but `merge_segments` | 1.09 / 1.35 / 12.3 / 4.1 | 1.11 / 1.63 / 17.2 / 4.3 | 1.17 / 2.04 / 41.6 / 4.8 |
+| all four | 1.09 / 1.12 / 15.7 / 9.7 | 1.11 / 1.37 / 23.2 / 14.2 | 1.18 / 1.74 / 66.9 / 16.4 |
+| those, near workers and the price of distance | 1.07 / 0.55 / 26.1 / 4.4 | 1.09 / 0.66 / 48.6 / 5.0 | 1.15 / 0.90 / 180.3 / 5.6 |
+
+| `storm-2b`, without | 40 x 10 | 80 x 5 | 300 x 1 |
+| --- | --- | --- | --- |
+| nothing | 1.22 / 1.89 / 14.4 / 4.4 | 1.26 / 2.28 / 21.5 / 4.6 | 1.62 / 2.71 / 48.8 / 4.6 |
+| `merge_segments` | 1.22 / 1.63 / 17.1 / 14.0 | 1.25 / 2.14 / 25.5 / 11.8 | 1.58 / 2.49 / 57.7 / 12.6 |
+| `free_workers` | 1.21 / 1.89 / 14.9 / 4.5 | 1.24 / 2.21 / 22.2 / 4.8 | 1.60 / 2.60 / 50.6 / 4.9 |
+| `shed_outliers` | 1.22 / 1.74 / 15.4 / 4.5 | 1.27 / 2.16 / 22.6 / 4.4 | 1.59 / 2.64 / 51.0 / 4.5 |
+| recentring | 1.19 / 1.80 / 14.5 / 4.6 | 1.27 / 2.31 / 21.5 / 4.6 | 1.62 / 2.74 / 48.6 / 4.7 |
+| recentring and `shed_outliers` | 1.20 / 1.77 / 14.7 / 4.2 | 1.25 / 2.18 / 22.0 / 4.5 | 1.61 / 2.62 / 51.4 / 4.5 |
+| recentring and `free_workers` | 1.22 / 1.64 / 16.1 / 4.5 | 1.25 / 2.08 / 23.7 / 4.9 | 1.64 / 2.57 / 54.2 / 5.0 |
+| all but `merge_segments` | 1.18 / 1.67 / 16.6 / 4.6 | 1.23 / 1.99 / 24.3 / 4.7 | 1.66 / 2.43 / 56.5 / 4.9 |
+| all four | 1.19 / 1.31 / 21.1 / 15.1 | 1.24 / 1.84 / 33.1 / 14.9 | 1.61 / 2.11 / 82.0 / 17.0 |
+| those, near workers and the price of distance | 1.16 / 0.99 / 35.3 / 6.0 | 1.22 / 1.14 / 69.8 / 6.3 | 1.59 / 1.41 / 275.0 / 7.9 |
+
+No part improves the balance. Recentring and `free_workers` stand in for each other: either can go, but not both.
+
 ## Options, and what failed
 
 These were measured on earlier versions and on coarsened maps (`coarsen=2` or `4`), so they compare only with each other.

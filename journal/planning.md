@@ -17,7 +17,15 @@ Ordinary plans ran on that thread too, and it is the one that publishes ticks. A
 - **A search that has a candidate compares at most 64 of a source's segments.** This covers the other way to own thousands: after a
   rollback, one imaginary worker owns the ranges of all the dead.
 
-Every trial of `balancer_bench` that is not named `large` prints the same figures as before, apart from the times.
+| processor time, and rows in the table | before | after |
+| --- | --- | --- |
+| 1,000 scattered tiles, 8 workers, no survey | 638 ms, 1,737 | 3 ms, 79 |
+| 5,000 | 13,203 ms, 8,731 | 7 ms, 75 |
+| a million | not tried | 750 ms, 73 |
+| a million, 1,000 workers | not tried | 1,537 ms, 1,859 |
+| a cut of 4,000 scattered ranges for the 500 workers that are left of 1,000 | 3,403 ms, 2,081 | 612 ms, 2,064 |
+
+The fullest worker has as many tiles as before. Every trial of `balancer_bench` that is not named `large` prints the same figures as before, apart from the times.
 
 ## Taking it off the thread
 
@@ -44,6 +52,16 @@ plan before counts towards what the new one meant it to have, or the two togethe
 
 A new generation's load and table come from two more jobs (`TableCutter`).
 
+## What it costs an unpaced run
+
+The machine was busy with other work. Runs of `flash-100m` in turn differed by up to three times, so we ran both builds at once.
+
+| single-threaded workers | runs | median time to finish, before and after | busiest worker over the mean |
+| --- | --- | --- | --- |
+| `flash-100m` on 8, both builds at once | 6 | 25.7 s, 26.0 s | 1.27, 1.29 |
+| `flash-6m` on 4 | 5 | 3.05 s, 2.79 s | 1.26, 1.19 |
+| a tiny grid with an ignition in each of 1,500 ticks, on 4 | 8 | 0.80 s, 0.86 s | 2.67, 2.74 |
+
 ## What is left on the leader's thread
 
 | work | grows with |
@@ -53,6 +71,7 @@ A new generation's load and table come from two more jobs (`TableCutter`).
 | assembling, encoding and copying a manifest; telling stores what to keep; a worker's load order | the checkpoint's chunks, one for every 4 MiB |
 | encoding an archive and the log's base image | the input log, which holds at most 16 MiB |
 
+Slicing and applying the largest plan in the first table took 3.6 ms. We did not time the other rows.
 All of it is linear, and all but the second is about something that the leader must write to etcd from that thread in any case.
 
 ## What the simulator found
