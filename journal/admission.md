@@ -42,6 +42,48 @@ means getting the server's half of the handshake.
 
 With 300 readers of an 8 MB input log that read nothing, the gateway now peaks at 38 MiB.
 
+## The ports of etcd and its supervisor
+
+We said "on every port", and had counted three. The port at which supervisors compare etcd's disks took 200 connections a second, first
+come first served, so one address that opened 400 a second kept a cluster from resuming after a power cut. It now has the same guard.
+
+We then attacked the other ports while three machines resumed. One address held 26,000 silent connections to a port, or sent it about 4,000
+ClientHellos a second, or opened and reset 45,000 to 100,000 connections a second. Where the cluster can do without one machine's port, two
+were attacked. These are the seconds until the run had resumed, from one run each, on 32 cores with a load average of about 50.
+
+| port | silent connections | ClientHellos | resets |
+| --- | --- | --- | --- |
+| a gateway's HTTPS | 0.9 | 0.9 | 1.8 |
+| the coordinators' links | 1.0 | 1.4 | 2.8 |
+| a worker's links | 0.9 | 1.1 | 5.6 |
+| comparing disks, with the guard | 0.7 | 1.1 | 0.7 |
+| etcd's clients, reached directly | 1.6 | not within 30 | not within 30 |
+| etcd's peers, reached directly | 0.7 | not within 30 | not within 30 |
+| etcd's clients, behind the supervisor | 0.7 | 1.5 | 0.9 |
+| etcd's peers, behind the supervisor | 0.7 | 0.9 | 1.4 |
+
+etcd does every handshake that it is offered, and has no option to limit them by address.
+
+| option | against it |
+| --- | --- |
+| 1. tell operators to use a firewall | Under Slurm they cannot set one, and the promise would not hold by default |
+| 2. pass the bytes through unread, under the guard | It cannot tell who has authenticated, so strangers with many addresses could evict Raft's own connections |
+| 3. end TLS in the supervisor, and reach etcd by a Unix socket | The sockets need a private folder. In the data folder they break some tools that copy it, and in `/tmp` or `/dev/shm` the system's cleaners may delete them |
+| 4. end TLS in the supervisor, and reach etcd on loopback under TLS again | Two more ports, and a second handshake for each connection. Users of the machine itself can still flood etcd |
+
+**We chose 4.** One class, `MemberServer`, accepts on all three of a supervisor's ports. `up` has no proxy, since its etcd is on loopback
+already. With 4, a member is unreachable while its `node` is paused, and all of Raft's traffic passes through a thread of that process.
+We could not tell its cost from the noise. These are three alternating runs of 8 s, of a tiny fire on three nodes on loopback, with a load
+average of about 35. We have not measured it on a large cluster.
+
+| | directly | through the supervisor |
+| --- | --- | --- |
+| mean transaction in ms, paced at 100 ms | 4.6, 5.3, 8.1 | 7.7, 8.3, 4.3 |
+| the same, unpaced | 6.0, 6.1, 5.5 | 5.4, 5.6, 6.0 |
+| ticks a second, unpaced | 2,856, 3,280, 3,411 | 4,438, 4,070, 3,605 |
+
+`test_strangers.py` asks the kernel which ports a machine listens on, so a new port is tested without being named.
+
 ## Wrong guesses
 
 - We took a handshake to cost 0.5 ms. On this busy machine it cost about 2.7 ms. The charge is 1 ms, since a higher one would shrink
@@ -54,3 +96,6 @@ With 300 readers of an 8 MB input log that read nothing, the gateway now peaks a
 A flood from an honest client's own address shuts out its new connections. A flood from thousands of addresses can shut out an address
 that has never authenticated. Refusals are limited to 10,000 a second on the ports that share a role's thread, and a faster flood
 fills the kernel's queue. None of these ends a connection that has authenticated.
+
+etcd's own metrics port has no guard, and 26,000 silent connections to it on two machines kept the run from resuming. It is on loopback
+unless `open_metrics` is set. A scrape has no credentials, so `MemberServer` cannot stand in front of it.

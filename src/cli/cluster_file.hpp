@@ -9,7 +9,19 @@
 namespace tickgrid {
 
 /// Every machine uses the same ports, at these offsets from the base port.
-enum class Port : u32 { http, gateway, coordinator, store, etcd_client, etcd_peer, etcd_beacon, first_worker = 10 };
+enum class Port : u32 {
+  http,
+  gateway,
+  coordinator,
+  store,
+  etcd_client,
+  etcd_peer,
+  etcd_beacon,
+  /// Under TLS, etcd itself listens on these, on loopback, and its supervisor passes on the members' connections.
+  local_etcd_client,
+  local_etcd_peer,
+  first_worker = 10,
+};
 /// A role's metrics are this far above its own port.
 inline constexpr u32 kMetricsOffset = 1000;
 

@@ -75,6 +75,7 @@ void MachineRoles::reserve_ports() {
     reserve_role(Port::etcd_client);
     ports_.reserve(listen(Port::etcd_peer));
     ports_.reserve(listen(Port::etcd_beacon));
+    for (const Port port : {Port::local_etcd_client, Port::local_etcd_peer}) ports_.reserve(on_loopback(port));
   }
   if (place_of(name_, cluster_.gateways)) {
     reserve_role(Port::gateway);
@@ -134,9 +135,12 @@ Address MachineRoles::listen(Port port, u32 offset) const {
   return cluster_.address(host, port, offset);
 }
 
+Address MachineRoles::on_loopback(Port port, u32 offset) const {
+  return is_loopback(name_) ? listen(port, offset) : cluster_.address("127.0.0.1", port, offset);
+}
+
 Address MachineRoles::metrics(Port port, u32 offset) const {
-  if (cluster_.open_metrics || is_loopback(name_)) return listen(port, offset + kMetricsOffset);
-  return cluster_.address("127.0.0.1", port, offset + kMetricsOffset);
+  return cluster_.open_metrics ? listen(port, offset + kMetricsOffset) : on_loopback(port, offset + kMetricsOffset);
 }
 
 RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
@@ -168,6 +172,12 @@ void MachineRoles::start_etcd(u32 seat) {
                          .trusts_disk = trusts_etcd_disk_,
                          .remembers_disk = true,
                          .notify = notify_};
+  if (options.credentials) {
+    options.listen_client = on_loopback(Port::local_etcd_client);
+    options.listen_peer_url = scheme + on_loopback(Port::local_etcd_peer);
+    etcd_client_proxy_.emplace(listen(Port::etcd_client), options.listen_client, *options.credentials);
+    etcd_peer_proxy_.emplace(listen(Port::etcd_peer), on_loopback(Port::local_etcd_peer), *options.credentials);
+  }
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
                              cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});

@@ -5,6 +5,7 @@
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
 #include "io/process/folder_owner.hpp"
+#include "io/process/member_proxy.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -35,6 +36,7 @@ class MachineRoles {
   std::optional<u32> number();
   void reserve_ports();
   Address listen(Port port, u32 offset = 0) const;
+  Address on_loopback(Port port, u32 offset = 0) const;
   Address metrics(Port port, u32 offset = 0) const;
   RoleArguments role(u32 id, Port port, u32 offset = 0) const;
   void start_etcd(u32 seat);
@@ -50,6 +52,8 @@ class MachineRoles {
   DataFolder data_;
   FolderLock lock_;
   PortBook ports_;
+  std::optional<MemberProxy> etcd_client_proxy_;
+  std::optional<MemberProxy> etcd_peer_proxy_;
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;

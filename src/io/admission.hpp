@@ -8,8 +8,14 @@
 
 namespace tickgrid {
 
+/// What to charge in advance for a short connection whose work is spread over many callbacks. A later charge would let
+/// many idle connections run up a long debt all at once.
+inline constexpr Duration kPlainConnectionCost = 250us;
+inline constexpr Duration kTlsConnectionCost = 1ms;
+
 /// Bounds what a listener's unauthenticated connections cost, in number and in processor time, so that a flood of them
-/// takes neither the process nor the place of a real client. For one thread at a time.
+/// takes neither the process nor the place of a real client. Every port that we listen on has one. For one thread at a
+/// time.
 ///
 /// Their work is charged to their source, which gets a twentieth of a core, and to all sources together, which get a
 /// tenth. It is refunded if they authenticate. A source is refused while it is over its own share. While all together

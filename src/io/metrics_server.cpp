@@ -14,8 +14,6 @@ namespace http = beast::http;
 constexpr std::size_t kMostScrapes = 64;
 constexpr Duration kScrapeTimeout = 5s;
 constexpr Duration kPageLifetime = 250ms;
-/// An estimate of a scrape's work, apart from making the page.
-constexpr Duration kScrapeCost = 250us;
 
 }  // namespace
 
@@ -47,7 +45,7 @@ void MetricsServer::accept(Tcp::socket socket) {
   const auto scrape = std::make_shared<Scrape>(std::move(socket), admission_);
   scrape->ticket = admission_->admit(now, source, [&stream = scrape->stream] { stream.close(); });
   if (!scrape->ticket) return;
-  admission_->charge(*scrape->ticket, now, kScrapeCost);
+  admission_->charge(*scrape->ticket, now, kPlainConnectionCost);
   scrape->stream.expires_after(kScrapeTimeout);
   http::async_read_header(scrape->stream, scrape->buffer, scrape->request,
                           [this, scrape](ErrorCode error, std::size_t) {

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import resource
 import shutil
 import signal
 from contextlib import ExitStack, suppress
@@ -15,6 +16,8 @@ from harness import golden  # noqa: E402
 from machines import Machines  # noqa: E402
 
 LOG_LINES_SHOWN = 25
+# A port keeps up to 4,096 connections, but never more than a quarter of the limit on open files.
+OPEN_FILES_NEEDED = 4 * 4096
 
 
 def show_logs(folder):
@@ -74,6 +77,18 @@ def machines(tmp_path):
 def reference():
     """reference(scenario, *options) gives the records of `tickgrid reference`."""
     return functools.cache(golden.reference)
+
+
+@pytest.fixture
+def sockets():
+    """Closes the sockets that are entered into it, of which there may be thousands."""
+    before = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if before[1] < OPEN_FILES_NEEDED:
+        pytest.skip(f"needs a hard limit of {OPEN_FILES_NEEDED} open files")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (before[1], before[1]))
+    with ExitStack() as stack:
+        yield stack
+    resource.setrlimit(resource.RLIMIT_NOFILE, before)
 
 
 @pytest.fixture

@@ -1,7 +1,6 @@
 """Clients without a token, and careless ones with a token, lock nobody out of a gateway and do not exhaust its memory."""
 
 import re
-import resource
 import select
 import socket
 import subprocess
@@ -19,18 +18,6 @@ from hotspot import steady_fire
 
 MOST_CONNECTIONS = 4096
 MORE_THAN_FIT = MOST_CONNECTIONS + 400
-
-
-@pytest.fixture
-def sockets():
-    """Closes the sockets that are entered into it, of which there may be thousands."""
-    before = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if before[1] < 4 * MOST_CONNECTIONS:
-        pytest.skip(f"needs a hard limit of {4 * MOST_CONNECTIONS} open files")
-    resource.setrlimit(resource.RLIMIT_NOFILE, (before[1], before[1]))
-    with ExitStack() as stack:
-        yield stack
-    resource.setrlimit(resource.RLIMIT_NOFILE, before)
 
 
 @pytest.fixture

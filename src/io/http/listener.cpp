@@ -17,10 +17,6 @@ namespace {
 
 constexpr std::size_t kMostAuthenticated = 4096;
 constexpr std::size_t kMostUnauthenticated = 2048;
-/// The work for a connection and its one request is spread over many callbacks, so Admission is charged an estimate in
-/// advance. A later charge would let many idle connections run up a long debt all at once.
-constexpr Duration kPlainConnectionCost = 250us;
-constexpr Duration kTlsConnectionCost = 1ms;
 /// Without this limit the kernel takes megabytes of each response that is not being read, outside the ResponseBudget.
 constexpr int kMostUnsentInKernel = 128 * KiB;
 

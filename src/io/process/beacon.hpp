@@ -11,7 +11,9 @@
 
 namespace tickgrid {
 
-/// Says a few words to whoever connects and has the credentials, and hangs up.
+class MemberServer;
+
+/// Says a few words to whoever connects and has the credentials, and hangs up. Other callers are under an Admission.
 class Beacon {
  public:
   /// `say` is called on another thread. If it throws, nothing is said. Throws a UserError if it cannot listen.
@@ -22,8 +24,7 @@ class Beacon {
   static std::string read(const Address& address, const std::optional<Credentials>& credentials);
 
  private:
-  class Server;
-  std::unique_ptr<Server> server_;
+  std::unique_ptr<MemberServer> server_;
 };
 
 }  // namespace tickgrid
