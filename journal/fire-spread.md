@@ -38,5 +38,33 @@ cells in a thousand, so planes for it would have added about half to every cell'
 needs no special case. It carries its own time, so a fire may cross many cells in a tick, and `tick_s` need not shrink with `cell_m`.
 A level set, which we did not build, would have tied the two together.
 
-A turn of the wind or a new firebreak times every waiting path again, from its start. Paths never look at weather that has not
+A turn of the wind or a new firebreak times every waiting path again. Paths never look at weather that has not
 begun, because a live input may yet replace it.
+
+## A wind feed
+
+At first a waiting path was timed again from its start, through every change of weather since. In a damp night all paths wait, so with
+a wind feed each tick was slower than the last. Paths from a trail had the same fault: they start at a time that may be a whole night ago.
+
+| option | verdict |
+| --- | --- |
+| skip the periods in which the fuel is too wet | It is exact, but a fire that creeps instead of standing still would have the same fault. |
+| move a waiting path's start to where it has got | A start is rounded to 1/256 of a cell, which is more than a slow fire runs between two readings. It also removes the trail. |
+| thin out old readings | The past would change under a waiting path, so a fire could jump ahead. |
+| **a path carries its progress, and a trail spans a bounded number of changes** | A waiting path reads only the last period. The progress fits in unused bits, so messages stay at 16 bytes. The error is still that the fire is too slow. |
+
+A run with steady weather has the same bits as before. In one with changes, an arrival can differ by rounding.
+
+The bound on a trail costs accuracy when readings come very fast. This is the burnt area over the analytic one after the head has run
+300 cells, with ten readings for each of those cells. The time is that of all three fires on one busy core.
+
+| most changes on a trail | length to width 1.2 | 2.8 | 8 | time, s |
+| --- | --- | --- | --- | --- |
+| 64 | 0.99 | 0.94 | 0.04 | 6 |
+| 256 | 1.00 | 0.97 | 0.80 | 11 |
+| 1,024 | 1.00 | 1.00 | 0.98 | 28 |
+| no bound | 1.00 | 1.00 | 0.99 | 39 |
+
+What matters is the bound over the readings for each cell, and the figures in the model's guide are scaled from this table. We chose
+4,096, since a forecast that is too small is worse than a slow tick. The worst case for time is the morning after a damp spell of
+just under that many readings, until the front has run the length of a trail.

@@ -55,17 +55,20 @@ void Behaviour::forget() {
   fuel_beds_.clear();
 }
 
-std::optional<double> Behaviour::arrival_ms(const Segment& line, double left_ms) {
+std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms, double progress) {
   constexpr double kTie = 1e-9;
   Axis x(in_plots(line.from.x), in_plots(line.to.x));
   Axis y(in_plots(line.from.y), in_plots(line.to.y));
-  double time_ms = left_ms;
+  Timing timing{at_ms, progress};
   for (double done = 0;;) {
     const double until = std::min({x.next_border, y.next_border, 1.0});
     const Ground ground = landscape_.at(x.plot, y.plot);
     if (!burns(ground)) return std::nullopt;
-    if (until > done) time_ms = cross_ms(ground, (line.to - line.from) * (until - done), time_ms);
-    if (until == 1) return time_ms;
+    if (const double from = std::max(done, progress); until > from) {
+      const Timing plot = cross(ground, (line.to - line.from) * (until - from), timing.due_ms);
+      timing = {plot.due_ms, timing.progress + plot.progress * (until - from)};
+    }
+    if (until == 1) return timing;
     done = until;
 
     const bool across = x.next_border <= until + kTie;
@@ -80,21 +83,24 @@ std::optional<double> Behaviour::arrival_ms(const Segment& line, double left_ms)
   }
 }
 
-double Behaviour::cross_ms(Ground ground, Vector run, double left_ms) {
+Timing Behaviour::cross(Ground ground, Vector run, double left_ms) {
   double time_ms = left_ms;
+  double share_left = 1;
   const auto arrives_in = [&](const Period& period, double end_ms) {
     const double needed_ms = ellipse(ground, period).crossing_ms(run);
     if (time_ms + needed_ms <= end_ms) {
       time_ms += needed_ms;
       return true;
     }
-    run = run * (1 - (end_ms - time_ms) / needed_ms);
+    const double rest = 1 - (end_ms - time_ms) / needed_ms;
+    run = run * rest;
+    share_left *= rest;
     time_ms = end_ms;
     return run == Vector{};
   };
   if (left_ms < present_.start_ms && weather_->any_past_period(Milliseconds(left_ms), present_.start_ms, arrives_in))
-    return time_ms;
-  return time_ms + ellipse(ground, present_).crossing_ms(run);
+    return {time_ms, 1};
+  return {time_ms + ellipse(ground, present_).crossing_ms(run), 1 - share_left};
 }
 
 double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms) {

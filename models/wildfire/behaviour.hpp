@@ -26,6 +26,14 @@ struct Ellipse {
   double crossing_ms(Vector run) const { return pace * (length_on_slope(run) - dot(lead, run)); }
 };
 
+/// How fire runs along a line.
+struct Timing {
+  /// When it reaches the end, if the present weather holds. That is infinite while some fuel on the way is too wet.
+  double due_ms = 0;
+  /// The share of the line that it had run when the present period of weather began.
+  double progress = 0;
+};
+
 class Behaviour {
  public:
   Behaviour(Landscape landscape, const Options& options);
@@ -41,9 +49,9 @@ class Behaviour {
 
   Ground ground(Vector at) { return landscape_.at(plot_of(at.x), plot_of(at.y)); }
 
-  /// When fire that sets out along a line reaches its end, if the present weather holds. That is infinite while some
-  /// fuel on the way is too wet, and nothing if some can never burn.
-  std::optional<double> arrival_ms(const Segment& line, double left_ms);
+  /// Times fire that has run the share `progress` of a line at `at_ms`. Nothing if some fuel on the line can never
+  /// burn. This takes time for each change of weather between then and the arrival.
+  std::optional<Timing> time_along(const Segment& line, double at_ms, double progress = 0);
 
   /// Byram's intensity where a fire runs in this direction, or at its head if that is zero. Zero if it cannot burn.
   double intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms);
@@ -58,7 +66,7 @@ class Behaviour {
   /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
   double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
   std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(in_plots(cells))); }
-  double cross_ms(Ground ground, Vector run, double left_ms);
+  Timing cross(Ground ground, Vector run, double left_ms);
   const Ellipse& ellipse(Ground ground, const Period& period);
   Ellipse work_out(Ground ground, const Period& period);
 

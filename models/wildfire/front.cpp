@@ -17,6 +17,12 @@ Vector start_of(const Letter& letter) {
 
 Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(std::llround(time_ms)) : kNeverMs; }
 
+Path timed(Path path, Timing timing) {
+  path.due_ms = rounded(timing.due_ms);
+  path.progress = std::uint32_t(std::min(timing.progress, 1.0) * Path::kWholeWay + 0.5);
+  return path;
+}
+
 double on_step(double cells) { return std::floor(cells * Path::kStepsInCell + 0.5) / Path::kStepsInCell; }
 
 /// Of the runs from a cell to another a few cells ahead, the one that keeps closest to this direction.
@@ -48,22 +54,24 @@ bool Front::Later::operator()(const Letter& a, const Letter& b) const {
   return order(a) > order(b);
 }
 
-Front::Front(const Options& options, Behaviour& behaviour, const Events& events, const Period& weather, Tick tick,
+Front::Front(const Options& options, Behaviour& behaviour, const Events& events, const Weather& weather, Tick tick,
              Point origin, Cells& cells)
     : options_(options),
       behaviour_(behaviour),
       weather_(weather),
+      present_(weather.at(options.start_of(tick))),
+      progress_ms_(weather.at(options.start_of(std::max<Tick>(tick - 1, 0))).start_ms),
       tick_(tick),
       origin_(origin),
       cells_(cells),
       firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
-      conditions_changed_(weather.start_ms == options.start_of(tick) || firebreaks_.any_is_new()) {}
+      conditions_changed_(present_.start_ms == options.start_of(tick) || firebreaks_.any_is_new()) {}
 
 void Front::receive(Point cell, Path path) {
   if (has_burnt(cell)) return;
   const bool is_ember = path.from_x == 0 && path.from_y == 0;
   if (conditions_changed_ && !is_ember) {
-    offer(cell, start_of({cell, path}), path.left_ms);
+    time_again({cell, path});
   } else {
     route({cell, path});
   }
@@ -112,10 +120,21 @@ void Front::drop_losers() {
 void Front::offer(Point cell, Vector from, Milliseconds left_ms) {
   const Segment line{from, centre_of(cell)};
   if (line.from == line.to || firebreaks_.block(line)) return;
-  const std::optional<double> due_ms = behaviour_.arrival_ms(line, left_ms);
-  if (!due_ms) return;
+  const std::optional<Timing> timing = behaviour_.time_along(line, left_ms);
+  if (!timing) return;
   const Vector steps = (line.from - line.to) * Path::kStepsInCell;
-  route({cell, {std::int16_t(steps.x), std::int16_t(steps.y), left_ms, rounded(*due_ms)}});
+  route({cell, timed({std::int16_t(steps.x), std::int16_t(steps.y), left_ms}, *timing)});
+}
+
+void Front::time_again(Letter letter) {
+  const Segment line{start_of(letter), centre_of(letter.to)};
+  if (firebreaks_.block(line)) return;
+  // A path from another tile may have been due before the weather changed.
+  if (Path& path = letter.path; present_.start_ms > progress_ms_ && path.due_ms > present_.start_ms) {
+    const Milliseconds at_ms = std::max(path.left_ms, progress_ms_);
+    path = timed(path, behaviour_.time_along(line, at_ms, path.progress / Path::kWholeWay).value());
+  }
+  route(letter);
 }
 
 void Front::route(const Letter& letter) {
@@ -148,28 +167,35 @@ void Front::catch_fire(const Letter& letter) {
   throw_embers(letter.to, letter.path.due_ms);
 }
 
+std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
+  const Vector centre = centre_of(letter.to);
+  const Vector start = start_of(letter);
+  const Milliseconds left_ms = letter.path.left_ms;
+  if (start == centre || weather_.changes_between(left_ms, present_.start_ms) > kMostChangesOnTrail)
+    return std::nullopt;
+  const Vector back = start - centre;
+  if (length(back) <= kTrail) return Trail{start, left_ms};
+  const Vector exact = centre + back * (kTrail / length(back));
+  const Vector nearer{on_step(exact.x), on_step(exact.y)};
+  const std::optional<Timing> timing = behaviour_.time_along({start, nearer}, left_ms);
+  if (!timing || timing->due_ms >= kNeverMs) return std::nullopt;
+  return Trail{nearer, rounded(timing->due_ms)};
+}
+
 void Front::spread_from(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
-  Vector trail = start_of(letter);
-  std::optional<double> trail_ms = letter.path.left_ms;
-  if (const Vector back = trail - centre; length(back) > kTrail) {
-    const Vector nearer = centre + back * (kTrail / length(back));
-    trail = {on_step(nearer.x), on_step(nearer.y)};
-    trail_ms = behaviour_.arrival_ms({start_of(letter), trail}, letter.path.left_ms);
-  }
-  const bool has_trail = trail != centre && trail_ms && *trail_ms < kNeverMs;
-
+  const std::optional<Trail> trail = trail_of(letter);
   for (int dy = -1; dy <= 1; ++dy) {
     for (int dx = -1; dx <= 1; ++dx) {
       const Point next{letter.to.x + dx, letter.to.y + dy};
       if (has_burnt(next) || (next.x | next.y) >= kMapSide) continue;
       offer(next, centre, letter.path.due_ms);
-      if (has_trail) offer(next, trail, rounded(*trail_ms));
+      if (trail) offer(next, trail->start, trail->left_ms);
     }
   }
-  if (!has_trail) return;
-  const Vector ahead = centre + nearest_leap(centre - trail);
-  if (ahead.x > 0 && ahead.y > 0) offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail, rounded(*trail_ms));
+  if (!trail) return;
+  const Vector ahead = centre + nearest_leap(centre - trail->start);
+  if (ahead.x > 0 && ahead.y > 0) offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms);
 }
 
 /// An ember rises in proportion to the flames, and is carried by the wind while it falls.
@@ -184,10 +210,10 @@ void Front::throw_embers(Point cell, Milliseconds at_ms) {
   const double expected = options_.embers.per_hectare * options_.cell_m * options_.cell_m / 10'000;
   for (int left = int(expected + random.uniform()); left > 0; --left) {
     const double flight_s = -maths::log(1 - random.uniform()) * kLoftInFlames * flame_m / kFall_m_s;
-    const Vector wind = weather_.wind_m_s;
+    const Vector wind = present_.wind_m_s;
     const Vector flight_m = (wind + Vector{-wind.y, wind.x} * (kScatter * (2 * random.uniform() - 1))) * flight_s;
     const Vector landing = centre_of(cell) + flight_m * (1 / options_.cell_m);
-    const bool lights = random.uniform() < chance_of_ignition(weather_.moisture_pct[kDead1h]);
+    const bool lights = random.uniform() < chance_of_ignition(present_.moisture_pct[kDead1h]);
     if (!lights || length(flight_m) > options_.embers.farthest_m || std::min(landing.x, landing.y) < 0) continue;
     const Milliseconds lands_ms = rounded(at_ms + 1000 * flight_s);
     letters_.push_back(

@@ -28,10 +28,13 @@ class Front {
   /// In cells: how far behind a burning cell its paths may start, and how far ahead of it they may end.
   static constexpr int kTrail = 32;
   static constexpr int kLongestLeap = 12;
+  /// A path from the trail is timed through every change of weather since the fire was there. A cell that was reached
+  /// through more changes than this has no trail, and those after it grow a new one.
+  static constexpr int kMostChangesOnTrail = 4096;
   /// It reads the ground no further than this from its tile.
   static constexpr int kMargin = kTrail + kLongestLeap + 2;
 
-  Front(const Options& options, Behaviour& behaviour, const Events& events, const Period& weather, Tick tick,
+  Front(const Options& options, Behaviour& behaviour, const Events& events, const Weather& weather, Tick tick,
         Point origin, Cells& cells);
 
   void receive(Point cell, Path path);
@@ -48,21 +51,31 @@ class Front {
     bool operator()(const Letter& a, const Letter& b) const;
   };
 
+  struct Trail {
+    Vector start;
+    Milliseconds left_ms = 0;
+  };
+
   bool is_mine(Point cell) const { return cell.x - origin_.x < kTileSide && cell.y - origin_.y < kTileSide; }
   bool has_burnt(Point cell) const {
     return is_mine(cell) && cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
   }
   void offer(Point cell, Vector from, Milliseconds left_ms);
+  void time_again(Letter letter);
   void route(const Letter& letter);
   void drop_losers();
   void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
   void catch_fire(const Letter& letter);
+  std::optional<Trail> trail_of(const Letter& letter);
   void spread_from(const Letter& letter);
   void throw_embers(Point cell, Milliseconds at_ms);
 
   const Options& options_;
   Behaviour& behaviour_;
-  const Period& weather_;
+  const Weather& weather_;
+  Period present_;
+  /// When the period of the tick before began, which is what the paths that arrive have their progress for.
+  Milliseconds progress_ms_;
   Tick tick_;
   Point origin_;
   Cells& cells_;

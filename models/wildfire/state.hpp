@@ -25,12 +25,16 @@ enum class Kind : std::uint32_t { path, puff };
 /// it is due. One that starts where it ends is an ember.
 struct Path {
   static constexpr double kStepsInCell = 256;
+  static constexpr double kWholeWay = (1U << 31) - 1;
 
   std::int16_t from_x = 0;  ///< relative to the cell, in steps
   std::int16_t from_y = 0;
   Milliseconds left_ms = 0;
   Milliseconds due_ms = 0;  ///< if the weather holds
-  Kind kind = Kind::path;
+  Kind kind : 1;            ///< zero, which is Kind::path
+  /// How far it had got when the present period of weather began, out of kWholeWay. At the next change of weather it is
+  /// timed on from there, so that the cost of a change does not grow with the number of earlier ones.
+  std::uint32_t progress : 31 = 0;
 };
 
 /// Smoke for one node of a tile's air.
@@ -44,7 +48,8 @@ struct Puff {
 /// A Path or a Puff.
 struct Message {
   std::array<std::uint32_t, 3> body;
-  Kind kind;
+  Kind kind : 1;
+  std::uint32_t tail : 31;
 };
 
 struct Letter {

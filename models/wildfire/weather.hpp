@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "tickgrid/input_index.hpp"
 #include "wildfire/fuel_models.hpp"
@@ -38,6 +39,9 @@ class Weather {
   /// The period that is under way at that time.
   Period at(Milliseconds time_ms) const;
 
+  /// How many lines of the forecast and live winds take effect after `from_ms` and no later than `until_ms`.
+  std::int64_t changes_between(Milliseconds from_ms, Milliseconds until_ms) const;
+
   /// Calls ends_in(period, end_ms) for the period at `from_ms` and each after it, until that returns true or the next
   /// is the one at `now_ms`. Later periods are kept from the fire, as a live input may yet change them.
   bool any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& ends_in) const;
@@ -48,10 +52,11 @@ class Weather {
   std::optional<std::int64_t> start_time() const { return start_time_; }
 
  private:
-  using Forecast = std::map<Milliseconds, Period>;
+  using Forecast = std::vector<Period>;  ///< in order
   struct LiveWind {
     Milliseconds start_ms = 0;
     Vector wind_m_s;
+    std::int64_t number = 0;  ///< from 1, in order of time
   };
   struct Row {
     Wind wind;
@@ -59,6 +64,10 @@ class Weather {
   };
 
   std::map<Milliseconds, Row> read_csv(const Settings& path, const std::string& text, Milliseconds tick_ms);
+  Forecast::const_iterator forecast_after(Milliseconds time_ms) const {
+    return std::ranges::upper_bound(*forecast_, time_ms, {}, &Period::start_ms);
+  }
+  std::int64_t live_winds_by(Tick time_ms) const;
   Vector on_map(Wind wind) const { return heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s; }
 
   double true_north_deg_;
@@ -76,11 +85,11 @@ bool Weather::any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& 
     period = next;
     return false;
   };
-  auto row = forecast_->upper_bound(from_ms);
+  auto row = forecast_after(from_ms);
   bool wind_is_live = live_winds_.latest_by(from_ms) != nullptr;
   const auto follow_forecast = [&](Milliseconds until_ms) {
-    for (; row != forecast_->end() && row->first <= until_ms; ++row) {
-      const auto& [start_ms, wind_m_s, moisture_pct] = row->second;
+    for (; row != forecast_->end() && row->start_ms <= until_ms; ++row) {
+      const auto& [start_ms, wind_m_s, moisture_pct] = *row;
       if (change_to({start_ms, wind_is_live ? period.wind_m_s : wind_m_s, moisture_pct})) return true;
     }
     return false;

@@ -101,7 +101,7 @@ class Wildfire {
     behaviour_.begin_step(tile.pages(), weather_, present);
     smoke_.begin(tile.origin());
     const bool fire_arrives = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
-    const Catch caught = fire_arrives ? spread(tile, present) : Catch{};
+    const Catch caught = fire_arrives ? spread(tile) : Catch{};
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
     smoke_.blow(present.wind_m_s);
@@ -145,8 +145,8 @@ class Wildfire {
     return others;
   }
 
-  Catch spread(Tile<Wildfire>& tile, const Period& weather) {
-    Front front(options_, behaviour_, events_, weather, tile.tick(), tile.origin(), tile.cells());
+  Catch spread(Tile<Wildfire>& tile) {
+    Front front(options_, behaviour_, events_, weather_, tile.tick(), tile.origin(), tile.cells());
     for (const auto& arrival : tile.arrivals()) {
       const Point cell{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
       if (arrival.message().kind == Kind::path) front.receive(cell, std::bit_cast<Path>(arrival.message()));

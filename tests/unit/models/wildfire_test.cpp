@@ -7,6 +7,7 @@
 #include "bundled.hpp"
 #include "grid/reference.hpp"
 #include "grid/scenario.hpp"
+#include "grid/shard_stepper.hpp"
 #include "wildfire/rothermel.hpp"
 
 namespace tickgrid::models::fire {
@@ -62,6 +63,10 @@ struct Cell {
   std::uint16_t pm25;
 };
 
+std::string wind_input(double speed_m_s, double from_deg) {
+  return fmt::format(R"({{"kind":"wind","speed_m_s":{},"from_deg":{}}})", speed_m_s, from_deg);
+}
+
 class Fire {
  public:
   explicit Fire(const Plan& plan) : scenario_(plan.scenario()), grid_(*scenario_.kernel) {}
@@ -104,7 +109,7 @@ class Fire {
 };
 
 /// The head runs 300 cells along the ground.
-void expect_ellipse(Plan plan, Tick ticks) {
+void expect_ellipse(Plan plan, Tick ticks, bool wind_feed = false) {
   constexpr double kRun = 300;
   plan.tick_s = std::round(kRun / plan.head_cells_s() / double(ticks) * 1000) / 1000;
   const Spread spread = plan.spread();
@@ -115,7 +120,10 @@ void expect_ellipse(Plan plan, Tick ticks) {
                       heading(plan.aspect_deg + 270) * (spread.direction.y * kRun);
 
   Fire fire(plan);
-  fire.run(ticks);
+  for (Tick tick = 0; tick < ticks; ++tick) {
+    if (wind_feed) fire.input(wind_input(plan.wind_m_s, plan.from_deg));
+    fire.run(1);
+  }
   const double area_ratio = double(fire.total("burnt_cells")) / area;
   const double head_ratio = fire.extent(head * (1 / length(head))) / length(head);
   const auto name =
@@ -136,6 +144,8 @@ TEST(Wildfire, TheEllipseLiesOnTheSlope) {
 }
 
 TEST(Wildfire, TheFireMayCrossManyCellsInATick) { expect_ellipse({7, 112}, 20); }
+
+TEST(Wildfire, AReadingInEveryTickLeavesTheEllipseAsItIs) { expect_ellipse({7, 112}, 300, true); }
 
 TEST(Wildfire, FlamesAtTheHeadAreByrams) {
   const Plan plan{3, 270};
@@ -221,6 +231,48 @@ TEST(Wildfire, AFireWaitsOutWetFuel) {
   plan.weather_csv =
       kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n0.2,3,270,4,5,6,30,60\n");
   EXPECT_NEAR(Fire(plan).run(108).extent({1, 0}), plan.head_cells_s() * 720, 1);
+}
+
+TEST(Wildfire, TheHeadRunsAsFarAsEachReadingOfAFeedAllows) {
+  const Plan calm{1, 270, 0.5};
+  const Plan gusty{3, 270, 0.5};
+  Fire fire(calm);
+  for (int pair = 0; pair < 1500; ++pair) {
+    for (const Plan& plan : {calm, gusty}) {
+      fire.input(wind_input(plan.wind_m_s, plan.from_deg));
+      fire.run(1);
+    }
+  }
+  EXPECT_NEAR(fire.extent({1, 0}), 1500 * calm.tick_s * (calm.head_cells_s() + gusty.head_cells_s()), 1);
+}
+
+/// If a step read all the readings since a path set out, each tick would be slower than the last. To show that it does
+/// not, we go on after dusk with a model whose winds of the day are false.
+TEST(Wildfire, AFireThatHasStoodStillNeverReadsTheOldWindsAgain) {
+  constexpr Tick kDusk = 36;
+  constexpr Tick kDawn = 4320;
+  Plan plan{3, 270};
+  plan.weather_csv =
+      kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n12,3,270,4,5,6,30,60\n");
+  const auto model_with_day_wind = [&](double speed_m_s) {
+    std::shared_ptr<Kernel> model = plan.scenario().kernel->clone();
+    for (Tick tick = 0; tick < kDawn + 10; ++tick)
+      add_input(*model, wind_input(tick < kDusk ? speed_m_s : 3, double(260 + tick % 20)), tick);
+    return model;
+  };
+  const std::shared_ptr<Kernel> truth = model_with_day_wind(3);
+  const auto morning = [&](const std::shared_ptr<Kernel>& after_dusk) {
+    const auto shard = Shard::create(truth->schema(), 1);
+    const auto stepper = ShardStepper::create(shard);
+    u64 cells_at_dawn = 0;
+    for (Tick tick = 0; tick < kDawn + 10; ++tick) {
+      if (tick == kDawn) cells_at_dawn = shard->tiles().sum().cells;
+      step_and_wait(*stepper, {tick, tick <= kDusk ? truth : after_dusk});
+    }
+    EXPECT_GT(shard->tiles().sum().cells, cells_at_dawn);
+    return shard->tiles().sum();
+  };
+  EXPECT_EQ(morning(model_with_day_wind(0)), morning(truth));
 }
 
 TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
