@@ -28,6 +28,42 @@ Six clients asked for a sampled window over a whole fire on 4 workers, unpaced, 
 The guess was wrong. A retry costs a round trip, but a tick of needless lead costs a whole tick, and one owner that is
 ahead imposed it on everybody. The second policy is also less code. It has not been compared across a slow network.
 
+A head start is now added only if a tick was published while the late query travelled. Before, a query that two different owners
+had passed, or that an owner had no time for, also got one, and in a paced run each tick of it costs 100 ms. The gateway also remembers
+which owners are ahead, so that only the first query of a tick is wasted on finding that out.
+
+## Why queries were slow on 80 machines
+
+Under the forecasters' load, p99 was 380 to 1,700 ms there, against about 120 ms on one machine. The gateway could not say where the
+time had gone, so it now times [each phase](../docs/http.md#slow-queries). The runs below were on one busy machine, and none has yet been
+repeated on real ones.
+
+**The load nearly fills one gateway's link.** It is 171 MB/s of answers, released in one burst after each tick, and those machines send
+about 220 MB/s. We capped the link from the gateway to the clients, with 8 workers and light ticks:
+
+| link, MB/s | query p50 / p99, ms | p99 of 256 x 256 windows | p99 of sending |
+| --- | --- | --- | --- |
+| 660 | 66 / 158, 68 / 160 | 180, 174 | under 25 |
+| 220 | 80 / 190, 80 / 187 | 251, 239 | 50 to 100 |
+| 200 | 82 / 204 | 291 | 50 to 100 |
+
+The runs at 660 had the noisier ticks, so the table understates the difference. The remedy is more gateways.
+
+**A forecaster's delays add up.** Each sends a query every 200 ms, and not before it has its last answer. A query waits for the next
+tick, or for the one after if an owner has passed that. So once ticks take well over 100 ms, or sending takes most of a tick, a query
+needs more than 200 ms, and the excess accumulates. With 60 workers on an overloaded machine, 99% of queries waited under 300 ms for their
+tick, and the clients' p99 was 2.2 s. With a lag of 1.2 s but no gap over 200 ms, it was 289 ms. Lag does little harm; long ticks do.
+
+**Wrong guess: the limit of 15 ms.** Of about 68,000 queries in each of those runs, owners deferred 3 to 56. A worker that is behind now
+captures small windows while it waits for its neighbours, but that is for the tick's sake. Maxima taking turns play no part either,
+since the load has none.
+
+**Wrong guess: workers that run far ahead.** A worker may be five ticks ahead of what is published, and its queries wait for all of
+them. We had the leader tell the workers how late the last one was, and held them to 50 ms ahead of that. With 60 workers whose steps
+were padded to 40 to 65 ms, and one to 85 to 115 ms, p99 was 229 and 308 ms with that limit, and 239 and 262 ms without, in runs side by
+side. Neighbours already hold each other back: a worker gains on the slowest only by the difference of their steps for each hop
+between them. We removed the limit.
+
 ## What "never goes back" means
 
 An answer's tick is at least every tick that was published or answered when its request arrived. Ordering the answers

@@ -43,6 +43,26 @@ after, with 37 and 70 answers. That is still well over an eighth. The pause foll
 
 The thin window now raises the worker's peak from 37 MiB to 38.
 
+## All threads share a window
+
+Once a machine had one worker with many threads, one of them read a whole window while the tick waited. With one map of 113 million cells
+on 6 threads, the third worst gap in 12 s was 296 ms. A task is now one block of one window, and that gap was 112 to 159 ms in three runs.
+Giving each task a buffer of its own would have needed a second copy of the answer. So maxima are now counted exactly, as samples were, and
+each block writes into its place in the one answer.
+
+## Equal shares for addresses
+
+Queries waited in order of arrival, both for a turn at the gateway and for an owner's time. One address with 1,500 maps waiting kept
+another's map waiting for minutes.
+
+| option | verdict |
+| --- | --- |
+| the address with the fewest waiting goes first | Two viewers would starve three behind one proxy. |
+| round robin, or virtual finishing times | An address is waiting for several things at once, such as turns on different land, and being served in one would cost it its place in another. The owners would also need an order of their own. |
+| **the highest waiting time over the address's backlog goes first** | By Little's law this evens out the rates. It needs only a count for each address, and it travels with the query, so owners can compare the queries of different gateways. |
+
+Small and large windows are counted apart, so that an address's many points do not delay its map. The other address now gets its map in 0.2 s.
+
 ## What is left
 
 A capture is not interrupted, so the largest answer can still delay one tick by the time that it takes. Answers share the
