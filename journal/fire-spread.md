@@ -51,9 +51,10 @@ a wind feed each tick was slower than the last. Paths from a trail had the same 
 | skip the periods in which the fuel is too wet | It is exact, but a fire that creeps instead of standing still would have the same fault. |
 | move a waiting path's start to where it has got | A start is rounded to 1/256 of a cell, which is more than a slow fire runs between two readings. It also removes the trail. |
 | thin out old readings | The past would change under a waiting path, so a fire could jump ahead. |
-| **a path carries its progress, and a trail spans a bounded number of changes** | A waiting path reads only the last period. The progress fits in unused bits, so messages stay at 16 bytes. The error is still that the fire is too slow. |
+| **a path carries its progress, and a trail spans a bounded number of changes** | A path that has waited long reads only the last period. The progress fits in unused bits, so messages stay at 16 bytes. The error is still that the fire is too slow. |
 
-A run with steady weather has the same bits as before. In one with changes, an arrival can differ by rounding.
+Progress is rounded, so using it always moved some arrivals and changed the known digest in `live_inputs_test.cpp`. A path is
+therefore still timed from its start for its first 64 changes, and only a run in which paths see more than that has other cells than before.
 
 The bound on a trail costs accuracy when readings come very fast. This is the burnt area over the analytic one after the head has run
 300 cells, with ten readings for each of those cells. The time is that of all three fires on one busy core.

@@ -131,8 +131,11 @@ void Front::time_again(Letter letter) {
   if (firebreaks_.block(line)) return;
   // A path from another tile may have been due before the weather changed.
   if (Path& path = letter.path; present_.start_ms > progress_ms_ && path.due_ms > present_.start_ms) {
-    const Milliseconds at_ms = std::max(path.left_ms, progress_ms_);
-    path = timed(path, behaviour_.time_along(line, at_ms, path.progress / Path::kWholeWay).value());
+    const bool from_start = weather_.changes_between(path.left_ms, present_.start_ms) <= kMostChangesFromStart;
+    const std::optional<Timing> timing =
+        from_start ? behaviour_.time_along(line, path.left_ms)
+                   : behaviour_.time_along(line, progress_ms_, path.progress / Path::kWholeWay);
+    path = timed(path, timing.value());
   }
   route(letter);
 }

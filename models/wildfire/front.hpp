@@ -28,6 +28,9 @@ class Front {
   /// In cells: how far behind a burning cell its paths may start, and how far ahead of it they may end.
   static constexpr int kTrail = 32;
   static constexpr int kLongestLeap = 12;
+  /// A waiting path is timed again from its start until it has seen so many changes of weather. After that it is timed
+  /// on from its progress, which is rounded but takes constant time.
+  static constexpr int kMostChangesFromStart = 64;
   /// A path from the trail is timed through every change of weather since the fire was there. A cell that was reached
   /// through more changes than this has no trail, and those after it grow a new one.
   static constexpr int kMostChangesOnTrail = 4096;

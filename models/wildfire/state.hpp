@@ -32,8 +32,8 @@ struct Path {
   Milliseconds left_ms = 0;
   Milliseconds due_ms = 0;  ///< if the weather holds
   Kind kind : 1;            ///< zero, which is Kind::path
-  /// How far it had got when the present period of weather began, out of kWholeWay. At the next change of weather it is
-  /// timed on from there, so that the cost of a change does not grow with the number of earlier ones.
+  /// How far it had got when the present period of weather began, out of kWholeWay. At the next change of weather it
+  /// can be timed on from there, so that the cost of a change does not grow with the number of earlier ones.
   std::uint32_t progress : 31 = 0;
 };
 
