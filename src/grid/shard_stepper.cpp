@@ -145,8 +145,7 @@ void ShardStepper::finish(const JobThread& thread) {
   if (!lacking_pages_.empty()) return thread.emit(pages_needed(steppers_[thread.index].model_for(tick_->plan)));
 
   shard_->tiles_.commit();
-  timer_.end_tick(times_, double(outcome_.elapsed.count()) * double(steppers_.size()),
-                  tick_->plan.follow_speed_closely);
+  timer_.end_tick(times_, double(outcome_.elapsed.count()) * double(steppers_.size()));
   outcome_.tally += shard_->tiles().sum();
   outcome_.overflowed = tick_->overflowed;
   outcome_.tile_bytes = shard_->tiles().bytes() + outcome_.moved_bytes;

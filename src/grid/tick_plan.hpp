@@ -23,9 +23,6 @@ struct TickPlan {
   /// What is routed to this destination goes straight into the shard's own inbox.
   u32 self = 0;
 
-  /// See TileTimer::end_tick().
-  bool follow_speed_closely = false;
-
   /// No tile is made beyond this, once the tick has sent so many bytes of messages.
   std::function<u64(u64 sent_bytes)> most_tile_bytes = [](u64) { return UINT64_MAX; };
   /// No message is sent beyond this, while the shard holds so many bytes of tiles.

@@ -10,8 +10,6 @@ namespace {
 /// The usual time for a digest is the one that this share of the recent ticks stayed under.
 constexpr std::size_t kRecentTicks = 160;
 constexpr double kUsualShare = 0.87;
-/// When the speed is followed closely, it is the median of this many ticks instead.
-constexpr std::size_t kCloseTicks = 5;
 /// That of the moment follows the median of the tiles', by one such step for each.
 constexpr double kDigestStep = 1.03;
 /// Measured: contention that makes digests 10% slower makes steps 8% slower.
@@ -56,7 +54,7 @@ TileTimer::Sums TileTimer::PerThread::charge(const TileTimer& timer, u32& cost_n
   return {step_ns, spike_ns, double(cost_ns), 1, digest_now_ns_};
 }
 
-void TileTimer::end_tick(const Sums& tick, double busy_ns, bool follow_closely) {
+void TileTimer::end_tick(const Sums& tick, double busy_ns) {
   const double digest_ns = tick.tiles > 0 ? tick.digest_ns / tick.tiles : usual_digest_ns_;
   const double outside_ns = std::max(busy_ns - tick.step_ns, 0.0) / slowdown_at(digest_ns);
   outside_ns_ += std::min(outside_ns - outside_ns_, tick.cost_ns / 8 + 1e6) / 4;
@@ -65,9 +63,8 @@ void TileTimer::end_tick(const Sums& tick, double busy_ns, bool follow_closely) 
 
   if (recent_digests_ns_.size() == kRecentTicks) recent_digests_ns_.erase(recent_digests_ns_.begin());
   recent_digests_ns_.push_back(digest_ns);
-  const std::size_t ticks = std::min(follow_closely ? kCloseTicks : kRecentTicks, recent_digests_ns_.size());
-  std::vector<double> ranked(recent_digests_ns_.end() - std::ptrdiff_t(ticks), recent_digests_ns_.end());
-  const auto usual = ranked.begin() + std::lround((follow_closely ? 0.5 : kUsualShare) * double(ranked.size() - 1));
+  std::vector<double> ranked = recent_digests_ns_;
+  const auto usual = ranked.begin() + std::lround(kUsualShare * double(ranked.size() - 1));
   std::ranges::nth_element(ranked, usual);
   usual_digest_ns_ = *usual;
 }

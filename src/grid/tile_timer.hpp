@@ -38,9 +38,7 @@ class TileTimer {
   };
 
   /// `busy_ns` is all the threads' time in the tick, in tiles and outside them. No thread may be charging meanwhile.
-  /// With `follow_closely` the usual speed is that of the last few ticks, which pays only where moves are quick and
-  /// cheap.
-  void end_tick(const Sums& tick, double busy_ns, bool follow_closely = false);
+  void end_tick(const Sums& tick, double busy_ns);
 
   /// The usual time for a tick beyond the tiles' costs: messages, and what other processes take.
   double overhead_ns() const { return outside_ns_ + stolen_ns_; }

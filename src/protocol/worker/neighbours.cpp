@@ -18,8 +18,6 @@ void Neighbours::find(const WorkerContext& context, Tick tick) {
   gains_ranges = !std::ranges::all_of(owned_next, [&](Range range) {
     return std::ranges::any_of(owned, [&](Range held) { return held.from <= range.from && range.end <= held.end; });
   });
-  on_one_machine =
-      std::ranges::count(*next.roster, context.options.self.machine, &Member::machine) == std::ssize(*next.roster);
   next_table = std::make_shared<const Table>(next.table);
   const u32 reach = context.kernel->schema().reach;
   senders = owners_within_reach(now.table, owned_next, reach);

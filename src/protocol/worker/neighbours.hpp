@@ -13,7 +13,6 @@ struct Neighbours {
   bool gains_ranges = false;        ///< in the next tick
   std::vector<WorkerId> senders;    ///< owners in the tick, within reach of what it owns in the next
   std::vector<WorkerId> receivers;  ///< owners in the next tick, within reach of what it owns in this one
-  bool on_one_machine = false;      ///< the whole roster
   /// The next tick's table, in a form that a job can keep.
   std::shared_ptr<const Table> next_table;
 

@@ -282,7 +282,6 @@ TickPlan TickLoop::plan_tick() const {
                 return Route{raw(table->rows[row].worker), table->range_of(row).end};
               },
           .self = raw(context_.id()),
-          .follow_speed_closely = !context_.paced && neighbours_.on_one_machine,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },
           .most_sent_bytes = [budget = budget_](u64 tile_bytes) { return budget.most_sent_bytes(tile_bytes); }};

@@ -25,7 +25,7 @@ class TileTimerTest : public testing::Test {
                               1000 * (1 + (slowdown - 1) / 0.8));
         busy_ns += tile.work_ns;
       }
-      timer.end_tick(sums, busy_ns * slowdown, follow_closely);
+      timer.end_tick(sums, busy_ns * slowdown);
     }
   }
 
@@ -36,7 +36,6 @@ class TileTimerTest : public testing::Test {
   }
 
   std::vector<Tile> tiles{1000};
-  bool follow_closely = false;
   TileTimer timer;
   TileTimer::PerThread thread;
 };
@@ -46,12 +45,6 @@ TEST_F(TileTimerTest, ABriefChangeOfSpeedChangesNothing) {
   run(10, 0.6);
   EXPECT_NEAR(total_ms(), 21, 0.7);
   EXPECT_NEAR(timer.speed() / speed, 1, 0.03);
-}
-
-TEST_F(TileTimerTest, ABriefChangeOfSpeedShowsAtOnceIfItIsFollowedClosely) {
-  follow_closely = true;
-  run(10, 0.6);
-  EXPECT_NEAR(total_ms(), 0.6 * 21, 0.7);
 }
 
 TEST_F(TileTimerTest, ALastingChangeOfSpeedShows) {
