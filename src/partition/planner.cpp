@@ -15,6 +15,9 @@ constexpr std::size_t kMostUnstuck = 8;
 /// become a row of the table, which must not grow with the number of places that ignite.
 constexpr std::size_t kMostGapsPerWorker = kProfilePieces;
 
+/// No tick gains from a move that was only requested, so it gets this share of the usual budget.
+constexpr double kRequestedUrgency = 0.5;
+
 /// The blocks in which a map has load.
 Ranges blocks_of(const LoadMap& map) {
   Ranges blocks;
@@ -254,7 +257,8 @@ void set_limits(std::vector<Transfer>& transfers, std::vector<WorkerLoad> worker
                 const Thresholds& thresholds, const Goals& goals) {
   for (Transfer& transfer : transfers) {
     WorkerLoad& source = workers[plan.index_of(transfer.move.source)];
-    transfer.urgency = urgency_of(source, thresholds, goals);
+    transfer.urgency =
+        transfer.move.reason == MoveReason::requested ? kRequestedUrgency : urgency_of(source, thresholds, goals);
     if (transfer.move.reason == MoveReason::time || transfer.move.reason == MoveReason::join) {
       const WorkerLoad& target = plan.workers()[plan.index_of(transfer.move.target)];
       transfer.target_headroom_ns = std::max(-target.work_above(source.time_ns()), 0.0);
@@ -276,7 +280,17 @@ std::vector<Transfer> plan_transfers(Plan& plan, const Goals& goals, std::span<c
   if (std::ranges::all_of(plan.workers(), [](const WorkerLoad& worker) { return worker.capacity.leaving; })) return {};
   const Thresholds thresholds(plan, goals.tolerance, goals.negligible_ns);
   std::vector<WorkerLoad> before = plan.workers();
-  for (const Transfer& transfer : unfinished) plan.resume(transfer);
+  // A front can grow into a range while that is being handed over for compactness. The plan would then count on a slow
+  // move to relieve its source, and would only pass the overload on to the target.
+  const auto is_overloaded = [&](WorkerId id) {
+    const WorkerIndex worker = plan.index_of(id);
+    return worker != kNone && before[worker].time_ns() > thresholds.above_even_ns(2);
+  };
+  for (const Transfer& transfer : unfinished) {
+    const Move& move = transfer.move;
+    if (move.reason != MoveReason::merge || !(is_overloaded(move.source) || is_overloaded(move.target)))
+      plan.resume(transfer);
+  }
   Planner(plan, goals, thresholds, tuning).run();
 
   std::vector<Transfer> transfers = plan.transfers();
