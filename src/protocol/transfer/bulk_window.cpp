@@ -7,6 +7,7 @@ namespace {
 
 constexpr u64 kLargestPartBytes = 256 * KiB;
 constexpr Duration kBasePeriod = 30s;
+constexpr std::size_t kRecentTrips = 8;
 
 }  // namespace
 
@@ -55,16 +56,18 @@ void BulkWindow::note_round_trip(Instant now, Duration round_trip) {
   }
   shortest_ = std::min(shortest_, round_trip);
   round_best_ = std::min(round_best_, round_trip);
+  recent_trips_.push_back(round_trip);
+  if (recent_trips_.size() > kRecentTrips) recent_trips_.pop_front();
 }
 
 void BulkWindow::end_round(Instant now) {
   const Duration base = std::min(shortest_, shortest_before_);
   const Duration queueing = round_best_ - base;
-  if (queueing > kTargetQueueing) {
+  if (std::min(round_best_, std::ranges::min(recent_trips_)) - base > kTargetQueueing) {
     // Shrinking in proportion and growing by a constant is what makes the shares converge.
     const double fit = in_ms(base + kTargetQueueing) / in_ms(round_best_);
     window_bytes_ = static_cast<u64>(static_cast<double>(window_bytes_) * std::clamp(fit, 0.5, 0.85));
-  } else if (round_peak_bytes_ >= window_bytes_ / 2) {
+  } else if (queueing <= kTargetQueueing && round_peak_bytes_ >= window_bytes_ / 2) {
     window_bytes_ += queueing < kTargetQueueing / 2 ? window_bytes_ / 4 : kLeastBytes / 4;
   }
   window_bytes_ = std::max(window_bytes_, kLeastBytes);

@@ -51,6 +51,9 @@ class BulkWindow {
   Duration round_best_ = Duration::max();
   u64 round_peak_bytes_ = 0;
 
+  /// A small window has a single part in each round, so it shrinks only if the last several trips were all long.
+  std::deque<Duration> recent_trips_;
+
   /// The shortest trips of this period and the one before: a route may change for the worse.
   Instant period_began_ = Instant::min();
   Duration shortest_ = Duration::max();

@@ -27,6 +27,8 @@ void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset) {
 void Uploader::cancel_all() {
   while (!uploads_.empty()) release(uploads_.begin());
   counted_chunks_ = 0;
+  // What a link could carry during the last checkpoint says little about it now.
+  for (auto& [id, route] : routes_) route.window.collapse();
 }
 
 void Uploader::handle(Instant now, const ChunkAck& ack) {
