@@ -1,5 +1,7 @@
 #include "grid/batch.hpp"
 
+#include "grid/sparse.hpp"
+
 namespace tickgrid {
 
 BatchFormat::BatchFormat(const Schema& schema) : schema_(schema) {
@@ -103,6 +105,7 @@ void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byt
 }
 
 bool starts_with_tile(std::span<const std::byte> batches) {
+  if (is_sparse(batches)) return true;
   return batches.size() >= sizeof(BatchHeader) && read_value<BatchHeader>(batches.data()).contents == Contents::tile;
 }
 

@@ -109,7 +109,8 @@ class BatchFormat {
 
 /// Writes a batch with one tile, which takes sizeof(BatchHeader) + stored_bytes.
 void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byte* to);
-/// Whether the first batch is a tile. What a worker sends is either all tiles or all messages.
+/// Whether the first batch is a tile. What a worker sends is either all tiles or all messages, and only tiles
+/// are ever sent in sparse form.
 bool starts_with_tile(std::span<const std::byte> batches);
 
 template <class L>

@@ -17,7 +17,7 @@ Shard::Shard(const Schema& schema, u32 threads)
 Job Shard::adopt_tiles(std::vector<Bytes> buffers) {
   const auto pending = std::make_shared<std::vector<Bytes>>(std::move(buffers));
   const auto adopt = [this, pending](const JobThread& thread, std::size_t task) {
-    const Bytes buffer = std::move((*pending)[task]);
+    const Bytes buffer = make_dense(std::exchange((*pending)[task], {}));
     for (const Batch& batch : format_->parse(buffer.span())) {
       ensure(batch.contents == Contents::tile, "messages came among tiles");
       tiles_.writer(thread.index).adopt(batch.items);

@@ -8,6 +8,8 @@ namespace tickgrid {
 namespace {
 
 constexpr std::size_t kStretchBytes = 256;
+/// A byte costs about ten times as much to encrypt and send as to copy.
+constexpr std::size_t kLeastSavedShare = 8;
 constexpr std::array<std::byte, kStretchBytes> kZeros{};
 
 /// Then a byte for each stretch, 1 if it is kept, and then those that are.
@@ -28,11 +30,12 @@ Bytes make_sparse(const Bytes& batches) {
   };
   std::vector<u8> kept(stretches_in(batches.size()));
   std::size_t size = sizeof(Header) + kept.size();
-  for (std::size_t n = 0; n < kept.size() && size <= batches.size() / 2; ++n) {
+  const std::size_t most_bytes = batches.size() - batches.size() / kLeastSavedShare;
+  for (std::size_t n = 0; n < kept.size() && size <= most_bytes; ++n) {
     kept[n] = std::memcmp(stretch(n).data(), kZeros.data(), stretch(n).size()) != 0 ? 1 : 0;
     size += kept[n] * stretch(n).size();
   }
-  if (size > batches.size() / 2) return batches;
+  if (size > most_bytes) return batches;
 
   Buffer sparse(size);
   sparse.append_value(Header{.dense_bytes = batches.size()});
@@ -43,8 +46,12 @@ Bytes make_sparse(const Bytes& batches) {
   return sparse.share();
 }
 
+bool is_sparse(std::span<const std::byte> bytes) {
+  return bytes.size() >= sizeof(Header) && read_value<Header>(bytes.data()).mark == Header{}.mark;
+}
+
 Bytes make_dense(const Bytes& bytes) {
-  if (bytes.size() < sizeof(Header) || read_value<Header>(bytes.data()).mark != Header{}.mark) return bytes;
+  if (!is_sparse(bytes.span())) return bytes;
   const u64 dense_bytes = read_value<Header>(bytes.data()).dense_bytes;
   const Bytes kept = bytes.slice(sizeof(Header), stretches_in(dense_bytes));
   std::span rest = bytes.span().subspan(sizeof(Header) + kept.size());

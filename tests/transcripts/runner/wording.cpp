@@ -5,6 +5,7 @@
 #include <boost/core/demangle.hpp>
 #include <set>
 
+#include "grid/sparse.hpp"
 #include "protocol/coordinator/log_copy.hpp"
 #include "protocol/store/files.hpp"
 
@@ -93,7 +94,7 @@ class Writer {
   void add(const Frame& frame) {
     say("tiles", frame.ships_tiles);
     say("marker", frame.last);
-    detail(field("messages", format_->messages_in(frame.batches.span())));
+    detail(field("messages", format_->messages_in(make_dense(frame.batches).span())));
   }
   void add(const Relay& relay) {
     say(field("for", relay.to));
