@@ -14,6 +14,7 @@
 #include "io/process/resources.hpp"
 #include "protocol/store/store.hpp"
 #include "runtime/spare_memory.hpp"
+#include "runtime/threads.hpp"
 
 namespace tickgrid {
 namespace {
@@ -67,6 +68,7 @@ int run(const WorkerArguments& worker, Models models) {
                  .memory_bytes = memory_bytes,
                  .bulk_sharers = worker.sharers,
                  .stopwatch = [] { return std::chrono::steady_clock::now(); },
+                 .time_not_running = time_not_running,
                  .resident_bytes = resident_bytes,
                  .expect_memory = [&](u64 bytes) { spare.expect(bytes); }}));
 }

@@ -152,7 +152,6 @@ void ShardStepper::finish(const JobThread& thread) {
   outcome_.sent_bytes = tick_->sent_bytes;
   outcome_.local_bytes = shard_->inbox_.bytes();
   outcome_.index_bytes = messages_->index_bytes();
-  outcome_.preempted = Duration(i64(times_.spike_ns));
   outcome_.stepping = Duration(i64(std::exchange(times_, {}).step_ns));
   outcome_.speed = timer_.speed();
   outcome_.overhead_ns = timer_.overhead_ns();
@@ -166,6 +165,7 @@ void ShardStepper::collect(TileStepper::Results results) {
   outcome_.moved_bytes += results.moved_bytes;
   std::ranges::move(results.local_messages, std::back_inserter(shard_->inbox_.sorted));
   lacking_pages_.insert(lacking_pages_.end(), results.lacking_pages.begin(), results.lacking_pages.end());
+  outcome_.preempted += results.preempted;
   times_ += results.times;
 }
 

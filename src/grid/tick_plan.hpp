@@ -23,6 +23,9 @@ struct TickPlan {
   /// What is routed to this destination goes straight into the shard's own inbox.
   u32 self = 0;
 
+  /// For how long the calling thread has not been running, in all. Only differences between readings mean anything.
+  std::function<Duration()> time_not_running = [] { return Duration{}; };
+
   /// No tile is made beyond this, once the tick has sent so many bytes of messages.
   std::function<u64(u64 sent_bytes)> most_tile_bytes = [](u64) { return UINT64_MAX; };
   /// No message is sent beyond this, while the shard holds so many bytes of tiles.
@@ -60,7 +63,7 @@ struct TickOutcome {
 
   Duration elapsed{};
   Duration stepping{};   ///< in the model and in digests, added up over the threads
-  Duration preempted{};  ///< the part of `stepping` in which the threads were not being run
+  Duration preempted{};  ///< in which threads had tiles to step and were not being run, added up likewise
   /// See TileTimer.
   double speed = 0;
   double overhead_ns = 0;

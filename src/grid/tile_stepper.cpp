@@ -1,5 +1,7 @@
 #include "grid/tile_stepper.hpp"
 
+#include "grid/sparse.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -33,6 +35,7 @@ void TileStepper::enter(TickContext& tick) {
   tick_ = &tick;
   pages_.use(model_for(tick.plan).imported, tick.pages);
   step_.tick = tick.plan.tick;
+  results_.preempted -= tick.plan.time_not_running();
 }
 
 void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread) {
@@ -157,7 +160,7 @@ void TileStepper::send_shipment() {
   if (shipped_tiles_.empty()) return;
   // The buffer is kept for resending, so one that is mostly empty is not given away.
   const bool mostly_empty = shipped_tiles_.size() < shipped_tiles_.capacity() / 2;
-  shipment_.batches = mostly_empty ? Bytes::copy_of(shipped_tiles_.span()) : shipped_tiles_.share();
+  shipment_.batches = make_sparse(mostly_empty ? Bytes::copy_of(shipped_tiles_.span()) : shipped_tiles_.share());
   shipped_tiles_.clear();
   results_.moved_bytes += shipment_.tile_bytes;
   remote_.push_back(std::exchange(shipment_, {}));
@@ -187,6 +190,7 @@ void TileStepper::flush(const JobThread& thread) {
   results_.tally.sent += outbox_.take_ledger();
   local_.sort();
   results_.local_messages.push_back(std::make_shared<SortedBatches>(std::exchange(local_, {})));
+  results_.preempted += tick_->plan.time_not_running();
   pages_.use(nullptr, nullptr);
   open_ = {};
   tick_ = nullptr;

@@ -40,6 +40,7 @@ class alignas(64) TileStepper final : private Router {
     u64 cross_worker = 0;
     u64 moved_bytes = 0;
     TileTimer::Sums times;
+    Duration preempted{};
   };
 
   TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, Stopwatch stopwatch, const TileTimer& timer);

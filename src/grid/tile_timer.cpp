@@ -16,9 +16,9 @@ constexpr double kDigestStep = 1.03;
 constexpr double kStepsFollowDigests = 0.8;
 /// A change by this factor is the tile's own.
 constexpr double kJump = 2;
-/// A rise beyond this factor is taken for a preemption, until it is seen twice.
+/// A rise beyond this factor is left out of the tile's cost until it is seen twice, since it is usually a preemption.
 constexpr double kSpike = 1.5;
-constexpr double kLeastPreemptionNs = 250'000;
+constexpr double kLeastSpikeNs = 250'000;
 
 u32 whole_ns(double ns) { return static_cast<u32>(std::clamp<double>(ns + 0.5, 1, UINT32_MAX)); }
 
@@ -50,7 +50,7 @@ TileTimer::Sums TileTimer::PerThread::charge(const TileTimer& timer, u32& cost_n
   cost_ns = whole_ns(jumps ? steady_ns : (before_ns + steady_ns) / 2);
   last_step_ns = whole_ns(sample_ns);
 
-  const double spike_ns = sample_ns - steady_ns > kLeastPreemptionNs ? sample_ns - steady_ns : 0;
+  const double spike_ns = sample_ns - steady_ns > kLeastSpikeNs ? sample_ns - steady_ns : 0;
   return {step_ns, spike_ns, double(cost_ns), 1, digest_now_ns_};
 }
 
@@ -58,7 +58,7 @@ void TileTimer::end_tick(const Sums& tick, double busy_ns) {
   const double digest_ns = tick.tiles > 0 ? tick.digest_ns / tick.tiles : usual_digest_ns_;
   const double outside_ns = std::max(busy_ns - tick.step_ns, 0.0) / slowdown_at(digest_ns);
   outside_ns_ += std::min(outside_ns - outside_ns_, tick.cost_ns / 8 + 1e6) / 4;
-  stolen_ns_ += (std::min(tick.spike_ns, 2 * tick.cost_ns) - stolen_ns_) / 48;
+  spikes_ns_ += (std::min(tick.spike_ns, 2 * tick.cost_ns) - spikes_ns_) / 48;
   if (tick.tiles == 0) return;
 
   if (recent_digests_ns_.size() == kRecentTicks) recent_digests_ns_.erase(recent_digests_ns_.begin());

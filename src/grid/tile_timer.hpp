@@ -40,8 +40,8 @@ class TileTimer {
   /// `busy_ns` is all the threads' time in the tick, in tiles and outside them. No thread may be charging meanwhile.
   void end_tick(const Sums& tick, double busy_ns);
 
-  /// The usual time for a tick beyond the tiles' costs: messages, and what other processes take.
-  double overhead_ns() const { return outside_ns_ + stolen_ns_; }
+  /// The usual time for a tick beyond the tiles' costs: messages, preemptions, and costs that come and go.
+  double overhead_ns() const { return outside_ns_ + spikes_ns_; }
   /// Digests a second on one thread, at the usual speed; 0 until a tick has had one.
   double speed() const { return usual_digest_ns_ > 0 ? 1e9 / usual_digest_ns_ : 0; }
 
@@ -52,7 +52,7 @@ class TileTimer {
   std::vector<double> recent_digests_ns_;  ///< one for each tick
   double usual_digest_ns_ = 0;
   double outside_ns_ = 0;
-  double stolen_ns_ = 0;
+  double spikes_ns_ = 0;
 };
 
 }  // namespace tickgrid

@@ -24,9 +24,6 @@ namespace {
 
 /// While both have more to do, I/O and the machine take turns of about this length.
 constexpr Duration kTurn = 1ms;
-/// When jobs keep every core busy, whatever moves bytes goes first: others wait for it, while a job's work is only
-/// shared.
-constexpr int kJobNiceness = 10;
 /// How long a process that is about to exit or be struck goes on writing its last messages.
 constexpr Duration kLinger = 200ms;
 /// Longer than the usual time between checkpoints, so that each finds the memory of the one before.
@@ -43,7 +40,7 @@ class Host::Loop {
         shed_memory_(options.shed_memory) {
     if (options.etcd) etcd_.emplace(context_, events_, *options.etcd);
     if (options.folder) disk_.emplace(context_, events_, *options.folder);
-    if (options.threads > 0) pool_.emplace(options.threads, job_callbacks(), kJobNiceness);
+    if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
     if (options.metrics_listen)
       metrics_server_.emplace(context_, *options.metrics_listen, [this] { return metrics(); });
     await_signal();

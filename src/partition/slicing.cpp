@@ -57,7 +57,7 @@ std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const 
     Link& in = receiving[index_of(transfer.move.target)];
     // A target's budget suffers from the slow shipments of such a source, though its own link is not at fault.
     const bool from_slow_link = workers[index_of(transfer.move.source)].slow_link;
-    const double out_bytes = out.left_bytes(transfer.urgency);
+    const double out_bytes = out.left_bytes(from_slow_link ? 1 : transfer.urgency);
     const double most_bytes =
         std::max(from_slow_link ? out_bytes : std::min(out_bytes, in.left_bytes(transfer.urgency)), 1.0);
     const double most_ns =

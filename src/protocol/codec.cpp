@@ -169,6 +169,7 @@ Bytes* body_of(Message& message) {
   if (auto* bulletin = std::get_if<Bulletin>(&message)) return &bulletin->news;
   if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
+  if (auto* probe = std::get_if<Probe>(&message)) return &probe->padding;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;
   return nullptr;
 }

@@ -77,6 +77,7 @@ void RunState::apply(const BookChange& change) {
                  [&](Ceiling ceiling) { books_.ceiling = ceiling.tick; },
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
                  [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
+                 [&](const SlowMachines& slow) { books_.slow_machines = slow.machines; },
                  [&](const Build& build) { books_.builds.push_back(build); },
                  [&](Reservation reservation) { books_.reservations.push_back(reservation); },
                  [&](const FailedAttempts& failures) { books_.failures = failures; },

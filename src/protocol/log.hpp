@@ -109,9 +109,28 @@ struct FailedAttempts {
   friend bool operator==(const FailedAttempts&, const FailedAttempts&) = default;
 };
 
+enum class SlowCause : u8 { link, disk, processor, stores_unreachable };
+
+/// A machine that is in quarantine.
+struct SlowMachine {
+  std::string machine;
+  /// Set if it concerns only this one of the machine's workers.
+  std::optional<WorkerId> worker;
+  SlowCause cause{};
+  /// How much of its usual load it gets. It is 0 while it is evicted.
+  double share = 1;
+
+  friend bool operator==(const SlowMachine&, const SlowMachine&) = default;
+};
+
+/// All the machines that are in quarantine, so that a new leader need not find them again.
+struct SlowMachines {
+  std::vector<SlowMachine> machines;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                Alarm, Ceiling, Replay, Witnessed, Build, Reservation, FailedAttempts>;
+                                Alarm, Ceiling, Replay, Witnessed, Build, Reservation, FailedAttempts, SlowMachines>;
 
 struct Entry {
   LogIndex index{};
@@ -145,6 +164,7 @@ struct Books {
   /// Those for ticks after the saved one.
   std::vector<Reservation> reservations;
   FailedAttempts failures;
+  std::vector<SlowMachine> slow_machines;
 };
 
 struct RunImage {

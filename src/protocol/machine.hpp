@@ -17,6 +17,13 @@ namespace tickgrid {
 using namespace std::chrono_literals;
 
 inline constexpr Duration kBeatEvery = 250ms;
+/// A link on which nothing has been sent for this long is closed.
+inline constexpr Duration kLinkIdleTimeout = 60s;
+inline constexpr Duration kPollLinksEvery = 5ms;
+/// A busy machine often acknowledges nothing for a few tens of milliseconds, and copies then add to its work.
+inline constexpr Duration kStalledAfter = 40ms;
+/// A link that has had unacknowledged bytes for this long without a break has a queue.
+inline constexpr Duration kBackloggedAfter = kStalledAfter / 2;
 
 // ---- Effects ----
 
@@ -24,6 +31,8 @@ struct Send {
   Address to;
   Lane lane = Lane::control;
   Message message;
+  /// The message is dropped unless the link is up, and is neither backlogged nor stalled.
+  bool best_effort = false;
 };
 
 /// One writing transaction in etcd, on keys below the run's prefix. It applies only if the key "head" has the
@@ -110,6 +119,17 @@ struct LinkBroken {
   Lane lane = Lane::control;
 };
 
+/// The peer's kernel has acknowledged nothing for kStalledAfter. A kernel acknowledges whether or not its process is
+/// busy, so this does not happen because a peer is late. It recurs every kPollLinksEvery for as long as it holds,
+/// except while frames are queueing for other peers, since copies would then add to the queue. The bulk lane is not
+/// reported.
+struct LinkStalled {
+  Address peer;
+  Lane lane = Lane::tick;
+  /// The peer has received all but the last so many bytes.
+  u64 undelivered_bytes = 0;
+};
+
 struct TransactionResult {
   /// After `refused` the transaction may still have applied earlier, in an attempt whose answer was lost.
   enum class Outcome : u8 { applied, refused, unknown };
@@ -144,7 +164,8 @@ struct JobDone {
 /// SIGTERM.
 struct Terminate {};
 
-using Event = std::variant<Received, LinkBroken, TransactionResult, DiskResult, JobOutput, JobDone, Terminate>;
+using Event =
+    std::variant<Received, LinkBroken, LinkStalled, TransactionResult, DiskResult, JobOutput, JobDone, Terminate>;
 
 /// A measurement for Prometheus. A name that ends in "_total" is a counter. Readings of one name are listed together.
 struct Reading {

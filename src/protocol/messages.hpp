@@ -61,9 +61,7 @@ struct RoundTrip {
 
 /// A worker's frames to and from other machines since its last report.
 struct LinkUse {
-  /// Each is that of the busier direction.
-  u64 bytes = 0;
-  u64 message_bytes = 0;
+  u64 bytes = 0;  ///< in the busier direction
   RoundTrip slowest;
   /// The longest round trip to any other machine than the slowest's.
   Duration second_slowest{};
@@ -82,8 +80,10 @@ struct WorkerTick {
   enum class Wait : u8 { nothing, neighbour, seal, inputs } waited_for = Wait::nothing;
   WorkerId neighbour{};  ///< the one whose marker came last
   std::vector<Delivery> deliveries;
-  /// The part of `busy` in which its mean thread had work, and was not being run.
+  /// The parts of `busy` in which its mean thread had tiles to step and was not being run, and in which it stepped
+  /// them.
   Duration stolen{};
+  Duration work{};
   LinkUse link;
 };
 
@@ -109,20 +109,13 @@ struct Report {
   std::vector<WorkerTick> workers;
 };
 
-/// A tick's frames are overdue, so the sender is asked for those from `sequence` on, by way of a third machine.
-struct ResendRequest {
-  Generation generation{};
-  Tick tick = 0;
-  WorkerId receiver{};
-  u32 sequence = 0;
-  Address relay;
-};
+/// It has no effect, but sending it makes the link, or keeps it from being closed as idle.
+struct Ping {};
 
 /// For any worker to pass on. A link between two machines can stall for a second while their other links are well.
 struct Relay {
   Address to;
-  Lane lane = Lane::tick;
-  std::variant<Frame, ResendRequest, Report> message;
+  std::variant<Frame, Report> message;
 };
 
 // ---- Worker and coordinator ----
@@ -193,6 +186,8 @@ struct WorkerBeat {
   /// The last tick of which it has held the whole state of its ranges, messages included.
   std::optional<Tick> whole_tick;
   std::optional<Pace> pace;
+  /// It has dialled the other machines, so that no tick would wait for its links if it joined.
+  bool links_ready = false;
   bool leaving = false;
   bool uploading = false;
   /// The latest checkpoint that it has begun, and how many chunks of its part count so far.
@@ -237,6 +232,12 @@ struct PartStored {
 struct Leave {
   Incarnation incarnation{};
   bool now = false;
+};
+
+/// From the leader to an evicted worker, which sends it back. It tests the worker's link without risking a tick.
+struct Probe {
+  u64 id = 0;
+  Bytes padding;
 };
 
 /// To any coordinator, for pages of the model's imported data. Each gets a reply of its own.
@@ -327,20 +328,6 @@ struct GatewayBeat {
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
-
-enum class SlowCause : u8 { link, disk, processor, stores_unreachable };
-
-/// A machine that is in quarantine.
-struct SlowMachine {
-  std::string machine;
-  /// Set if it concerns only this one of the machine's workers.
-  std::optional<WorkerId> worker;
-  SlowCause cause{};
-  /// How much of its usual load it gets. It is 0 while it is evicted.
-  double share = 1;
-
-  friend bool operator==(const SlowMachine&, const SlowMachine&) = default;
-};
 
 struct Status {
   struct Spare {
@@ -468,6 +455,6 @@ struct QueryPart {
 using Message =
     std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave, StoreBeat,
                  Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat, Feed, Published, Command,
-                 CommandReply, Query, QueryPart, ResendRequest, Relay, PageRequest, PageReply, CannotLead>;
+                 CommandReply, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead>;
 
 }  // namespace tickgrid

@@ -18,9 +18,10 @@ struct WorkerOptions {
   u64 memory_bytes = 0;
   /// How many processes share this machine's budget for bulk bytes.
   u32 bulk_sharers = 1;
-  /// Measurements, on which no answer depends: the clock that times tiles, which jobs read too, and the process's
-  /// resident size.
+  /// Measurements, on which no answer depends: the clock that times tiles, which jobs read too; the time for which the
+  /// calling thread has not been running, by the kernel's count; and the process's resident size.
   Stopwatch stopwatch;
+  std::function<Duration()> time_not_running = [] { return Duration{}; };
   std::function<u64()> resident_bytes;
   /// If set, it is told how much memory will soon be needed, so that the pages can be touched ahead of time.
   std::function<void(u64 bytes)> expect_memory;

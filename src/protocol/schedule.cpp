@@ -43,7 +43,8 @@ Schedule::Schedule(ScheduleImage image)
       cutovers_(image.cutovers.begin(), image.cutovers.end()),
       inputs_(std::move(image.inputs)),
       checkpoint_(std::move(image.checkpoint)),
-      seal_(image.seal) {
+      seal_(image.seal),
+      spares_(std::move(image.spares)) {
   for (const Input& input : inputs_) count_bytes(input);
   if (generation_ == Generation{}) return;
   layouts_.push_back(layout_of(std::move(image.oldest)));
@@ -51,7 +52,8 @@ Schedule::Schedule(ScheduleImage image)
 }
 
 ScheduleImage Schedule::image() const {
-  ScheduleImage image{generation_first_tick_, {}, {cutovers_.begin(), cutovers_.end()}, inputs_, checkpoint_, seal_};
+  ScheduleImage image{
+      generation_first_tick_, {}, {cutovers_.begin(), cutovers_.end()}, inputs_, checkpoint_, seal_, spares_};
   if (!layouts_.empty()) {
     const Layout& oldest = layouts_.front();
     image.oldest = {generation_, oldest.epoch, oldest.first_tick, oldest.table, *oldest.roster};
@@ -87,7 +89,8 @@ void Schedule::apply(const ScheduleChange& change) {
       cutovers_.pop_front();
     }
   };
-  std::visit(Overloaded{restart, cut_over, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; }},
+  std::visit(Overloaded{restart, cut_over, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; },
+                        [&](const Spares& spares) { spares_ = spares; }},
              change);
 }
 

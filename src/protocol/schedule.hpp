@@ -50,8 +50,7 @@ struct Input {
   std::string json;
 };
 
-/// Asks the owners in tick+1 to store the state after `tick`. It replaces any order before it. An order for kNoTick
-/// does nothing else.
+/// Asks the owners in tick+1 to store the state after `tick`. It replaces any order before it.
 struct CheckpointOrder {
   LogIndex id{};
   Tick tick = 0;
@@ -67,7 +66,12 @@ struct Seal {
   Tick recorded = kNoTick;
 };
 
-using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal>;
+/// The workers that may be called into the roster, so that links to them can be made beforehand. No tick depends on it.
+struct Spares {
+  Roster workers;
+};
+
+using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal, Spares>;
 
 /// One epoch in full.
 struct Layout {
@@ -88,6 +92,7 @@ struct ScheduleImage {
   std::vector<Input> inputs;
   std::optional<CheckpointOrder> checkpoint;
   Seal seal;
+  Spares spares;
 };
 
 class Schedule {
@@ -109,6 +114,8 @@ class Schedule {
   u64 input_log_bytes() const { return input_log_bytes_; }
   u64 input_memory_bytes() const { return input_memory_bytes_; }
   const std::optional<CheckpointOrder>& checkpoint() const { return checkpoint_; }
+  /// Some of them may have joined the roster or died since.
+  const Roster& spares() const { return spares_.workers; }
 
   /// The epochs from that of the recorded tick on. References last until the next apply().
   const std::deque<Layout>& layouts() const { return layouts_; }
@@ -131,6 +138,7 @@ class Schedule {
   u64 input_memory_bytes_ = 0;
   std::optional<CheckpointOrder> checkpoint_;
   Seal seal_;
+  Spares spares_;
 };
 
 }  // namespace tickgrid

@@ -11,7 +11,7 @@ inline constexpr std::size_t kTreeFanOut = 48;
 struct TreePlace {
   const Member* parent = nullptr;  ///< null: the leader
   std::vector<const Member*> children;
-  /// The head of a top branch far from its own, and so on another machine: a second way up, and for a head, down.
+  /// The head of a top branch far from its own, and so on another machine: for a head, a second way down.
   const Member* opposite = nullptr;
 };
 

@@ -53,13 +53,9 @@ class BlockingPool {
 
 }  // namespace
 
-ThreadPool::ThreadPool(u32 threads, Callbacks callbacks, int niceness)
-    : callbacks_(std::move(callbacks)), size_(threads) {
+ThreadPool::ThreadPool(u32 threads, Callbacks callbacks) : callbacks_(std::move(callbacks)), size_(threads) {
   for (u32 index = 0; index < threads; ++index)
-    threads_.push_back(start_background_thread([this, index, niceness] {
-      lower_thread_priority(niceness);
-      serve(index);
-    }));
+    threads_.push_back(start_background_thread([this, index] { serve(index); }));
 }
 
 ThreadPool::~ThreadPool() {

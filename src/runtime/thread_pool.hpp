@@ -24,7 +24,7 @@ class ThreadPool {
     std::function<void()> after_task;
   };
 
-  ThreadPool(u32 threads, Callbacks callbacks, int niceness = 0);
+  ThreadPool(u32 threads, Callbacks callbacks);
   /// Cancels all jobs, and waits for the tasks that have begun.
   ~ThreadPool();
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ctime>
 
 namespace tickgrid {
 
@@ -15,6 +16,13 @@ std::thread start_background_thread(std::function<void()> work) {
   std::thread thread(std::move(work));
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return thread;
+}
+
+Duration time_not_running() {
+  timespec running{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &running);
+  return std::chrono::steady_clock::now().time_since_epoch() - std::chrono::seconds(running.tv_sec) -
+         std::chrono::nanoseconds(running.tv_nsec);
 }
 
 void lower_thread_priority(int niceness) {

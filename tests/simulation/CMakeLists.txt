@@ -32,6 +32,13 @@ if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(slow_machine_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
+# Long runs of large or overloaded clusters, likewise.
+add_executable(scenario_tests scenarios/busy_cluster_test.cpp scenarios/one_core_test.cpp)
+target_link_libraries(scenario_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+if(NOT TICKGRID_SANITIZE)
+  gtest_discover_tests(scenario_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+endif()
+
 file(GLOB world_test_sources CONFIGURE_DEPENDS world_tests/*.cpp)
 add_executable(simulated_world_tests ${world_test_sources})
 target_link_libraries(simulated_world_tests PRIVATE simulated_world GTest::gmock GTest::gtest_main)

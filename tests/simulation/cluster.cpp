@@ -104,6 +104,7 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
                           .memory_bytes = post.memory_bytes,
                           .bulk_sharers = plan_.workers_per_node,
                           .stopwatch = [&post] { return post.process.stopwatch(); },
+                          .time_not_running = [&post] { return post.process.stolen_time(); },
                           .resident_bytes = [] { return worker_headroom_bytes(1); }});
     case Role::coordinator: {
       CoordinatorOptions options = plan_.run;

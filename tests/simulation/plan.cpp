@@ -98,6 +98,25 @@ void draw_run(Random& random, Plan& plan) {
   plan.slowest_step = run.period == 0ms ? random.scale(200us, 5ms) : random.scale(20us, 150us);
 }
 
+constexpr Tick kEndlessTicks = 100'000;
+
+/// A hotspot that keeps its size. It covers about this many tiles.
+Plan steady_fire(u32 workers, u32 tiles_each, u32 ember_rate, i64 ember_reach) {
+  const auto radius = static_cast<i64>(36 * std::sqrt(workers * tiles_each));
+  const std::string settings = fmt::format(
+      "ember_rate = {4}\nember_reach = {3}\n[[hotspot.spots]]\nrounds = 1\nkeys = [[0, {0}, {0}, {1}, 0], [{2}, {0}, "
+      "{0}, {1}, 0]]\n",
+      kSeam, radius, kEndlessTicks, ember_reach, ember_rate);
+  return {.scenario = make_scenario("hotspot", 1, kEndlessTicks, settings),
+          .land = {kSeam - radius, kSeam - radius, 2 * radius, 2 * radius},
+          .run = {.expected_workers = workers, .ticks = kEndlessTicks, .use_all_workers = true},
+          .workers = workers,
+          .stores = workers,
+          .slowest_step = Duration(15ms) / tiles_each,
+          .network = {.latency = 500us, .node_bytes_per_s = 220e6},
+          .clients = false};
+}
+
 }  // namespace
 
 Plan draw_plan(Random& random, bool always_amnesia) {
@@ -146,20 +165,35 @@ Plan wide_plan(u32 workers) {
 }
 
 Plan steady_plan(u32 workers, u32 tiles_each) {
-  constexpr Tick kTicks = 100'000;
-  const auto radius = static_cast<i64>(36 * std::sqrt(workers * tiles_each));
-  const std::string settings = fmt::format(
-      "ember_rate = 2000\nember_reach = {3}\n[[hotspot.spots]]\nrounds = 1\nkeys = [[0, {0}, {0}, {1}, 0], [{2}, {0}, "
-      "{0}, {1}, 0]]\n",
-      kSeam, radius, kTicks, static_cast<i64>(32 * std::sqrt(tiles_each)));
-  return {.scenario = make_scenario("hotspot", 1, kTicks, settings),
-          .land = {kSeam - radius, kSeam - radius, 2 * radius, 2 * radius},
-          .run = {.expected_workers = workers, .ticks = kTicks, .use_all_workers = true},
-          .workers = workers,
-          .stores = workers,
-          .slowest_step = Duration(15ms) / tiles_each,
-          .network = {.latency = 500us, .node_bytes_per_s = 220e6},
-          .clients = false};
+  return steady_fire(workers, tiles_each, 2000, static_cast<i64>(32 * std::sqrt(tiles_each)));
+}
+
+Plan one_core_plan(u32 workers, u32 neighbours) {
+  constexpr u32 kTilesEach = 8;
+  const double region_side = kTileSide * std::sqrt(kTilesEach);
+  Plan plan = steady_fire(workers, kTilesEach, 20, static_cast<i64>(region_side * (std::sqrt(neighbours) - 2) / 2));
+  plan.network.one_core.emplace();
+  return plan;
+}
+
+Plan crowded_growth_plan() {
+  constexpr Tick kTicks = 140;
+  constexpr i64 kLastRadius = 6200;
+  std::string settings = "ember_rate = 20\nember_reach = 256\n";
+  for (const auto& [x, first_radius] :
+       {std::pair(kSeam, kLastRadius / 2), std::pair(kSeam + 100'000, kLastRadius / 20)}) {
+    settings += fmt::format(
+        "[[hotspot.spots]]\nrounds = 1\nkeys = [[0, {0}, {1}, {2}, 0], [20, {0}, {1}, {2}, 0], [{3}, {0}, {1}, {4}, "
+        "0]]\n",
+        x, kSeam, first_radius, kTicks, kLastRadius);
+  }
+  Plan plan = one_core_plan(60, 9);
+  plan.scenario = make_scenario("hotspot", 1, kTicks, settings);
+  plan.run.ticks = kTicks;
+  plan.workers_per_node = 10;
+  plan.stores = plan.workers / plan.workers_per_node;
+  plan.slowest_step = 150us;
+  return plan;
 }
 
 std::string describe(const Plan& plan) {

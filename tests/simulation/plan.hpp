@@ -48,6 +48,12 @@ Plan wide_plan(u32 workers);
 /// A calm run of a steady fire, with a store beside each worker. A worker has about this many tiles, and
 /// about 30 ms of work in each tick. The run does not end.
 Plan steady_plan(u32 workers, u32 tiles_each);
+/// Like steady_plan(), but each machine has one core, which also pays for its packets and handshakes, and a worker has
+/// about this many neighbours and 20 ms of work in each tick.
+Plan one_core_plan(u32 workers, u32 neighbours);
+/// A calm run in which sixty workers share six cores, so that all are busy and every shipment is slow. Two fires spread
+/// fast, one of them from almost nothing, until a worker has several hundred tiles.
+Plan crowded_growth_plan();
 std::string describe(const Plan& plan);
 
 /// A live input that suits the scenario's model; nothing if it takes none.

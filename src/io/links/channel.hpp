@@ -29,6 +29,8 @@ class Channel {
   virtual bool established() const = 0;
   /// If blocked, it must be called again when the socket is writable, even with nothing more to write.
   virtual Transfer write(std::span<const iovec> pieces) = 0;
+  /// The most bytes that have been written and that the peer cannot read yet, beyond those in the socket's send queue.
+  virtual std::size_t withheld_bytes() const { return 0; }
 };
 
 /// The socket stays the caller's.

@@ -11,7 +11,6 @@ namespace {
 
 /// Long enough for the probes to have found a peer that fell silent just after the last message.
 constexpr Duration kStopProbingAfter = 6s;
-constexpr Duration kIdleTimeout = 60s;
 
 Hello hello_of(const HostOptions& options, HostAndPort bound) {
   if (!options.advertised_host.empty()) bound.host = options.advertised_host;
@@ -28,6 +27,7 @@ Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOp
       common_{context, events, hello_of(options, listener_.bound()),
               options.credentials ? load_credentials(*options.credentials) : nullptr, std::max(options.threads, 1U)},
       inbound_(common_, listener_),
+      poll_timer_(context),
       sweep_timer_(context) {
   sweep();
 }
@@ -35,17 +35,42 @@ Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOp
 void Links::send(std::vector<Send> sends) {
   const Instant now = clock_now();
   std::array<std::vector<Outbound*>, kLanes> touched;
-  for (auto& [to, lane, message] : sends) {
+  for (auto& [to, lane, message, best_effort] : sends) {
     if (to == address()) {
       common_.events.emplace_back(Received{to, std::move(message)});
       continue;
     }
     std::shared_ptr<Outbound>& link = outbound_.at(raw(lane))[to];
     if (!link) link = std::make_shared<Outbound>(common_, to, lane);
+    if (best_effort && !link->is_clear(now)) continue;
     link->push(std::move(message), now);
+    if (polled_.empty()) poll_soon();
+    polled_.insert(link);
     touched.at(raw(lane)).push_back(link.get());
   }
   for (Outbound* link : touched | std::views::join) link->flush();
+}
+
+void Links::poll_soon() {
+  poll_timer_.expires_after(kPollLinksEvery);
+  poll_timer_.async_wait([this](ErrorCode cancelled) {
+    if (!cancelled) poll();
+  });
+}
+
+void Links::poll() {
+  const Instant now = clock_now();
+  bool is_congested = false;
+  std::vector<LinkStalled> stalled;
+  for (const auto& link : polled_) {
+    const Outbound::Condition condition = link->poll(now);
+    is_congested |= condition == Outbound::Condition::backlogged && link->lane() == Lane::tick;
+    if (condition == Outbound::Condition::stalled && link->lane() != Lane::bulk)
+      stalled.push_back({link->peer(), link->lane(), link->undelivered_bytes()});
+  }
+  if (!is_congested) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
+  std::erase_if(polled_, [](const auto& link) { return !link->awaits_acknowledgement(); });
+  if (!polled_.empty()) poll_soon();
 }
 
 bool Links::sending() const {
@@ -57,7 +82,7 @@ void Links::sweep() {
   inbound_.turn_away_late_strangers(now);
   for (auto& links : outbound_) {
     std::erase_if(links, [now](const auto& entry) {
-      return !entry.second->sending() && now - entry.second->last_used() > kIdleTimeout;
+      return !entry.second->sending() && now - entry.second->last_used() > kLinkIdleTimeout;
     });
     for (const auto& [peer, link] : links) {
       if (!link->sending() && now - link->last_used() > kStopProbingAfter) link->stop_probing();

@@ -1,7 +1,8 @@
-// All of a process's links. They turn Sends into bytes, and bytes into Received and LinkBroken.
+// All of a process's links. They turn Sends into bytes, and bytes into Received, LinkBroken and LinkStalled.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "io/host.hpp"
 #include "io/links/inbound.hpp"
@@ -23,12 +24,17 @@ class Links {
   void add_metrics(MetricsPage& page) const;
 
  private:
+  void poll_soon();
+  void poll();
   void sweep();
 
   Listener listener_;
   LinkCommon common_;
   Inbound inbound_;
   std::array<std::map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
+  /// The links that await an acknowledgement. They are polled for as long as there are any.
+  std::set<std::shared_ptr<Outbound>> polled_;
+  asio::steady_timer poll_timer_;
   asio::steady_timer sweep_timer_;
 };
 

@@ -1,6 +1,9 @@
 #include "io/links/outbound.hpp"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/post.hpp>
 
@@ -18,6 +21,11 @@ constexpr std::array<u64, kLanes> kMostHeldBytes{128 * MiB, 4096 * MiB, 512 * Mi
 
 void check(ErrorCode error) {
   if (error) throw LinkError(error.message());
+}
+
+u64 count_of(Tcp::socket& socket, unsigned long request) {
+  int bytes = 0;
+  return ::ioctl(socket.native_handle(), request, &bytes) == 0 ? u64(bytes) : 0;
 }
 
 }  // namespace
@@ -40,14 +48,41 @@ auto Outbound::in_this_attempt(Step step) {
 
 void Outbound::push(Message message, Instant now) {
   if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_))) fail(LinkError("far too much is waiting to be sent"));
+  if (!awaits_acknowledgement()) silent_since_ = owed_since_ = now;
+  const bool is_ping = std::holds_alternative<Ping>(message);
   queue_.push(put_in_envelope(std::move(message)));
   ++common_.lanes.at(raw(lane_)).sent_messages;
   last_used_ = now;
-  if (std::exchange(unprobed_, false) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+  if (!is_ping && std::exchange(unprobed_, false) && socket_.is_open())
+    set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
 void Outbound::stop_probing() {
   if (!std::exchange(unprobed_, true) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
+}
+
+Outbound::Condition Outbound::poll(Instant now) {
+  const u64 bytes = channel_ && channel_->established() ? count_of(socket_, SIOCOUTQ) : 0;
+  if (bytes < std::exchange(unacknowledged_bytes_, bytes)) {
+    silent_since_ = now;
+  } else if (bytes > 0 && count_of(socket_, SIOCOUTQNSD) == bytes) {
+    // Nothing is in flight, so the path is not at fault. Either the peer is not reading, or this machine's own queue
+    // has refused a packet. Linux would try that again only after 200 ms, and setting this option makes it try now.
+    set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+    return Condition::fine;
+  }
+  if (!awaits_acknowledgement() || now - owed_since_ < kBackloggedAfter) return Condition::fine;
+  return now - silent_since_ >= kStalledAfter ? Condition::stalled
+         : silent_since_ == now               ? Condition::backlogged
+                                              : Condition::fine;
+}
+
+u64 Outbound::undelivered_bytes() const {
+  return queue_.held_bytes() + unacknowledged_bytes_ + (channel_ ? channel_->withheld_bytes() : 0);
+}
+
+bool Outbound::is_clear(Instant now) const {
+  return channel_ && channel_->established() && (!awaits_acknowledgement() || now - owed_since_ < kBackloggedAfter);
 }
 
 void Outbound::flush() {
@@ -137,6 +172,7 @@ void Outbound::write() {
     throw;
   }
   queue_.written(transfer.bytes);
+  unacknowledged_bytes_ += transfer.bytes;
   common_.lanes.at(raw(lane_)).sent_bytes += transfer.bytes;
 
   write_scheduled_ = transfer.blocked || !queue_.empty();
@@ -160,6 +196,7 @@ void Outbound::fail(const LinkError& error) {
   ++attempt_;
   attempting_ = write_scheduled_ = false;
   queue_ = {};
+  unacknowledged_bytes_ = 0;
   channel_.reset();
   timer_.cancel();
   // With a reset, so that the kernel does not go on sending what has been given up.

@@ -10,6 +10,10 @@ namespace tickgrid {
 /// LinkBroken, with which all that was waiting is dropped.
 class Outbound : public std::enable_shared_from_this<Outbound> {
  public:
+  /// A backlogged link is being acknowledged, but has not caught up for a while. A stalled one is not being
+  /// acknowledged.
+  enum class Condition : u8 { fine, backlogged, stalled };
+
   Outbound(LinkCommon& common, Address peer, Lane lane);
 
   /// Nothing is written to the socket until flush().
@@ -18,6 +22,18 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   /// Stops probing the peer until the next push(). In a large cluster most links are idle, and their probes add up.
   void stop_probing();
 
+  /// Asks the kernel what the peer has acknowledged since the last call.
+  Condition poll(Instant now);
+
+  /// Whether anything that was pushed had not been acknowledged at the last poll, or has been pushed since.
+  bool awaits_acknowledgement() const { return unacknowledged_bytes_ > 0 || sending(); }
+  /// The peer can read all but the last so many of the bytes that were pushed.
+  u64 undelivered_bytes() const;
+  /// Whether a message would leave at once, and be likely to arrive.
+  bool is_clear(Instant now) const;
+
+  const Address& peer() const { return peer_; }
+  Lane lane() const { return lane_; }
   bool connected() const { return channel_ != nullptr; }
   /// Whether it has anything that the kernel has not taken yet.
   bool sending() const { return !queue_.empty() || write_scheduled_; }
@@ -43,6 +59,11 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   const Lane lane_;
   SendQueue queue_;
   Instant last_used_;
+  /// When the peer last acknowledged anything or, if that is later, when it came to owe an acknowledgement again.
+  Instant silent_since_;
+  Instant owed_since_;
+  /// In the kernel: those at the last poll, and those that have been written since.
+  u64 unacknowledged_bytes_ = 0;
 
   u64 attempt_ = 0;
   bool attempting_ = false;

@@ -46,6 +46,9 @@ class TlsChannel final : public Channel {
 
   bool established() const override { return SSL_is_init_finished(ssl_.get()) == 1; }
 
+  /// The peer can read nothing of a record until it has all of it.
+  std::size_t withheld_bytes() const override { return records_.size() - records_written_ + kRecordBytes; }
+
   Transfer write(std::span<const iovec> pieces) override {
     if (!flush()) return {.blocked = true};
     Transfer transfer;

@@ -9,7 +9,6 @@ namespace {
 /// long. One that is merely slow is left to finish, since starting again would only add to the load on its links.
 constexpr Duration kPatience = 40s;
 constexpr Duration kSlow = 30s;
-constexpr Duration kLongestYield = 18s;
 constexpr u32 kMostDoublings = 6;
 
 bool has_bytes(const PartStored& part) {
@@ -88,7 +87,6 @@ void Checkpoints::save(Instant now, Entry& entry) {
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     current_.reset();
     failures_ = 0;
-    yields_until_.reset();
     blame_.clear();
   } else if (const std::string_view why = hopeless(now); !why.empty()) {
     context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
@@ -187,37 +185,21 @@ Manifest Checkpoints::assemble() const {
   return manifest;
 }
 
-/// A saturated link cannot carry its machine's part of a checkpoint and also hand over most of that machine's tiles.
-/// The tiles go first, since the part is then small. This happens at most once between two saves.
-bool Checkpoints::yield_to_relief(Instant now, Entry& entry) {
-  if (!quarantine_.is_relieving_a_link() || find_change<Manifest>(entry.books) != nullptr) return false;
-  if (!yields_until_) {
-    yields_until_ = now + kLongestYield;
-    if (current_) {
-      context_.effects.warn("checkpoint_abandoned",
-                            fmt::format("tick {}: a slow link is needed for moves", current_->order.tick));
-    }
-    current_.reset();
-    due_at_ = now;
-    entry.schedule.emplace_back(CheckpointOrder{successor(context_.state().position().index), kNoTick});
-  }
-  return now < *yields_until_;
-}
-
 void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry) {
   // No worker can have left this tick yet.
   const Tick tick = rest_tick.value_or(context_.rest_tick());
   const Tick saved = context_.state().saved_tick();
   const Duration every = context_.options.checkpoint_every;
   const bool awaited = rest_tick || requested_ > saved;
-  if (!awaited && yield_to_relief(now, entry)) return;
   const bool due = awaited || (every > Duration{} && now >= due_at_);
   if (!due || current_ || tick <= saved || find_change<Manifest>(entry.books) != nullptr) return;
   std::vector<Copyset> copysets = choose_copysets(context_, failures_);
   if (copysets.empty()) return;
 
-  current_ = UnderWay{
-      {successor(context_.state().position().index), tick, std::move(copysets), awaited ? Duration{} : every * 3 / 4}};
+  // After a failure the saved tick is already older than it should be.
+  const bool is_urgent = awaited || failures_ > 0;
+  current_ = UnderWay{{successor(context_.state().position().index), tick, std::move(copysets),
+                       is_urgent ? Duration{} : every * 3 / 4}};
   if (publisher_.tick() == tick) note_published(publisher_.tally());
   ordered_at_ = progressed_at_ = now;
   due_at_ = now + every;

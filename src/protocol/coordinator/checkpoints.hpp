@@ -52,8 +52,6 @@ class Checkpoints {
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers() const;
   void blame(Instant now, const Roster& stuck);
-  /// Returns whether no checkpoint is to be ordered just now.
-  bool yield_to_relief(Instant now, Entry& entry);
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
 
@@ -64,7 +62,6 @@ class Checkpoints {
   Instant ordered_at_;
   Instant progressed_at_;
   Instant due_at_;
-  std::optional<Instant> yields_until_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
   /// Of the last failure, if it was a worker's.

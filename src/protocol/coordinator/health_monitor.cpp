@@ -7,10 +7,11 @@
 namespace tickgrid {
 namespace {
 
-constexpr Duration kLeastWindow = 1s;
+constexpr Duration kLeastWindow = 750ms;
 constexpr u32 kLeastWindowTicks = 2;
-/// Healthy links stall for up to a second, which can spoil two windows.
-constexpr u32 kWindowsToConfirm = 3;
+/// Healthy links stall for up to a second, which can spoil three windows. A window in which a machine makes most ticks
+/// late counts twice, since a stall does not do that.
+constexpr u32 kWindowsToConfirm = 4;
 
 /// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
 constexpr double kOutlier = 3;
@@ -21,14 +22,12 @@ constexpr double kLeastStolenShare = 0.25;
 constexpr double kLeastStolenShareOfBudget = 0.05;
 constexpr double kLeastShareOfTicksDelayed = 0.3;
 
-/// A machine delays ticks if it steps for this many times as long as the median, and for this much of the budget.
-constexpr double kLongStep = 1.25;
-constexpr double kLongStepShareOfBudget = 0.5;
-/// A slow link delays ticks if one of them takes this many budgets.
-constexpr double kLateTick = 1.1;
+/// One tick is late if it takes this many budgets. The run is falling behind if the mean tick takes the smaller number.
+constexpr double kLateTick = 1.5;
+constexpr double kLateMeanTick = 1.2;
 constexpr Duration kLeastTickBudget = 20ms;
-/// A machine is shedding load if its share of the cells falls, and tiles are at least this share of its traffic.
-constexpr double kSheddingTraffic = 0.2;
+/// The budget of a run that cannot keep the pace is this many times its median step.
+constexpr double kBudgetPerStep = 1.25;
 
 /// The mean worker can step for this share of the period. The rest is for the busiest worker and for the exchange.
 constexpr double kSustainableLoad = 0.7;
@@ -41,15 +40,17 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   if (window_->ticks < kLeastWindowTicks || now - window_->began < kLeastWindow) return std::nullopt;
 
   const double busy_ms = median_over_machines([](const Sums& sums) { return sums.mean_ms(&Sums::busy); });
-  ClusterHealth health{.tick_budget = std::max({period_, Duration(i64(kLongStep * busy_ms * 1e6)), kLeastTickBudget}),
-                       .tick_interval = (now - window_->began) / window_->ticks};
+  ClusterHealth health{
+      .tick_budget = std::max({period_, Duration(i64(kBudgetPerStep * busy_ms * 1e6)), kLeastTickBudget}),
+      .tick_interval = (now - window_->began) / window_->ticks};
+  health.is_late = health.tick_interval > kLateMeanTick * health.tick_budget;
   describe_machines(health);
-  // A later finding replaces an earlier one, because a smaller share helps most with a link and least with a disk.
+  // A later finding replaces an earlier one, because eviction helps most with a link and least with a disk.
   examine_disks(health);
   examine_processors(health);
   examine_links(health);
   examine_size(health, published.lateness);
-  confirm(health, now - window_->began);
+  confirm(health);
   window_ = Window{
       .began = now, .first_lateness = published.lateness, .earlier_round_trips = std::move(window_->round_trips)};
   return health;
@@ -59,7 +60,6 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
   Window& window = *window_;
   ++window.ticks;
   window.longest_gap = std::max(window.longest_gap, now - std::exchange(window.last_tick_at, now));
-  for (auto& [machine, sums] : window.machines) sums.last_cells = 0;
   for (const WorkerTick& report : published.workers) {
     const Member* worker = find_member(roster, report.worker);
     if (worker == nullptr) continue;
@@ -71,9 +71,6 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
     sums.stolen += report.stolen;
     sums.second_slowest += report.link.second_slowest;
     sums.bytes += report.link.bytes;
-    sums.message_bytes += report.link.message_bytes;
-    sums.last_cells += report.cells;
-    if (window.ticks == 1) sums.first_cells += report.cells;
 
     const RoundTrip& slowest = report.link.slowest;
     const Member* peer = slowest.took > kLeastSlowRoundTrip ? find_member(roster, slowest.peer) : nullptr;
@@ -92,22 +89,13 @@ void HealthMonitor::describe_machines(ClusterHealth& health) const {
   std::set<std::string_view> with_workers;
   for (const auto& [id, heard] : roll_.workers()) with_workers.insert(heard.beat.member.machine);
   health.machines_with_workers = with_workers.size();
-
-  double first_cells = 0;
-  double last_cells = 0;
-  for (const auto& [machine, sums] : window_->machines) {
-    first_cells += double(sums.first_cells);
-    last_cells += double(sums.last_cells);
-  }
+  health.usual_link_bytes =
+      u64(median_over_machines([](const Sums& sums) { return double(sums.bytes); }) / window_->ticks);
   for (const auto& [name, sums] : window_->machines) {
     MachineHealth& machine = health.machines[name];
     machine.workers = u32(sums.threads.size());
     for (const auto& [worker, threads] : sums.threads) machine.threads += threads;
     health.threads += machine.threads;
-    machine.message_bytes_per_tick = double(sums.message_bytes) / window_->ticks;
-    const bool share_falls = double(sums.last_cells) * first_cells < double(sums.first_cells) * last_cells;
-    const bool ships_tiles = double(sums.bytes - sums.message_bytes) > kSheddingTraffic * double(sums.bytes);
-    machine.shedding = share_falls && ships_tiles;
   }
 }
 
@@ -125,15 +113,13 @@ void HealthMonitor::examine_processors(ClusterHealth& health) const {
   const auto stolen_share = [](const Sums& sums) { return in_ms(sums.stolen) / in_ms(sums.busy + 1ns); };
   const double most_stolen = std::max(kOutlier * median_over_machines(stolen_share), kLeastStolenShare);
   const double budget_ms = in_ms(health.tick_budget);
-  const double long_step_ms =
-      std::max(kLongStep * median_over_machines([](const Sums& sums) { return sums.mean_ms(&Sums::busy); }),
-               kLongStepShareOfBudget * budget_ms);
   for (const auto& [name, sums] : window_->machines) {
     if (stolen_share(sums) < most_stolen || sums.mean_ms(&Sums::stolen) < kLeastStolenShareOfBudget * budget_ms)
       continue;
     MachineHealth& machine = health.machines[name];
     machine.symptom = SlowCause::processor;
-    machine.delays_ticks = sums.mean_ms(&Sums::busy) > long_step_ms;
+    // The balancer gives a slow processor less to do by itself, so this holds only where that has not been enough.
+    machine.delays_ticks = sums.mean_ms(&Sums::busy) > kLateTick * budget_ms;
   }
 }
 
@@ -187,7 +173,10 @@ void HealthMonitor::examine_links(ClusterHealth& health) const {
     // A machine that merely has much to send is as quick over each byte as the others.
     if (2 * bytes_per_tick(sums) / took_ms > usual_rate) continue;
     machine.symptom = SlowCause::link;
-    machine.delays_ticks = in_ms(window_->longest_gap) > kLateTick * in_ms(health.tick_budget);
+    // The markers of a machine that is busy all the time are slow too, and it is the balancer that relieves that one.
+    if (in_ms(delay) < sums.mean_ms(&Sums::busy)) continue;
+    machine.delays_ticks = health.is_late || window_->longest_gap > kLateTick * health.tick_budget;
+    machine.delays_most_ticks = health.is_late && 2 * delays.size() > window_->ticks;
   }
 }
 
@@ -203,11 +192,10 @@ void HealthMonitor::examine_size(ClusterHealth& health, Duration lateness) {
   health.too_small = overloaded_windows_ >= kWindowsToConfirm && health.threads_needed > health.threads;
 }
 
-void HealthMonitor::confirm(ClusterHealth& health, Duration length) {
-  // Very late ticks make long windows, and must not delay the verdict.
-  const u32 weight = length >= 2 * kLeastWindow ? 2 : 1;
+void HealthMonitor::confirm(ClusterHealth& health) {
   std::map<std::string, BadWindows> counts;
   for (auto& [name, machine] : health.machines) {
+    const u32 weight = machine.delays_most_ticks ? 2 : 1;
     const auto is_confirmed = [weight](u32& count, bool bad) {
       if (bad) count += weight;
       if (!bad && count > 0) --count;

@@ -13,16 +13,14 @@ enum class Verdict : u8 { none, slow, delays_ticks };
 /// One machine in one window.
 struct MachineHealth {
   std::optional<SlowCause> symptom;
-  /// Whether the symptom makes ticks wait, so that a smaller share would help.
+  /// Whether the symptom makes some ticks late, and whether it makes most of them very late.
   bool delays_ticks = false;
+  bool delays_most_ticks = false;
   Verdict verdict = Verdict::none;
-  /// Whether it is busy handing tiles to others.
-  bool shedding = false;
   u32 workers = 0;
   u32 threads = 0;
-  /// The link has shown that it carries at least this much.
+  /// If its round trips are slow: its link has shown that it carries at least this much.
   double link_bytes_per_ms = 0;
-  double message_bytes_per_tick = 0;
 };
 
 /// The cluster in one window.
@@ -32,6 +30,10 @@ struct ClusterHealth {
   Duration tick_budget{};
   /// How long a tick did take.
   Duration tick_interval{};
+  /// Whether that was far over the budget.
+  bool is_late = false;
+  /// What the median machine's link carries in a tick.
+  u64 usual_link_bytes = 0;
   std::size_t machines_with_workers = 0;  ///< spares included
   u32 threads = 0;                        ///< spares not included
   /// How many threads keep the pace with some headroom. It is 0 in an unpaced run.
@@ -60,9 +62,6 @@ class HealthMonitor {
     Duration stolen{};
     Duration second_slowest{};
     u64 bytes = 0;
-    u64 message_bytes = 0;
-    u64 first_cells = 0;
-    u64 last_cells = 0;
 
     double mean_ms(Duration Sums::*sum) const { return in_ms(this->*sum) / reports; }
   };
@@ -99,7 +98,7 @@ class HealthMonitor {
   void examine_processors(ClusterHealth& health) const;
   void examine_links(ClusterHealth& health) const;
   void examine_size(ClusterHealth& health, Duration lateness);
-  void confirm(ClusterHealth& health, Duration length);
+  void confirm(ClusterHealth& health);
 
   const Roll& roll_;
   Duration period_;

@@ -34,6 +34,7 @@ Leader::Leader(LeaderContext context, Instant now)
       reviewed_at_(now),
       next_review_(now) {
   if (context_.books().builds.empty()) takes_charge_ = Build::Basis::first;
+  context_.quarantine.adopt(now, context_.books().slow_machines);
   const Roll& roll = context_.roll;
   for (const auto& [id, heard] : roll.stores()) cross_check(heard.beat.witnessed);
   for (const auto& [address, heard] : roll.gateways()) herald_.hear(address, heard.beat);
@@ -61,6 +62,7 @@ void Leader::handle(Instant now, Received received) {
                    custodian_.hear(beat);
                  },
                  [&](ChunkAck& ack) { archiver_.handle(now, ack); },
+                 [&](Probe& reply) { context_.quarantine.handle(now, reply); },
                  [&](GatewayBeat& beat) {
                    cross_check(beat.position);
                    herald_.hear(received.from, beat);
@@ -216,6 +218,7 @@ void Leader::draft(Instant now, Entry& entry) {
   }
   notary_.propose(entry);
   rollback_limit_.propose(entry);
+  context_.quarantine.propose(context_.books(), entry);
   if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);
   if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
 }
@@ -235,6 +238,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   const Tick limit = seal_limit();
   const bool is_sound = !alarmed() && recovery_.cause().empty();
   if (is_sound) {
+    propose_spares(context_, entry);
     inputs_.propose(entry);
     // A sealer that is out of room seals nothing, but must go on looking for some.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : notary_.highest_horizon(entry);

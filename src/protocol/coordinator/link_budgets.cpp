@@ -60,7 +60,7 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
 }
 
 u64 LinkBudgets::of(const WorkerCapacity& worker) const {
-  const auto bytes = u64(bytes_per_ms(worker.id) * in_ms(shipping_time_));
+  const auto bytes = u64(std::max(bytes_per_ms(worker.id), typical_bytes_per_ms_) * in_ms(shipping_time_));
   return std::clamp(bytes, kLeastBytes, kMostBytesPerThread * worker.threads);
 }
 

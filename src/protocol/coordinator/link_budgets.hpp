@@ -25,7 +25,9 @@ class LinkBudgets {
   double bytes_per_ms(WorkerId worker) const;
 
   std::map<WorkerId, double> bytes_per_ms_;
-  /// For workers that have shipped little so far, whose links are probably like the others'.
+  /// The lower quartile. It stands in for workers that have shipped little so far, and no budget is below it: one stall
+  /// can halve an estimate, and small slices are slow to raise it again. Quarantine deals with links that really are
+  /// slow.
   double typical_bytes_per_ms_ = 10 * KiB;
   Duration shipping_time_ = 25ms;
   Duration last_longest_step_{};  ///< of any worker, in the tick before

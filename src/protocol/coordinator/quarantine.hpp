@@ -1,14 +1,14 @@
-// What the leader does about a machine that is slow, or a worker that cannot reach the stores.
+// What the leader does about a machine that is slow, or a worker that cannot reach the stores. There are two steps:
 //
-//   healthy --> no checkpoints --> half its share --> a quarter --> evicted, or down to a sixteenth
+//   healthy --> slow: its stores get no checkpoints --> it delays ticks: it is drained
 //
-// A machine goes right each time that its symptom is confirmed, skipping steps that would not help. After a wait it
-// goes left again, a step at a time, and the wait doubles whenever that turns out to have been too early. Nothing of
-// this is in the log: a new leader finds out for itself. See journal/slow-machines.md.
+// If the cluster cannot do without a machine, that keeps a small share of the work instead. A machine returns with that
+// share too, after a wait that doubles with each relapse. See journal/slow-machines.md.
 #pragma once
 
 #include "partition/load.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
+#include "protocol/coordinator/link_probe.hpp"
 
 namespace tickgrid {
 
@@ -16,12 +16,18 @@ class Quarantine {
  public:
   explicit Quarantine(Effects& effects) : effects_(effects) {}
 
+  /// Takes over what an earlier leader has put in the log.
+  void adopt(Instant now, std::span<const SlowMachine> machines);
+  /// Adds the list of machines to the entry, if it is not as in the log.
+  void propose(const Books& books, Entry& entry) const;
+
   /// Acts on confirmed symptoms. Unless `may_evict` is set, no slow machine is evicted, or stays evicted.
   void observe(Instant now, const ClusterHealth& health, bool may_evict);
   /// Evicts a worker that cannot reach the stores, whatever the load, since nothing can be saved while it has tiles.
   void add_unable_to_save(Instant now, const Member& worker);
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
+  void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
   /// Lets those whose wait is over go one step back. The wait of an evicted machine begins when it has no more tiles.
   void review(Instant now, const Roll& roll, const Schedule& schedule);
 
@@ -29,8 +35,8 @@ class Quarantine {
   bool is_unable_to_save(const Member& worker) const;
   /// Whether checkpoints should go to other machines' stores.
   bool avoids_stores_of(const std::string& machine) const { return sanction_of({machine}) != nullptr; }
-  /// Whether some machine needs all of its slow link for handing over tiles.
-  bool is_relieving_a_link() const;
+  /// The part of its usual load that the worker should get, if it gets any.
+  double share_of(const Member& worker) const;
   /// Tells the balancer of the worker's share, of its eviction, and of what its slow link can ship.
   void restrict(const Member& worker, WorkerCapacity& capacity) const;
 
@@ -44,42 +50,34 @@ class Quarantine {
 
     friend auto operator<=>(const Subject&, const Subject&) = default;
   };
-  /// How fast a machine with a slow link gives up load.
-  struct Relief {
-    /// It ships for most of the time, and then, if it is evicted for that link, as much as leaves the ticks on time.
-    enum class Phase : u8 { none, urgent, draining } phase = Phase::none;
-    /// The urgent phase ends after this many more windows in which no tiles leave.
-    u32 idle_windows_left = 0;
-    bool link_stayed_slow = false;
-    double link_bytes_per_ms = 0;
-    u64 slice_bytes = 0;  ///< for each of its workers
-  };
   struct Sanction {
     SlowCause cause{};
+    double share = 1;  ///< 0: evicted
     /// It has been lifted. It is kept for one more wait, so that a relapse finds the length of the last.
     bool lifted = false;
-    bool evicted = false;
-    double share = 1;
-    Duration wait{};
     /// Whether it has been eased since the symptom was last confirmed.
     bool on_trial = true;
+    Duration wait{};
     Instant until;
     Incarnation incarnation{};  ///< if the subject is a worker
-    Relief relief;
+    /// For a slow link: its speed, whether ticks are made longer to empty the machine, and each worker's slice.
+    double link_bytes_per_ms = 0;
+    bool urgent = false;
+    u64 slice_bytes = 0;
   };
 
   /// Null unless one is in force.
   const Sanction* sanction_of(const Subject& subject) const;
   Sanction& impose(Instant now, const Subject& subject, SlowCause cause);
   void tighten(Instant now, const std::string& name, const ClusterHealth& health, bool may_evict);
-  /// Evicts the machine, unless a tenth are evicted already or the rest could not carry the load.
-  bool try_to_evict(const std::string& name, const ClusterHealth& health);
+  /// Whether fewer than a tenth of the machines are evicted, and the rest could carry the load without this one.
+  bool can_spare(const std::string& name, const ClusterHealth& health) const;
+  static void size_slices(Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
   void ease(Instant now, const Subject& subject, Sanction& sanction);
-  void follow_relief(const std::string& name, const ClusterHealth& health, bool may_evict);
-  static SlowMachine view_of(const Subject& subject, const Sanction& sanction);
 
   Effects& effects_;
   std::map<Subject, Sanction> sanctions_;
+  LinkProbe probe_{effects_};
 };
 
 /// A sentence for the operator that says which machine, why, and what has been done.

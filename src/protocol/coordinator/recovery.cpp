@@ -204,6 +204,8 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   next.load = cutter_.load(saved, ignitions, added != added_loads_.end() ? added->second : OverflowReports{});
   if (!next.load) return std::nullopt;
   next.capacities = capacities_of(next.roster, context_.roll);
+  for (WorkerCapacity& worker : next.capacities)
+    worker.share = context_.quarantine.share_of(*find_member(next.roster, worker.id));
   // If cuts from this very tick have overflowed before, the capacities count for less, until it needs more workers.
   const double trusted = overflow_ && overflow_->first_tick == next.first_tick ? std::pow(0.9, attempts_) : 1;
   for (WorkerCapacity& worker : next.capacities) {

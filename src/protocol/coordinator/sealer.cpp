@@ -197,8 +197,8 @@ std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const Worker
     const WorkerBeat& beat = heard.beat;
     const bool follows = beat.term == context_.log.term() && beat.generation == context_.schedule().generation();
     const auto has_id = [id = id](const Layout& each) { return find_member(*each.roster, id) != nullptr; };
-    if (follows && context_.can_hold_inputs(beat) && !beat.leaving && !context_.quarantine.is_evicted(beat.member) &&
-        beat.phase == WorkerBeat::Phase::idle && !has_id(layout) &&
+    if (follows && (beat.links_ready || short_of_room) && context_.can_hold_inputs(beat) && !beat.leaving &&
+        !context_.quarantine.is_evicted(beat.member) && beat.phase == WorkerBeat::Phase::idle && !has_id(layout) &&
         std::ranges::none_of(context_.schedule().layouts(), has_id)) {
       members.push_back(beat.member);
     }

@@ -13,7 +13,7 @@ constexpr double kEnoughOfPeriod = 0.1;
 /// workers, a tick is then 6% longer than at best. If it does not grow at all, no number of workers could save over a
 /// third.
 constexpr double kExchangePerStep = 2;
-constexpr double kExchangeGain = 1.0 / 8;
+constexpr double kGain = 1.0 / 8;
 
 /// Letting workers go ships their tiles, so a lull in the load must last this long.
 constexpr Duration kLongLull = 10s;
@@ -23,11 +23,14 @@ constexpr Duration kLongLull = 10s;
 void WorkerDemand::observe(Instant now, std::span<const WorkerTick> reports) {
   const std::optional<Instant> before = std::exchange(published_at_, now);
   if (!before || reports.empty()) return;
+  Duration work{};
+  for (const WorkerTick& report : reports) work += report.work;
+  work_ns_ = std::lerp(work_ns_, double(work.count()), kGain);
   const Duration exchange = now - *before - std::ranges::max(reports, {}, &WorkerTick::busy).busy;
   const double sample_ns = std::max(double(exchange.count()) / double(reports.size()), 1000.0);
   // A pause or a stall is not what the exchange costs, so one tick can raise the mean only a little.
   const double mean_ns = exchange_ns_per_worker_.value_or(sample_ns);
-  exchange_ns_per_worker_ = std::lerp(mean_ns, std::min(sample_ns, 4 * mean_ns), kExchangeGain);
+  exchange_ns_per_worker_ = std::lerp(mean_ns, std::min(sample_ns, 4 * mean_ns), kGain);
 }
 
 std::size_t WorkerDemand::workers_worth_using(RangeLoad load, std::span<const WorkerCapacity> workers) const {
@@ -45,7 +48,7 @@ std::size_t WorkerDemand::workers_worth_using(RangeLoad load, std::span<const Wo
   const double by_bytes = double(load.bytes) / (bytes_each + 1);
 
   // With n workers, a step takes step_ns / n, and the exchange takes up to n times its cost for each worker.
-  const double step_ns = double(load.cost_ns) * staying / threads;
+  const double step_ns = std::max(double(load.cost_ns) * staying / threads, work_ns_);
   double by_time = 0;
   if (options_.period > Duration{})
     by_time = step_ns / (kEnoughOfPeriod * double(options_.period.count()));
@@ -65,6 +68,21 @@ void WorkerDemand::review(const Roster& roster, std::size_t worth) {
   for (const Member& worker : roster) {
     if (find_member(kept, worker.id) == nullptr) surplus_.insert(worker.id);
   }
+}
+
+void propose_spares(const LeaderContext& context, Entry& entry) {
+  const auto is_in = [](const Roster& roster, const Member& worker) {
+    const Member* member = find_member(roster, worker.id);
+    return member != nullptr && member->address == worker.address;
+  };
+  Spares spares;
+  bool any_unknown = false;
+  for (const auto& [id, heard] : context.roll.workers()) {
+    if (is_in(*context.schedule().newest().roster, heard.beat.member) || heard.beat.leaving) continue;
+    spares.workers.push_back(heard.beat.member);
+    any_unknown |= !is_in(context.schedule().spares(), heard.beat.member);
+  }
+  if (any_unknown) entry.schedule.emplace_back(std::move(spares));
 }
 
 Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count) {

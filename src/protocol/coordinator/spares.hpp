@@ -26,9 +26,14 @@ class WorkerDemand {
   std::optional<Instant> published_at_;
   /// A running mean of the time in a tick that was not the longest step, divided by the number of workers.
   std::optional<double> exchange_ns_per_worker_;
+  /// A running mean of the workers' stepping times, added up. Unlike the forecast, it includes costs that come and go.
+  double work_ns_ = 0;
   std::optional<Instant> oversized_since_;
   std::set<WorkerId> surplus_;
 };
+
+/// Adds the list of spares to the entry, if some worker is alive that the other workers do not know of.
+void propose_spares(const LeaderContext& context, Entry& entry);
 
 /// So many of the candidates, by ascending id, that with `serving` they are spread as evenly as can be over machines.
 Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count);

@@ -11,6 +11,8 @@ namespace {
 constexpr u64 kChunkBytes = 4 * MiB;
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
+/// In a paced run, a part is overdue after this many times the time over which it was to be spread.
+constexpr int kSpreadsUntilOverdue = 2;
 constexpr u64 kOverdueWindowBytes = 512 * KiB;
 constexpr std::size_t kPiecesPerChunk = 4;
 constexpr Duration kLongestSilence = 5s;
@@ -53,9 +55,8 @@ Job pack_job(const std::shared_ptr<Snapshot>& snapshot, std::size_t first, u32 t
 
 }  // namespace
 
-void CheckpointWriter::begin_if_ordered(Shard& shard, Tick tick, const Ranges& ranges) {
+void CheckpointWriter::begin_if_ordered(Instant now, Shard& shard, Tick tick, const Ranges& ranges) {
   const std::optional<CheckpointOrder>& ordered = context_.schedule.checkpoint();
-  if (ordered && ordered->tick == kNoTick) return abandon();
   if (!ordered || ordered->tick != tick || ordered->id == part_.order) return;
   const CheckpointOrder& order = *ordered;
   effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
@@ -64,6 +65,7 @@ void CheckpointWriter::begin_if_ordered(Shard& shard, Tick tick, const Ranges& r
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = nearest(order.copysets, context_.options.self);
   spread_ = order.spread;
+  deadline_ = now + spread_ * (context_.paced ? kSpreadsUntilOverdue : 1);
   pack_more();
 }
 
@@ -129,22 +131,20 @@ void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
   unanswered_since_.reset();
 }
 
-Instant CheckpointWriter::advance(Instant now, bool yield) {
+Instant CheckpointWriter::advance(Instant now, bool may_send) {
   const Instant next_release = release_chunks(now);
-  const bool late = next_release_ && now > *next_release_;
-  const Metronome& metronome = context_.metronome;
-  const bool catching_up = metronome.running() && now > metronome.due(context_.schedule.horizon());
-  const bool overdue = (!context_.paced || catching_up) && (late || uploader_.unsent_chunks() > 2);
-  // In an unpaced run the window grows with the threads, as the bytes to be saved and those of the ticks do.
-  uploader_.keep_windows_open(overdue ? kOverdueWindowBytes * (context_.paced ? 1 : context_.threads()) : 0);
-  if (!unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
+  // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
+  // proportion to the threads, as the bytes to be saved and those of the ticks are.
+  const bool lags = !context_.paced && (is_overdue(now) || uploader_.unsent_chunks() > 2);
+  uploader_.keep_windows_open(lags ? kOverdueWindowBytes * context_.threads() : 0);
+  if (may_send && !unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_count()) {
     stored_ = true;
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }
-  return std::min(next_release, uploader_.advance(now, yield, effects_));
+  return std::min(next_release, uploader_.advance(now, !may_send, effects_));
 }
 
 void CheckpointWriter::resend() {

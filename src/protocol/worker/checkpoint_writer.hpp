@@ -16,18 +16,20 @@ class CheckpointWriter {
       : context_(context), budget_(budget), effects_(effects), job_(effects), uploader_(context.options.bulk_sharers) {}
 
   /// For a worker at the boundary after `tick`. Takes the snapshot if a checkpoint of that tick is newly ordered.
-  void begin_if_ordered(Shard& shard, Tick tick, const Ranges& ranges);
+  void begin_if_ordered(Instant now, Shard& shard, Tick tick, const Ranges& ranges);
 
   void handle(JobOutput& output);
   void handle(const JobDone& done);
   void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
-  Instant advance(Instant now, bool yield);
+  /// Nothing is sent unless `may_send` is set.
+  Instant advance(Instant now, bool may_send);
   /// Tells the leader again, if the part is stored.
   void resend();
   bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
   /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
+  bool is_overdue(Instant now) const { return now > deadline_; }
   LogIndex latest_order() const { return part_.order; }
   u32 stored_chunks() const { return uploader_.counted_chunks(); }
   /// The order, if its stores have long been silent.
@@ -56,6 +58,7 @@ class CheckpointWriter {
   std::size_t chunk_count_ = 0;
   std::deque<Queued> queued_;
   Duration spread_{};
+  Instant deadline_ = kNever;
   /// Both are set once all chunks are packed.
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;

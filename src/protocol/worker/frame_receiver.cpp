@@ -49,11 +49,6 @@ std::vector<WorkerId> FrameReceiver::missing(const Neighbours& neighbours) const
   return senders;
 }
 
-u32 FrameReceiver::first_missing_from(WorkerId sender) const {
-  const auto tick = ticks_.find(awaited_tick_);
-  return tick != ticks_.end() && tick->second.contains(sender) ? tick->second.at(sender).next : 0;
-}
-
 std::vector<Bytes> FrameReceiver::take_batches(const Neighbours& neighbours) {
   std::vector<Bytes> batches;
   for (auto& [sender, from] : ticks_[awaited_tick_]) {

@@ -31,8 +31,6 @@ class FrameReceiver {
   std::vector<Bytes> take_batches(const Neighbours& neighbours);
   /// Once none is missing and all are taken, awaits the next tick.
   void close_tick();
-  /// The first of the sender's frames for the awaited tick that is not taken.
-  u32 first_missing_from(WorkerId sender) const;
   WorkerId last_sender() const { return last_sender_; }
 
  private:

@@ -5,11 +5,8 @@
 namespace tickgrid {
 namespace {
 
-constexpr Duration kOverdueAfter = 15ms;
 /// A packet costs as much as many kilobytes, so fewer bytes of messages than this wait for more, or for the marker.
 constexpr u64 kWorthSendingBytes = 48 * KiB;
-constexpr u64 kRelayedShare = 8;
-constexpr u64 kMostRelayedBytes = 16 * MiB;
 
 }  // namespace
 
@@ -45,9 +42,8 @@ void FrameSender::send(WorkerId to, Frame frame) {
   ensure(member != nullptr, "a range's owner is not in the roster");
   Sent& sent = kept_[{to, tick_}];
   sent.to = member->address;
-  if (frame.last) sent.overdue_at = context_.options.stopwatch() + kOverdueAfter;
-  relay_credit_bytes_ = std::min(relay_credit_bytes_ + frame.batches.size() / kRelayedShare, kMostRelayedBytes);
   sent.held_bytes += frame.batches.size();
+  sent_bytes_ += frame.batches.size();
   const bool goes_now = frame.last || frame.ships_tiles || sent.held_bytes >= kWorthSendingBytes;
   sent.frames.push_back(std::move(frame));
   if (!goes_now) return;
@@ -64,18 +60,18 @@ void FrameSender::resend_to(const Address& peer) {
   }
 }
 
-void FrameSender::handle(Instant now, const ResendRequest& request) {
-  const auto sent = kept_.find({request.receiver, request.tick});
-  if (sent == kept_.end() || now < sent->second.overdue_at) return;
-  sent->second.overdue_at = now + kOverdueAfter;
-  for (Frame frame : sent->second.frames) {
-    if (frame.sequence < request.sequence) continue;
-    if (frame.batches.size() > relay_credit_bytes_) return;
-    relay_credit_bytes_ -= frame.batches.size();
-    frame.ships_tiles = false;  // its receipt would time the wrong link
-    effects_.send(request.relay, Lane::tick, Relay{sent->second.to, Lane::tick, std::move(frame)});
+std::vector<Frame> FrameSender::last_sent_to(const Address& peer, u64 bytes) const {
+  std::vector<Frame> frames;
+  for (auto kept = kept_.rbegin(); kept != kept_.rend(); ++kept) {
+    const auto& [key, sent] = *kept;
+    if (sent.to != peer || key.second > finished_tick_) continue;
+    for (auto frame = sent.frames.rbegin(); frame != sent.frames.rend() && bytes > 0; ++frame) {
+      bytes -= std::min<u64>(bytes, frame->batches.size());
+      frames.push_back(*frame);
+    }
   }
-  effects_.debug("frames_relayed", sent->second.to);
+  std::ranges::reverse(frames);
+  return frames;
 }
 
 void FrameSender::heard_from(WorkerId worker, Tick tick) {

@@ -19,14 +19,19 @@ class FrameSender {
   void finish(const std::function<MarkerStamp(WorkerId to)>& stamp = [](WorkerId) { return MarkerStamp{}; });
 
   void resend_to(const Address& peer);
-  void handle(Instant now, const ResendRequest& request);
+  /// Of all its frames so far, each counted once.
+  u64 sent_bytes() const { return sent_bytes_; }
+  /// The last tick whose markers have been sent.
+  Tick finished_tick() const { return finished_tick_; }
+  /// The frames of finished ticks that a worker may still need, as far as they are among the last `bytes` sent to it.
+  std::vector<Frame> last_sent_to(const Address& peer, u64 bytes) const;
   /// A frame of `tick` from a worker proves that it has all those of the ticks before.
   void heard_from(WorkerId worker, Tick tick);
   void forget_through(Tick tick);
 
   void handle(const Receipt& receipt);
-  /// Whether tiles that were shipped in the latest tick are still on their way.
-  bool shipping() const { return shipments_.lower_bound({tick_, {}}) != shipments_.end(); }
+  /// Whether tiles that it has shipped are still on their way.
+  bool shipping() const { return !shipments_.empty(); }
   std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
  private:
@@ -36,8 +41,6 @@ class FrameSender {
     /// The frames from `released` on have not been given to the link yet.
     std::size_t released = 0;
     u64 held_bytes = 0;
-    /// A request is not heeded before this, since the frames are probably just on their way.
-    Instant overdue_at = kNever;
   };
   struct Shipment {
     Instant began;
@@ -55,8 +58,7 @@ class FrameSender {
 
   Tick tick_ = kNoTick;
   Tick finished_tick_ = kNoTick;
-  /// Relayed frames may add only a share to what is sent anyway, or a link that is merely slow would get slower.
-  u64 relay_credit_bytes_ = 0;
+  u64 sent_bytes_ = 0;
   std::map<WorkerId, u32> sequences_;
   std::map<std::pair<WorkerId, Tick>, Sent> kept_;
   std::map<std::pair<Tick, WorkerId>, Shipment> shipments_;

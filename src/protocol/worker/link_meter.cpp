@@ -8,13 +8,13 @@ MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
 }
 
 void LinkMeter::count_sent(const SendBuffer& buffer) {
-  if (remote(WorkerId{buffer.destination}) != nullptr) sent_.add(buffer.batches, buffer.tile_bytes > 0);
+  if (remote(WorkerId{buffer.destination}) != nullptr) sent_bytes_ += buffer.batches.size();
 }
 
 void LinkMeter::count_received(Instant now, const Address& from, const Frame& frame) {
   const Member* sender = remote(frame.sender);
   if (sender == nullptr || sender->address != from) return;
-  received_.add(frame.batches, frame.ships_tiles);
+  received_bytes_ += frame.batches.size();
   if (!frame.stamp) return;
   const Duration apparent = echoes_[frame.sender] = now.time_since_epoch() - frame.stamp->sent_at;
   if (!frame.stamp->echo) return;
@@ -24,10 +24,7 @@ void LinkMeter::count_received(Instant now, const Address& from, const Frame& fr
 }
 
 LinkUse LinkMeter::take() {
-  const Traffic sent = std::exchange(sent_, {});
-  const Traffic received = std::exchange(received_, {});
-  LinkUse use{.bytes = std::max(sent.messages + sent.tiles, received.messages + received.tiles),
-              .message_bytes = std::max(sent.messages, received.messages)};
+  LinkUse use{.bytes = std::max(std::exchange(sent_bytes_, 0), std::exchange(received_bytes_, 0))};
   for (const auto& [machine, round_trip] : std::exchange(round_trips_, {})) {
     const RoundTrip shorter = round_trip.took > use.slowest.took ? std::exchange(use.slowest, round_trip) : round_trip;
     use.second_slowest = std::max(use.second_slowest, shorter.took);

@@ -26,19 +26,12 @@ class LinkMeter {
   LinkUse take();
 
  private:
-  struct Traffic {
-    u64 messages = 0;
-    u64 tiles = 0;
-
-    void add(const Bytes& batches, bool has_tiles) { (has_tiles ? tiles : messages) += batches.size(); }
-  };
-
   /// Null unless the worker is in a roster, and on another machine.
   const Member* remote(WorkerId worker) const;
 
   const WorkerContext& context_;
-  Traffic sent_;
-  Traffic received_;
+  u64 sent_bytes_ = 0;
+  u64 received_bytes_ = 0;
   std::map<WorkerId, Duration> echoes_;
   /// The longest for each machine.
   std::map<std::string, RoundTrip> round_trips_;

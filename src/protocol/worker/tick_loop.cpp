@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "protocol/worker/measured_load.hpp"
-#include "protocol/worker/upload_timing.hpp"
 
 namespace tickgrid {
 namespace {
@@ -16,6 +15,9 @@ constexpr Tick kShortLookahead = 2;
 
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
+
+/// Uploads stop this long before a tick is due, so that the bytes in flight have arrived.
+constexpr Duration kClearTheLink = 5ms;
 
 using Wait = WorkerTick::Wait;
 
@@ -36,7 +38,7 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
       page_fetcher_(pages_, context.options.coordinators, raw(context.id()), effects),
       receiver_(shard_->format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
-      reporter_(context, neighbours_, effects),
+      reporter_(context, effects),
       checkpoint_(context, budget, effects),
       queries_(context, effects, tick_),
       began_at_(now),
@@ -63,7 +65,6 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
   std::visit(Overloaded{
                  [&](Frame& frame) { receive(now, std::move(frame), from); },
                  [&](Receipt& receipt) { sender_.handle(receipt); },
-                 [&](ResendRequest& request) { sender_.handle(now, request); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
                  [&](Query& query) { queries_.add(from, query); },
                  [&](ChunkAck& ack) { checkpoint_.handle(now, ack); },
@@ -78,10 +79,8 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   link_meter_.count_received(now, from, frame);
-  if (frame.ships_tiles) effects_.send(from, Lane::control, Receipt{frame.generation, frame.tick, context_.id()});
+  if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame.sender, frame.tick);
-  if (auto* awaiting = std::get_if<AwaitingNeighbours>(&phase_); awaiting != nullptr && awaiting->requester)
-    awaiting->requester->note(frame, from, receiver_);
   receiver_.add(std::move(frame));
 }
 
@@ -154,19 +153,20 @@ Instant TickLoop::advance(Instant now) {
         },
         phase_);
   }
-  const Instant uploads_resume = uploads_resume_at(now);
-  const bool yield = now < uploads_resume && checkpoint_.uploading();
-  return std::min({next, page_fetcher_.advance(now), reporter_.advance(now), checkpoint_.advance(now, yield),
-                   yield ? uploads_resume : kNever});
+  relay_.advance(now);
+  return std::min({next, page_fetcher_.advance(now), checkpoint_.advance(now, may_upload(now))});
 }
 
-Instant TickLoop::uploads_resume_at(Instant now) const {
-  if (!context_.paced) return now;
-  TickProgress progress{
-      .tick = tick_, .finished_at = finished_at_, .next_due = next_tick_due(), .shipping = sender_.shipping()};
-  if (std::holds_alternative<Stepping>(phase_)) progress.stage = TickProgress::Stage::stepping;
-  if (std::holds_alternative<AwaitingNeighbours>(phase_)) progress.stage = TickProgress::Stage::awaiting_neighbours;
-  return tickgrid::uploads_resume_at(now, progress, context_.metronome);
+/// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
+/// So in a paced run they get the time between ticks, until the checkpoint is overdue. After that they make way only
+/// for the moves of a run that is behind, since those are what lets it catch up.
+bool TickLoop::may_upload(Instant now) const {
+  if (!context_.paced || checkpoint_.is_awaited()) return true;
+  const bool is_packing = std::holds_alternative<Stepping>(phase_) && neighbours_.owned != neighbours_.owned_next;
+  const bool is_moving = is_packing || sender_.shipping();
+  const bool has_time = now < next_tick_due() - kClearTheLink;
+  if (checkpoint_.is_overdue(now)) return has_time || !is_moving;
+  return has_time && !is_moving && std::holds_alternative<AtBoundary>(phase_);
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
@@ -201,7 +201,7 @@ void TickLoop::reach_boundary() {
 }
 
 Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
-  checkpoint_.begin_if_ordered(*shard_, tick_, neighbours_.owned_next);
+  checkpoint_.begin_if_ordered(now, *shard_, tick_, neighbours_.owned_next);
   if (!std::exchange(boundary.surveyed, true) && (tick_ + 1) % context_.survey_every == 0) start_survey();
 
   const Instant due = next_tick_due();
@@ -282,6 +282,7 @@ TickPlan TickLoop::plan_tick() const {
                 return Route{raw(table->rows[row].worker), table->range_of(row).end};
               },
           .self = raw(context_.id()),
+          .time_not_running = context_.options.time_not_running,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },
           .most_sent_bytes = [budget = budget_](u64 tile_bytes) { return budget.most_sent_bytes(tile_bytes); }};
@@ -314,8 +315,7 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
     return;
   }
   if (context_.kernel->imported) page_fetcher_.prefetch(context_.kernel, last_outcome_.blocks);
-  retry_budget_.credit_tick(neighbours_.senders.size());
-  phase_ = AwaitingNeighbours{ResendRequester(context_, retry_budget_, tick_, now)};
+  phase_ = AwaitingNeighbours{};
 }
 
 void TickLoop::report(const TickOutcome& outcome) {
@@ -329,6 +329,7 @@ void TickLoop::report(const TickOutcome& outcome) {
   timing_.began = began_at_ - due_at_;
   timing_.finished = finished_at_ - due_at_;
   timing_.stolen = outcome.preempted / context_.threads();
+  timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
   timing_.deliveries = sender_.take_deliveries();
   reporter_.add({.generation = context_.schedule.generation(),
@@ -378,7 +379,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   if (!receiver_.missing(neighbours_).empty()) {
     timing_.waited_for = Wait::neighbour;
     capture_while_waiting(now);
-    return awaiting.requester ? awaiting.requester->advance(now, neighbours_, receiver_, effects_) : kNever;
+    return kNever;
   }
   if (shard_job_.running()) return kNever;
 

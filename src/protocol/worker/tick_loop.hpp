@@ -9,13 +9,12 @@
 #include "grid/shard_stepper.hpp"
 #include "protocol/transfer/fetcher.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
-#include "protocol/worker/frame_sender.hpp"
+#include "protocol/worker/frame_receiver.hpp"
 #include "protocol/worker/link_meter.hpp"
 #include "protocol/worker/live_model.hpp"
 #include "protocol/worker/page_fetcher.hpp"
 #include "protocol/worker/pending_queries.hpp"
-#include "protocol/worker/reporter.hpp"
-#include "protocol/worker/resend_requester.hpp"
+#include "protocol/worker/relay_sender.hpp"
 
 namespace tickgrid {
 
@@ -27,6 +26,7 @@ class TickLoop {
 
   void handle(Instant now, const Address& from, Message message);
   void handle(Instant now, const LinkBroken& broken);
+  void handle(const LinkStalled& stalled) { relay_.handle(stalled); }
   void handle(Instant now, JobOutput& output);
   /// Throws the job's error: one of the model's, or a Violation.
   void handle(const JobDone& done);
@@ -55,7 +55,6 @@ class TickLoop {
   /// The step has stopped at blocks whose imported pages are not here yet.
   struct AwaitingPages {};
   struct AwaitingNeighbours {
-    std::optional<ResendRequester> requester;
     std::vector<Bytes> received;  ///< and not yet given to the shard
   };
   struct Overflowed {
@@ -76,7 +75,7 @@ class TickLoop {
   Activity activity() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
-  Instant uploads_resume_at(Instant now) const;
+  bool may_upload(Instant now) const;
   bool short_of_lookahead() const;
   void reach_boundary();
   PendingQueries::Budget query_budget(Duration until_next_tick) const;
@@ -118,8 +117,8 @@ class TickLoop {
   FrameReceiver receiver_;
   FrameSender sender_;
   LinkMeter link_meter_{context_};
-  RetryBudget retry_budget_;
   Reporter reporter_;
+  RelaySender relay_{context_, neighbours_, sender_, reporter_, effects_};
   CheckpointWriter checkpoint_;
   PendingQueries queries_;
 

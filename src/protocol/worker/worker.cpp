@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "protocol/codec.hpp"
+#include "protocol/worker/link_warmer.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
 namespace tickgrid {
@@ -33,6 +34,9 @@ class Worker final : public Machine {
                      [&](LinkBroken& broken) {
                        if (loop_) loop_->handle(now, broken);
                      },
+                     [&](LinkStalled& stalled) {
+                       if (loop_) loop_->handle(stalled);
+                     },
                      [&](JobOutput& output) {
                        model_.handle(output);
                        if (loop_) loop_->handle(now, output);
@@ -63,7 +67,7 @@ class Worker final : public Machine {
       effects_.send(context_.leader, Lane::control, describe(now));
     }
     news_ = missed_bulletin_ = false;
-    return std::min(next, next_beat_);
+    return std::min({next, link_warmer_.advance(now), next_beat_});
   }
 
   Instant busy_poll_until() const override { return loop_ ? loop_->busy_poll_until() : Instant::min(); }
@@ -95,10 +99,8 @@ class Worker final : public Machine {
   void receive(Instant now, Received received) {
     if (const auto* bulletin = std::get_if<Bulletin>(&received.message)) return follow(now, *bulletin);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
-    if (auto* relay = std::get_if<Relay>(&received.message)) {
-      return std::visit([&](auto& message) { effects_.send(relay->to, relay->lane, std::move(message)); },
-                        relay->message);
-    }
+    if (auto* probe = std::get_if<Probe>(&received.message)) return effects_.send(received.from, Lane::tick, *probe);
+    if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(std::move(*relay));
 
     const Generation current = context_.schedule.generation();
     const std::optional<Generation> generation = generation_of(received.message);
@@ -108,6 +110,16 @@ class Worker final : public Machine {
       effects_.debug("message_held", received.from);
       early_.push_back(std::move(received));
     }
+  }
+
+  /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
+  void pass_on(Relay relay) {
+    const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
+    std::visit(
+        [&](auto& message) {
+          effects_.sends.push_back({.to = relay.to, .lane = lane, .message = std::move(message), .best_effort = true});
+        },
+        relay.message);
   }
 
   void terminate() {
@@ -184,6 +196,7 @@ class Worker final : public Machine {
   void take_up_schedule(Instant now) {
     const Schedule& schedule = context_.schedule;
     budget_.set_aside_for_inputs(schedule.input_memory_bytes());
+    link_warmer_.schedule_changed(now);
     if (alarm_.empty()) model_.add_sealed_inputs();
     const auto first =
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
@@ -210,6 +223,7 @@ class Worker final : public Machine {
                     .missed_bulletin = missed_bulletin_,
                     .generation = context_.schedule.generation(),
                     .pace = context_.metronome.pace(now),
+                    .links_ready = link_warmer_.is_ready(),
                     .leaving = leaving_,
                     .alarm = alarm_};
     if (loop_) loop_->describe(beat);
@@ -219,6 +233,7 @@ class Worker final : public Machine {
   WorkerContext context_;
   MemoryBudget budget_;
   LiveModel model_;
+  LinkWarmer link_warmer_{context_, effects_};
   std::unique_ptr<TickLoop> loop_;
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;

@@ -10,8 +10,10 @@ Referee::Referee(World& world, Cluster& cluster, const Plan& plan)
       world_(world),
       plan_(plan),
       truth_(plan.scenario),
-      copies_(cluster, log_.state()) {
-  world.on_send = [this](Process&, const Send& send) { see_send(send); };
+      copies_(cluster, log_.state()),
+      balance_(cluster) {
+  world.on_send = [this](Process& process, const Send& send) { see_send(process.endpoint().address, send); };
+  world.on_event = [this](Process& process, const Event& event) { see_event(process.endpoint().address, event); };
   world.etcd.on_commit = [this](const Endpoint& writer, const Transaction& transaction) {
     if (const auto entry = log_.commit(transaction)) see_entry(*entry, writer.open);
   };
@@ -60,7 +62,17 @@ void Referee::turn_back(LogChecker older, std::vector<LogPosition> witnessed) {
   copies_.log_is_true = false;
 }
 
-void Referee::see_send(const Send& send) {
+void Referee::see_event(const Address& at, const Event& event) {
+  if (const auto* broken = std::get_if<LinkBroken>(&event); broken && broken->lane == Lane::tick)
+    late_worker_.see_link_trouble(at, broken->peer);
+  if (const auto* stalled = std::get_if<LinkStalled>(&event)) {
+    stalled->lane == Lane::tick ? late_worker_.see_link_trouble(at, stalled->peer)
+                                : late_worker_.see_control_stall(at, stalled->peer);
+  }
+}
+
+void Referee::see_send(const Address& from, const Send& send) {
+  late_worker_.see_send(world_.timeline.now(), from, send);
   if (const auto* frame = std::get_if<Frame>(&send.message); frame && log()) log_.check_frame(*frame, send.to);
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
   if (const auto* feed = std::get_if<Feed>(&send.message)) see_status(*feed);
@@ -138,6 +150,7 @@ void Referee::see_published(const Published& published) {
     demand(!repeats || published.record.replay, "replay", "tick {} is published again, unmarked", tick);
   }
   if (tick <= highest_published_) return;
+  if (plan_.weather == Weather::calm && plan_.run.balance && slow_nodes.empty()) balance_.see(published);
   const Duration gap = world_.timeline.now() - std::exchange(published_at_, world_.timeline.now());
   const bool is_timed =
       !ticks_may_be_late && plan_.run.cutover == CutoverMode::slices && tick == highest_published_ + 1;

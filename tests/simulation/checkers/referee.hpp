@@ -1,6 +1,8 @@
 #pragma once
 
+#include "checkers/balance.hpp"
 #include "checkers/copies.hpp"
+#include "checkers/late_worker.hpp"
 #include "checkers/log.hpp"
 #include "checkers/truth.hpp"
 
@@ -42,7 +44,8 @@ class Referee {
   std::set<NodeId> slow_nodes;
 
  private:
-  void see_send(const Send& send);
+  void see_send(const Address& from, const Send& send);
+  void see_event(const Address& at, const Event& event);
   void see_entry(const Entry& entry, bool writer_lives);
   void see_published(const Published& published);
   void see_status(const Feed& feed);
@@ -54,6 +57,8 @@ class Referee {
   LogChecker log_;
   TruthChecker truth_;
   CopiesChecker copies_;
+  LateWorkerChecker late_worker_;
+  BalanceChecker balance_;
   /// The witnessed inputs that etcd held when it went back.
   std::optional<std::vector<Input>> forgot_;
   /// For each store, the lost position that it has witnessed. A repeated write may bring the very same entry back.

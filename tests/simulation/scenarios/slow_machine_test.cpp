@@ -115,14 +115,13 @@ TEST(SlowMachine, ACappedLinkIsNamedAndRelieved) {
   EXPECT_FALSE(run.victim_is_in_a_copyset());
 }
 
-// The next two are the demand in full, which the system does not yet meet: see journal/slow-machines.md.
-TEST(SlowMachine, DISABLED_GapsStayShortLongAfterALinkIsCappedWithFewTiles) {
+TEST(SlowMachine, GapsStayShortLongAfterALinkIsCappedWithFewTiles) {
   Running run(steady_plan(kMachines, kFewTiles));
   run.cap();
   expect_recovery_within_15_s(run, 35s);
 }
 
-TEST(SlowMachine, DISABLED_GapsStayShortLongAfterALinkIsCappedWithManyTiles) {
+TEST(SlowMachine, GapsStayShortLongAfterALinkIsCappedWithManyTiles) {
   Running run(steady_plan(kMachines, kManyTiles));
   run.cap();
   expect_recovery_within_15_s(run, 35s);

@@ -3,12 +3,18 @@
 #include "world/describe.hpp"
 
 namespace tickgrid::sim {
+namespace {
+
+/// What one turn of the state machine takes from a shared core, apart from its packets.
+constexpr Duration kTurn = 10us;
+
+}  // namespace
 
 void Process::start(Address address, std::unique_ptr<Machine> machine) {
   world_.timeline.trace(name_, "starts at {}", address);
   machine_ = std::move(machine);
   endpoint_ = world_.network.open(std::move(address), node_, [this](Event event) { deliver(std::move(event)); });
-  threads_ = std::make_shared<Threads>(world_.timeline, world_.random, threads,
+  threads_ = std::make_shared<Threads>(world_.timeline, world_.random, core_, threads,
                                        [this](Event event) { deliver(std::move(event)); });
   origin_ = Instant(world_.random.scale(1ms, 24h * 400) - world_.timeline.now());
   rate_ = 1 + world_.random.between(-500, 500) * 1e-6;
@@ -24,13 +30,15 @@ void Process::pause(Duration length) {
   const Duration from = std::max(busy_until_, world_.timeline.now());
   busy_until_ = std::max(from, world_.timeline.now() + length);
   if (threads_) threads_->pause_until(busy_until_);
-  // The monotonic clock runs through a SIGSTOP, but not through the suspension of a virtual machine. A job may
-  // have read the clock ahead of true time, so it is stopped only if none is running, so that it never goes back.
-  if (world_.random.one_in(3) && (!threads_ || threads_->idle())) origin_ -= clock_at(busy_until_) - clock_at(from);
+  // The monotonic clock runs through a SIGSTOP, but not through the suspension of a virtual machine.
+  if (!world_.random.one_in(3)) return;
+  origin_ -= clock_at(busy_until_) - clock_at(from);
+  if (threads_) threads_->suspend(busy_until_ - from);
 }
 
 void Process::deliver(Event event) {
   if (!alive() || !world_.admits(*this, event)) return;
+  world_.on_event(*this, event);
   inbox_.emplace_back(std::move(event));
   wake_at(world_.timeline.now());
 }
@@ -41,13 +49,19 @@ void Process::post(std::function<void(Instant)> call) {
   wake_at(world_.timeline.now());
 }
 
-Instant Process::stopwatch() { return clock_at(spend(world_.random.between(slowest_step / 2, slowest_step))); }
+Instant Process::stopwatch() {
+  if (core_ != nullptr && threads_->clock() == nullptr) return clock_at(world_.timeline.now());
+  return clock_at(spend(world_.random.between(slowest_step / 2, slowest_step)));
+}
 
 Duration Process::spend(Duration length) {
   Duration& time = threads_->clock() != nullptr ? *threads_->clock() : busy_until_;
   const Duration time_slice = std::max<Duration>(4ms, 16 * slowest_step);
-  if (stolen_share > 0 && threads_->clock() != nullptr && world_.random.between(0ns, time_slice) < length)
-    length += std::chrono::round<Duration>(time_slice * stolen_share / (1 - stolen_share));
+  if (stolen_share > 0 && threads_->clock() != nullptr && world_.random.between(0ns, time_slice) < length) {
+    const auto stolen = std::chrono::round<Duration>(time_slice * stolen_share / (1 - stolen_share));
+    stolen_time_ += stolen;
+    length += stolen;
+  }
   return time = std::max(time, world_.timeline.now()) + length;
 }
 
@@ -63,6 +77,8 @@ void Process::wake_at(Duration when) {
     if (wake_at_ != when) return;
     wake_at_ = Duration::max();
     if (busy_until_ > when) return wake_at(busy_until_);
+    if (core_ != nullptr && !std::exchange(queued_for_core_, true)) return wake_at(busy_until_ = core_->reserve(kTurn));
+    queued_for_core_ = false;
     run();
   });
 }

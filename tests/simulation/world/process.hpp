@@ -19,6 +19,7 @@ struct World {
   Etcd etcd;
 
   std::function<void(Process&, const Send&)> on_send = [](Process&, const Send&) {};
+  std::function<void(Process&, const Event&)> on_event = [](Process&, const Event&) {};
   /// Comes before the effects that came with the note, so that a process killed here takes them with it.
   std::function<void(Process&, const Note&)> on_note = [](Process&, const Note&) {};
   /// For transcripts, which may take effects away before they are carried out, and keep an event from its process.
@@ -30,7 +31,7 @@ struct World {
 class Process {
  public:
   Process(World& world, std::string name, NodeId node, Drive* drive = nullptr)
-      : world_(world), name_(std::move(name)), node_(node), drive_(drive) {}
+      : world_(world), name_(std::move(name)), node_(node), drive_(drive), core_(world.network.core_of(node)) {}
 
   void start(Address address, std::unique_ptr<Machine> machine);
   /// With `reset`, its peers hear that their links are closed.
@@ -42,16 +43,19 @@ class Process {
   void post(std::function<void(Instant)> call);
 
   /// The process's clock, after some work: reading it takes time, which is how stepping a tile does. In a job it
-  /// takes the time of the job's thread, and not that of the state machine.
+  /// takes the time of the job's thread, and not that of the state machine. On a shared core only jobs pay for
+  /// reading it, since the state machine's work is charged by the packet.
   Instant stopwatch();
   /// Takes this much time from the thread that is running, and returns the true time that it has then.
   Duration spend(Duration length);
+  /// All that `stolen_share` has taken from its jobs.
+  Duration stolen_time() const { return stolen_time_; }
 
   const std::string& name() const { return name_; }
   NodeId node() const { return node_; }
   bool alive() const { return machine_ != nullptr; }
   /// Of the present life, or of the last.
-  Endpoint& endpoint() { return *endpoint_; }
+  Endpoint& endpoint() const { return *endpoint_; }
 
   /// The most time that passes between two readings of the stopwatch.
   Duration slowest_step = 100us;
@@ -73,6 +77,8 @@ class Process {
   std::string name_;
   NodeId node_;
   Drive* drive_;
+  /// Null unless its machine has only one.
+  Core* core_;
 
   std::unique_ptr<Machine> machine_;
   std::shared_ptr<Endpoint> endpoint_;
@@ -81,6 +87,8 @@ class Process {
   Instant origin_;
   double rate_ = 1;
   Duration busy_until_{};
+  Duration stolen_time_{};
+  bool queued_for_core_ = false;
   Duration wake_at_ = Duration::max();
 };
 

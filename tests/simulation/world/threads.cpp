@@ -4,9 +4,10 @@
 
 namespace tickgrid::sim {
 
-Threads::Threads(Timeline& timeline, Random& random, Options options, std::function<void(Event)> deliver)
+Threads::Threads(Timeline& timeline, Random& random, Core* core, Options options, std::function<void(Event)> deliver)
     : timeline_(timeline),
       random_(random),
+      core_(core),
       options_(std::move(options)),
       deliver_(std::move(deliver)),
       idle_(options_.count) {
@@ -23,9 +24,15 @@ void Threads::cancel(JobId id) {
 }
 
 void Threads::at(Duration when, std::function<void()> action) {
-  timeline_.at(when, [life = weak_from_this(), action = std::move(action)] {
+  timeline_.at(when, [life = weak_from_this(), action = after_suspensions(std::move(action))] {
     if (const auto alive = life.lock()) action();
   });
+}
+
+std::function<void()> Threads::after_suspensions(std::function<void()> action) {
+  return [this, before = suspended_, action = std::move(action)] {
+    suspended_ == before ? action() : at(timeline_.now() + suspended_ - before, action);
+  };
 }
 
 void Threads::dispatch() {
@@ -53,9 +60,15 @@ Threads::Running* Threads::find_work() {
 }
 
 void Threads::work_on(Running& running, u32 index) {
-  const JobThread thread{index, [&](std::any value) {
-                           at(*clock_, [this, output = JobOutput{running.id, std::move(value)}] { deliver_(output); });
-                         }};
+  std::deque<Step> steps;
+  auto at_this_point = [&, previous = timeline_.now()](std::function<void()> action) mutable {
+    if (core_ == nullptr) return at(*clock_, std::move(action));
+    steps.push_back({*clock_ - std::exchange(previous, *clock_), std::move(action)});
+  };
+  const JobThread thread{
+      index, [&](std::any value) {
+        at_this_point([this, output = JobOutput{running.id, std::move(value)}] { deliver_(output); });
+      }};
   ++running.threads_inside;
   clock_ = timeline_.now() + random_.between(2us, 30us);
   try {
@@ -64,7 +77,19 @@ void Threads::work_on(Running& running, u32 index) {
     running.stopped = true;
     running.error = std::current_exception();
   }
-  at(*std::exchange(clock_, std::nullopt), [this, &running, index] { leave(running, index); });
+  at_this_point([this, &running, index] { leave(running, index); });
+  clock_.reset();
+  take_steps(std::move(steps));
+}
+
+void Threads::take_steps(std::deque<Step> steps) {
+  if (steps.empty()) return;
+  const Duration work = steps.front().work;
+  core_->compute(work, weak_from_this(), after_suspensions([this, steps = std::move(steps)]() mutable {
+                   steps.front().action();
+                   steps.pop_front();
+                   take_steps(std::move(steps));
+                 }));
 }
 
 /// The stage's preparation, or some of its tasks that are next to each other.

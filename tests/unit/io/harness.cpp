@@ -28,8 +28,19 @@ void Puppet::send(const Address& to, Lane lane, Message message) {
 
 void Puppet::handle(Instant /*now*/, Event event) {
   const std::lock_guard lock(mutex_);
-  events_.push_back(std::move(event));
+  if (const auto* stall = std::get_if<LinkStalled>(&event)) {
+    stall_ = *stall;
+  } else {
+    events_.push_back(std::move(event));
+  }
   arrived_.notify_all();
+}
+
+LinkStalled Puppet::next_stall() {
+  std::unique_lock lock(mutex_);
+  stall_.reset();
+  ensure(arrived_.wait_for(lock, kTestTimeout, [this] { return stall_.has_value(); }), "no link stalled");
+  return *stall_;
 }
 
 Event Puppet::next_event() {

@@ -39,6 +39,8 @@ class Puppet : private Machine {
     return std::get<Expected>(next<Received>().message);
   }
   bool has_events();
+  /// Reports of stalled links are kept apart from the events, since they recur and their number depends on timing.
+  LinkStalled next_stall();
 
   /// The value of one sample on its metrics page.
   double metric(const std::string& sample);
@@ -52,6 +54,7 @@ class Puppet : private Machine {
   std::mutex mutex_;
   std::condition_variable arrived_;
   std::deque<Event> events_;
+  std::optional<LinkStalled> stall_;
   std::thread thread_;
 };
 

@@ -193,6 +193,26 @@ bool deafen(int socket) {
   return ::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
 }
 
+TEST(Links, ASilentPathIsReportedAsStalledAndGetsNoBestEffortMessages) {
+  asio::io_context context;
+  Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  const Address peer = join_address({"127.0.0.1", acceptor.local_endpoint().port()});
+  Puppet sender;
+  const auto offer = [&] { sender.act([&](Effects& effects) { effects.sends = {{peer, Lane::tick, Ping{}, true}}; }); };
+  offer();
+  sender.send(peer, Lane::tick, Ping{});
+  Tcp::socket socket = acceptor.accept();
+  socket.wait(Tcp::socket::wait_read);
+  if (!deafen(socket.native_handle())) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
+
+  sender.send(peer, Lane::tick, Frame{.batches = patterned(1000)});
+  while (sender.next_stall().undelivered_bytes < 1000) {
+  }
+  EXPECT_EQ(sender.next_stall().peer, peer);
+  offer();
+  EXPECT_EQ(sender.metric("tickgrid_link_sent_messages_total{lane=\"tick\"}"), 2);
+}
+
 TEST(Links, SilenceBreaksALinkWhetherItIsIdleOrBusyOrBeingMade) {
   asio::io_context context;
   Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});

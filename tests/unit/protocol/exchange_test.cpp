@@ -3,9 +3,9 @@
 
 #include "bundled.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
-#include "protocol/worker/frame_sender.hpp"
-#include "protocol/worker/reporter.hpp"
-#include "protocol/worker/resend_requester.hpp"
+#include "protocol/worker/frame_receiver.hpp"
+#include "protocol/worker/link_warmer.hpp"
+#include "protocol/worker/relay_sender.hpp"
 #include "unit/protocol/jobs.hpp"
 
 namespace tickgrid {
@@ -48,19 +48,23 @@ struct Exchange : testing::Test {
     sender.send({.destination = worker, .batches = batch_of(Contents::far_messages, bytes)});
   }
 
-  void hear_marker_of(u32 worker) {
-    receiver.add({.epoch = Epoch{1}, .sender = WorkerId{worker}, .last = true});
-    receiver.take_batches(neighbours);
+  /// Reports the links to these workers as stalled, and returns what is then sent.
+  std::vector<Send> stall(std::initializer_list<u32> workers, u64 unacknowledged_bytes = 1 * MiB) {
+    effects.sends.clear();
+    for (const u32 worker : workers) relay.handle({std::to_string(worker), Lane::tick, unacknowledged_bytes});
+    relay.advance(now += kPollLinksEvery);
+    return std::exchange(effects.sends, {});
   }
 
   Instant now;
   WorkerContext context = first_worker(now);
   BatchFormat format{context.kernel->schema()};
   Effects effects;
-  RetryBudget retry_budget;
   Neighbours neighbours;
   FrameReceiver receiver{format, 0};
   FrameSender sender{context, neighbours, effects};
+  Reporter reporter{context, effects};
+  RelaySender relay{context, neighbours, sender, reporter, effects};
 };
 
 TEST_F(Exchange, AFewMessagesWaitForMoreOrForTheMarker) {
@@ -85,70 +89,105 @@ TEST_F(Exchange, TilesThatComeByARelayTakeNoRoomFromMessages) {
   EXPECT_FALSE(receiver.dropped().empty());
 }
 
-TEST_F(Exchange, AWorkerThatNeverWaitsAsksItsStoresBeforeItCallsThemSilent) {
+TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   context.schedule.apply(CheckpointOrder{LogIndex{1}, 4, {stores}, 1h});
   const auto shard = Shard::create(context.kernel->schema(), 1);
   shard->accept_messages(batch_of(Contents::far_messages, 1 * MiB));
   const MemoryBudget budget(1024 * MiB, 1);
   CheckpointWriter writer(context, budget, effects);
-  writer.begin_if_ordered(*shard, 4, {kAllKeys});
+  writer.begin_if_ordered(now, *shard, 4, {kAllKeys});
   run_jobs(effects, writer);
   while (take_sends() == 0) {
     ASSERT_EQ(writer.stuck_order(), LogIndex{});
-    writer.advance(now += 100ms, false);
+    writer.advance(now += 100ms, true);
   }
 }
 
-TEST_F(Exchange, NobodyIsAskedToResendUntilFramesStopComing) {
-  ResendRequester requester(context, retry_budget, 0, now);
-  Instant next = requester.advance(now, neighbours, receiver, effects);
-  for (u32 worker = 1; worker < kWorkers - 1; ++worker) {
-    hear_marker_of(worker);
-    next = requester.advance(now += 50ms, neighbours, receiver, effects);
+TEST_F(Exchange, OnlyTheUnacknowledgedFramesOfAFinishedTickAreRelayed) {
+  for (int frame = 0; frame < 3; ++frame) post_to(1, 100 * KiB);
+  EXPECT_TRUE(stall({1}).empty());
+  sender.finish();
+  std::vector<u32> sequences;
+  for (const Send& send : stall({1}, 50 * KiB)) {
+    const auto& relayed = std::get<Relay>(send.message);
+    EXPECT_EQ(relayed.to, "1");
+    sequences.push_back(std::get<Frame>(relayed.message).sequence);
   }
-  EXPECT_EQ(take_sends(), 0);
-  requester.advance(next, neighbours, receiver, effects);
-  ASSERT_EQ(effects.sends.size(), 2);
-  for (const Send& send : effects.sends) EXPECT_EQ(std::get<Relay>(send.message).to, "7");
+  EXPECT_EQ(sequences, (std::vector<u32>{2, 3}));
 }
 
-TEST_F(Exchange, ResendRequestsInVainDwindleAndThoseThatBringFramesDoNot) {
-  for (const u32 worker : {5, 6, 7}) hear_marker_of(worker);
-  ResendRequester requester(context, retry_budget, 0, now);
-  const auto senders_asked = [&] {
-    for (const Instant end = now + 2s; effects.sends.empty() && now < end;)
-      requester.advance(now += 1ms, neighbours, receiver, effects);
-    return take_sends() / 2;
-  };
-  EXPECT_EQ(senders_asked(), 4);
-  for (int attempt = 0; attempt < 20; ++attempt) senders_asked();
-  EXPECT_EQ(senders_asked(), 1);
-
-  const Frame marker{.epoch = Epoch{1}, .sender = WorkerId{1}, .last = true};
-  requester.note(marker, "1", receiver);
-  EXPECT_EQ(senders_asked(), 1);
-  requester.note(marker, "2", receiver);
-  EXPECT_EQ(senders_asked(), 4);
+TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
+  sender.finish();
+  for (int poll = 0; poll < 6; ++poll) {
+    const std::vector<Send> sends = stall({1, 2, 3, 4, 5, 6});
+    ASSERT_EQ(sends.size(), 1);
+    EXPECT_EQ(sends.front().to, "7");
+  }
 }
 
-TEST_F(Exchange, AReportTakesAFewMoreWaysOnlyIfItsTickIsNotRecordedInTime) {
-  context.paced = true;
-  context.metronome.start(LogIndex{1}, 100ms, 0, now);
-  Reporter reporter(context, neighbours, effects);
+TEST_F(Exchange, AWorkerWhoseLinksAreAllStalledSendsNothingMore) {
+  sender.finish();
+  for (int poll = 0; poll < 100; ++poll) EXPECT_TRUE(stall({1, 2, 3, 4, 5, 6, 7}).empty());
+}
+
+TEST_F(Exchange, CopiesBecomeRarerAndStopOnceThePeerHasGoneOn) {
+  sender.finish();
+  std::size_t copies = 0;
+  for (const Instant end = now + 1s; now < end;) copies += stall({1}).size();
+  EXPECT_EQ(copies, 14);
+  sender.heard_from(WorkerId{1}, 1);
+  for (const Instant end = now + 5s; now < end;) EXPECT_TRUE(stall({1}).empty());
+}
+
+TEST_F(Exchange, CopiesAddOnlyASmallShareToALinkThatAlwaysLooksStalled) {
+  u64 copied_bytes = 0;
+  for (Tick tick = 0; tick < 4; ++tick) {
+    sender.begin(tick);
+    for (u32 worker = 1; worker < kWorkers; ++worker) post_to(worker, 1 * MiB);
+    sender.finish();
+    for (const Instant end = now + 300ms; now < end;) {
+      for (const Send& send : stall({1, 2, 3, 4, 5}))
+        copied_bytes += std::get<Frame>(std::get<Relay>(send.message).message).batches.size();
+    }
+  }
+  EXPECT_GT(copied_bytes, 0);
+  EXPECT_LT(copied_bytes, sender.sent_bytes() / 5);
+}
+
+TEST_F(Exchange, AReportTakesASecondWayOnlyIfItsLinkStallsBeforeItsTickIsRecorded) {
+  sender.finish();
+  take_sends();
   for (const Tick tick : {0, 1}) reporter.add({.tick = tick, .sender = context.id(), .workers = {{}}});
+  EXPECT_EQ(take_sends(), 2);
   context.schedule.apply(Seal{.horizon = 6, .recorded = 0});
   reporter.forget_recorded();
-  take_sends();
 
-  EXPECT_EQ(reporter.advance(now), now + 200ms);
-  while (now != kNever) now = reporter.advance(now);
-  ASSERT_EQ(effects.sends.size(), 3);
-  for (const Send& send : effects.sends) {
-    const auto& relay = std::get<Relay>(send.message);
-    EXPECT_EQ(relay.to, "leader");
-    EXPECT_EQ(std::get<Report>(relay.message).tick, 1);
-  }
+  relay.handle({"leader", Lane::control, 1 * KiB});
+  relay.advance(now += kStalledAfter);
+  ASSERT_EQ(effects.sends.size(), 1);
+  const auto& copy = std::get<Relay>(effects.sends.front().message);
+  EXPECT_EQ(copy.to, "leader");
+  EXPECT_EQ(std::get<Report>(copy.message).tick, 1);
+}
+
+TEST_F(Exchange, ANewNeighbourIsDialledWhenItsEpochIsSealed) {
+  LinkWarmer warmer(context, effects);
+  const auto dialled = [&] {
+    warmer.schedule_changed(now);
+    for (Instant next = now; next != kNever; next = warmer.advance(now)) now = next;
+    std::set<Address> peers;
+    for (const Send& send : std::exchange(effects.sends, {})) {
+      if (send.lane == Lane::tick) peers.insert(send.to);
+    }
+    return peers;
+  };
+  EXPECT_EQ(dialled().size(), kWorkers - 1);
+  context.schedule.apply(Cutover{.epoch = Epoch{2},
+                                 .first_tick = 6,
+                                 .moves = {{{8, 9}, WorkerId{7}, WorkerId{8}}},
+                                 .joining = {{.id = WorkerId{8}, .address = "8", .machine = "8"}}});
+  EXPECT_EQ(dialled(), std::set<Address>{"8"});
 }
 
 }  // namespace

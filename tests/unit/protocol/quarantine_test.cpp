@@ -22,12 +22,17 @@ class QuarantineTest : public testing::Test {
     quarantine.observe(now, health, may_evict);
   }
 
-  /// How long it takes until the first machine's share changes.
-  Duration wait_for_change() {
+  /// How long it takes until the first machine's share changes, up to five minutes. Probes are answered after `echo`.
+  Duration wait_for_change(Duration echo = 1ms) {
     const Instant began = now;
-    for (const double share = shares().front(); !shares().empty() && shares().front() == share;)
-      quarantine.review(now += 1s, Roll(), Schedule());
-    return now - began;
+    for (const double share = shares().front(); !shares().empty() && shares().front() == share && now < began + 5min;) {
+      roll.pass_time(now += 50ms);
+      roll.hear(WorkerBeat{.member = worker_on(0)});
+      quarantine.review(now, roll, Schedule());
+      for (const Send& send : std::exchange(effects.sends, {}))
+        quarantine.handle(now + echo, std::get<Probe>(send.message));
+    }
+    return std::chrono::round<std::chrono::seconds>(now - began);
   }
 
   std::vector<double> shares() const {
@@ -40,30 +45,29 @@ class QuarantineTest : public testing::Test {
   u32 threads_needed = 10;
   bool may_evict = true;
   Instant now;
+  Roll roll;
   Effects effects;
   Quarantine quarantine{effects};
 };
 
 using testing::ElementsAre;
 
-TEST_F(QuarantineTest, AShareShrinksBeforeItsMachineIsEvicted) {
-  for (const double share : {0.5, 0.25, 0.0}) {
-    find_slow(1, SlowCause::processor);
-    EXPECT_THAT(shares(), ElementsAre(share));
-  }
+TEST_F(QuarantineTest, OnlyTheMachineThatDelaysTicksIsEvicted) {
+  find_slow(1, SlowCause::processor);
+  EXPECT_THAT(shares(), ElementsAre(0));
   EXPECT_TRUE(quarantine.is_evicted(worker_on(0)));
   EXPECT_FALSE(quarantine.is_evicted(worker_on(1)));
 }
 
 TEST_F(QuarantineTest, AtMostATenthOfTheMachinesAreEvicted) {
   for (int window = 0; window < 9; ++window) find_slow(4, SlowCause::link);
-  EXPECT_THAT(shares(), ElementsAre(0, 0, 1.0 / 16, 1.0 / 16));
+  EXPECT_THAT(shares(), ElementsAre(0, 0, 1.0 / 8, 1.0 / 8));
 }
 
 TEST_F(QuarantineTest, NoMachineIsEvictedThatTheRestCannotDoWithout) {
   threads_needed = machines - 1;
   for (int window = 0; window < 9; ++window) find_slow(2, SlowCause::link);
-  EXPECT_THAT(shares(), ElementsAre(0, 1.0 / 16));
+  EXPECT_THAT(shares(), ElementsAre(0, 1.0 / 8));
 }
 
 TEST_F(QuarantineTest, AnEvictedMachineReturnsWhenItsMemoryIsNeeded) {
@@ -74,13 +78,35 @@ TEST_F(QuarantineTest, AnEvictedMachineReturnsWhenItsMemoryIsNeeded) {
 }
 
 TEST_F(QuarantineTest, TheWaitDoublesWithEachFailedTrial) {
-  find_slow(1, SlowCause::link);
   for (const Duration wait : {20s, 40s, 80s}) {
-    find_slow(1, SlowCause::link);
+    find_slow(1, SlowCause::processor);
     EXPECT_THAT(shares(), ElementsAre(0));
     EXPECT_EQ(wait_for_change(), wait);
-    EXPECT_THAT(shares(), ElementsAre(1.0 / 16));
+    EXPECT_THAT(shares(), ElementsAre(1.0 / 8));
   }
+}
+
+TEST_F(QuarantineTest, AMachineWithASlowLinkReturnsOnlyOnceItPassesTheProbes) {
+  find_slow(1, SlowCause::link);
+  wait_for_change(101ms);
+  EXPECT_THAT(shares(), ElementsAre(0));
+  EXPECT_LT(wait_for_change(99ms), 15s);
+  EXPECT_THAT(shares(), ElementsAre(1.0 / 8));
+}
+
+TEST_F(QuarantineTest, ANewLeaderFindsTheSlowMachinesInTheLog) {
+  find_slow(3, SlowCause::link);
+  Entry entry{.index = LogIndex{1}};
+  RunState state;
+  quarantine.propose(state.books(), entry);
+  state.apply(entry);
+
+  Quarantine next(effects);
+  next.adopt(now, state.books().slow_machines);
+  EXPECT_EQ(next.list(), quarantine.list());
+  Entry later;
+  next.propose(state.books(), later);
+  EXPECT_TRUE(later.books.empty());
 }
 
 }  // namespace
