@@ -45,6 +45,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [A tick that stands still is always explained](explaining-stalls.md)
 - [Supervision](supervision.md), its races, and what an idle cluster costs
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
+- [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right

@@ -107,12 +107,34 @@ class Tree:
         program = self.build("transcripts")
         return [story.stem for story in sorted(copies.glob("[0-9]*.txt")) if not succeeds(program, "--rewrite", story)]
 
+    def scenario_failure(self, test):
+        """The checker that fails this test of scenario_tests, or None if none does."""
+        result = subprocess.run(
+            [self.build("scenario_tests"), f"--gtest_filter={test}"], capture_output=True, text=True
+        )
+        if f"[ RUN      ] {test}\n" not in result.stdout:
+            raise Failure(f"names the scenario {test}, which does not exist")
+        failure = re.search(r'exception with description "([a-z-]+):', result.stdout)
+        return failure and failure[1]
+
 
 def describe(counts):
     return ", ".join(f"{checker} {count}" for checker, count in counts.most_common())
 
 
+def catch_in_scenario(bug, tree):
+    with tree.planted(edits_of(bug)):
+        checker = tree.scenario_failure(bug["scenario"])
+    if checker != bug["caught_by"]:
+        raise Failure(f"was not caught by {bug['caught_by']} in {bug['scenario']}; others: {checker or 'none'}")
+    if tree.scenario_failure(bug["scenario"]):
+        raise Failure(f"proves nothing, since {bug['scenario']} fails without it too")
+    return f"caught by {checker}, in {bug['scenario']}"
+
+
 def catch(bug, tree, sound_simulator):
+    if "scenario" in bug:
+        return catch_in_scenario(bug, tree)
     others = Counter()
     with tree.planted(edits_of(bug)), closing(tree.failures(MOST_SEEDS)) as failures:
         for seed, checker in failures:

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "simulation.hpp"
+
+namespace tickgrid::sim {
+
+/// A simulated cluster under the referee's checkers, and the ticks that its leader publishes. Ticks may be late, since
+/// the test judges that for itself.
+class WatchedRun {
+ public:
+  struct PublishedTick {
+    Duration at{};
+    Duration lag{};
+    Epoch epoch{};
+    Tick saved_tick = kNoTick;
+    std::size_t workers = 0;
+  };
+
+  explicit WatchedRun(Plan plan) : simulation_(std::move(plan), 1, Timeline::Detail::none) {
+    simulation_.referee().ticks_may_be_late = true;
+    watch_sends([this](const Process&, const Send& send) {
+      const auto* tick = std::get_if<Published>(&send.message);
+      if (tick == nullptr) return;
+      ticks.push_back({now(), tick->lateness, tick->record.epoch, tick->record.saved_tick, tick->workers.size()});
+    });
+  }
+
+  World& world() { return simulation_.world(); }
+  Cluster& cluster() { return simulation_.cluster(); }
+  Duration now() { return world().timeline.now(); }
+
+  void watch_sends(std::function<void(const Process&, const Send&)> watch) {
+    world().on_send = [watch = std::move(watch), others = world().on_send](Process& process, const Send& send) {
+      others(process, send);
+      watch(process, send);
+    };
+  }
+
+  /// Runs until so many more ticks are published, and returns the longest gap before any of them, in milliseconds.
+  double run_ticks(std::size_t count) {
+    double worst_gap_ms = 0;
+    for (; count > 0; --count) {
+      const std::size_t before = ticks.size();
+      ensure(world().timeline.run_until(now() + 60s, [&] { return ticks.size() > before; }), "the run is stuck");
+      if (before > 0) worst_gap_ms = std::max(worst_gap_ms, in_ms(ticks[before].at - ticks[before - 1].at));
+    }
+    return worst_gap_ms;
+  }
+
+  std::vector<PublishedTick> ticks;
+
+ private:
+  Simulation simulation_;
+};
+
+}  // namespace tickgrid::sim
