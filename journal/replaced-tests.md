@@ -201,7 +201,7 @@ Loss is drawn as before, from the same random numbers. The enabled scenarios and
 
 ## Restoring the tests that were still narrower
 
-These changes have not yet had a second reader.
+A second reader has since checked these changes, in the next section.
 
 | test | change |
 | --- | --- |
@@ -210,3 +210,37 @@ These changes have not yet had a second reader.
 | The trial that destroys every copy of a chunk | **Restored.** That no tick is saved before it is published is now a check of its own, which this trial does not waive. |
 | `AWorkerThatNeverWaits...` | **Restored**, as a simulated run, both unpaced and behind its schedule. The unit test had come to tell the writer itself that it need not yield, and passed with a worker that always yields during a tick. The new test fails with that worker. The unit test stays, under a name that says what it shows. |
 | The one-thread worker's share | **Still narrower.** With the original bound of 93% the test fails: the worker with five threads gets 464 tiles, where 465 are demanded. The balancer moves load only to relieve the busiest worker. |
+
+## A second reader, on all that changed from c836766 to f9d1dc1
+
+The reader wrote none of these changes. The verdicts come from reading the tests and the code, and nothing was run.
+
+| unit tests, transcripts and cluster tests | verdict |
+| --- | --- |
+| `exchange_test.cpp`: the two tests of resend requests are replaced by five tests of relayed copies. | Sound. Resend requests are gone. The new tests bound when copies are sent, which frames they hold, how often they recur and how many bytes they add. |
+| `exchange_test.cpp`: a report takes a second way only if its link stalls. | **Slightly narrower.** It still shows that a recorded tick is not sent again. The original also demanded that the copies stop after three. They now go on while the link is stalled, and the pause between them is tested only for frames. |
+| `quarantine_test.cpp`: the shares of a half and a quarter are gone, and the smallest share is an eighth. | Sound, because the rule changed. The limits on eviction and the waits of 20, 40 and 80 s are the same. |
+| `quarantine_test.cpp`: `TheWaitDoubles...` now uses a slow processor in place of a slow link. | **Slightly narrower.** The code for the wait is shared, and a new test covers the probes, but no test now shows that a slow link waits before its first probe or waits longer after a relapse. |
+| The harness of the I/O tests keeps `LinkStalled` apart from other events. | Sound for the existing tests, since that event did not exist before. But no test on real sockets demands that a healthy link, or a peer that is merely not reading, is never reported as stalled. The `late-worker` checker relies on that. |
+| Transcript 10 no longer drops resend requests. | Sound. That message no longer exists, and the fault, the expectations and the recorded lines are the same. |
+| Transcript 15 shows the reply to a command before the restart, and no longer after it. | Sound. The table is now cut in a job, and the expectations are the same. |
+| `test_a_library_that_is_overwritten_in_place_halts_the_run`, which was replaced after it had failed. | **The original was wrong, but the replacement is narrower.** The original raced its own request to resume against the exit of `up`. It did, however, demand that the run end, and it checked every tick that was ever printed. The replacement waits only for the reason to appear in the status, and checks the ticks only up to that moment, so a run that raised the alarm and went on publishing would pass. It should demand the halted state, and check the ticks again after the run has come to rest. The coordinator's exit, which the same commit promises in the operating guide, has no test. |
+| The timer's test of following a core's speed closely is deleted. | Sound. The option was removed with it. |
+| `test_memory.py` and `window_test.cpp`. | Stricter. The operator must be told one number only, and a window's size must now be exact. |
+| The other changes to existing tests of the balancer, vetting, queries, the wildfire and series. | They have new signatures or more cases, with the same bounds. |
+
+| the simulator | verdict |
+| --- | --- |
+| `slow_machine_test.cpp`. | It differs only in that two tests have lost `DISABLED_` and the comment about that. Their limits, timing and seed are the same, and `steady_plan` gives the same workload. |
+| The capped link. | Sound. The original lost capacity, which no real link does, and the new one is tested against exact figures. It is faster than the original under contention, so some of the two enabled tests' success may be due to it. A message in a bottleneck also never counts as stalled, although a real link behind a deep queue does, so those tests do not exercise the cost of needless copies. |
+| `late-worker` allows one ping a second, where it allowed one for each tick. | **The original was wrong, but the replacement is looser than it need be.** Links must be kept open while a run stands still. The new rule is stricter while ticks are being published, and looser once a worker is over a second late, which is the case that the checker is for. Every neighbour could then ping it once a second. Workers refresh a link after 15 s at the soonest, so the limit should be about 10 s. |
+| The frozen machine's test counts what arrives, where it counted what was sent. | Sound. The promise is about work at the late worker, and a copy that a relay drops gives it none. What the senders and the relays spend is bounded only by the unit tests and by the scenario that demands the pace. |
+| `late-worker` excuses a relayed report if the control link was reported as stalled. | **Sound in principle, but the excuse never expires.** Such copies used to take the control lane, which is not checked, and they now get the same excuse as frames. However, `control_stalled` is cleared only by the next relayed report. A stall that led to no copy, or was reported again after the last one, therefore excuses the copies of any one later tick. The excuse should be tied to the tick in which the stall was reported. |
+
+| the restored tests | verdict |
+| --- | --- |
+| The page that is needed first. | Restored, as far as the mechanism allows. The order, the absence of repeats and the budget are all demanded. |
+| A suspension that stops the clock. | Restored. The exception for running jobs is gone, and the chance of a suspension is the same. |
+| The trial that destroys every copy of a chunk. | Restored. It waives only `saved_ticks_are_never_lost`, and the new check has a test that shows it failing. |
+| `AWorkerThatNeverWaits...` | Restored. It asserts that the worker has no time to spare, that it never calls its stores silent, and that a tick is saved. |
+| The one-thread worker's share. | **Still narrower**, as the previous section says. |
