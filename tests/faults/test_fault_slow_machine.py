@@ -1,9 +1,7 @@
 """A machine that is slow, but alive. The simulator judges how soon the pace returns; here no speed is asserted."""
 
-from faultlab.program import HEAVY
+from faultlab.program import DISC
 from faultlab.trial import FIVE_TOGETHER, under_load
-
-DISC = HEAVY.with_name("disc.toml")
 
 
 def test_a_machine_behind_a_capped_link_is_named_and_relieved(tmp_path):

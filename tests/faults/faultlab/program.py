@@ -12,6 +12,7 @@ TICKGRID = Path(os.environ.get("TICKGRID", REPOSITORY / "build/bin/tickgrid")).r
 HOTSPOT = Path(__file__).resolve().parents[1] / "restless.toml"
 HEAVY = HOTSPOT.with_name("heavy.toml")
 BROAD = HOTSPOT.with_name("broad.toml")
+DISC = HOTSPOT.with_name("disc.toml")
 SHOWERS = HOTSPOT.with_name("showers.toml")
 VALLEY = HOTSPOT.with_name("valley.toml")
 WILDFIRE = REPOSITORY / "examples/wildfire.toml"

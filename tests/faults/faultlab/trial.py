@@ -32,6 +32,9 @@ TOGETHER = [
 ]
 FIVE_TOGETHER = TOGETHER + [("store", "worker")]
 
+# Unless a trial asks for the default options, all its workers have tiles, which move back to back.
+RESTLESS_OPTIONS = "--repartition-every=0.1", "--checkpoint-every=1", "--use-all-workers"
+
 in_each_mode = pytest.mark.parametrize("mode", cutover_modes())
 
 
@@ -61,9 +64,6 @@ class Trial:
         options += [
             f"--workers-per-machine={self.having('worker')[0].workers}",
             f"--tick-ms={tick_ms}",
-            "--repartition-every=0.1",
-            "--checkpoint-every=1",
-            "--use-all-workers",
             *more_options,
         ]
         tickgrid("init", self.scenario, "--dir", self.cluster, "--cutover", mode, *options)
@@ -213,13 +213,14 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50
     """Yields a running Trial. If it fails, the history, the logs and the disks stay in `folder`.
 
     `more` may have `workers` to a machine, `options` for `tickgrid init`, the recorder's further `clients`, and the
-    `threads` of each machine's workers.
+    `threads` of each machine's workers. With `defaults`, there may be spares, and no move is forced.
     """
     skip_without_rights()
     with network.hub():
         trial = Trial(folder, scenario, layout, more.get("workers", 1))
         try:
-            trial.start(mode, tick_ms, more.get("options", ()), more.get("threads", ()))
+            options = *(() if more.get("defaults") else RESTLESS_OPTIONS), *more.get("options", ())
+            trial.start(mode, tick_ms, options, more.get("threads", ()))
             access = "--authority", trial.credentials / "authority.pem"
             access += "--token-file", trial.credentials / "operator.token"
             access += ("--also", *more.get("clients", ()))
