@@ -11,8 +11,9 @@ namespace {
 constexpr u64 kChunkBytes = 4 * MiB;
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
-/// In a paced run, a part is overdue after this many times the time over which it was to be spread.
-constexpr int kSpreadsUntilOverdue = 2;
+/// In a paced run, a part is overdue once it has taken twice the time over which it was to be spread, or this much
+/// more.
+constexpr Duration kLongestGrace = 7500ms;
 constexpr u64 kOverdueWindowBytes = 512 * KiB;
 constexpr std::size_t kPiecesPerChunk = 4;
 constexpr Duration kLongestSilence = 5s;
@@ -65,7 +66,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, Shard& shard, Tick tick, co
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = nearest(order.copysets, context_.options.self);
   spread_ = order.spread;
-  deadline_ = now + spread_ * (context_.paced ? kSpreadsUntilOverdue : 1);
+  deadline_ = now + spread_ + (context_.paced ? std::min(spread_, kLongestGrace) : 0s);
   pack_more();
 }
 
