@@ -18,7 +18,8 @@ class MemoryFit {
 
   /// The grid's share of the most that the workers may hold.
   double fullness() const { return grid_bytes_ / room_bytes_; }
-  bool fits() const { return fullness() <= 1; }
+  /// Even an empty grid needs a worker to own it.
+  bool fits() const { return workers_ > 0 && fullness() <= 1; }
   /// Whether the grid takes so much of the memory that no other worker should be left out.
   bool is_crowded() const { return fullness() > kCrowded; }
   /// By how much the grid could grow and still fit.

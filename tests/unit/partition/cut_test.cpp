@@ -87,6 +87,12 @@ TEST(Cut, KeepsToMemoryWhereCheapTilesAreMany) {
   EXPECT_LE(most_held(table, pieces, &RangeLoad::bytes), 62 * MiB);
 }
 
+TEST(MemoryFit, EvenAnEmptyGridNeedsAWorker) {
+  EXPECT_FALSE(MemoryFit(0, {}).fits());
+  EXPECT_EQ(MemoryFit(0, {}).workers_needed(), 1);
+  EXPECT_TRUE(MemoryFit(0, capacities_for(1)).fits());
+}
+
 RC_GTEST_PROP(Cut, GivesNoWorkerMoreThanItsCapacityIfTheGridFits, ()) {
   std::vector<WorkerCapacity> workers = capacities_for(2 + static_cast<u32>(any_up_to(20)));
   for (WorkerCapacity& worker : workers) {
