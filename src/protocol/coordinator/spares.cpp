@@ -63,8 +63,8 @@ void WorkerDemand::review(const Roster& roster, std::size_t worth) {
   if (!published_at_ || worth >= (roster.size() - surplus_.size() + 1) / 2) return oversized_since_.reset();
   if (!oversized_since_) oversized_since_ = published_at_;
   if (*published_at_ - *oversized_since_ < kLongLull) return;
-  // A quarter more are kept, so that they are not taken in again at once.
-  const Roster kept = choose_spares(roster, {}, worth + worth / 4);
+  // A quarter more are kept than the load needs, so that they are not taken in again at once.
+  const Roster kept = choose_spares(roster, {}, worth > options_.always_used_workers ? worth + worth / 4 : worth);
   for (const Member& worker : roster) {
     if (find_member(kept, worker.id) == nullptr) surplus_.insert(worker.id);
   }

@@ -62,9 +62,11 @@ TEST(Spares, WorkersLeaveAfterALongLullUnlessTheLoadReturns) {
     return std::ranges::count_if(roster, [&](const Member& worker) { return demand.is_surplus(worker.id); });
   };
   EXPECT_EQ(surplus_after(60s, 20), 0);
-  EXPECT_EQ(surplus_after(5s, 8), 0);
-  EXPECT_EQ(surplus_after(10s, 8), 30);
-  EXPECT_EQ(surplus_after(1s, 11), 0);
+  EXPECT_EQ(surplus_after(5s, 12), 0);
+  EXPECT_EQ(surplus_after(10s, 12), 25);
+  EXPECT_EQ(surplus_after(1s, 16), 0);
+  EXPECT_EQ(surplus_after(60s, 20), 0);
+  EXPECT_EQ(surplus_after(15s, options.always_used_workers), 32);
 }
 
 TEST(Spares, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
