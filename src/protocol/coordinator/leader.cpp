@@ -167,7 +167,7 @@ Instant Leader::advance(Instant now) {
   if (now >= next_review_) {
     next_review_ = now + kReviewEvery;
     reviewed_at_ = now;
-    context_.quarantine.review(now, context_.roll, context_.schedule());
+    context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
     recovery_.examine(now, sealer_.has_found_room());
     serve_requests(now);
     if (!context_.log.writing()) write(now);

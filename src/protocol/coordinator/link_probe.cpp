@@ -15,7 +15,7 @@ Bytes zeros(u64 count) {
 }  // namespace
 
 void LinkProbe::set_test(u64 bytes, Duration budget) {
-  bytes_ = std::min(bytes, kMostProbeBytes);
+  bytes_ = std::min(bytes / 2, kMostProbeBytes);
   budget_ = budget;
 }
 

@@ -5,8 +5,8 @@
 namespace tickgrid {
 
 /// Tests the link of a machine that holds no tiles, so that a link which is still slow delays no tick. The link passes
-/// if it carries a usual tick's bytes there and back within a tick's budget, several times in a row. One machine is
-/// tested at a time, since the probes use the leader's link too.
+/// if it carries a usual tick's bytes, half of them each way, within a tick's budget, several times in a row. One
+/// machine is tested at a time, since the probes use the leader's link too.
 class LinkProbe {
  public:
   explicit LinkProbe(Effects& effects) : effects_(effects) {}

@@ -107,7 +107,7 @@ void Quarantine::note_saved(WorkerId worker) {
   std::erase_if(sanctions_, [&](const auto& each) { return each.first.worker == worker; });
 }
 
-void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule) {
+void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room) {
   std::erase_if(sanctions_, [&](const auto& each) {
     const auto& [subject, sanction] = each;
     const bool died = subject.worker && roll.beat_of({*subject.worker, sanction.incarnation}) == nullptr;
@@ -120,7 +120,10 @@ void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule)
     const auto uses = [&](const Layout& layout) { return std::ranges::any_of(*layout.roster, covers); };
     if (sanction.share == 0 && std::ranges::any_of(schedule.layouts(), uses)) sanction.until = now + sanction.wait;
     if (now < sanction.until) continue;
-    const bool needs_probe = sanction.share == 0 && sanction.cause == SlowCause::link;
+    // A machine that is gone cannot be probed, and a slow one is better than a run that has halted for memory.
+    const auto is_there = [&](const auto& worker) { return covers(worker.second.beat.member); };
+    const bool needs_probe = sanction.share == 0 && sanction.cause == SlowCause::link && !is_short_of_room &&
+                             std::ranges::any_of(roll.workers(), is_there);
     const std::optional<bool> passed = needs_probe ? probe_.test(now, subject.machine, roll) : true;
     if (passed == true) ease(now, subject, sanction);
     if (passed == false) sanction.until = now + kTrialStep;

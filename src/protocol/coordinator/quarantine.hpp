@@ -29,7 +29,7 @@ class Quarantine {
   void note_saved(WorkerId worker);
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
   /// Lets those whose wait is over go one step back. The wait of an evicted machine begins when it has no more tiles.
-  void review(Instant now, const Roll& roll, const Schedule& schedule);
+  void review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room);
 
   bool is_evicted(const Member& worker) const;
   bool is_unable_to_save(const Member& worker) const;

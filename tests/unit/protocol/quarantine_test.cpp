@@ -27,8 +27,8 @@ class QuarantineTest : public testing::Test {
     const Instant began = now;
     for (const double share = shares().front(); !shares().empty() && shares().front() == share && now < began + 5min;) {
       roll.pass_time(now += 50ms);
-      roll.hear(WorkerBeat{.member = worker_on(0)});
-      quarantine.review(now, roll, Schedule());
+      if (is_alive) roll.hear(WorkerBeat{.member = worker_on(0)});
+      quarantine.review(now, roll, Schedule(), is_short_of_room);
       for (const Send& send : std::exchange(effects.sends, {}))
         quarantine.handle(now + echo, std::get<Probe>(send.message));
     }
@@ -44,6 +44,8 @@ class QuarantineTest : public testing::Test {
   u32 machines = 20;
   u32 threads_needed = 10;
   bool may_evict = true;
+  bool is_short_of_room = false;
+  bool is_alive = true;
   Instant now;
   Roll roll;
   Effects effects;
@@ -92,6 +94,26 @@ TEST_F(QuarantineTest, AMachineWithASlowLinkReturnsOnlyOnceItPassesTheProbes) {
   EXPECT_THAT(shares(), ElementsAre(0));
   EXPECT_LT(wait_for_change(99ms), 15s);
   EXPECT_THAT(shares(), ElementsAre(1.0 / 8));
+}
+
+TEST_F(QuarantineTest, TheWaitDoublesForASlowLinkToo) {
+  for (const Duration wait : {20s, 40s, 80s}) {
+    find_slow(1, SlowCause::link);
+    EXPECT_EQ(wait_for_change(), wait + 1s) << "the probes take a second";
+  }
+}
+
+TEST_F(QuarantineTest, ARunThatHasHaltedForMemoryGetsASlowMachineBack) {
+  find_slow(1, SlowCause::link);
+  is_short_of_room = true;
+  EXPECT_EQ(wait_for_change(1h), 20s);
+}
+
+TEST_F(QuarantineTest, AnEvictedMachineThatIsGoneIsForgotten) {
+  find_slow(1, SlowCause::link);
+  is_alive = false;
+  for (int step = 0; step < 4; ++step) wait_for_change();
+  EXPECT_TRUE(shares().empty());
 }
 
 TEST_F(QuarantineTest, ANewLeaderFindsTheSlowMachinesInTheLog) {
