@@ -19,7 +19,7 @@ Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseco
 
 Path timed(Path path, Timing timing) {
   path.due_ms = rounded(timing.due_ms);
-  path.progress = std::uint32_t(std::min(timing.progress, 1.0) * Path::kWholeWay + 0.5);
+  path.progress = std::uint32_t(std::floor(std::min(timing.progress, 1.0) * Path::kWholeWay + 0.5));
   return path;
 }
 

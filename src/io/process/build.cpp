@@ -67,7 +67,7 @@ Objects objects_of_build() {
 std::string id_of_library(const LoadedObject& library) {
   if (!library.gnu_build_id.empty()) return library.gnu_build_id;
   const Bytes file = map_file(open_to_read(library.path));
-  if (file.size() == 0) {
+  if (file.empty()) {
     throw std::runtime_error(
         fmt::format("{}: has no build id, and cannot be read; link it with -Wl,--build-id", library.path.string()));
   }
