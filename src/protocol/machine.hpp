@@ -31,7 +31,7 @@ struct Send {
   Address to;
   Lane lane = Lane::control;
   Message message;
-  /// The message is dropped unless the link is up, and is neither backlogged nor stalled.
+  /// The message is dropped unless the link is up, and has at most a short queue that is moving.
   bool best_effort = false;
 };
 
@@ -119,15 +119,17 @@ struct LinkBroken {
   Lane lane = Lane::control;
 };
 
-/// The peer's kernel has acknowledged nothing for kStalledAfter. A kernel acknowledges whether or not its process is
-/// busy, so this does not happen because a peer is late. It recurs every kPollLinksEvery for as long as it holds,
-/// except while frames are queueing for other peers, since copies would then add to the queue. The bulk lane is not
-/// reported.
+/// The peer's kernel has not caught up with its acknowledgements for kStalledAfter. A kernel acknowledges whether or
+/// not its process is busy, so this does not happen because a peer is late. It recurs every kPollLinksEvery for as long
+/// as it holds, except while frames are queueing for several peers, since copies would then add to the queue. The bulk
+/// lane is not reported.
 struct LinkStalled {
   Address peer;
   Lane lane = Lane::tick;
   /// The peer has received all but the last so many bytes.
   u64 undelivered_bytes = 0;
+  /// Some bytes are being acknowledged, so the path is slow or has much to carry, but it is not silent.
+  bool is_moving = false;
 };
 
 struct TransactionResult {

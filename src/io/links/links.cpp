@@ -60,15 +60,16 @@ void Links::poll_soon() {
 
 void Links::poll() {
   const Instant now = clock_now();
-  bool is_congested = false;
+  u32 queueing = 0;
   std::vector<LinkStalled> stalled;
   for (const auto& link : polled_) {
     const Outbound::Condition condition = link->poll(now);
-    is_congested |= condition == Outbound::Condition::backlogged && link->lane() == Lane::tick;
-    if (condition == Outbound::Condition::stalled && link->lane() != Lane::bulk)
-      stalled.push_back({link->peer(), link->lane(), link->undelivered_bytes()});
+    if (condition.queueing && link->lane() == Lane::tick) ++queueing;
+    if (condition.stalled && link->lane() != Lane::bulk)
+      stalled.push_back({link->peer(), link->lane(), link->undelivered_bytes(), condition.queueing});
   }
-  if (!is_congested) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
+  // One slow path is no sign of congestion.
+  if (queueing <= 1) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
   std::erase_if(polled_, [](const auto& link) { return !link->awaits_acknowledgement(); });
   if (!polled_.empty()) poll_soon();
 }

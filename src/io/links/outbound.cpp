@@ -48,7 +48,7 @@ auto Outbound::in_this_attempt(Step step) {
 
 void Outbound::push(Message message, Instant now) {
   if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_))) fail(LinkError("far too much is waiting to be sent"));
-  if (!awaits_acknowledgement()) silent_since_ = owed_since_ = now;
+  if (!awaits_acknowledgement()) owed_since_ = now;
   const bool is_ping = std::holds_alternative<Ping>(message);
   queue_.push(put_in_envelope(std::move(message)));
   ++common_.lanes.at(raw(lane_)).sent_messages;
@@ -64,25 +64,25 @@ void Outbound::stop_probing() {
 Outbound::Condition Outbound::poll(Instant now) {
   const u64 bytes = channel_ && channel_->established() ? count_of(socket_, SIOCOUTQ) : 0;
   if (bytes < std::exchange(unacknowledged_bytes_, bytes)) {
-    silent_since_ = now;
+    acknowledged_at_ = now;
   } else if (bytes > 0 && count_of(socket_, SIOCOUTQNSD) == bytes) {
     // Nothing is in flight, so the path is not at fault. Either the peer is not reading, or this machine's own queue
     // has refused a packet. Linux would try that again only after 200 ms, and setting this option makes it try now.
     set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-    return Condition::fine;
+    return {};
   }
-  if (!awaits_acknowledgement() || now - owed_since_ < kBackloggedAfter) return Condition::fine;
-  return now - silent_since_ >= kStalledAfter ? Condition::stalled
-         : silent_since_ == now               ? Condition::backlogged
-                                              : Condition::fine;
+  if (is_caught_up(now)) return {};
+  return {.queueing = is_moving(now), .stalled = now - owed_since_ >= kStalledAfter};
 }
 
 u64 Outbound::undelivered_bytes() const {
   return queue_.held_bytes() + unacknowledged_bytes_ + (channel_ ? channel_->withheld_bytes() : 0);
 }
 
+/// A burst of copies makes a short queue of its own, and half a burst would be of no use.
 bool Outbound::is_clear(Instant now) const {
-  return channel_ && channel_->established() && (!awaits_acknowledgement() || now - owed_since_ < kBackloggedAfter);
+  const bool has_short_queue = is_moving(now) && now - owed_since_ < 2 * kStalledAfter;
+  return channel_ && channel_->established() && (is_caught_up(now) || has_short_queue);
 }
 
 void Outbound::flush() {

@@ -10,9 +10,11 @@ namespace tickgrid {
 /// LinkBroken, with which all that was waiting is dropped.
 class Outbound : public std::enable_shared_from_this<Outbound> {
  public:
-  /// A backlogged link is being acknowledged, but has not caught up for a while. A stalled one is not being
-  /// acknowledged.
-  enum class Condition : u8 { fine, backlogged, stalled };
+  struct Condition {
+    /// It is backlogged although the peer is acknowledging bytes.
+    bool queueing = false;
+    bool stalled = false;
+  };
 
   Outbound(LinkCommon& common, Address peer, Lane lane);
 
@@ -45,6 +47,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   template <class Step>
   auto in_this_attempt(Step step);
 
+  bool is_caught_up(Instant now) const { return !awaits_acknowledgement() || now - owed_since_ < kBackloggedAfter; }
+  bool is_moving(Instant now) const { return now - acknowledged_at_ < kBackloggedAfter; }
   void dial();
   void connect(const Tcp::endpoint& endpoint);
   void greet();
@@ -59,9 +63,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   const Lane lane_;
   SendQueue queue_;
   Instant last_used_;
-  /// When the peer last acknowledged anything or, if that is later, when it came to owe an acknowledgement again.
-  Instant silent_since_;
+  /// When it last went from having nothing unacknowledged to having something.
   Instant owed_since_;
+  Instant acknowledged_at_;
   /// In the kernel: those at the last poll, and those that have been written since.
   u64 unacknowledged_bytes_ = 0;
 

@@ -64,10 +64,11 @@ std::vector<Frame> FrameSender::last_sent_to(const Address& peer, u64 bytes) con
   std::vector<Frame> frames;
   for (auto kept = kept_.rbegin(); kept != kept_.rend(); ++kept) {
     const auto& [key, sent] = *kept;
-    if (sent.to != peer || key.second > finished_tick_) continue;
-    for (auto frame = sent.frames.rbegin(); frame != sent.frames.rend() && bytes > 0; ++frame) {
-      bytes -= std::min<u64>(bytes, frame->batches.size());
-      frames.push_back(*frame);
+    if (sent.to != peer) continue;
+    for (std::size_t n = sent.released; n > 0 && bytes > 0; --n) {
+      const Frame& frame = sent.frames[n - 1];
+      bytes -= std::min<u64>(bytes, frame.batches.size());
+      if (key.second <= finished_tick_) frames.push_back(frame);
     }
   }
   std::ranges::reverse(frames);

@@ -14,7 +14,7 @@ class RelaySender {
               const Reporter& reports, Effects& effects)
       : context_(context), neighbours_(neighbours), frames_(frames), reports_(reports), effects_(effects) {}
 
-  void handle(const LinkStalled& link) { stalled_[{link.peer, link.lane}] = link.undelivered_bytes; }
+  void handle(const LinkStalled& link) { stalled_[{link.peer, link.lane}] = link; }
   /// Acts on the stalls that have been reported since the last call. It serves one link at most, so the cost stays
   /// small when the fault is at this end and many links stall at once.
   void advance(Instant now);
@@ -25,24 +25,34 @@ class RelaySender {
   struct Attempts {
     u32 count = 0;
     Instant next_at = Instant::min();
+    /// The neighbours could not help. This is remembered for as long as every tick needs copies.
+    bool is_cut = false;
   };
 
   void earn_credit(Instant now);
+  void note_finished_tick(Instant now);
+  bool can_afford(const LinkStalled& link) const;
+  /// Returns whether it has sent any. Either way, the link's next attempt is put off.
+  bool send_copies(Instant now, const Link& link, u64 bytes);
   /// What the link's peer may still need of the link's last `bytes`.
   std::vector<Relay> copies_for(const Link& link, u64 bytes) const;
-  /// The neighbours on third machines whose own links from here are well.
-  std::vector<const Member*> relays_for(const Link& link) const;
+  /// Workers on third machines whose own links from here are well.
+  std::vector<const Member*> relays_for(const Link& link, bool is_cut) const;
 
   const WorkerContext& context_;
   const Neighbours& neighbours_;
   const FrameSender& frames_;
   const Reporter& reports_;
   Effects& effects_;
-  std::map<Link, u64> stalled_;
+  std::map<Link, LinkStalled> stalled_;
   Tick tick_ = kNoTick;
+  /// When the first copy of that tick is worth sending.
+  Instant first_copy_at_;
   std::map<Link, Attempts> attempts_;
-  /// Copies are sent only while this is positive. It is earned by time and by ordinary frames.
+  /// For copies of frames. It is earned by time and by ordinary frames.
   double credit_bytes_ = 0;
+  /// What has been earned lately, so that the savings are in proportion to this worker's traffic.
+  double most_credit_bytes_ = 0;
   Instant credited_at_;
   u64 credited_bytes_ = 0;
 };

@@ -56,6 +56,13 @@ struct Exchange : testing::Test {
     return std::exchange(effects.sends, {});
   }
 
+  /// Ends the step, and lets the time pass that slow peers get to catch up by themselves.
+  void finish_and_wait() {
+    sender.finish();
+    relay.advance(now);
+    now += 60ms;
+  }
+
   Instant now;
   WorkerContext context = first_worker(now);
   BatchFormat format{context.kernel->schema()};
@@ -107,7 +114,7 @@ TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent)
 TEST_F(Exchange, OnlyTheUnacknowledgedFramesOfAFinishedTickAreRelayed) {
   for (int frame = 0; frame < 3; ++frame) post_to(1, 100 * KiB);
   EXPECT_TRUE(stall({1}).empty());
-  sender.finish();
+  finish_and_wait();
   std::vector<u32> sequences;
   for (const Send& send : stall({1}, 50 * KiB)) {
     const auto& relayed = std::get<Relay>(send.message);
@@ -117,8 +124,19 @@ TEST_F(Exchange, OnlyTheUnacknowledgedFramesOfAFinishedTickAreRelayed) {
   EXPECT_EQ(sequences, (std::vector<u32>{2, 3}));
 }
 
-TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
+TEST_F(Exchange, TheFirstCopyWaitsUnlessTheLinkNeededCopiesInTheLastTick) {
   sender.finish();
+  for (const Instant end = now + 50ms; now < end;) EXPECT_TRUE(stall({1}).empty());
+  now += 20ms;
+  EXPECT_EQ(stall({1}).size(), 1);
+  sender.begin(1);
+  sender.finish();
+  EXPECT_TRUE(stall({2}).empty());
+  EXPECT_FALSE(stall({1}).empty());
+}
+
+TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
+  finish_and_wait();
   for (int poll = 0; poll < 6; ++poll) {
     const std::vector<Send> sends = stall({1, 2, 3, 4, 5, 6});
     ASSERT_EQ(sends.size(), 1);
@@ -127,12 +145,12 @@ TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
 }
 
 TEST_F(Exchange, AWorkerWhoseLinksAreAllStalledSendsNothingMore) {
-  sender.finish();
+  finish_and_wait();
   for (int poll = 0; poll < 100; ++poll) EXPECT_TRUE(stall({1, 2, 3, 4, 5, 6, 7}).empty());
 }
 
 TEST_F(Exchange, CopiesBecomeRarerAndStopOnceThePeerHasGoneOn) {
-  sender.finish();
+  finish_and_wait();
   std::size_t copies = 0;
   for (const Instant end = now + 1s; now < end;) copies += stall({1}).size();
   EXPECT_EQ(copies, 14);
@@ -156,7 +174,7 @@ TEST_F(Exchange, CopiesAddOnlyASmallShareToALinkThatAlwaysLooksStalled) {
 }
 
 TEST_F(Exchange, AReportTakesASecondWayOnlyIfItsLinkStallsBeforeItsTickIsRecorded) {
-  sender.finish();
+  finish_and_wait();
   take_sends();
   for (const Tick tick : {0, 1}) reporter.add({.tick = tick, .sender = context.id(), .workers = {{}}});
   EXPECT_EQ(take_sends(), 2);
