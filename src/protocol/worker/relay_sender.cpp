@@ -15,6 +15,8 @@ constexpr u32 kMostDoublings = 7;
 /// Only the neighbours of both ends are sure to have links to both, and to notice if the target itself has stopped.
 /// Other workers are tried once the path seems to be cut for good, after about two seconds.
 constexpr u32 kAttemptsThroughNeighbours = 6 * kAttemptsPerDoubling;
+/// A path that was cut is taken to be so until it has needed no copy for this long.
+constexpr Duration kCutLasts = 5s;
 
 /// Behind a deep queue every link looks stalled, and unlimited copies would take all of its capacity. So they may add
 /// this share to the frames. The small rate on top keeps the ticks going while a path stays cut.
@@ -47,8 +49,8 @@ void RelaySender::note_finished_tick(Instant now) {
   if (context_.paced && context_.metronome.running() && now < context_.metronome.due(tick_ + 1))
     first_copy_at_ = std::min(first_copy_at_, context_.metronome.due(tick_ + 1) - kTimeToRelay);
   // A link that needed copies in the last tick gets them at once, if it is still stalled.
-  std::erase_if(attempts_, [](const auto& link) { return link.second.count == 0; });
-  for (auto& [link, attempts] : attempts_) attempts = {.is_cut = attempts.is_cut};
+  std::erase_if(attempts_, [&](const auto& link) { return link.second.count == 0 && now >= link.second.cut_until; });
+  for (auto& [link, attempts] : attempts_) attempts = {.cut_until = attempts.cut_until};
 }
 
 /// Reports are small, and need no credit.
@@ -79,8 +81,9 @@ bool RelaySender::send_copies(Instant now, const Link& link, u64 bytes) {
   attempts.next_at = now + kFirstPause * (1 << std::min(attempts.count / kAttemptsPerDoubling, kMostDoublings));
   std::vector<Relay> copies = copies_for(link, bytes);
   if (copies.empty()) return false;
-  attempts.is_cut |= attempts.count >= kAttemptsThroughNeighbours;
-  const std::vector<const Member*> relays = relays_for(link, attempts.is_cut);
+  const bool is_cut = attempts.count >= kAttemptsThroughNeighbours || now < attempts.cut_until;
+  if (is_cut) attempts.cut_until = now + kCutLasts;
+  const std::vector<const Member*> relays = relays_for(link, is_cut);
   const u64 turn = hash_pair(raw(context_.id()), hash_text(link.first)) + attempts.count++;
   if (relays.empty()) return false;
   u64 copied_bytes = 0;

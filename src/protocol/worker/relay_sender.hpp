@@ -25,8 +25,8 @@ class RelaySender {
   struct Attempts {
     u32 count = 0;
     Instant next_at = Instant::min();
-    /// The neighbours could not help. This is remembered for as long as every tick needs copies.
-    bool is_cut = false;
+    /// Until then, any worker may relay, since the neighbours could not help. This outlasts the tick.
+    Instant cut_until = Instant::min();
   };
 
   void earn_credit(Instant now);

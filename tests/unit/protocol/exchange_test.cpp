@@ -158,6 +158,17 @@ TEST_F(Exchange, CopiesBecomeRarerAndStopOnceThePeerHasGoneOn) {
   for (const Instant end = now + 5s; now < end;) EXPECT_TRUE(stall({1}).empty());
 }
 
+TEST_F(Exchange, APathThatStaysCutIsRememberedThroughATickWithoutCopies) {
+  finish_and_wait();
+  for (const Instant end = now + 3s; now < end;) stall({1});
+  for (const Tick tick : {1, 2}) {
+    sender.begin(tick);
+    sender.finish();
+    relay.advance(now);
+  }
+  EXPECT_FALSE(stall({1}).empty());
+}
+
 TEST_F(Exchange, CopiesAddOnlyASmallShareToALinkThatAlwaysLooksStalled) {
   u64 copied_bytes = 0;
   for (Tick tick = 0; tick < 4; ++tick) {
