@@ -12,9 +12,10 @@ constexpr Duration kFirstPause = 3 * kPollLinksEvery;
 /// A stall often takes several of a machine's paths, so a few relays are tried in turn before the pause doubles.
 constexpr u32 kAttemptsPerDoubling = 3;
 constexpr u32 kMostDoublings = 7;
-/// Only the neighbours of both ends are sure to have links to both, and to notice if the target itself has stopped.
-/// Other workers are tried once the path seems to be cut for good, after about two seconds.
-constexpr u32 kAttemptsThroughNeighbours = 6 * kAttemptsPerDoubling;
+/// A path that has held a tick up for this long seems to be cut. Its copies then wait no longer for credit, and any
+/// worker may relay them. Until then only the neighbours of both ends do, since they notice if the target itself has
+/// stopped.
+constexpr Duration kCutAfter = 2s;
 /// A path that was cut is taken to be so until it has needed no copy for this long.
 constexpr Duration kCutLasts = 5s;
 
@@ -67,7 +68,8 @@ void RelaySender::advance(Instant now) {
   const auto due = [&](const auto& link) {
     const Instant next_at =
         attempts_.try_emplace(link.first, Attempts{.next_at = first_copy_at_}).first->second.next_at;
-    return can_afford(link.second) ? next_at : kNever;
+    if (can_afford(link.second)) return next_at;
+    return link.second.is_moving ? kNever : std::max(next_at, first_copy_at_) + kCutAfter;
   };
   while (!stalled_.empty()) {
     const auto& first = *std::ranges::min_element(stalled_, {}, due);
@@ -81,7 +83,7 @@ bool RelaySender::send_copies(Instant now, const Link& link, u64 bytes) {
   attempts.next_at = now + kFirstPause * (1 << std::min(attempts.count / kAttemptsPerDoubling, kMostDoublings));
   std::vector<Relay> copies = copies_for(link, bytes);
   if (copies.empty()) return false;
-  const bool is_cut = attempts.count >= kAttemptsThroughNeighbours || now < attempts.cut_until;
+  const bool is_cut = now >= first_copy_at_ + kCutAfter || now < attempts.cut_until;
   if (is_cut) attempts.cut_until = now + kCutLasts;
   const std::vector<const Member*> relays = relays_for(link, is_cut);
   const u64 turn = hash_pair(raw(context_.id()), hash_text(link.first)) + attempts.count++;
@@ -91,7 +93,7 @@ bool RelaySender::send_copies(Instant now, const Link& link, u64 bytes) {
     if (const auto* frame = std::get_if<Frame>(&copy.message)) copied_bytes += frame->batches.size();
     effects_.send(relays[turn % relays.size()]->address, Lane::tick, std::move(copy));
   }
-  credit_bytes_ -= double(copied_bytes);
+  if (copied_bytes > 0) credit_bytes_ = std::max(credit_bytes_, 0.0) - double(copied_bytes);
   attempts.next_at += 1ms * (copied_bytes / kCopiedBytesPerMs);
   effects_.debug(link.second == Lane::tick ? "frames_relayed" : "report_relayed", link.first);
   return true;

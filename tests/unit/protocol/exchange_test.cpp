@@ -113,7 +113,7 @@ TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent)
 
 TEST_F(Exchange, OnlyTheUnacknowledgedFramesOfAFinishedTickAreRelayed) {
   for (int frame = 0; frame < 3; ++frame) post_to(1, 100 * KiB);
-  EXPECT_TRUE(stall({1}).empty());
+  for (const Instant end = now + 1s; now < end;) EXPECT_TRUE(stall({1}).empty());
   finish_and_wait();
   std::vector<u32> sequences;
   for (const Send& send : stall({1}, 50 * KiB)) {
@@ -167,6 +167,16 @@ TEST_F(Exchange, APathThatStaysCutIsRememberedThroughATickWithoutCopies) {
     relay.advance(now);
   }
   EXPECT_FALSE(stall({1}).empty());
+}
+
+TEST_F(Exchange, ALargeCopyIsRepeatedLongBeforeItHasBeenPaidFor) {
+  post_to(1, 16 * MiB);
+  finish_and_wait();
+  std::set<Address> relays;
+  for (const Instant end = now + 7s; now < end;) {
+    for (const Send& send : stall({1})) relays.insert(send.to);
+  }
+  EXPECT_EQ(relays.size(), 4);
 }
 
 TEST_F(Exchange, CopiesAddOnlyASmallShareToALinkThatAlwaysLooksStalled) {
