@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -162,6 +163,11 @@ def test_a_library_that_is_overwritten_in_place_halts_the_run(machines, tmp_path
     with open(workers_copy, "r+b") as library:
         library.write(other.read_bytes())
     halted = cluster.await_status("the alarm", lambda status: "overwritten" in status["reason"])
+    assert halted["state"] == "halted"
+    # A run that went on would publish a hundred ticks in this time.
+    time.sleep(1)
+    later = cluster.await_status("a status", lambda status: True)
+    assert (later["state"], later["tick"]) == ("halted", halted["tick"])
     assert all(record["totals"] == {"heat": 2 * (record["tick"] + 1)} for record in cluster.stream(halted["tick"]))
 
 
