@@ -24,7 +24,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 
 - [A worker's threads share each tick](threads.md): jobs, work stealing and copy-on-write snapshots
 - [Flat out on one machine](one-machine.md): caches, shared memory, and cores that never sleep
-- [Going round stalled links](stalls.md)
+- [Relaying round stalled links](stalls.md), and [dialling links before a tick needs them](warm-links.md)
 - [Workers in reserve](reserve.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md)
 - [One overloaded machine](overload.md)
@@ -75,7 +75,10 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |
 | with threads, unpaced on one machine: 0.85x of 063af41 as 1 worker of 24, and 0.9x as 4 of 6 | 0.84x to 0.96x, and 0.86x to 1.00x | cut the cost of each message, and the wait for the last thread: [threads.md](threads.md#what-was-serial) |
 | the same as 24 workers of 1 thread: at most 1.1x | 1.12x to 1.37x | [find the cause](threads.md#single-threaded-workers-are-slower), starting with the deleted shared-memory rings |
-| 75% of the rate on 8 machines remains on 80 | 67% | find out why [the busiest worker takes 1.45 times the mean](threads.md#what-is-left) |
-| storm-2b on 300 workers: the fullest has at most 2.5 times the median's cells | 2.49 and 2.87 | see [relief.md](relief.md) |
-| storm-120m behind 200 Mbit/s links: no gap over 200 ms | 46 late gaps, and 11 s behind | finish [the single upload throttle](threads.md#checkpoints-fell-behind) |
-| one capped link: gaps under 200 ms from 15 s after the cap | up to 1,515 ms, in the simulator | find the cause, with [the two disabled tests](slow-machines.md#what-is-left) |
+| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | 4 to 7 late gaps, up to 3.2 s behind, and nothing saved after tick 380 of 900 | keep a paced run's upload windows open once a checkpoint is long overdue, as an unpaced run's are, and measure what the ticks pay |
+| storm-2b on 80 machines: no gap over 200 ms | one gap of 207 ms in four runs, and one of 227 ms with 400 workers | [replicas](stalls.md#what-is-left) |
+| the same: query p99 within 250 ms, and the saved tick at most 20 s old | 267 to 303 ms; 17.4 to 21.1 s | trace the slowest queries, which we have not done |
+| the same: no worker above twice the median for 10 ticks | 7 to 14 ticks | see [relief.md](relief.md) |
+| peak-2b unpaced on 40 machines: 13 ticks a second | 7.5, on machines whose step alone took 85 ms | measure on faster machines, before sizing a cluster for replicas |
+| a worker's connections within three times its neighbours | 610 for 80 neighbours | nothing: [dialling on demand is worse](warm-links.md) |
+| fewer lines of code for links and load than at c836766 | about 3,100 against 2,931, with 85 constants against 95 | |

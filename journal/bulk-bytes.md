@@ -39,6 +39,22 @@ the others. After a stall of one second, the last column took 2.3 s: the stall, 
 - At 100 Mbit/s the three windows do not settle on equal shares. That is why the quorum comes early there, and why
   the third copy of some chunks is left to repair. We have not tried to even it out.
 
+## When uploads may go
+
+Three rules used to decide this: a share of each period, an override that opened the windows while the run was behind, and the withdrawal of a
+checkpoint while a slow machine was emptied. The override turned one delay into growing lag. One rule is left (`TickLoop::may_upload`). Uploads get the time
+between ticks. Once a checkpoint is overdue they may go at any time, except during the moves of a run that is behind. The window always applies in a paced run.
+
+`storm-120m` on 24 workers behind 200 Mbit/s links, to tick 450, had 44 to 62 late gaps at c836766. With this rule and the new relays it had 0 and 1. We did not need
+a cost for link time in the balancer, which had been the other candidate, and which we suspected of doing harm on real machines.
+
+On 80 real machines at 2 billion cells the saved tick still grows 21 to 26 s old, where we want 20. Neither a queueing target of 20 ms (23 s), nor a least window of 1 MB
+(21 s), nor an earlier deadline (25 s) changed that much. The fullest worker has about 340 MB, and sends two copies beside 100 MB/s of frames, so we think that its link is the limit.
+Sending one remote copy first, and leaving the other to repair, is the next thing to try.
+
+A window of a single part used to shrink on every slow round trip, so jitter alone kept it at its least size, and a repair in the simulator missed its deadline. It now shrinks
+only if the last eight trips were all slow.
+
 ## Not measured here
 
 Real TCP adds its own queue and its own back-off, and on loopback the stores' processors and disks are the limit, not the

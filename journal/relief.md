@@ -44,6 +44,30 @@ With 300 real processes on one 32-core machine that had other work, under `nice`
 held no cells. We suppose that they had lost their cores to the other work, that the balancer took them for slow, and that it
 then set aside its limit on a worker's size. We have not shown that. The simulation, whose tile times are less noisy, moves 1.1.
 
+## Two more ways to run away, found on 80 real machines
+
+In some runs of `storm-2b`, one or two workers at the new fire came to hold three times the median's cells, and stepped for 110 to 160 ms for over
+a hundred ticks, while others stood idle. The run fell 5 s behind.
+
+- **A compaction move hid the overload.** `balancer_bench large-storm workers=80 threads=5 link_mbit_s=1000` showed the same. An unfinished
+  compaction move was kept from plan to plan. The front grew into its range, from almost nothing to 480 MB, and every plan counted on that one slow
+  move to relieve the source. Such a move is now given up when either end is more than twice the tolerance above an even share.
+
+  | simulated, one seed | busiest over mean time | the longest step, ms | fullest over median cells |
+  | --- | --- | --- | --- |
+  | compaction moves are kept | 1.86 | 173 | 5.4 |
+  | they are never kept | 1.48 | 137 | 2.6 |
+  | given up if the source is overloaded | 1.44 | 91 | 2.5 |
+  | **given up if either end is** | 1.43 | 101 | 2.3 |
+
+  The last was also best in two other settings of 80 workers, and made no difference on 40 and 300. On the real machines, the longest stretch with some worker
+  above twice the median fell from between 7 and 181 ticks to between 7 and 27.
+- **Some budgets were stale.** The median worker could ship 3 MB in a tick, and the lowest 0.8 MB, since one stall halves an estimate and small slices are
+  slow to raise it. No budget is now below the cluster's lower quartile. We had taken this for the whole cause, but the floor alone left stretches of 28 to 45 ticks.
+
+We also tried to delete the recentring of split workers, which [costs nothing in the benchmark](locality.md). Without it, workers that all hold parts of two
+fires never separate (`BringsWorkersThatAreInTwoPlacesIntoOne`), so it stays.
+
 ## Limits
 
 - The estimate of a link can stay too high while its shipments end before the slowest step does.

@@ -20,52 +20,54 @@ usual, even where one slow machine is everybody's neighbour. A slow round trip i
 machines, and on nobody if only one path is slow. A machine that is merely sending much is excused, because its time for each byte
 is no worse than the others'. A round trip does not say which direction is slow, and the remedy does not depend on that.
 
-Stolen time is what `TileTimer` already filtered out of the tiles' costs as preemption. That covers other processes, the hypervisor
-and a control group's quota alike, which the kernel counts in three different places.
+Stolen time comes from the kernel: the time that the stepping threads spent runnable without being run. We had inferred it from tiles that took
+longer than before, and so a cost that really rose was taken for theft. Healthy machines were then blamed, and spares stayed idle.
 
 ## What to do about it
 
-One ladder serves every cause: out of the copysets, a smaller share, eviction, and the same steps back. [operating.md](../docs/operating.md#slow-machines)
-has the rules. It replaces the special case for a worker that cannot reach the stores.
+[operating.md](../docs/operating.md#slow-machines) has the rules. There were four steps at commit c836766, with shares of a half, a quarter and a
+sixteenth, and every cut of a share shipped eight periods' worth of tiles in each tick. A wrong verdict thus made ticks of a second. There are now two steps.
 
-The hard part is the arithmetic of a saturated link. At 200 Mbit/s, 200 MB of tiles take 8 s, and each tick's messages take more than
-the period. So the machine ships eight periods' worth of tiles in each tick until it has a quarter, and the rest only as fast as leaves the
-ticks on time.
+1. A slow machine's stores get no checkpoints. That costs nothing if the verdict is wrong.
+2. If it also delays ticks, it is drained by ordinary slices. It ships faster only if its link already makes most ticks late.
+
+The list is in the log, so a new leader and a rollback keep it. A machine whose link was slow must pass probes before it gets tiles again, so a
+link that is still slow delays no tick.
+
+## What we measured
+
+One of 80 five-core machines was capped at 200 Mbit/s, at 1.7 billion cells of `storm-2b`. Each row is one run, and none had a rollback.
+
+| | worst gap, s | last late gap, s after the cap | oldest saved tick, s |
+| --- | --- | --- | --- |
+| target | 2 | 20 | 40 |
+| relays without a limit; the run fell 57 s behind | 5.7 | never recovered | |
+| limited relays | 2.9 | 22.5 | 50.7 |
+| f9d1dc1; two gaps of about 210 ms came later, from other machines | 2.4 | 15 | 36.5 |
+| 16 MiB of savings for relays | 2.5 | 12.8 | 25.5 |
+| 64 MiB of savings, and repeats spaced by their size | 1.98 | 17.7 | 30.0 |
+| **no quarantine**, on an earlier build; the run was 29 s behind when we stopped it, 32 s after the cap | 4.8 | never recovered | 36.6 |
+
+A machine with half its processor time and 1% packet loss was not named at all. The balancer gave it less to do, the worst gap was 242 ms, and the
+last late gap came after 19 s. In the last runs without a fault, one machine was sometimes named, and none was evicted.
+
+The two tests in `slow_machine_test.cpp` that were disabled now pass as they were written. Their margin is thin: at f9d1dc1 the same scenarios passed with 21 and 23 of 24 other seeds.
 
 ## Wrong guesses
 
 - **"The checkpoint under way can finish."** It took half of the link or more. In the simulator the hand-over then took 34 s, and the
   saved tick grew 42 s old. The leader now withdraws the checkpoint, once, and orders the next when the tiles have left.
 - **"A quarter of the share is enough for a capped link."** The messages fell only to about half, since a smaller region sends more of its
-  embers away, and each checkpoint still had to leave by that link. A link that stays slow throughout the hand-over now leads to eviction.
+  embers away, and each checkpoint still had to leave by that link.
 - **"Windows of four ticks."** With real processes and ticks of half a second, the verdict took 10 s. A window now needs two ticks, and one
   that lasts two seconds counts twice.
 - **"Three times the median is always an outlier."** With every link saturated, one machine was, and was made to ship tiles over
   them. No link is blamed now while the median one is too slow as well.
-
-## What it did
-
-In the simulator, ten machines hold 32 MB each, and one link is capped so that its machine's tiles take 8 s.
-
-| seconds after the cap | |
-| --- | --- |
-| 4.4 | the machine is named, and its share is cut; gaps then reach 1.1 s |
-| 14 | it has a quarter; gaps are under 200 ms, and the lag, 11 s, shrinks |
-| 15 | it is evicted |
-| 21 | it has no tiles left |
-
-The target is 15 s, so the margin is thin: on a neighbouring commit the same run still had a gap of 1.1 s after that. Four seconds go to the
-verdict, over one to ticks that are sealed already, and eight to shipping.
-
-`tests/simulation/scenarios` has that run, and others with a stolen processor and packet loss, a slow disk, and unequal machines with stalls.
-With real processes in network namespaces, a capped machine was named, relieved and evicted without a rollback. That host was
-too busy for its times to mean anything. **None of this has been measured on 80 machines.**
+- **"A slow link in a late run is the cause of the lateness."** On 80 machines a healthy but busy machine was drained at full speed, which made a gap of 1.7 s.
+  Its link must now make most ticks late by itself.
 
 ## What is left
 
-- **The target for a capped link is not met.** Gaps must stay under 200 ms from 15 s after the cap. The enabled test watches only the
-  12 s that follow. Watched for 35 s, the worst gap is 261 ms with 32 MB a machine, and 1,515 ms with 8 MB. The cause has not been found.
-  The two `DISABLED_` tests in `slow_machine_test.cpp` show it; the system must be mended until they pass, and they must then be enabled.
-- A new leader knows nothing of the quarantine, so it takes an evicted machine back and has to find it out again.
 - Two slow machines that are both neighbours of most others raise the median, and neither is blamed.
 - The time for relief grows with the machine's state over its link's speed. Only a replica could avoid that.
+- A link that is far too slow for a tick's own messages makes longer gaps. At f9d1dc1, a worker that sent 13 Mbit/s and was capped at 4 took 50 s to hand over, with ticks of up to 14 s.

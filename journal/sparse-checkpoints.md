@@ -19,4 +19,5 @@ We took the second. Santa Ana to 39 million cells, 8 workers, paced; one run eac
 | whole | 128 ms | 38 | 1109 MiB | 414 MiB | 5.0 s |
 | sparse | 112 ms | 14 | 789 MiB | 176 MiB | 2.4 s |
 
-Tiles that move are still sent whole.
+Tiles that move were at first still sent whole. They now take the same form, and it is used whenever it saves an eighth, because many rows of a
+tile at a front are empty. In the simulator that took over a second off the emptying of a machine behind a capped link.

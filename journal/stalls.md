@@ -1,54 +1,85 @@
-# Going round stalled links
+# Relaying round stalled links
 
 ## The problem
 
-On cloud VMs (4 cores each, TLS on, a tunnelled network) the first paced run of 36 workers was right, and had six gaps over
-200 ms, the worst 2.6 s. The traces showed that it was never everybody: "all four workers of machine 9 waited 177 ms for those of
-machine 4", then machine 4 for machine 7. A link between two machines stalls while their other links are well. Lockstep then
-spreads the wait to everybody within a few ticks.
+On cloud machines, one path between two machines often stalls for 250 to 350 ms while their other paths are well. We count about 160
+such stalls in a 90 s run on 80 machines. Lockstep spreads each wait to everybody. Without relays, `storm-2b` to tick 450 has 53 gaps over
+200 ms there.
 
-## What we tried
+A frame has an identity, and a repeated one is dropped, so it may safely come by any route. The question is who decides to send a copy.
 
-All on peak-2b with 400 workers on 100 machines, paced, a forced repartition every 30 s, and the forecasters' load. One run
-each, in this order, each adding to the one before unless it says otherwise; 870 gaps a run. The network's mood varies, so trust only the
-large differences.
+## The first design: the receiver asks
 
-| | gap p99, ms | worst | over 200 | worst lag |
+Up to commit c836766, a worker whose frames were overdue sent a resend request through two neighbours, every 20 ms. Reports always took
+two ways, and took three more when they were late. That worked on 80 large machines. It collapsed on 300 one-core machines, which were
+34 s behind at tick 140 with 68 late gaps. A receiver cannot tell a stalled path from a sender that is late, and in lockstep most waits are
+for a late sender. So the worker that held everybody up was also asked by 80 neighbours for frames that it had not yet made.
+
+## The design that we chose: the sender decides
+
+The sender's kernel knows whether the path is at fault. A peer's kernel acknowledges bytes whether or not its process is busy, so
+unacknowledged bytes (`SIOCOUTQ`) mean a bad path and never a late peer. A worker that is still stepping has finished no tick, and so
+has nothing to relay. There are no requests, and reports take a second way only by the same rule.
+
+| rule | why |
+| --- | --- |
+| a link is stalled once it has owed acknowledgements for 40 ms | delayed acknowledgements and a busy core explain shorter waits |
+| the first copy waits until 60 ms after the step, or until 15 ms before the next tick is due | most slow peers catch up by themselves |
+| no stall is reported while several links are queueing | the worker's own link is then the bottleneck, and copies would add to it |
+| a relay drops a copy unless its own link to the target is clear | otherwise the fault is at the target, and copies would add to its backlog |
+| copies may add an eighth to the frames' bytes, with five seconds of savings | behind a capped link every path looks stalled |
+
+We did not build a third design, in which the relay decides. It needs every frame, or a notice of it, to be sent twice in healthy ticks too.
+
+## What we measured
+
+Each row is one paced run with TLS and checkpoints, and every tick was right. Differences of one or two late gaps are noise.
+
+| 300 one-core machines, `storm-600m` | ticks | gap p99 or worst, ms | over 200 ms | worst lag, s |
 | --- | --- | --- | --- | --- |
-| detours, asked for after 40, 80, 120 ms..., one way at a time | 186 | 574 | 3 | 848 |
-| workers pinned and at nice -15 (not kept) | 180 | 702 | 4 | 818 |
-| checkpoints every 10 s, not 5, and spread over 7.5 s | 155 | 370 | 3 | 418 |
-| CUBIC for BBR (not kept) | 155 | 879 | 4 | 925 |
-| **detours asked for every 20 ms, two ways at a time** (396 workers) | **127** | **201** | **1** | **151** |
-| control: the bare probe, with like work and bytes and no runtime (590 gaps) | 336 | 1,078 | 15 | |
+| the receiver asks (c836766) | 140 | p99 785 | 68 | 34 |
+| the sender relays after 20 ms of silence; 143,000 relays | 400 | p99 215 | 6 | 2.4 |
+| no relays | 400 | p99 296 | 9 | 0.4 |
+| after 20 ms, and only if the peer's marker is missing too | 280 | 232 | 4 | 1.35 |
+| after 35 ms, adapting to the link, with the same condition | 280 | 181 | 2 | |
+| after 60 ms; 14,000 relays | 280 | 177 | 1 | 0.3 |
+| no relays | 280 | 217 | 4 | |
 
-## How a detour works
+| 80 five-core machines, `storm-2b`, forced moves and queries | ticks | over 200 ms | p99, ms | worst, ms |
+| --- | --- | --- | --- | --- |
+| the receiver asks (c836766) | 560 | 0 | 134 | 182 |
+| no relays | 450 | 53 | 400 | 415 |
+| after 60 ms of silence | 560 | 1 | 156 | 204 |
+| after 25 ms | 560 | 1 | 142 | 225 |
+| after 40 ms | 900 | 1 | 137 | 213 |
+| after 50 ms, twice | 900 | 4, 2 | 167, 155 | 227, 220 |
+| also while links are queueing; it fell 5 s behind | 900 | 5 | 182 | 286 |
+| with 8 MiB of savings, three times | 900 | 7, 4, 8 | 193, 159, 193 | 2,305, 246, 466 |
+| that, and for links that lag as well as silent ones | 900 | 3 | 143 | 260 |
+| the same without a limit on copies | 900 | 1 | 132 | 288 |
+| with 16 MiB of savings and the later first copy, three times | 900 | 2, 5, 0 | 140, 148, 129 | 1,077, 802, 155 |
+| with 64 MiB of savings, and repeats spaced by their size, three times | 900 | 0, 1, 0 | 127, 129, 128 | 161, 207, 158 |
+| **with five seconds of savings (14ffe71)** | 900 | 0 | 133 | 186 |
 
-A frame has an identity, and a repeated one is dropped, so it may safely come by any route. A worker whose frames are overdue
-sends a `Plea` to their sender through a neighbour on a third machine, and the frames come back the same way
-(`worker/resend_requester.cpp`). Detours may add an eighth to a worker's bytes and no more, or a link that is merely slow would be
-made slower. Reports and bulletins are small, so in a paced run they always take two ways, and a report that arrives counts as a sign of
-life for every worker in it: one machine's link to the leader stalled for 2.5 s, which is as long as we wait before a rollback.
+**On 80 large machines the new design is about as good as the old one.** Its gain is that one build also keeps the tick on 300 small ones.
+
+The gaps of 600 to 1,077 ms with 16 MiB of savings all involved two machines, which stopped answering altogether a few minutes later. We
+suspected the small savings as well, and raised them. The runs cannot separate the two causes, since those machines were then replaced.
 
 ## Wrong guesses
 
-- **"The slow ticks are workers losing their cores to the tunnel."** The tunnel does use as much processor time as the workers
-  (70 s of a machine's 360 in a run), and they spend half as long waiting for a core as running. Priority and pinning changed little.
-  Sending less at a time did: most of the ticks in which one machine was five times slower came just after a checkpoint began.
-- **"BBR starves a connection that is mostly idle."** Single connections were late, which fitted. CUBIC was no better.
-- **"Detours do not help, so the whole machine must be stalled."** The waits that remained were 102 to 109, 223 to 234, 383, 584 and
-  810 ms, again and again, which is too regular for a network. They were the times of our own third, fourth, fifth, sixth and
-  seventh pleas. Detours worked, but each had only a modest chance, presumably because a stall takes several links of a machine and
-  we chose relays behind them. Asking sooner, by two ways, through machines whose own frames had come in time, was the largest gain.
+- **"A kernel acknowledges at once, so 20 ms of silence is a stall."** On a one-core machine whose tunnel shares that core, it is common. The
+  143,000 copies made the run later than no relays did.
+- **"The sender's rule needs no limit."** With one machine capped at 200 Mbit/s, the copies for it filled its link. The run fell 57 s behind, with a gap of 5.7 s.
+- **"A fixed amount of savings fits all."** A busy worker spends 8 MiB on one stall, and a 4 Mbit/s link needs 16 s to carry it. The savings now follow the worker's traffic.
+- **"A lower priority for the workers lets the tunnel acknowledge sooner."** It made no clear difference at either size.
+- **"Two workers always have a neighbour in common."** A spare that has just joined may have none that both can reach, and a black-box trial with several cut paths halted.
+  Any worker is now tried after two seconds. Trying them after 250 ms sent a frozen machine twice as many needless copies as its test allows.
+- **"Credit may be owed without limit."** A copy of 2 MB of tiles put a quiet worker 8 s in debt, and each relay that failed cost that again. The same trial still halted for
+  up to a minute, in one run of six on a busy host. A silent path now waits at most two seconds for credit.
+- From the first design: neither pinning the workers nor CUBIC in place of BBR helped.
 
 ## What is left
 
-A stall between the leader and a gateway, or a gateway and its client, has no detour. A machine that is itself slow for a
-moment (123 ms for a step that takes others 22) cannot be gone round without computing its tiles twice.
-
-Pleas were at first unbounded. In the simulator, forty slow workers that all waited for each other drowned healthy ones in them,
-until those were taken for dead. A worker now pleads to at most 16 senders at a time, and more rarely the longer it waits. The
-figures above are from before that. It was not enough for [an overloaded machine](overload.md).
-
-Since then, a report whose tick is not in the log when the next is due takes three more ways, through neighbours (`Reporter::advance`).
-That answers the one gap of 201 ms above, if it was a stall of both the usual ways; we could not tell it from a leader that was not being run.
+Most of the remaining late gaps are one receiver that waits 110 to 190 ms for one sender, at the end of a long step. Relays cannot hide a machine
+whose every path stalls, or a stall between the leader, a gateway and its client. The same goes for a machine that is itself slow for a moment. Those need replicas.
