@@ -79,6 +79,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | storm-2b on 80 machines: no gap over 200 ms | one gap of 207 ms in four runs, and one of 227 ms with 400 workers | [replicas](stalls.md#what-is-left) |
 | the same: query p99 within 250 ms, and the saved tick at most 20 s old | 267 to 303 ms; 17.4 to 21.1 s | trace the slowest queries, which we have not done |
 | the same: no worker above twice the median for 10 ticks | 7 to 14 ticks | see [relief.md](relief.md) |
+| storm-600m on 300 one-core machines: no gap over 200 ms | 1 to 7 in a run, the worst 349 ms | find out why one worker stays above twice the median for hundreds of ticks |
 | peak-2b unpaced on 40 machines: 13 ticks a second | 7.5, on machines whose step alone took 85 ms | measure on faster machines, before sizing a cluster for replicas |
 | a worker's connections within three times its neighbours | 610 for 80 neighbours | nothing: [dialling on demand is worse](warm-links.md) |
 | fewer lines of code for links and load than at c836766 | about 3,100 against 2,931, with 85 constants against 95 | |

@@ -44,6 +44,7 @@ Each row is one paced run with TLS and checkpoints, and every tick was right. Di
 | after 35 ms, adapting to the link, with the same condition | 280 | 181 | 2 | |
 | after 60 ms; 14,000 relays | 280 | 177 | 1 | 0.3 |
 | no relays | 280 | 217 | 4 | |
+| **the rules above (038d566)**, three times, on another set of machines | 900 | p99 186, 189, 199 | 1, 6, 7 | 1.5, 0.3, 1.2 |
 
 | 80 five-core machines, `storm-2b`, forced moves and queries | ticks | over 200 ms | p99, ms | worst, ms |
 | --- | --- | --- | --- | --- |
