@@ -162,12 +162,11 @@ def test_a_library_that_is_overwritten_in_place_halts_the_run(machines, tmp_path
     cluster.await_tick(10)
     with open(workers_copy, "r+b") as library:
         library.write(other.read_bytes())
-    halted = cluster.await_status("the alarm", lambda status: "overwritten" in status["reason"])
-    assert halted["state"] == "halted"
-    # A run that went on would publish a hundred ticks in this time.
+    cluster.await_status("the alarm", lambda status: status["state"] == "halted" and "overwritten" in status["reason"])
+    # Ticks that were stepped before the alarm may still be published. A run that went on would add a hundred wrong ones.
     time.sleep(1)
-    later = cluster.await_status("a status", lambda status: True)
-    assert (later["state"], later["tick"]) == ("halted", halted["tick"])
+    halted = cluster.await_status("a status", lambda status: True)
+    assert halted["state"] == "halted"
     assert all(record["totals"] == {"heat": 2 * (record["tick"] + 1)} for record in cluster.stream(halted["tick"]))
 
 
