@@ -75,7 +75,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 | wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |
 | with threads, unpaced on one machine: 0.85x of 063af41 as 1 worker of 24, and 0.9x as 4 of 6 | 0.84x to 0.96x, and 0.86x to 1.00x | cut the cost of each message, and the wait for the last thread: [threads.md](threads.md#what-was-serial) |
 | the same as 24 workers of 1 thread: at most 1.1x | 1.12x to 1.37x | [find the cause](threads.md#single-threaded-workers-are-slower), starting with the deleted shared-memory rings |
-| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | 4 to 7 late gaps, up to 3.2 s behind, and nothing saved after tick 380 of 900 | keep a paced run's upload windows open once a checkpoint is long overdue, as an unpaced run's are, and measure what the ticks pay |
+| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | 4 to 7 late gaps, up to 3.2 s behind, and nothing saved after tick 380 of 900 | keep a paced run's upload windows open once a checkpoint is long overdue, and measure what the ticks pay. c836766 did so while a run was behind, and removing that rule is the likely cause |
 | storm-2b on 80 machines: no gap over 200 ms | one gap of 207 ms in four runs, and one of 227 ms with 400 workers | [replicas](stalls.md#what-is-left) |
 | the same: query p99 within 250 ms, and the saved tick at most 20 s old | 267 to 303 ms; 17.4 to 21.1 s | trace the slowest queries, which we have not done |
 | the same: no worker above twice the median for 10 ticks | 7 to 14 ticks | see [relief.md](relief.md) |

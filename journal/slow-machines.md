@@ -20,7 +20,7 @@ usual, even where one slow machine is everybody's neighbour. A slow round trip i
 machines, and on nobody if only one path is slow. A machine that is merely sending much is excused, because its time for each byte
 is no worse than the others'. A round trip does not say which direction is slow, and the remedy does not depend on that.
 
-Stolen time comes from the kernel: the time that the stepping threads spent runnable without being run. We had inferred it from tiles that took
+Stolen time comes from the kernel: the time that passes while a thread steps tiles, less that thread's processor time. We had inferred it from tiles that took
 longer than before, and so a cost that really rose was taken for theft. Healthy machines were then blamed, and spares stayed idle.
 
 ## What to do about it
@@ -56,11 +56,12 @@ The two tests in `slow_machine_test.cpp` that were disabled now pass as they wer
 ## Wrong guesses
 
 - **"The checkpoint under way can finish."** It took half of the link or more. In the simulator the hand-over then took 34 s, and the
-  saved tick grew 42 s old. The leader now withdraws the checkpoint, once, and orders the next when the tiles have left.
+  saved tick grew 42 s old. The leader then learnt to withdraw the checkpoint. That rule is gone again, and a worker's uploads
+  make way for its moves instead ([bulk-bytes.md](bulk-bytes.md)).
 - **"A quarter of the share is enough for a capped link."** The messages fell only to about half, since a smaller region sends more of its
   embers away, and each checkpoint still had to leave by that link.
 - **"Windows of four ticks."** With real processes and ticks of half a second, the verdict took 10 s. A window now needs two ticks, and one
-  that lasts two seconds counts twice.
+  in which the machine makes most ticks late counts twice.
 - **"Three times the median is always an outlier."** With every link saturated, one machine was, and was made to ship tiles over
   them. No link is blamed now while the median one is too slow as well.
 - **"A slow link in a late run is the cause of the lateness."** On 80 machines a healthy but busy machine was drained at full speed, which made a gap of 1.7 s.
