@@ -224,7 +224,7 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | The harness of the I/O tests keeps `LinkStalled` apart from other events. | Sound for the existing tests, since that event did not exist before. But no test on real sockets demands that a healthy link, or a peer that is merely not reading, is never reported as stalled. The `late-worker` checker relies on that. |
 | Transcript 10 no longer drops resend requests. | Sound. That message no longer exists, and the fault, the expectations and the recorded lines are the same. |
 | Transcript 15 shows the reply to a command before the restart, and no longer after it. | Sound. The table is now cut in a job, and the expectations are the same. |
-| `test_a_library_that_is_overwritten_in_place_halts_the_run`, which was replaced after it had failed. | **The original was wrong, but the replacement is narrower.** The original raced its own request to resume against the exit of `up`. It did, however, demand that the run end, and it checked every tick that was ever printed. The replacement waits only for the reason to appear in the status, and checks the ticks only up to that moment, so a run that raised the alarm and went on publishing would pass. It should demand the halted state, and check the ticks again after the run has come to rest. The coordinator's exit, which the same commit promises in the operating guide, has no test. |
+| `test_a_library_that_is_overwritten_in_place_halts_the_run`, which was replaced after it had failed. | **The original was wrong, but the replacement is narrower.** The original raced its own request to resume against the exit of `up`. It did, however, demand that the run end, and it checked every tick that was ever printed. The replacement waits only for the reason to appear in the status, and checks the ticks only up to that moment, so a run that raised the alarm and went on publishing would pass. It should demand the halted state, and check the ticks again after the run has come to rest. The coordinator's exit, which the same commit promises in the operating guide, has no test. Since this verdict, the test has come to demand the halted state and a tick that stands still, and it checks every published tick. |
 | The timer's test of following a core's speed closely is deleted. | Sound. The option was removed with it. |
 | `test_memory.py` and `window_test.cpp`. | Stricter. The operator must be told one number only, and a window's size must now be exact. |
 | The other changes to existing tests of the balancer, vetting, queries, the wildfire and series. | They have new signatures or more cases, with the same bounds. |

@@ -167,6 +167,9 @@ def test_a_library_that_is_overwritten_in_place_halts_the_run(machines, tmp_path
     time.sleep(1)
     halted = cluster.await_status("a status", lambda status: True)
     assert halted["state"] == "halted"
+    time.sleep(1)
+    later = cluster.await_status("a status", lambda status: True)
+    assert (later["state"], later["tick"]) == ("halted", halted["tick"])
     assert all(record["totals"] == {"heat": 2 * (record["tick"] + 1)} for record in cluster.stream(halted["tick"]))
 
 
