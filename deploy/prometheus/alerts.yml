@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: The database of an etcd member is damaged. `tickgrid status` says which.
 
+      - alert: TickgridEtcdVoterMissing
+        expr: max(tickgrid_run_missing_etcd_members) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: An etcd member is down, cut off or without a vote. `tickgrid status` says which.
+
   - name: tickgrid-roles
     rules:
       - alert: TickgridDiskErrors

@@ -352,6 +352,8 @@ struct Status {
   std::vector<Spare> spare;
   /// The endpoints of the members that the leader has found damaged, and reads around.
   std::vector<Address> damaged_etcd_members;
+  /// Those that have long served none of its requests: they are down, cut off, or have no vote.
+  std::vector<Address> missing_etcd_members;
   std::vector<SlowMachine> slow_machines;
   /// If not 0, the cluster is too small to keep the pace, and needs this many stepping threads in all.
   u32 cores_needed = 0;

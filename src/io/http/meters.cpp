@@ -26,6 +26,8 @@ void add_run(MetricsPage& page, const gateway::Overview& run) {
   for (const Address& member : run.status.damaged_etcd_members) {
     page.gauge("tickgrid_run_etcd_member_damaged", "1 for each of them, by its address.", 1, label("member", member));
   }
+  page.gauge("tickgrid_run_missing_etcd_members", "How many members of etcd are down, cut off or without a vote.",
+             double(run.status.missing_etcd_members.size()));
   page.gauge("tickgrid_run_cores_needed", "0, or how many cores a cluster that is too small for the pace needs.",
              run.status.cores_needed);
   page.gauge("tickgrid_run_slow_machines", "How many machines or workers are in quarantine.",

@@ -121,6 +121,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
+  const std::vector<Address>& missing = run.status.missing_etcd_members;
   return json_text(
       {{"state", name_of(run.status.phase)},
        {"reason", run.status.reason},
@@ -135,6 +136,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
        {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
        {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
        {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
+       {"missing_etcd_members", json::array(missing.begin(), missing.end())},
        {"builds", array_of(run.builds, build_of)},
        {"pending_upgrade", pending_upgrade_of(run)},
        {"slow_machines", array_of(run.status.slow_machines, slow_machine_of)},

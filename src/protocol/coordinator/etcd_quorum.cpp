@@ -9,6 +9,7 @@ using Outcome = TransactionResult::Outcome;
 
 /// A member that no majority needs is still asked this often, so that its damage and its repair are noticed.
 constexpr Duration kAskEveryMemberEvery = 1s;
+constexpr Duration kMissingAfter = 5s;
 
 /// A request that reaches etcd as its leader dies is lost without an answer, so a slow one is made again. A read of
 /// every key may be many megabytes, and asking again too soon only slows it down.
@@ -39,6 +40,7 @@ void EtcdQuorum::ask(Instant now, u32 member) {
   request.member = member;
   requests_[request.id] = {member, request.read_all, agreed_};
   members_[member].asked_at = now;
+  if (!members_[member].awaited_since) members_[member].awaited_since = now;
 }
 
 std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
@@ -109,6 +111,7 @@ std::optional<TransactionResult> EtcdQuorum::decide(const TransactionResult& lat
 // Only the operator is told of what this finds. No decision depends on it.
 void EtcdQuorum::examine(const Request& request, const TransactionResult& answer) {
   MemberState& member = members_[request.member];
+  member.awaited_since.reset();
   const bool was_damaged = !member.damage().empty();
   const std::optional<Head> head = head_in(answer.head);
   member.head_damage = !head ? kDamagedHead : is_older(*head, request.agreed) ? kDivergedHead : "";
@@ -128,6 +131,15 @@ std::vector<Address> EtcdQuorum::damaged_members() const {
     if (!member.damage().empty()) damaged.push_back(member.address);
   }
   return damaged;
+}
+
+std::vector<Address> EtcdQuorum::missing_members() const {
+  std::vector<Address> missing;
+  for (const MemberState& member : members_) {
+    if (member.awaited_since && member.asked_at - *member.awaited_since >= kMissingAfter)
+      missing.push_back(member.address);
+  }
+  return missing;
 }
 
 std::string EtcdQuorum::describe_damage() const {

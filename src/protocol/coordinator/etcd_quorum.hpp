@@ -25,6 +25,8 @@ class EtcdQuorum {
   std::vector<Address> damaged_members() const;
   /// Says what is wrong with each of them. It is empty if there is none.
   std::string describe_damage() const;
+  /// Those that have served no request for several seconds. A learner serves none.
+  std::vector<Address> missing_members() const;
   /// Why the last transaction failed, if damage may be the cause.
   const std::string& obstacle() const { return obstacle_; }
 
@@ -44,6 +46,8 @@ class EtcdQuorum {
     bool preferred = false;
     std::string_view head_damage;
     LogDamage log_damage;
+    /// When it was first asked after its last answer.
+    std::optional<Instant> awaited_since;
 
     std::string_view damage() const { return head_damage.empty() ? log_damage.description : head_damage; }
   };

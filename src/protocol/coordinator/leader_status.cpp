@@ -26,6 +26,7 @@ Status Leader::status(Instant now) const {
                 .last_tick = context_.last_tick(),
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
+                .missing_etcd_members = context_.etcd.missing_members(),
                 .slow_machines = context_.quarantine.list(),
                 .cores_needed = health_.too_small ? health_.threads_needed : 0};
   for (const auto& [id, heard] : context_.roll.workers()) {

@@ -126,6 +126,23 @@ TEST_F(EtcdDamageTest, ADamagedMemberIsReadAroundAndNamedUntilItIsReplaced) {
   EXPECT_THAT(quorum.damaged_members(), IsEmpty());
 }
 
+TEST_F(EtcdDamageTest, AMemberThatStaysSilentIsNamedUntilItAnswers) {
+  const auto ask_for = [&](int seconds) {
+    for (; seconds > 0; --seconds) {
+      now += 1s;
+      run({.expected_head = ""});
+    }
+  };
+  silent = 2;
+  ask_for(3);
+  EXPECT_THAT(quorum.missing_members(), IsEmpty());
+  ask_for(4);
+  EXPECT_THAT(quorum.missing_members(), ElementsAre("c"));
+  silent.reset();
+  ask_for(1);
+  EXPECT_THAT(quorum.missing_members(), IsEmpty());
+}
+
 TEST_F(EtcdDamageTest, TheLogIsPiecedTogetherFromMembersThatAreAllDamaged) {
   members[0][kBase].back() ^= 1;
   members[1][kBase].clear();
