@@ -15,7 +15,7 @@ memory. And "start again whatever dies" does exactly that.
 3. **Rejoin where the others have a quorum, and otherwise use the disk.** Our first choice, with a stamp to catch a disk
    that changes under a living supervisor. The audit broke it: see "What failed".
 4. **Keep the vote, but use a disk that may be old only when that can lose nothing.** Chosen. The price is that after
-   a power cut a run waits for all three of etcd's machines (four of five), or for the operator's `--trust-etcd-disk`.
+   a power cut a run waits for all of etcd's machines, or for the operator's `--trust-etcd-disk`.
    Two cannot do better by themselves: one old disk and one lagging member look exactly like two good disks that lost
    power together.
 5. **Let the two start, and have the newest disk take over when it returns.** That needs `--force-new-cluster`, which lost a
@@ -30,9 +30,9 @@ Before each start (`src/io/process/etcd_job.cpp`):
 | the disk's stamp is the one remembered | start from the disk, as plain Raft would |
 | any other disk, and the others take a write | a majority now holds whatever it forgot: copy the data aside, and start from the disk |
 | any other disk, and no quorum | compare, and start or wait |
-| no data, a damaged log, or it failed to start twice, and the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
+| no data, a damaged log, or [other proof](bug-sound-member-gives-up-its-vote.md) that the data is bad, and the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
 | no data, and every member is known never to have been in a cluster | found one |
-| no data or a damaged log otherwise, or etcd keeps exiting and the others can do without it | wait, and say so |
+| no data or a damaged log otherwise, or [it has failed its turn](bug-useless-member-keeps-others-out.md) and the others can do without it | wait, and say so |
 
 No step records progress. Each leaves a state from which the same table leads on, so an interruption needs no code of its
 own. The data is set aside by one rename, and only after its vote is gone.
@@ -57,9 +57,9 @@ longest. Its etcd could not start, a sound member stayed out because it was behi
 
 We do both 2 and 3, since each covers what the other misses. etcd's checksum leaves out a record's length and type, so we check those
 against the record's contents. A test flips every bit of a real log in turn. A torn write is recognised by etcd's own rule, because a
-power cut can tear every member's log at once, and that must not count as damage. Only a stopped member's log is judged.
+power cut can tear every member's log at once, and that must not count as damage. [Zeros before a later write](bug-zeros-in-an-etcd-log.md) are damage.
 
-Only exits count for 3, and not kills. A failing member is left out only if the rest are enough for a quorum, so a cause that all share, such
+For 3, any start that comes to nothing counts. A failing member is left out only if the rest are enough for a quorum, so a cause that all share, such
 as one full disk, changes nothing in the comparison. While it is left out it does not start, since the others no longer allow for its vote.
 
 **Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own.
@@ -117,9 +117,8 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
   either edge, together with an old disk, could still elect a short log. The witness would halt the run.
 - We read etcd's write-ahead log ourselves, in one file, and refuse versions other than 3.4 and 3.5. We have run only 3.4.23; for 3.5 we
   compared the source of its decoder.
-- A sector of the log that has turned to zeros looks like a torn write, to etcd and to us. After a reboot the comparison treats the shorter log
-  as an old disk. Without one, the member votes with it, and the witness is what would notice a loss.
-- A member that is left out no longer guards against another's old disk. That makes two bad disks of three, and the witness would halt the run.
+- Zeros at the very end of a log that was written in the last 0.2 s before its member died look like a write that never happened.
+- A member that is left out guards against another's old disk only as far as it knew its entries to be committed. Beyond that the witness would halt the run.
 - While an empty or damaged disk rejoins there are two voters. If one dies then, the run halts until it is back; if its disk is
   lost too, that counts as two lost disks.
 - A copy taken less than one stamp (0.2 s) before the member died passes for the disk itself.

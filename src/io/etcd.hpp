@@ -28,6 +28,11 @@ struct EtcdMember {
   bool learner = false;
 };
 
+struct EtcdStatus {
+  bool leads = false;
+  u64 database_bytes = 0;
+};
+
 /// No member answered, or etcd refused. The message is etcd's own, if it gave one.
 class EtcdError : public std::runtime_error {
  public:
@@ -43,6 +48,8 @@ class EtcdAdmin {
   /// Whether some endpoint is part of a working quorum. Never throws an EtcdError.
   bool healthy() const;
   std::vector<EtcdMember> members() const;
+  /// Of one member, or nothing if it does not answer.
+  std::optional<EtcdStatus> status(std::size_t member) const;
   /// Returns all the members, with the new one, which is what it must be started with.
   std::vector<EtcdMember> add_learner(const std::string& peer_url) const;
   /// Fails until the learner has caught up.

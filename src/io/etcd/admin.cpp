@@ -72,6 +72,14 @@ std::vector<EtcdMember> EtcdAdmin::members() const {
   return members_in(call(options_, patience_, "/v3/cluster/member/list", "{}"));
 }
 
+std::optional<EtcdStatus> EtcdAdmin::status(std::size_t member) const {
+  const auto answer = call_member(options_, member, patience_, "/v3/maintenance/status", "{}");
+  if (!answer || answer->empty()) return std::nullopt;
+  const auto own_id = field_or_default<std::string>(answer->at("header"), "member_id");
+  return EtcdStatus{.leads = field_or_default<std::string>(*answer, "leader") == own_id,
+                    .database_bytes = std::stoull("0" + field_or_default<std::string>(*answer, "dbSize"))};
+}
+
 std::vector<EtcdMember> EtcdAdmin::add_learner(const std::string& peer_url) const {
   json::object request{{"isLearner", true}};
   request["peerURLs"].emplace_array().emplace_back(peer_url);

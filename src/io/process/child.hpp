@@ -24,6 +24,7 @@ struct Invocation {
 struct Exit {
   std::optional<int> status;  ///< nothing if a signal ended it
   std::string description;    ///< such as "was killed by signal 9"
+  std::string output = {};    ///< what it wrote to its log, if a supervisor ran it and its status is not 0
 };
 
 /// A process that cannot outlive this object, nor the thread that made it: the kernel kills it if that thread ends,

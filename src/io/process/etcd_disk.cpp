@@ -3,7 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+
+#include <array>
+#include <system_error>
 
 namespace tickgrid {
 namespace {
@@ -11,8 +15,75 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMostSetAside = 3;
+/// etcd allocates one file of its log, and the next, in advance.
+constexpr u64 kWalBytes = 128 * MiB;
+
+struct Remembered {
+  i64 least_stamp_ms = INT64_MAX;
+  RaftPosition position;
+};
+
+Path database_in(const Path& folder) { return folder / "member" / "snap" / "db"; }
+
+void sync(const Path& path) {
+  if (::fsync(open_to_read(path).get()) != 0)
+    throw fs::filesystem_error("cannot sync", path, std::error_code(errno, std::system_category()));
+}
+
+/// The first place at which the disk does not have what the system's cache has. Pages that a process has mapped cannot
+/// be dropped from that cache, so they are compared instead.
+std::optional<u64> find_difference_from_cache(const Path& path) {
+  struct alignas(4 * KiB) Block : std::array<char, 256 * KiB> {};
+  constexpr int kLooks = 4;
+  const UniqueFd cached = open_to_read(path);
+  const UniqueFd direct(::open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  if (!cached || !direct) return std::nullopt;
+  const auto block = std::make_unique<Block>();
+  const auto read = [&](const UniqueFd& file, u64 offset) -> std::optional<std::string> {
+    const ssize_t got = ::pread(file.get(), block->data(), block->size(), off_t(offset));
+    if (got < 0) return errno == EIO ? std::optional("unreadable") : std::nullopt;
+    return std::string(block->data(), got);
+  };
+  for (u64 offset = 0; offset < fs::file_size(path); offset += sizeof(Block)) {
+    // A direct read first writes out what is pending, so a block that stays the same in the cache must match.
+    const auto expected = read(cached, offset);
+    int looks = 0;
+    for (; looks < kLooks; ++looks) {
+      const auto found = read(direct, offset);
+      if (!found || !expected || found == expected || read(cached, offset) != expected) break;
+    }
+    if (looks == kLooks) return offset;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
+
+std::string EtcdDisk::find_rot() const {
+  for (const Path& file : wal_files(folder_)) ::posix_fadvise(open_to_read(file).get(), 0, 0, POSIX_FADV_DONTNEED);
+  // A write that is under way looks like damage only once.
+  if (const std::string damage = read_log().damage; !damage.empty() && read_log().damage == damage)
+    return "has a damaged write-ahead log, at " + damage;
+  const std::optional<u64> offset = find_difference_from_cache(database_in(folder_));
+  return offset ? fmt::format("has a database that has changed on the disk, at or after byte {}", *offset) : "";
+}
+
+u64 EtcdDisk::used_bytes() const {
+  u64 bytes = fs::file_size(database_in(folder_));
+  for (const Path& file : wal_files(folder_)) bytes += ::lseek(open_to_read(file).get(), 0, SEEK_HOLE);
+  return bytes;
+}
+
+bool EtcdDisk::has_room_for_member(u64 database_bytes) const {
+  // The leader's database arrives beside the one that it replaces.
+  const u64 bytes = kWalBytes + 2 * database_bytes;
+  // To go beyond this limit would be a fatal signal.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < bytes) return false;
+  const Path trial = folder_ / "room";
+  const UniqueFd file(::open(trial.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  fs::remove(trial);
+  return ::posix_fallocate(file.get(), 0, off_t(bytes)) == 0;
+}
 
 std::optional<i64> EtcdDisk::stamp_ms() const {
   if (!fs::exists(folder_ / "stamp")) return std::nullopt;
@@ -43,15 +114,31 @@ Path EtcdDisk::make_room_aside() const {
 }
 
 void EtcdDisk::set_data_aside() const {
-  if (fs::exists(folder_ / "member")) fs::rename(folder_ / "member", make_room_aside());
+  if (!fs::exists(folder_ / "member")) return;
+  fs::rename(folder_ / "member", make_room_aside());
+  sync(folder_);
 }
 
 void EtcdDisk::copy_data_aside() const {
-  const Path copy = folder_ / "copying";
+  const Path copy = folder_ / "scratch";
   fs::remove_all(copy);
   remove_spare_wal_files(folder_);
-  fs::copy(folder_ / "member", copy, fs::copy_options::recursive);
+  try {
+    fs::copy(folder_ / "member", copy, fs::copy_options::recursive);
+    for (const auto& entry : fs::recursive_directory_iterator(copy)) sync(entry.path());
+    sync(copy);
+  } catch (const fs::filesystem_error&) {
+    fs::remove_all(copy);  // or it would keep a full disk full
+    throw;
+  }
   fs::rename(copy, make_room_aside());
+  sync(folder_);
+}
+
+void EtcdDisk::discard_data() const {
+  fs::remove_all(folder_ / "scratch");
+  fs::rename(folder_ / "member", folder_ / "scratch");
+  fs::remove_all(folder_ / "scratch");
 }
 
 StampMemory::StampMemory(std::string_view member) {
@@ -60,15 +147,17 @@ StampMemory::StampMemory(std::string_view member) {
   if (::fstat(memory.get(), &status) == 0 && status.st_uid == ::geteuid()) memory_ = std::move(memory);
 }
 
-void StampMemory::keep(std::optional<i64> stamp_ms) const {
-  const i64 least_ms = stamp_ms.value_or(INT64_MAX);
+void StampMemory::keep(std::optional<i64> stamp_ms, RaftPosition position) const {
+  const Remembered kept = stamp_ms ? Remembered{*stamp_ms, position} : Remembered{};
   // Only the first write can fail, and that leaves it empty.
-  std::ignore = ::pwrite(memory_.get(), &least_ms, sizeof least_ms, 0);
+  std::ignore = ::pwrite(memory_.get(), &kept, sizeof kept, 0);
 }
 
-bool StampMemory::vouches_for(std::optional<i64> stamp_ms) const {
-  i64 least_ms = 0;
-  return ::pread(memory_.get(), &least_ms, sizeof least_ms, 0) == sizeof least_ms && stamp_ms >= least_ms;
+std::optional<RaftPosition> StampMemory::recall(std::optional<i64> stamp_ms) const {
+  Remembered kept;
+  if (::pread(memory_.get(), &kept, sizeof kept, 0) != sizeof kept || stamp_ms < kept.least_stamp_ms)
+    return std::nullopt;
+  return kept.position;
 }
 
 }  // namespace tickgrid

@@ -12,7 +12,16 @@ class EtcdDisk {
 
   bool has_data() const { return has_wal(folder_); }
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
-  WalReading read_log() const { return has_data() ? read_wal(folder_) : WalReading{}; }
+  WalReading read_log() const { return read_wal(folder_); }
+  void follow_log(WalReading& reading) const { follow_wal(folder_, reading); }
+
+  /// Reads the log and the database from the disk itself, and not from the system's cache. etcd may be running. The
+  /// result completes a sentence that begins with the member's name, and is empty if they are sound.
+  std::string find_rot() const;
+  /// About how much that reads.
+  u64 used_bytes() const;
+  /// Whether a new member, with a database of this size, would fit beside all that is there.
+  bool has_room_for_member(u64 database_bytes) const;
 
   /// When the member was last seen running; it only rises. A disk with no stamp has never been in a cluster, as far as
   /// it knows.
@@ -26,6 +35,7 @@ class EtcdDisk {
   /// In one step, so that an interruption cannot leave half of the data to start from. The last few are kept.
   void set_data_aside() const;
   void copy_data_aside() const;
+  void discard_data() const;
 
  private:
   Path make_room_aside() const;
@@ -33,15 +43,17 @@ class EtcdDisk {
   Path folder_;
 };
 
-/// A disk's last stamp, in shared memory: it outlives a supervisor, but not the machine, and no backup holds it.
+/// A disk's last stamp and the end of its log, in shared memory: it outlives a supervisor, but not the machine, and no
+/// backup holds it.
 class StampMemory {
  public:
   StampMemory() = default;
   /// If the system has no such memory to give, it remembers nothing.
   explicit StampMemory(std::string_view member);
 
-  void keep(std::optional<i64> stamp_ms) const;
-  bool vouches_for(std::optional<i64> stamp_ms) const;
+  void keep(std::optional<i64> stamp_ms, RaftPosition position) const;
+  /// How far the log went, if this is the disk that it remembers.
+  std::optional<RaftPosition> recall(std::optional<i64> stamp_ms) const;
 
  private:
   UniqueFd memory_;

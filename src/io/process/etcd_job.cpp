@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "io/process/beacon.hpp"
+#include "io/process/etcd_exit.hpp"
 #include "io/process/etcd_scrubber.hpp"
 #include "io/process/etcd_standing.hpp"
 #include "tickgrid/settings.hpp"
@@ -16,9 +17,14 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-/// A member's data is given up once it has failed to start this often in a row, or to catch up in this many looks.
+/// A member ends its turn once it has failed to start this often in a row. Its data is bad once etcd has blamed it so
+/// often.
 constexpr u32 kMostFailedStarts = 2;
-constexpr u32 kMostLooksLeftOut = 30;
+/// It also ends its turn once it has run this long without the quorum that it should have. Each round takes longer.
+constexpr Duration kTurn = 6s;
+constexpr Duration kWatchEvery = 2s;
+/// One that stays outside the others' quorum for this many looks is started again, and given twice as long.
+constexpr u64 kLooksLeftOut = 30;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
@@ -40,118 +46,261 @@ class EtcdJob final : public Service {
         seat_(options_.seats[options_.own_seat]),
         disk_(options_.folder),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
-        scrubber_(every_member(), options_.own_seat),
-        cleared_(options_.trusts_disk || memory_.vouches_for(disk_.stamp_ms())),
+        scrubber_(every_member(), options_.own_seat, disk_),
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
-  std::optional<Invocation> prepare(const std::stop_token& stop) override {
+  std::optional<Invocation> prepare(const std::stop_token& stop) override try {
+    served_ = false;
+    stuck_since_.reset();
+    looks_left_out_ = 0;
+    const bool was_swapped = disk_was_swapped();
+    if (was_swapped) cleared_ = false;
+    check_log();
+    if (failed_starts_ >= kMostFailedStarts) end_turn_if_awaited();
     claim_folder(options_.folder, etcd_owner(options_.own_seat, options_.run), options_.notify);
     fs::permissions(options_.folder, fs::perms::owner_all);
-    served_ = false;
-    looks_left_out_ = 0;
-    const bool is_damaged = std::exchange(is_damaged_, false);
-    if (disk_was_swapped()) {
-      scrubber_.start_afresh();
-      cleared_ = false;
-      crashes_ = 0;
+    if (was_swapped) {
+      forget_the_data();
       stamp(Keeping::durable);
     }
-    check_log();
-    if (!cleared_ || !has_sound_log() || is_failing()) return consult_the_others(stop);
-    const bool is_of_no_use = is_damaged || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
-    return is_of_no_use && others_have_quorum() ? rejoin() : start_from_disk();
+    const bool is_in_doubt = is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
+    return cleared_ && has_sound_log() && !is_in_doubt ? start_from_disk() : consult_the_others(stop);
+  } catch (const std::exception&) {
+    ++failed_starts_;
+    throw;
   }
 
   bool tend() override {
-    if (disk_was_swapped()) return false;
+    if (disk_was_swapped() || is_rotten_) return false;
+    if (has_had_its_turn()) {
+      failed_starts_ = kMostFailedStarts;
+      return false;
+    }
     if (!served_) served_ = win_vote();
     if (stamp_ms_ || served_) stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
-    if (!served_) return looks_left_out_ < kMostLooksLeftOut;
-    is_damaged_ = is_damaged_ || must_rejoin();
-    return !is_damaged_;
+    if (!served_) return looks_left_out_ < most_looks_left_out_;
+    is_rotten_ = must_rejoin();
+    return !is_rotten_;
   }
 
   void ended(const Exit& exit) override {
-    if (exit.status.value_or(0) != 0 && !served_) ++crashes_;
+    if (served_) return;
+    ++failed_starts_;
+    if (blames_its_data(exit.output)) ++failures_on_data_;
+    if (looks_left_out_ >= most_looks_left_out_) most_looks_left_out_ *= 2;
   }
 
  private:
+  using AllStandings = std::vector<std::optional<Standing>>;
+
+  /// Raft's leader, which has just taken a write.
+  struct Leader {
+    EtcdAdmin admin;
+    Standing standing;
+    u64 database_bytes = 0;
+    std::vector<EtcdMember> members;
+  };
+
   /// Only while etcd is not running. It is never started on a damaged log, which it might cut short and then vote with.
   void check_log() {
-    const std::string damage = disk_.read_log().damage;
-    if (!log_is_damaged_.exchange(!damage.empty()) && !damage.empty())
-      say("has a damaged write-ahead log, at " + damage);
+    const WalReading log = disk_.read_log();
+    const std::lock_guard guard(log_mutex_);
+    // A log that has lost its end may be as short as an old one, whatever the stamp says.
+    const auto is_whole = [&](RaftPosition known) { return log.position >= known && !log.has_gap; };
+    if (log_) {
+      cleared_ = cleared_ && is_whole(log_->position);
+    } else {
+      const std::optional<RaftPosition> remembered = memory_.recall(disk_.stamp_ms());
+      cleared_ = options_.trusts_disk || (remembered && is_whole(*remembered));
+    }
+    if (!log.damage.empty() && (!log_ || log_->damage.empty())) say("has a damaged write-ahead log, at " + log.damage);
+    log_ = log;
   }
 
-  bool has_sound_log() const { return disk_.has_data() && !log_is_damaged_; }
-  bool is_failing() const { return crashes_ >= kMostFailedStarts; }
+  /// Throws until the log has been checked, so that the others are told nothing rather than something wrong.
+  WalReading log() const {
+    const std::lock_guard guard(log_mutex_);
+    disk_.follow_log(log_.value());
+    return *log_;
+  }
 
+  bool has_sound_log() const { return disk_.has_data() && log().damage.empty(); }
+
+  void forget_the_data() {
+    scrubber_.start_afresh();
+    is_rotten_ = false;
+    is_leaving_ = false;
+    failures_on_data_ = 0;
+  }
+
+  /// Whether the running member is damaged, and can be replaced now.
   bool must_rejoin() {
     if (options_.damaged_member == DamagedMember::is_left_alone) return false;
     const std::optional<EtcdScrubber::Finding> finding = scrubber_.poll();
     if (!finding) return false;
-    if (finding->may_rejoin) {
-      say(finding->damage + ", and gives up its data");
-    } else {
-      wait(finding->damage + ", and keeps its data until it can be rebuilt from a sound member");
+    const std::string obstacle =
+        finding->may_rejoin ? obstacle_to_rejoining(find_leader()) : "it can be rebuilt from a sound member";
+    if (!obstacle.empty()) {
+      wait(fmt::format("{}, and keeps its data until {}", finding->damage, obstacle));
+      return false;
     }
-    return finding->may_rejoin;
+    // Each says that it goes before it looks at the others, so two never go at once.
+    is_leaving_ = true;
+    const auto is_joining = [](const auto& member) { return member && member->joining; };
+    is_leaving_ = std::ranges::count_if(ask_everybody(), is_joining) == 1;
+    if (is_leaving_) say(finding->damage + ", and gives up its data");
+    return is_leaving_;
   }
 
   bool disk_was_swapped() const { return stamp_ms_ && disk_.stamp_ms() != stamp_ms_; }
 
   void stamp(Keeping keeping) {
-    if (!cleared_) memory_.keep(std::nullopt);
+    if (!cleared_) memory_.keep(std::nullopt, {});
     stamp_ms_ = disk_.stamp(keeping);
-    if (cleared_) memory_.keep(stamp_ms_);
+    if (cleared_) memory_.keep(stamp_ms_, log().position);
   }
 
   Standing standing() const {
+    const WalReading reading = log();
     return {.blank = !disk_.stamp_ms(),
             .cleared = cleared_,
             .served = served_,
-            .joining = disk_.is_joining(),
-            .failing = is_failing(),
-            .position = log_is_damaged_ ? RaftPosition{} : disk_.read_log().position};
+            .joining = is_leaving_ || disk_.is_joining(),
+            .failed_turns = failed_turns_,
+            .position = reading.damage.empty() ? reading.position : RaftPosition{},
+            .committed = reading.committed,
+            .term_starts = reading.term_starts};
   }
 
-  /// For a disk that is empty or damaged, or that may be old.
+  std::optional<Standing> ask(const EtcdSeat& seat) const {
+    return &seat == &seat_ ? standing() : parse_standing(Beacon::read(seat.beacon, options_.credentials));
+  }
+
+  AllStandings ask_everybody() const {
+    AllStandings all;
+    for (const EtcdSeat& seat : options_.seats) all.push_back(ask(seat));
+    return all;
+  }
+
+  static u32 most_failed_turns(const AllStandings& all) {
+    u32 most = 0;
+    for (const auto& member : all) most = std::max(most, member ? member->failed_turns : 0);
+    return most;
+  }
+
+  /// Whether it has long run without a quorum, beside enough others to make one, while another member waits.
+  bool has_had_its_turn() {
+    const Instant now = std::chrono::steady_clock::now();
+    if (now < next_watch_) return false;
+    next_watch_ = now + kWatchEvery;
+    const AllStandings all = served_ && admin_of(seat_).healthy() ? AllStandings{} : ask_everybody();
+    if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) {
+      stuck_since_.reset();
+      return false;
+    }
+    if (!stuck_since_) stuck_since_ = now;
+    return now - *stuck_since_ >= kTurn * (1 + most_failed_turns(all));
+  }
+
+  /// Only while etcd is not running. It keeps its vote and its data, and starts again when it is the best choice.
+  void end_turn_if_awaited() {
+    AllStandings all = ask_everybody();
+    if (!is_awaited(all, options_.own_seat) || others_have_quorum()) return;
+    memory_.keep(std::nullopt, {});
+    // It stays within one of the others, so that it is soon tried again if one of them fails too.
+    all[options_.own_seat].reset();
+    failed_turns_ = std::min<u32>(failed_turns_, most_failed_turns(all)) + 1;
+    cleared_ = false;
+    failed_starts_ = 0;
+  }
+
+  /// For a disk that is empty or damaged, that may be old, or on which etcd has not served.
   std::optional<Invocation> consult_the_others(const std::stop_token& stop) {
-    std::vector<std::optional<Standing>> all;
-    std::vector<std::string> silent;
-    for (const EtcdSeat& seat : options_.seats) {
-      all.push_back(&seat == &seat_ ? standing() : parse_standing(Beacon::read(seat.beacon, options_.credentials)));
-      if (!all.back()) silent.push_back(seat.name);
-    }
+    const AllStandings all = ask_everybody();
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
-    if (may_be_up && others_have_quorum()) {
-      if (!has_sound_log() || is_failing() || disk_.is_joining()) return rejoin();
-      // They have taken a write without it, so a majority holds whatever it may have forgotten.
-      disk_.copy_data_aside();
-      return start_from_disk();
-    }
+    if (may_be_up && others_have_quorum()) return follow_the_quorum();
 
     if (!disk_.has_data()) {
       if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
-    } else if (log_is_damaged_ || is_left_out(all, options_.own_seat)) {
+    } else if (!has_sound_log() || is_left_out(all, options_.own_seat)) {
       wait("cannot start from its data, and waits until the other members have a quorum");
     } else if (cleared_ || may_start(all, options_.own_seat)) {
       return start_from_disk();
-    } else if (are_enough_to_compare(all)) {
-      wait("is behind, and lets the other members elect a leader without it");
-    } else {
+    } else if (!are_enough_to_compare(all)) {
       wait(fmt::format("cannot tell whether its disk is old, and waits for a quorum, or for {} to compare it with",
-                       fmt::join(silent, " and ")));
+                       fmt::join(silent_in(all), " and ")));
+    } else if (is_an_entry_lost(all)) {
+      wait("lacks entries that only a damaged log has, and waits for a newer disk");
+    } else {
+      wait("is behind, and lets the other members elect a leader without it");
     }
     return std::nullopt;
   }
 
+  std::vector<std::string> silent_in(const AllStandings& all) const {
+    std::vector<std::string> names;
+    for (std::size_t seat = 0; seat < all.size(); ++seat) {
+      if (!all[seat]) names.push_back(options_.seats[seat].name);
+    }
+    return names;
+  }
+
+  /// The others have taken a write without it, so a majority holds whatever it may have forgotten.
+  std::optional<Invocation> follow_the_quorum() {
+    const std::optional<Leader> leader = find_leader();
+    if (leader && has_lost(leader->standing, log().committed)) {
+      wait("has committed entries that the other members have lost, and keeps its data and stays out");
+      return std::nullopt;
+    }
+    const bool cannot_start = !has_sound_log() || log().position == RaftPosition{} || (leader && !has_vote(*leader));
+    if (cannot_start || is_rotten_ || failures_on_data_ >= kMostFailedStarts) {
+      const std::string obstacle = obstacle_to_rejoining(leader);
+      if (obstacle.empty()) return rejoin(leader.value());
+      wait("has no sound data, and waits to rejoin until " + obstacle);
+      if (cannot_start) return std::nullopt;
+    }
+    if (leader) disk_.set_joining(false);
+    if (!cleared_) disk_.copy_data_aside();
+    return start_from_disk();
+  }
+
   Invocation start_from_disk() {
     cleared_ = true;
-    ++failed_starts_;
+    is_rotten_ = false;
+    is_leaving_ = false;
+    next_watch_ = std::chrono::steady_clock::now() + kWatchEvery;
     if (disk_.stamp_ms()) stamp(Keeping::transient);
     return as_seated("existing");
+  }
+
+  /// Nothing unless it is one of the others, and both it and its supervisor can be reached from here.
+  std::optional<Leader> find_leader() const {
+    for (const EtcdSeat& seat : options_.seats) {
+      const EtcdAdmin admin = admin_of(seat);
+      const std::optional<EtcdStatus> status = &seat == &seat_ ? std::nullopt : admin.status(0);
+      if (!status || !status->leads || !admin.healthy()) continue;
+      if (const auto standing = ask(seat)) return Leader{admin, *standing, status->database_bytes, admin.members()};
+    }
+    return std::nullopt;
+  }
+
+  bool has_vote(const Leader& leader) const {
+    const std::optional<EtcdMember> self = find_self(leader.members);
+    return self && !self->learner && self->id == log().member;
+  }
+
+  /// What a replacement would have to wait for. It is empty if one can catch up now.
+  std::string obstacle_to_rejoining(const std::optional<Leader>& leader) const {
+    if (!leader) return "it can reach the other members' leader";
+    const auto is_other_learner = [&](const EtcdMember& member) { return member.learner && !is_self(member); };
+    if (disk_.has_data() && std::ranges::any_of(leader->members, is_other_learner))
+      return "another member has rejoined";
+    return disk_.has_room_for_member(leader->database_bytes) ? "" : "its disk has room for a new copy";
+  }
+
+  EtcdAdmin admin_of(const EtcdSeat& seat) const {
+    return EtcdAdmin({.endpoints = {seat.client}, .credentials = options_.credentials}, kCallPatience);
   }
 
   EtcdAdmin others() const {
@@ -176,17 +325,19 @@ class EtcdJob final : public Service {
   }
 
   /// Each step leaves a state from which prepare() can begin again. The old data is kept until its vote is gone.
-  Invocation rejoin() {
+  Invocation rejoin(const Leader& leader) {
+    const std::optional<EtcdMember> old_self = find_self(leader.members);
     disk_.set_joining(true);
-    if (const auto old_self = find_self(others())) others().remove(old_self->id);
-    disk_.set_data_aside();
-    log_is_damaged_ = false;
-    crashes_ = 0;
-    scrubber_.start_afresh();
+    if (old_self) leader.admin.remove(old_self->id);
+    // What a learner has fetched is worth nothing, and would push out the copies that are.
+    const bool is_learners = old_self && old_self->learner && old_self->id == log().member;
+    is_learners ? disk_.discard_data() : disk_.set_data_aside();
+    check_log();
+    forget_the_data();
     cleared_ = true;
     stamp(Keeping::durable);
     std::vector<std::string> peers;
-    for (const EtcdMember& member : others().add_learner(seat_.peer_url)) {
+    for (const EtcdMember& member : leader.admin.add_learner(seat_.peer_url)) {
       // A member has no name until it has started, and etcd takes any for it meanwhile.
       const std::string& url = member.peer_urls.at(0);
       peers.push_back(fmt::format("{}={}", url == seat_.peer_url ? seat_.name : fmt::format("{:x}", member.id), url));
@@ -195,21 +346,23 @@ class EtcdJob final : public Service {
     return invocation(peers, "existing");
   }
 
-  std::optional<EtcdMember> find_self(const EtcdAdmin& admin) const {
-    for (const EtcdMember& member : admin.members()) {
-      if (member.peer_urls.at(0) == seat_.peer_url) return member;
-    }
-    return std::nullopt;
+  bool is_self(const EtcdMember& member) const { return member.peer_urls.at(0) == seat_.peer_url; }
+
+  std::optional<EtcdMember> find_self(const std::vector<EtcdMember>& members) const {
+    const auto found = std::ranges::find_if(members, [&](const EtcdMember& member) { return is_self(member); });
+    return found != members.end() ? std::optional(*found) : std::nullopt;
   }
 
   /// Whether it is a voter in a working cluster. If it is a learner, this asks for its promotion.
   bool win_vote() {
     // A learner refuses this call.
-    if (EtcdAdmin({.endpoints = {seat_.client}, .credentials = options_.credentials}, kCallPatience).healthy()) {
+    if (admin_of(seat_).healthy()) {
       disk_.set_joining(false);
       cleared_ = true;
       failed_starts_ = 0;
-      crashes_ = 0;
+      failed_turns_ = 0;
+      failures_on_data_ = 0;
+      most_looks_left_out_ = kLooksLeftOut;
       waits_for_.clear();
       return true;
     }
@@ -218,7 +371,7 @@ class EtcdJob final : public Service {
       return false;
     }
     try {
-      if (const auto self = find_self(others()); self && self->learner) {
+      if (const auto self = find_self(others().members()); self && self->learner) {
         others().promote(self->id);
         disk_.set_joining(false);
         say("has caught up, and votes again");
@@ -280,16 +433,23 @@ class EtcdJob final : public Service {
   std::optional<i64> stamp_ms_;
   StampMemory memory_;
   EtcdScrubber scrubber_;
-  bool is_damaged_ = false;
+  /// The scrubber has found damage, and etcd has been stopped for it.
+  bool is_rotten_ = false;
+  /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
   u32 failed_starts_ = 0;
-  u32 looks_left_out_ = 0;
+  u32 failures_on_data_ = 0;
+  u64 looks_left_out_ = 0;
+  u64 most_looks_left_out_ = kLooksLeftOut;
+  Instant next_watch_;
+  std::optional<Instant> stuck_since_;
   std::string waits_for_;
-  /// As in Standing. The beacon's thread reads them.
-  std::atomic<bool> cleared_;
+  /// The beacon's thread uses the rest.
+  mutable std::mutex log_mutex_;
+  mutable std::optional<WalReading> log_;
+  std::atomic<bool> cleared_ = false;
   std::atomic<bool> served_ = false;
-  std::atomic<bool> log_is_damaged_ = false;
-  /// How often etcd has exited by itself since it last served. Unlike failed_starts_, this leaves out kills.
-  std::atomic<u32> crashes_ = 0;
+  std::atomic<bool> is_leaving_ = false;
+  std::atomic<u32> failed_turns_ = 0;
   Beacon beacon_;
 };
 

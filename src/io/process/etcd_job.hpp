@@ -1,5 +1,6 @@
 // Runs one member of etcd so that it never votes with less than it once acknowledged, and so that it rejoins with a
-// fresh disk if its database is damaged. journal/etcd-membership.md and journal/etcd-rot.md have the reasons.
+// fresh disk if its data is proved bad and a replacement can catch up. journal/etcd-membership.md and
+// journal/etcd-rot.md have the reasons.
 #pragma once
 
 #include "io/etcd.hpp"

@@ -3,11 +3,13 @@
 #include <future>
 
 #include "io/etcd.hpp"
+#include "io/process/etcd_disk.hpp"
 
 namespace tickgrid {
 
-/// Checks one member's copy of the log every few seconds, so that damage is found before a coordinator needs the copy,
-/// and before the other members are damaged too. The checks run on a thread of their own, since a member may be slow.
+/// Checks one member's copy of the log, and its files, every few seconds, so that damage is found before a coordinator
+/// needs the copy, and before the other members are damaged too. The checks run on a thread of their own, since a
+/// member may be slow.
 class EtcdScrubber {
  public:
   struct Finding {
@@ -17,16 +19,27 @@ class EtcdScrubber {
     bool may_rejoin = false;
   };
 
-  EtcdScrubber(EtcdOptions etcd, std::size_t member) : etcd_(std::move(etcd)), member_(member) {}
+  EtcdScrubber(EtcdOptions etcd, std::size_t member, EtcdDisk disk)
+      : etcd_(std::move(etcd)), member_(member), disk_(std::move(disk)) {}
 
   /// Starts a check if one is due, and returns the damage that a finished check has found.
   std::optional<Finding> poll();
   /// The member has another disk, so whatever the present check finds does not apply.
-  void start_afresh() { check_ = {}; }
+  void start_afresh() {
+    check_ = {};
+    rot_.clear();
+  }
 
  private:
+  std::optional<Finding> check();
+  void check_files();
+
   EtcdOptions etcd_;
   std::size_t member_;
+  EtcdDisk disk_;
+  /// These two belong to the check's thread.
+  std::string rot_;
+  Instant next_file_check_;
   Instant next_check_;
   std::future<std::optional<Finding>> check_;
 };

@@ -6,51 +6,97 @@
 #include <sstream>
 
 namespace tickgrid {
+namespace {
+
+bool is_voter(const std::optional<Standing>& member) {
+  return member && !member->joining && member->position != RaftPosition{};
+}
+
+bool may_hold(RaftPosition end, RaftPosition entry) { return end.term >= entry.term && end.index >= entry.index; }
+
+bool may_vote(Standings all, std::size_t seat) { return is_voter(all[seat]) && !is_left_out(all, seat); }
+
+RaftPosition longest_log(Standings all) {
+  RaftPosition longest;
+  for (std::size_t seat = 0; seat < all.size(); ++seat) {
+    if (may_vote(all, seat)) longest = std::max(longest, all[seat]->position);
+  }
+  return longest;
+}
+
+}  // namespace
 
 std::string to_text(const Standing& standing) {
-  return fmt::format("{:d} {:d} {:d} {:d} {:d} {} {}\n", standing.blank, standing.cleared, standing.served,
-                     standing.joining, standing.failing, standing.position.term, standing.position.index);
+  std::string text = fmt::format("{:d} {:d} {:d} {:d} {}", standing.blank, standing.cleared, standing.served,
+                                 standing.joining, standing.failed_turns);
+  const auto add = [&](RaftPosition position) { text += fmt::format(" {} {}", position.term, position.index); };
+  add(standing.position);
+  add(standing.committed);
+  std::ranges::for_each(standing.term_starts, add);
+  return text + "\n";
 }
 
 std::optional<Standing> parse_standing(const std::string& text) {
   Standing standing;
-  std::istringstream(text) >> standing.blank >> standing.cleared >> standing.served >> standing.joining >>
-      standing.failing >> standing.position.term >> standing.position.index;
+  std::istringstream words(text);
+  words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.failed_turns >>
+      standing.position.term >> standing.position.index >> standing.committed.term >> standing.committed.index;
+  for (RaftPosition start; words >> start.term >> start.index;) standing.term_starts.push_back(start);
   return to_text(standing) == text ? std::optional(standing) : std::nullopt;
 }
 
-bool are_enough_to_compare(Standings all) {
-  const std::size_t answers = all.size() - std::ranges::count(all, false, &std::optional<Standing>::has_value);
-  return answers >= std::min(all.size() / 2 + 2, all.size());
-}
+bool are_enough_to_compare(Standings all) { return std::ranges::all_of(all, &std::optional<Standing>::has_value); }
 
 bool is_left_out(Standings all, std::size_t seat) {
-  const auto is_sound = [](const std::optional<Standing>& member) {
-    return member && !member->joining && !member->failing && member->position != RaftPosition{};
-  };
-  return all[seat]->failing && std::size_t(std::ranges::count_if(all, is_sound)) > all.size() / 2;
+  std::size_t better = 0;
+  RaftPosition longest;
+  for (const std::optional<Standing>& member : all) {
+    if (!is_voter(member) || member->failed_turns >= all[seat]->failed_turns) continue;
+    ++better;
+    longest = std::max(longest, member->position);
+  }
+  return !all[seat]->cleared && better > all.size() / 2 && may_hold(longest, all[seat]->committed);
+}
+
+bool is_an_entry_lost(Standings all) {
+  RaftPosition longest = longest_log(all);
+  for (const std::optional<Standing>& member : all) {
+    if (member && member->joining) longest = std::max(longest, member->position);
+  }
+  return std::ranges::any_of(all, [&](const auto& member) { return member && !may_hold(longest, member->committed); });
 }
 
 bool may_start(Standings all, std::size_t seat) {
-  if (!are_enough_to_compare(all) || is_left_out(all, seat)) return false;
-  const auto may_vote = [&](std::size_t at) {
-    return all[at] && !all[at]->joining && all[at]->position != RaftPosition{} && !is_left_out(all, at);
-  };
-  RaftPosition longest;
-  for (std::size_t other = 0; other < all.size(); ++other) {
-    if (may_vote(other)) longest = std::max(longest, all[other]->position);
-  }
+  if (!are_enough_to_compare(all) || is_left_out(all, seat) || is_an_entry_lost(all)) return false;
+  const RaftPosition longest = longest_log(all);
   if (all[seat]->position >= longest) return true;
 
   // Those that are behind must stay a minority. All rank them alike, so that they need not agree on who goes.
   const auto rank = [&](std::size_t at) {
-    return std::tuple(!all[at]->joining, all[at]->cleared, all[at]->position, at);
+    return std::tuple(!all[at]->joining, all[at]->cleared, -i64(all[at]->failed_turns), all[at]->position, at);
   };
   std::size_t behind = 1;
   for (std::size_t other = 0; other < all.size(); ++other) {
-    if (may_vote(other) && all[other]->position < longest && rank(other) > rank(seat)) ++behind;
+    if (may_vote(all, other) && all[other]->position < longest && rank(other) > rank(seat)) ++behind;
   }
   return behind <= all.size() / 2;
+}
+
+bool is_awaited(Standings all, std::size_t seat) {
+  const auto waits = [&](const auto& member) { return &member != &all[seat] && is_voter(member) && !member->cleared; };
+  return are_enough_to_compare(all) && std::ranges::any_of(all, waits);
+}
+
+bool is_majority_cleared(Standings all) {
+  const auto is_cleared = [](const auto& member) { return is_voter(member) && member->cleared; };
+  return std::size_t(std::ranges::count_if(all, is_cleared)) > all.size() / 2;
+}
+
+bool has_lost(const Standing& leader, RaftPosition committed) {
+  const auto displaces = [&](RaftPosition entry) {
+    return entry.term > committed.term && entry.index <= committed.index;
+  };
+  return !may_hold(leader.position, committed) || std::ranges::any_of(leader.term_starts, displaces);
 }
 
 }  // namespace tickgrid

@@ -1,4 +1,4 @@
-// Who may start from their disks when etcd has no quorum, and any one of the disks may be old.
+// Who may start from their disks when etcd has no quorum, and any minority of the disks may be old.
 #pragma once
 
 #include <span>
@@ -17,10 +17,13 @@ struct Standing {
   bool served = false;
   /// It has most likely no vote.
   bool joining = false;
-  /// Its etcd keeps exiting by itself before it has served, so its data is probably damaged where we do not check it.
-  bool failing = false;
+  /// How often it has given up its turn to start since it last served. See is_awaited().
+  u32 failed_turns = 0;
   /// Zero if it has no data, or if its log is damaged.
   RaftPosition position;
+  /// As in WalReading. Even a damaged log tells these.
+  RaftPosition committed;
+  std::vector<RaftPosition> term_starts;
 };
 
 std::string to_text(const Standing& standing);
@@ -29,15 +32,27 @@ std::optional<Standing> parse_standing(const std::string& text);
 /// One for each seat, with nothing for those that have not answered.
 using Standings = std::span<const std::optional<Standing>>;
 
-/// An acknowledged write is on a majority, less the one that has forgotten it. So it takes one more than a majority to
-/// be sure of meeting it.
+/// An acknowledged write is on a majority, of which all but one may have forgotten it. So it takes every member to be
+/// sure of meeting it.
 bool are_enough_to_compare(Standings all);
 
-/// Whether this is a failing member, and the sound ones are enough for a quorum. It then does not start, and they
-/// compare their logs as if its disk were empty.
+/// Whether this member has failed more turns than each of a majority, which lacks nothing that it knows to be
+/// committed. It then does not start, and they compare their logs as if its disk were empty.
 bool is_left_out(Standings all, std::size_t seat);
 
 /// Whether every quorum will still include a member with the longest log, which Raft then elects.
 bool may_start(Standings all, std::size_t seat);
+
+/// Whether some member knows of a committed entry that is in no log that could be started.
+bool is_an_entry_lost(Standings all);
+
+/// Whether another member is waiting to start. If this one does not serve, for whatever reason, it then ends its turn:
+/// it stops, and is no longer cleared.
+bool is_awaited(Standings all, std::size_t seat);
+/// Whether enough members are cleared that they should have a quorum.
+bool is_majority_cleared(Standings all);
+
+/// Whether Raft's leader has a log without this committed entry, which means that etcd has gone back.
+bool has_lost(const Standing& leader, RaftPosition committed);
 
 }  // namespace tickgrid

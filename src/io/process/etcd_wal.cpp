@@ -3,13 +3,12 @@
 // all the data so far. It covers neither the length word nor the type, so those are checked against the data.
 #include "io/process/etcd_wal.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <nmmintrin.h>
 
 #include <algorithm>
 #include <array>
-#include <fstream>
-#include <set>
 
 #include "tickgrid/settings.hpp"
 
@@ -32,6 +31,8 @@ constexpr u64 kSizeMask = UINT64_MAX >> 8;
 /// No election comes near this term. The ids of members, which other records hold in its place, are random 64-bit
 /// words.
 constexpr u64 kMostTerm = UINT32_MAX;
+constexpr std::size_t kMostTermStarts = 64;
+constexpr u64 kWindowBytes = 64 * KiB;
 
 Path wal_folder(const Path& data_dir) { return data_dir / "member" / "wal"; }
 
@@ -103,31 +104,59 @@ struct Payload {
 /// Reads one file through a small buffer. A mapping would kill the supervisor on a read error, or if etcd cut the file.
 class FileWindow {
  public:
-  explicit FileWindow(const Path& path) : file_(path, std::ios::binary), size_(fs::file_size(path)) {
+  explicit FileWindow(const Path& path) : file_(open_to_read(path)), size_(fs::file_size(path)) {
     if (!file_) throw UserError(fmt::format("{}: cannot open it", path.string()));
+    // What the system reads ahead no longer counts as a hole, so all of the file's unused space would be read.
+    ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
 
   /// Whether the disk has failed a read.
-  bool has_failed() const { return file_.bad(); }
+  bool has_failed() const { return has_failed_; }
 
   /// Fewer bytes only at the end of the file, or after a failure. They are valid until the next call.
   std::string_view read(u64 offset, u64 count) {
     count = offset < size_ ? std::min(count, size_ - offset) : 0;
     if (offset < start_ || offset + count > start_ + buffer_.size()) {
-      start_ = offset;
-      buffer_.resize(std::max<u64>(count, 64 * KiB));
-      file_.seekg(std::streamoff(offset)).read(buffer_.data(), std::streamsize(buffer_.size()));
-      buffer_.resize(file_.gcount());
-      file_.clear(file_.rdstate() & std::ios::badbit);
+      start_ = offset - offset % kWindowBytes;
+      buffer_.resize((offset + count - start_) / kWindowBytes * kWindowBytes + kWindowBytes);
+      u64 filled = 0;
+      for (ssize_t got = 1; got > 0 && filled < buffer_.size(); filled += std::max<ssize_t>(got, 0)) {
+        got = ::pread(file_.get(), buffer_.data() + filled, buffer_.size() - filled, off_t(start_ + filled));
+        has_failed_ |= got < 0 && start_ + filled < offset + count;
+      }
+      buffer_.resize(filled);
     }
+    if (offset - start_ > buffer_.size()) return {};
     return std::string_view(buffer_).substr(offset - start_, count);
   }
 
+  /// The first word at or after `offset` that is not zero.
+  std::optional<u64> next_word(u64 offset) {
+    static constexpr std::array<char, kSectorBytes> kZeros{};
+    for (;; offset += kSectorBytes - offset % kSectorBytes) {
+      if (offset >= start_ + buffer_.size()) {
+        const off_t data = ::lseek(file_.get(), off_t(offset), SEEK_DATA);
+        if (data < 0 && errno == ENXIO) return std::nullopt;
+        if (data >= 0) offset = data;
+      }
+      const std::string_view part = read(offset, kSectorBytes - offset % kSectorBytes);
+      if (part.empty()) return std::nullopt;
+      if (part != std::string_view(kZeros.data(), part.size())) return offset + part.find_first_not_of('\0') / 8 * 8;
+    }
+  }
+
+  u64 word_at(u64 offset) {
+    u64 word = 0;
+    read(offset, sizeof word).copy(reinterpret_cast<char*>(&word), sizeof word);
+    return word;
+  }
+
  private:
-  std::ifstream file_;
+  UniqueFd file_;
   u64 size_;
   u64 start_ = 0;
   std::string buffer_;
+  bool has_failed_ = false;
 };
 
 struct Record {
@@ -138,7 +167,8 @@ struct Record {
 };
 
 /// Nothing unless the record is whole and its checksum is right. It goes by the record's own lengths, not the frame's.
-std::optional<Record> read_record(FileWindow& file, u64 offset, u32 checksum_before) {
+/// Without the checksum before it, only its form is checked.
+std::optional<Record> read_record(FileWindow& file, u64 offset, std::optional<u32> checksum_before) {
   constexpr u64 kMostHeaderBytes = 24;
   std::string_view header = file.read(offset, kMostHeaderBytes);
   const u64 available = header.size();
@@ -154,7 +184,8 @@ std::optional<Record> read_record(FileWindow& file, u64 offset, u32 checksum_bef
   const u64 data_size = take_varint(header);
   const u64 header_size = available - header.size();
   const std::string_view data = file.read(offset + header_size, data_size);
-  if (data.size() != data_size || extend_crc32c(checksum_before, data) != checksum) return std::nullopt;
+  if (data.size() != data_size) return std::nullopt;
+  if (checksum_before && extend_crc32c(*checksum_before, data) != checksum) return std::nullopt;
   const Payload payload(data);
   if (!payload.fits(type)) return std::nullopt;
   return Record{type, checksum, payload, header_size + data_size};
@@ -174,52 +205,114 @@ bool is_torn(FileWindow& file, u64 offset, u64 length_word) {
   return false;
 }
 
-struct FileEnd {
-  RaftPosition entry;
-  RaftPosition snapshot;
-  std::optional<u64> damaged_at;
-};
+u64 frame_after(u64 frame, u64 size) { return frame + sizeof(u64) + size + padding_after(size); }
 
-FileEnd read_to_end(const Path& path) {
-  FileWindow file(path);
-  FileEnd end;
-  u32 checksum = 0;
-  for (u64 frame = 0;;) {
-    u64 length_word = 0;
-    file.read(frame, sizeof length_word).copy(reinterpret_cast<char*>(&length_word), sizeof length_word);
-    const u64 offset = frame + sizeof length_word;
-    const std::optional<Record> record = read_record(file, offset, checksum);
-    if (!record && (length_word == 0 || is_torn(file, offset, length_word)) && !file.has_failed()) return end;
-    // etcd may take a sound record with a wrong length word for the end of the log, and forget all that follows.
-    if (!record || length_word != length_word_for(record->size)) {
-      end.damaged_at = frame;
-      return end;
+std::optional<Record> read_frame(FileWindow& file, u64 frame, std::optional<u32> checksum_before) {
+  const u64 length_word = file.word_at(frame);
+  if (length_word == 0 || length_word != length_word_for(length_word & kSizeMask)) return std::nullopt;
+  std::optional<Record> record = read_record(file, frame + sizeof(u64), checksum_before);
+  return record && length_word == length_word_for(record->size) ? record : std::nullopt;
+}
+
+void note_last_entry(RaftPosition entry, WalReading& reading) {
+  std::vector<RaftPosition>& starts = reading.term_starts;
+  if (entry.index > reading.position.index + 1) starts.clear();
+  while (!starts.empty() && starts.back().index >= entry.index) starts.pop_back();
+  if (starts.empty() || starts.back().term != entry.term) starts.push_back(entry);
+  if (starts.size() > kMostTermStarts) starts.erase(starts.begin());
+  reading.position = entry;
+}
+
+void note(const Record& record, WalReading& reading) {
+  const auto [first, second, third] = record.payload.integers;
+  if (record.type == RecordType::metadata) reading.member = first;
+  if (record.type == RecordType::entry) note_last_entry({.term = second, .index = third}, reading);
+  if (record.type == RecordType::hard_state) {
+    const u64 index = std::min(third, reading.position.index);
+    for (const RaftPosition start : reading.term_starts) {
+      if (start.index <= index) reading.committed = {.term = start.term, .index = index};
     }
-    const auto [first, second, third] = record->payload.integers;
-    if (record->type == RecordType::entry) end.entry = {.term = second, .index = third};
-    if (record->type == RecordType::snapshot) end.snapshot = {.term = second, .index = first};
-    checksum = record->checksum;
-    frame = offset + record->size + padding_after(record->size);
   }
+  // A snapshot that is not of this log has come from the leader, and replaces it.
+  if (record.type == RecordType::snapshot && (first > reading.position.index || second > reading.position.term)) {
+    reading.term_starts.clear();
+    note_last_entry({.term = second, .index = first}, reading);
+  }
+}
+
+void read_to_end(FileWindow& file, WalReading& reading) {
+  WalReading::Place& end = reading.end;
+  while (const std::optional<Record> record = read_frame(file, end.frame, end.checksum)) {
+    note(*record, reading);
+    end.checksum = record->checksum;
+    end.frame = frame_after(end.frame, record->size);
+  }
+}
+
+/// Whether the records from here on span a sync, which means that all before them was once on the disk. One write is
+/// some entries and then perhaps the state, and etcd syncs it before it begins the next.
+bool spans_a_sync(FileWindow& file, u64 from) {
+  bool has_entries = false;
+  bool is_whole = false;
+  for (std::optional<u64> frame = file.next_word(from); frame;) {
+    const std::optional<Record> record = read_frame(file, *frame, std::nullopt);
+    frame = file.next_word(frame_after(*frame, record ? record->size : 0));
+    if (!record) continue;
+    if (is_whole) return true;
+    is_whole = has_entries && record->type == RecordType::hard_state;
+    has_entries |= record->type == RecordType::entry;
+  }
+  return false;
+}
+
+/// Says why a file's sound records end where they do.
+void examine_end(FileWindow& file, bool is_newest, WalReading& reading) {
+  const u64 frame = reading.end.frame;
+  const u64 length_word = file.word_at(frame);
+  // etcd may take a sound record with a wrong length word for the end of the log, and forget all that follows.
+  const bool looks_torn = !read_record(file, frame + sizeof(u64), reading.end.checksum) &&
+                          (length_word == 0 || is_torn(file, frame + sizeof(u64), length_word));
+  reading.has_gap = looks_torn && file.next_word(frame_after(frame, length_word & kSizeMask));
+  // A file is synced before the next is begun.
+  const bool was_synced =
+      is_newest ? reading.has_gap && spans_a_sync(file, frame_after(frame, 0)) : reading.has_gap || length_word != 0;
+  if (!looks_torn || was_synced || file.has_failed())
+    reading.damage = fmt::format("byte {} of {}", frame, reading.end.file.string());
 }
 
 }  // namespace
 
 bool has_wal(const Path& data_dir) { return fs::exists(wal_folder(data_dir)); }
 
-WalReading read_wal(const Path& data_dir) {
-  std::set<Path, std::greater<>> newest_first;
+std::vector<Path> wal_files(const Path& data_dir) {
+  std::vector<Path> files;
+  if (!has_wal(data_dir)) return files;
   for (const auto& file : fs::directory_iterator(wal_folder(data_dir))) {
-    if (file.path().extension() == ".wal") newest_first.insert(file.path());
+    if (file.path().extension() == ".wal") files.push_back(file.path());
   }
+  std::ranges::sort(files);
+  return files;
+}
+
+WalReading read_wal(const Path& data_dir) {
   WalReading reading;
-  for (const Path& path : newest_first) {
-    const FileEnd end = read_to_end(path);
-    reading.position = std::max({reading.position, end.entry, end.snapshot});
-    if (end.damaged_at) reading.damage = fmt::format("byte {} of {}", *end.damaged_at, path.string());
-    if (end.entry != RaftPosition{}) break;
+  const std::vector<Path> files = wal_files(data_dir);
+  for (const Path& path : files) {
+    FileWindow file(path);
+    reading.end = {path};
+    read_to_end(file, reading);
+    examine_end(file, path == files.back(), reading);
   }
   return reading;
+}
+
+void follow_wal(const Path& data_dir, WalReading& reading) {
+  for (const Path& path : wal_files(data_dir)) {
+    if (path < reading.end.file) continue;
+    FileWindow file(path);
+    if (path != reading.end.file) reading.end = {path};
+    read_to_end(file, reading);
+  }
 }
 
 void remove_spare_wal_files(const Path& data_dir) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <vector>
 
 #include "io/process/files.hpp"
 
@@ -17,17 +18,36 @@ struct RaftPosition {
 };
 
 struct WalReading {
-  /// From the records before any damage.
+  /// From the records that are sound, as are the next three.
   RaftPosition position;
+  /// The last entry that the member knew a majority to have.
+  RaftPosition committed;
+  /// The first entry that was read of each of the last few terms.
+  std::vector<RaftPosition> term_starts;
+  /// etcd's id for the member that wrote it.
+  u64 member = 0;
   /// Where the log is damaged, or empty. A write that a crash cut short is not damage: etcd discards it, as this does.
   /// While etcd runs, a write that is under way may look like damage.
   std::string damage;
+  /// There is data beyond its end, which may be all of one write. A power cut can leave that, but a kill cannot.
+  bool has_gap = false;
+
+  /// Where the reading ended.
+  struct Place {
+    Path file;
+    u64 frame = 0;
+    u32 checksum = 0;
+  } end;
 };
 
 bool has_wal(const Path& data_dir);
 
-/// Reads and checks the log's files from the newest back, as far as the last entry. Throws if one cannot be opened.
+/// Reads and checks all the log's files. Throws if one cannot be opened.
 WalReading read_wal(const Path& data_dir);
+/// Adds what has been written since the reading was made, and looks for no damage.
+void follow_wal(const Path& data_dir, WalReading& reading);
+/// Oldest first.
+std::vector<Path> wal_files(const Path& data_dir);
 
 /// Deletes the large, empty files that etcd has allocated for later use. etcd must not be running.
 void remove_spare_wal_files(const Path& data_dir);

@@ -39,6 +39,11 @@ void bound_log(const Path& log) {
   fs::resize_file(log, 0, error);
 }
 
+std::string read_log_from(const Path& log, off_t start) {
+  const UniqueFd file = open_to_read(log);
+  return ::lseek(file.get(), start, SEEK_SET) == start ? read_file(file).value_or("") : "";
+}
+
 }  // namespace
 
 /// One job, and the thread that runs it over and over. Its public members are guarded by the supervisor's mutex.
@@ -84,10 +89,12 @@ class Supervisor::Keeper {
     bound_log(log_);
     UniqueFd output(::open(log_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
     if (!output) output = UniqueFd(::open("/dev/null", O_WRONLY | O_CLOEXEC));  // a full disk must not stop a run
+    const off_t log_start = ::lseek(output.get(), 0, SEEK_END);
     const Child process(invocation, output.get(), supervisor_.lock_descriptor_);
     if (!list(&process)) process.signal(SIGKILL);
     std::optional<Exit> exit;
     while (!(exit = process.wait(kTendEvery))) tend(process);
+    if (exit->status.value_or(0) != 0) exit->output = read_log_from(log_, log_start);
     job_->ended(*exit);
     if (!list(nullptr, is_worker() && exit->status == 0)) return false;
     report(fmt::format("{}, and is started again; see {}", exit->description, log_.string()));

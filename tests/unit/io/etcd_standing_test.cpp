@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
+#include <utility>
 #include <vector>
 
 namespace tickgrid {
@@ -20,7 +22,11 @@ void start_in_turn(Members& all, std::span<const std::size_t> order) {
 
 TEST(EtcdStanding, TwoOfThreeCannotTellThatNeitherIsOld) {
   EXPECT_FALSE(may_start(Members{waiting(46), std::nullopt, running(46)}, 0));
-  EXPECT_TRUE(may_start(Members{waiting(46), waiting(46), std::nullopt, waiting(46), waiting(46)}, 0));
+}
+
+TEST(EtcdStanding, FourOfFiveCannotTellThatTwoAreNotOld) {
+  EXPECT_FALSE(may_start(Members{waiting(46), waiting(46), std::nullopt, waiting(46), waiting(46)}, 0));
+  EXPECT_TRUE(may_start(Members(5, waiting(46)), 0));
 }
 
 TEST(EtcdStanding, AQuorumStartsAndAnyQuorumHasTheLongestLog) {
@@ -57,7 +63,10 @@ TEST(EtcdStanding, OfTwoThatWereAboutToRejoinEitherMayStillHaveItsVote) {
 TEST(EtcdStanding, AMemberThatCannotStartKeepsNoSoundOneWaiting) {
   for (const u64 index : {5, 15, 25}) {
     Members all{waiting(10), waiting(20), running(index)};
-    all[2]->failing = true;
+    // While it may be running it can vote, so it must end its turn first.
+    EXPECT_TRUE(is_awaited(all, 2));
+    all[2]->cleared = false;
+    all[2]->failed_turns = 1;
     EXPECT_TRUE(may_start(all, 0) && may_start(all, 1));
     EXPECT_FALSE(may_start(all, 2));
   }
@@ -65,9 +74,49 @@ TEST(EtcdStanding, AMemberThatCannotStartKeepsNoSoundOneWaiting) {
 
 TEST(EtcdStanding, FailingMembersStillCountIfThereIsNoQuorumWithoutThem) {
   Members all{running(30), running(10), waiting(20)};
-  all[0]->failing = all[1]->failing = true;
+  all[0]->failed_turns = all[1]->failed_turns = 1;
   EXPECT_TRUE(may_start(all, 0));
   EXPECT_FALSE(may_start(all, 2));
+}
+
+TEST(EtcdStanding, TheTurnsComeRoundToAQuorumWithoutAMemberThatHangs) {
+  for (u32 lengths = 0; lengths < 27; ++lengths) {
+    for (std::size_t hanging = 0; hanging < 3; ++hanging) {
+      Members all{waiting(1 + lengths % 3), waiting(1 + lengths / 3 % 3), waiting(1 + lengths / 9)};
+      const auto serve = [&] { return all[(hanging + 1) % 3]->cleared && all[(hanging + 2) % 3]->cleared; };
+      for (int round = 0; start_in_turn(all, std::array<std::size_t, 3>{0, 1, 2}), !serve(); ++round) {
+        ASSERT_LT(round, 3) << lengths << ", " << hanging;
+        ASSERT_TRUE(is_majority_cleared(all) && is_awaited(all, hanging));
+        for (auto& member : all) member->failed_turns += std::exchange(member->cleared, false) ? 1 : 0;
+      }
+    }
+  }
+}
+
+TEST(EtcdStanding, AMemberThatMayBeRunningIsNeverLeftOut) {
+  Members all{waiting(10), waiting(20), running(5)};
+  all[2]->failed_turns = 1;
+  EXPECT_FALSE(may_start(all, 0));
+}
+
+TEST(EtcdStanding, NoQuorumFormsWithoutAnEntryThatIsKnownToBeCommitted) {
+  Members all{waiting(10), waiting(10), waiting(30)};
+  all[2]->failed_turns = 1;
+  all[2]->committed = {.term = 2, .index = 29};
+  EXPECT_FALSE(may_start(all, 0) && may_start(all, 1));
+  EXPECT_TRUE(may_start(all, 2));
+
+  all[2]->position = {};  // its log is damaged
+  EXPECT_FALSE(may_start(all, 0) || may_start(all, 1));
+}
+
+TEST(EtcdStanding, ALeaderHasLostAnEntryHoweverFarItsLogHasGrownSince) {
+  const Standing leader{.position = {4, 900}, .term_starts = {{2, 5}, {4, 21}}};
+  EXPECT_FALSE(has_lost(leader, {}));
+  EXPECT_FALSE(has_lost(leader, {2, 20}));
+  EXPECT_TRUE(has_lost(leader, {2, 21}));
+  EXPECT_TRUE(has_lost(leader, {4, 901}));
+  EXPECT_TRUE(has_lost(*parse_standing(to_text(leader)), {3, 50}));
 }
 
 TEST(EtcdStanding, HalfAnAnswerIsNone) {

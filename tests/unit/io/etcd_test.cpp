@@ -296,5 +296,29 @@ TEST_F(EtcdWal, AWriteThatWasCutShortIsNoDamage) {
   EXPECT_EQ(before, whole_);
 }
 
+TEST_F(EtcdWal, AZeroedSectorBeforeALaterWriteIsDamage) {
+  EXPECT_NE(read(std::string(bytes_).replace(0, 512, 512, '\0')).damage, "");
+  EXPECT_NE(read(std::string(bytes_).replace(512, 512, 512, '\0')).damage, "");
+}
+
+TEST_F(EtcdWal, ASectorMissingFromTheLastWriteIsOnlyAGap) {
+  // A power cut has left the last entry without the sector in which its value begins.
+  const std::size_t sector = (bytes_.rfind(std::string(700, 'x')) + 100) / 512 * 512;
+  const WalReading reading = read(std::string(bytes_).replace(sector, 512, 512, '\0'));
+  EXPECT_EQ(reading.damage, "");
+  EXPECT_LT(reading.position, whole_);
+}
+
+TEST_F(EtcdWal, FollowingALogReadsWhatReadingItAfreshDoes) {
+  WalReading followed = read(bytes_.substr(0, used_ / 2));
+  const WalReading afresh = read(bytes_);
+  follow_wal(folder_.path(), followed);
+  EXPECT_EQ(followed.position, whole_);
+  EXPECT_EQ(followed.committed, afresh.committed);
+  EXPECT_EQ(followed.term_starts, afresh.term_starts);
+  EXPECT_GE(afresh.committed.index + 1, whole_.index);
+  EXPECT_FALSE(afresh.has_gap);
+}
+
 }  // namespace
 }  // namespace tickgrid

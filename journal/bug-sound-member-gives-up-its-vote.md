@@ -1,0 +1,23 @@
+# A member of etcd with a sound disk gave up its vote
+
+**How it showed.** A member was killed twice before it had served, or was restarted while its link to Raft's leader was down. Its
+supervisor removed it and set its data aside, and its replacement could not catch up for the same reason. The status showed nothing.
+The loss of one other disk then ended the run.
+
+**Cause.** Two failed starts of any kind passed for bad data, and the vote went before a new one was in sight.
+
+**Fix.** `follow_the_quorum` in `etcd_job.cpp` is the one place that gives up a vote. It needs all of these:
+
+- Proof. The member has no data, its log or its database is found damaged, the cluster no longer lists its identity, or etcd has twice
+  exited and blamed its data. `etcd_exit.cpp` reads that from etcd's output: a panic or a fatal error that names no trouble of the machine.
+- A way back. Raft's leader answers from here, no other member is a learner, and the disk has room for a new copy.
+- No loss. The leader's log has the last entry that the member knew to be committed. Each supervisor tells where its last 64 terms
+  began, so this holds however far a forked log has grown.
+
+The status, a metric and an alert name a member that has not served the leader for 5 s.
+
+**Tests.** `test_a_member_that_cannot_start_keeps_its_vote_and_is_named`, `EtcdExit`, and
+`EtcdStanding.ALeaderHasLostAnEntryHoweverFarItsLogHasGrownSince`.
+
+**Cost.** Damage that makes etcd hang without a word is no longer repaired by itself: the member is named, and the operator empties its
+folder. `Status` has a new field, and the supervisors tell each other more.

@@ -1,0 +1,184 @@
+"""An etcd member gives up its vote only for data that is proved bad, and one that cannot serve keeps nobody out."""
+
+import os
+import shutil
+import signal
+import struct
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from cluster import TINY, eventually
+from test_etcd_members import Etcd, freeze, kill_unnoticed
+
+# Stands in for etcd, and runs a member's file of faults first, if there is one.
+WRAPPER = """#!/bin/sh
+fault="{folder}/fault-${{1#--name=etcd-}}"
+[ -f "$fault" ] && . "$fault"
+exec {etcd} "$@"
+"""
+
+FAULTS = {
+    "killed": "kill -9 $$",
+    "exits": "exit 0",
+    "full": """echo '{"level":"fatal","error":"no space left on device"}'; exit 1""",
+    "hangs": "exec sleep 600",
+}
+
+
+class FaultyEtcd(Etcd):
+    """The etcd of a local cluster, whose members can be kept from starting."""
+
+    def __init__(self, up, folder):
+        self.up, self.folder = up, folder
+        (folder / "etcd").write_text(WRAPPER.format(folder=folder, etcd=shutil.which("etcd")))
+        (folder / "etcd").chmod(0o755)
+        super().__init__(None)
+        self.start()
+
+    def start(self):
+        environment = {"TICKGRID_ETCD": str(self.folder / "etcd")}
+        self.cluster = self.up(TINY, 1, environment=environment, tick_ms=0, ticks=5, stay=True)
+
+    def fail_starts(self, member, fault):
+        (self.folder / f"fault-{member['id']}").write_text(f"echo >>{self.folder}/starts; {FAULTS[fault]}")
+
+    def failed_starts(self):
+        return (self.folder / "starts").stat().st_size if (self.folder / "starts").exists() else 0
+
+    def mend(self, member):
+        (self.folder / f"fault-{member['id']}").unlink()
+        for process in self.members():
+            with suppress(OSError):
+                if Path(f"/proc/{process['pid']}/comm").read_text() == "sleep\n":
+                    os.kill(process["pid"], signal.SIGKILL)
+
+    def write_some(self, count, member):
+        for _ in range(count):
+            eventually("a write", lambda: self.write([member]))
+
+    def await_words(self, member, words):
+        eventually(words, lambda: f"etcd {member['id']} {words}" in self.cluster.complaints())
+
+
+@pytest.fixture
+def etcd(up, tmp_path):
+    etcd = FaultyEtcd(up, tmp_path)
+    etcd.cluster.await_state("finished")
+    etcd.await_whole()
+    eventually("stamps", lambda: all((Path(member["data_dir"]) / "stamp").exists() for member in etcd.members()))
+    return etcd
+
+
+def log_of(member):
+    return max(Path(member["data_dir"]).glob("member/wal/*.wal"))
+
+
+def end_of_log(member):
+    with open(log_of(member), "rb") as log:
+        contents, end = log.read(8 << 20), 0
+    while word := struct.unpack_from("<Q", contents, end)[0]:
+        end += 8 + (word & (1 << 56) - 1) + (word >> 56 & 7)
+    return end
+
+
+def zero(member, start, count):
+    with open(log_of(member), "r+b") as log:
+        log.seek(start)
+        log.write(bytes(count))
+
+
+def await_stamps(member, count):
+    stamp = Path(member["data_dir"]) / "stamp"
+    for _ in range(count):
+        before = stamp.read_text()
+        eventually("a stamp", lambda: stamp.read_text() != before)
+
+
+@pytest.mark.parametrize("fault", ["killed", "exits", "full"])
+def test_a_member_that_cannot_start_keeps_its_vote_and_is_named(etcd, fault):
+    before, victim = etcd.await_whole(), etcd.leader_last()[0]
+    etcd.fail_starts(victim, fault)
+    os.kill(victim["pid"], signal.SIGKILL)
+    eventually("failed starts", lambda: etcd.failed_starts() >= 5)
+    assert not list(Path(victim["data_dir"]).glob("set-aside-*"))
+    etcd.cluster.await_status("its name", lambda status: status["missing_etcd_members"] == [victim["address"]])
+    etcd.mend(victim)
+    assert etcd.await_whole() == before
+    etcd.cluster.await_status("no name", lambda status: not status["missing_etcd_members"])
+
+
+@pytest.mark.parametrize("fault", ["killed", "exits", "hangs"])
+def test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one(etcd, fault):
+    """Of the two that are behind only one may start, and the useless one is the less behind."""
+    before, (sound, useless, leader) = etcd.await_whole(), etcd.leader_last()
+    freeze(etcd.cluster.up.pid)
+    kill_unnoticed(sound["pid"])
+    etcd.write_some(3, leader)
+    kill_unnoticed(useless["pid"])
+    assert not etcd.write([leader])  # only its own log gets the entry
+    etcd.cluster.crash()
+    etcd.fail_starts(useless, fault)
+    etcd.start()
+    eventually("a write", etcd.write)
+    etcd.mend(useless)
+    assert etcd.await_whole() == before
+    etcd.assert_nothing_lost()
+
+
+@pytest.mark.parametrize("zeroed", ["sector", "end"])
+def test_a_member_with_zeros_in_its_log_does_not_vote(etcd, zeroed):
+    damaged, lagging, leader = etcd.leader_last()
+    etcd.fail_starts(lagging, "killed")
+    os.kill(lagging["pid"], signal.SIGKILL)
+    eventually("its end", etcd.failed_starts)
+    start = end_of_log(damaged)
+    etcd.write_some(40, leader)
+    await_stamps(damaged, 2)
+    freeze(etcd.cluster.up.pid)
+    freeze(leader["pid"])
+    kill_unnoticed(damaged["pid"])
+    zero(damaged, *((start // 512 * 512, 512) if zeroed == "sector" else (start, 1 << 20)))
+    etcd.mend(lagging)
+    etcd.cluster.up.send_signal(signal.SIGCONT)
+
+    deadline = time.monotonic() + 6
+    while time.monotonic() < deadline:
+        assert not etcd.write([damaged, lagging])
+    os.kill(leader["pid"], signal.SIGCONT)
+    etcd.assert_nothing_lost()
+
+
+def test_a_running_member_whose_log_rots_is_rebuilt(etcd):
+    before, victim = etcd.await_whole(), etcd.members()[0]
+    etcd.write_some(20, victim)
+    zero(victim, 512, 512)
+    etcd.await_words(victim, "has caught up")
+    assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == {"etcd-0"}
+    etcd.assert_nothing_lost()
+
+
+def test_two_old_disks_wait_for_a_newer_one_that_cannot_start(etcd, tmp_path):
+    *old, newest = etcd.leader_last()
+    etcd.cluster.crash()
+    for member in old:
+        shutil.copytree(member["data_dir"], tmp_path / f"old-{member['id']}", ignore=shutil.ignore_patterns("*.tmp"))
+    etcd.start()
+    etcd.await_whole()
+    etcd.write_some(10, next(member for member in etcd.members() if member["id"] == newest["id"]))
+    etcd.cluster.crash()
+    for member in old:
+        shutil.rmtree(member["data_dir"])
+        (tmp_path / f"old-{member['id']}").rename(member["data_dir"])
+
+    etcd.fail_starts(newest, "full")
+    etcd.start()
+
+    def has_failed_often():
+        assert not etcd.write()
+        return etcd.failed_starts() >= 6
+
+    eventually("failed starts", has_failed_often)
+    etcd.mend(newest)
+    etcd.assert_nothing_lost()

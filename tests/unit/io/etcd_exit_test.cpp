@@ -1,0 +1,22 @@
+#include "io/process/etcd_exit.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tickgrid {
+namespace {
+
+TEST(EtcdExit, OnlyAFailureOnItsDataIsBlamedOnIt) {
+  EXPECT_TRUE(blames_its_data(R"({"level":"warn","error":"address already in use"}
+{"level":"panic","msg":"failed to open database","error":"invalid database"})"));
+  EXPECT_TRUE(blames_its_data("panic: tocommit(90) is out of range [lastIndex(40)]\n\ngoroutine 1"));
+
+  EXPECT_FALSE(blames_its_data(""));
+  EXPECT_FALSE(blames_its_data("SIGQUIT: quit\nPC=0x46d321 m=0 sigcode=0"));
+  EXPECT_FALSE(blames_its_data("fatal error: runtime: out of memory"));
+  EXPECT_FALSE(blames_its_data(R"({"level":"fatal","msg":"discovery failed","error":"bind: address already in use"})"));
+  EXPECT_FALSE(blames_its_data(R"({"level":"panic","error":"no space left on device"}
+panic: failed to open database)"));
+}
+
+}  // namespace
+}  // namespace tickgrid
