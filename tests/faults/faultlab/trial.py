@@ -130,7 +130,8 @@ class Trial:
         def votes(machine):
             request = urllib.request.Request(f"https://{machine.address}:{PORT + 4}/v3/cluster/member/list", b"{}")
             with contextlib.suppress(*recorder.NO_ANSWER), direct.open(request, timeout=2) as answer:
-                return sum("name" in each and not each.get("isLearner") for each in json.load(answer)["members"]) == 3
+                voters = sum("name" in each and not each.get("isLearner") for each in json.load(answer)["members"])
+                return voters == len(self.having("etcd"))
 
         wait_until("all of etcd's members vote", lambda: all(map(votes, self.having("etcd"))))
 

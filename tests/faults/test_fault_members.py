@@ -1,0 +1,76 @@
+"""Five members of etcd under faults drawn from a seed."""
+
+import contextlib
+import random
+import signal
+import threading
+import time
+
+import pytest
+
+from faultlab.machine import crash_together
+from faultlab.mixture import SEEDS
+from faultlab.network import send
+from faultlab.trial import under_load
+
+FIVE_MEMBERS = [
+    ("etcd", "gateway", "store", "worker"),
+    ("etcd", "coordinator", "store", "worker"),
+    ("etcd", "coordinator", "store"),
+    ("etcd", "store"),
+    ("etcd", "store"),
+]
+
+
+@contextlib.contextmanager
+def failing_starts(machine, number):
+    """Its etcd gets this signal whenever it is seen."""
+    over = threading.Event()
+
+    def strike():
+        while not over.wait(0.01):
+            send(machine.pids("etcd"), number)
+
+    striker = threading.Thread(target=strike)
+    striker.start()
+    try:
+        yield
+    finally:
+        over.set()
+        striker.join()
+        send(machine.pids("etcd"), signal.SIGCONT)
+
+
+def await_all_voters(trial):
+    trial.wait_for_etcd()
+    trial.wait_for("no voter is missing", lambda status: not status["missing_etcd_members"])
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2])
+def test_five_members_with_failed_starts_and_bad_disks(tmp_path, seed):
+    """Two machines lag, and after a power cut up to two disks are old or empty, and one member's starts fail."""
+    chance = random.Random(f"{seed} members")
+    with under_load(tmp_path, layout=FIVE_MEMBERS) as trial:
+        lagging = chance.sample(trial.machines[2:], chance.randint(1, 2))
+        *spoiled, failing = chance.sample(trial.machines, chance.randint(2, 3))
+        are_old = [chance.random() < 0.7 for _ in spoiled]
+        number, late = chance.choice((signal.SIGKILL, signal.SIGQUIT, signal.SIGSTOP)), chance.choice(trial.machines)
+        what = f"{lagging} lag, {spoiled} are old ({are_old}) or empty, {failing} gets {number.name}, {late} is late"
+        with trial.fault(what, may_roll_back=True):
+            with trial.isolated(*lagging):
+                disks = [machine.copy_disk("old") if is_old else None for machine, is_old in zip(spoiled, are_old)]
+                trial.goes_on()
+                crash_together(trial.machines)
+            for machine in trial.machines:
+                machine.power_off()
+            for machine, disk in zip(spoiled, disks):
+                machine.replace_disk(disk)
+            with failing_starts(failing, number):
+                for machine in trial.all_but(late):
+                    machine.start()
+                time.sleep(4)
+                late.start()
+                time.sleep(chance.choice((2, 8)))
+            await_all_voters(trial)
+        for machine in trial.all_but(*spoiled):
+            assert "rejoins as a learner" not in machine.disk.with_name(f"{machine}.log").read_text()
