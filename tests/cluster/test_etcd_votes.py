@@ -1,6 +1,7 @@
 """An etcd member gives up its vote only for data that is proved bad, and one that cannot serve keeps nobody out."""
 
 import os
+import re
 import shutil
 import signal
 import struct
@@ -10,6 +11,8 @@ from pathlib import Path
 
 import pytest
 from cluster import TINY, eventually
+from hotspot import steady_fire
+from local_etcd import database_of
 from test_etcd_members import Etcd, freeze, kill_unnoticed
 
 # Stands in for etcd, and runs a member's file of faults first, if there is one.
@@ -182,3 +185,28 @@ def test_two_old_disks_wait_for_a_newer_one_that_cannot_start(etcd, tmp_path):
     eventually("failed starts", has_failed_often)
     etcd.mend(newest)
     etcd.assert_nothing_lost()
+
+
+def test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000, radius=20).write(tmp_path), 3, tick_ms=20, checkpoint_every=0.2)
+    folders = [cluster.data(number) / "etcd" for number in range(3)]
+    cluster.start(0, 1, 2)
+    saved = cluster.await_tick(10, "saved_tick")["saved_tick"]
+    cluster.crash()
+    for number in (0, 1):
+        shutil.copytree(folders[number], tmp_path / f"old-{number}", ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.start(0, 2, trust_etcd_disk=True)
+    cluster.await_tick(saved + 200, "saved_tick")
+    cluster.crash()
+    for number in (0, 1):
+        shutil.rmtree(folders[number])
+        (tmp_path / f"old-{number}").rename(folders[number])
+    with open(database_of(folders[2]), "r+b") as database:
+        database.write(bytes(8192))
+
+    cluster.start(0, 1, trust_etcd_disk=True)  # by mistake
+    cluster.await_status("a leader", lambda status: status["leader"] is not None)
+    said = len(cluster.said(2))
+    cluster.start(2)
+    verdict = eventually("its verdict", lambda: re.search("stays out|rejoins", cluster.said(2)[said:]))
+    assert verdict[0] == "stays out"

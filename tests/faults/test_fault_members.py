@@ -1,17 +1,20 @@
-"""Five members of etcd under faults drawn from a seed."""
+"""Members of etcd whose starts fail or whose links break, and five of them under faults drawn from a seed."""
 
 import contextlib
+import json
 import random
 import signal
 import threading
 import time
+import urllib.request
 
 import pytest
 
-from faultlab.machine import crash_together
+from faultlab.machine import crash_together, cut, wait_until
 from faultlab.mixture import SEEDS
 from faultlab.network import send
-from faultlab.trial import under_load
+from faultlab.recorder import NO_ANSWER
+from faultlab.trial import PORT, under_load
 
 FIVE_MEMBERS = [
     ("etcd", "gateway", "store", "worker"),
@@ -46,6 +49,33 @@ def await_all_voters(trial):
     trial.wait_for("no voter is missing", lambda status: not status["missing_etcd_members"])
 
 
+def said(machine):
+    return machine.disk.with_name(f"{machine}.log").read_text()
+
+
+def leads(trial, machine):
+    secure = urllib.request.HTTPSHandler(context=trial.member_tls())
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), secure)
+    url = f"https://{machine.address}:{PORT + 4}/v3/maintenance/status"
+    with contextlib.suppress(*NO_ANSWER), direct.open(url, b"{}", timeout=2) as answer:
+        status = json.load(answer)
+        return status.get("leader") == status["header"]["member_id"]
+
+
+def test_a_member_that_is_restarted_behind_a_broken_link_keeps_its_vote(tmp_path):
+    with under_load(tmp_path) as trial:
+        members = trial.having("etcd")
+        leader = wait_until("a member leads", lambda: next((each for each in members if leads(trial, each)), None))
+        sound = next(each for each in members if each is not leader)
+        with trial.fault(f"{sound} cannot reach {leader}, and is killed thrice"), cut([sound], [leader]):
+            for _ in range(3):
+                killed = sound.pid("etcd")
+                send([killed], signal.SIGKILL)
+                wait_until("it is started again", lambda: set(sound.pids("etcd")) - {killed})
+        await_all_voters(trial)
+        assert "rejoins as a learner" not in said(sound)
+
+
 @pytest.mark.parametrize("seed", SEEDS[:2])
 def test_five_members_with_failed_starts_and_bad_disks(tmp_path, seed):
     """Two machines lag, and after a power cut up to two disks are old or empty, and one member's starts fail."""
@@ -73,4 +103,4 @@ def test_five_members_with_failed_starts_and_bad_disks(tmp_path, seed):
                 time.sleep(chance.choice((2, 8)))
             await_all_voters(trial)
         for machine in trial.all_but(*spoiled):
-            assert "rejoins as a learner" not in machine.disk.with_name(f"{machine}.log").read_text()
+            assert "rejoins as a learner" not in said(machine)
