@@ -107,7 +107,7 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
 - We meant to document `etcd --force-new-cluster` for when two disks are lost, and tested the advice first. In one run of four it
   lost an acknowledged write that had reached the survivor. In two others it logged that it was
   discarding an "uncommitted" entry, so we take it that a killed member's disk can lag in what it knows to be committed. The advice
-  is withdrawn.
+  is withdrawn. [`--refound-etcd`](bug-two-lost-etcd-disks.md) takes its place.
 
 ## What is left open
 

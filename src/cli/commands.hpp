@@ -34,6 +34,7 @@ struct UpArguments {
   bool json = false;
   bool force_upgrade = false;
   bool insecure = false;
+  bool refound_etcd = false;
 };
 
 struct ScaleArguments {
@@ -56,6 +57,7 @@ struct NodeArguments {
   double grace_s = 60;
   bool stay = false;
   bool trust_etcd_disk = false;
+  bool refound_etcd = false;
 };
 
 /// Which run an operator means. One of `dir`, `cluster` and `url` is given.

@@ -65,8 +65,8 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   std::filesystem::remove(folder_.scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
 
-  const EtcdOptions etcd =
-      start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_, supervisor_, notify_);
+  const EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_,
+                                            supervisor_, notify_, up_.refound_etcd);
   for (u32 id = 0; id < kCoordinators; ++id) {
     const CoordinatorArguments coordinator{.role = role(id),
                                            .etcd = etcd.endpoints,
@@ -114,7 +114,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 // every local user and to any web page, so they need a certificate.
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
                              DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
-                             const Notify& notify) {
+                             const Notify& notify, bool may_refound) {
   std::filesystem::permissions(create_writable_folder(run.path / "etcd"), std::filesystem::perms::owner_all);
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
@@ -137,6 +137,7 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .listen_beacon = seats[id].beacon,
                                 .listen_metrics = ports.reserve_any(),
                                 .credentials = credentials.tls(),
+                                .may_refound = may_refound,
                                 .damaged_member = damaged_member,
                                 .notify = notify};
     supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));

@@ -54,6 +54,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       workers_(own_workers(node, cluster, name_)),
       etcd_program_(place_of(name_, cluster.etcd) ? find_etcd() : Path()),
       trusts_etcd_disk_(node.trust_etcd_disk),
+      may_refound_etcd_(node.refound_etcd),
       data_{create_writable_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
@@ -170,6 +171,7 @@ void MachineRoles::start_etcd(u32 seat) {
                          .listen_metrics = metrics(Port::etcd_client),
                          .credentials = tls_from(cluster_.credentials()),
                          .trusts_disk = trusts_etcd_disk_,
+                         .may_refound = may_refound_etcd_,
                          .remembers_disk = true,
                          .notify = notify_};
   if (options.credentials) {

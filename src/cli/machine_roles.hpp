@@ -49,6 +49,7 @@ class MachineRoles {
   WorkerLayout workers_;
   Path etcd_program_;
   bool trusts_etcd_disk_;
+  bool may_refound_etcd_;
   DataFolder data_;
   FolderLock lock_;
   PortBook ports_;

@@ -30,6 +30,10 @@ void add_one_process(CommandLine& line, const char* name, const char* summary) {
     add_threads(command, arguments.threads, "How many threads step the tiles")->capture_default_str();
 }
 
+void add_refound_etcd(CLI::App& command, bool& refound) {
+  command.add_flag("--refound-etcd", refound, "Most of etcd's disks are lost: go on from the best that is left");
+}
+
 void add_up(CommandLine& line) {
   auto [command, up] = line.add<UpArguments>(kLocal, "up", "Start a whole cluster, or resume one");
   add_scenario(command, up.scenario);
@@ -47,6 +51,7 @@ void add_up(CommandLine& line) {
   command.add_flag("--force-upgrade", up.force_upgrade,
                    "Resume another build's run without checking that this computes the same");
   command.add_flag("--insecure", up.insecure, "Let the gateway listen off loopback, open to all");
+  add_refound_etcd(command, up.refound_etcd);
 }
 
 void add_scale(CommandLine& line) {
@@ -98,6 +103,7 @@ void add_node(CommandLine& line) {
       ->capture_default_str();
   command.add_flag("--stay", node.stay, "Keep running after the last tick");
   command.add_flag("--trust-etcd-disk", node.trust_etcd_disk, "Start etcd without waiting to compare all its disks");
+  add_refound_etcd(command, node.refound_etcd);
 }
 
 /// Returns the group of options of which exactly one must be given.

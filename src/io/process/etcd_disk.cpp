@@ -36,7 +36,8 @@ std::optional<u64> find_difference_from_cache(const Path& path) {
   struct alignas(4 * KiB) Block : std::array<char, 256 * KiB> {};
   constexpr int kLooks = 4;
   const UniqueFd cached = open_to_read(path);
-  const UniqueFd direct(::open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  // By its descriptor, since etcd may put another file in its place.
+  const UniqueFd direct(::open(fmt::format("/proc/self/fd/{}", cached.get()).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
   if (!cached || !direct) return std::nullopt;
   const auto block = std::make_unique<Block>();
   const auto read = [&](const UniqueFd& file, u64 offset) -> std::optional<std::string> {

@@ -63,7 +63,8 @@ class EtcdJob final : public Service {
       forget_the_data();
       stamp(Keeping::durable);
     }
-    const bool is_in_doubt = is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
+    const bool is_in_doubt =
+        options_.may_refound || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
     return cleared_ && has_sound_log() && !is_in_doubt ? start_from_disk() : consult_the_others(stop);
   } catch (const std::exception&) {
     ++failed_starts_;
@@ -111,7 +112,7 @@ class EtcdJob final : public Service {
       cleared_ = cleared_ && is_whole(log_->position);
     } else {
       const std::optional<RaftPosition> remembered = memory_.recall(disk_.stamp_ms());
-      cleared_ = options_.trusts_disk || (remembered && is_whole(*remembered));
+      cleared_ = !options_.may_refound && (options_.trusts_disk || (remembered && is_whole(*remembered)));
     }
     if (!log.damage.empty() && (!log_ || log_->damage.empty())) say("has a damaged write-ahead log, at " + log.damage);
     log_ = log;
@@ -223,6 +224,8 @@ class EtcdJob final : public Service {
     if (!disk_.has_data()) {
       if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
+    } else if (options_.may_refound && is_best_survivor(all, options_.own_seat)) {
+      return refound();
     } else if (!has_sound_log() || is_left_out(all, options_.own_seat)) {
       wait("cannot start from its data, and waits until the other members have a quorum");
     } else if (cleared_ || may_start(all, options_.own_seat)) {
@@ -324,6 +327,19 @@ class EtcdJob final : public Service {
     return as_seated("new");
   }
 
+  /// It becomes the only member, and the others rejoin. The stores halt the run if they have witnessed more than it
+  /// has.
+  Invocation refound() {
+    if (!has_refounded_) disk_.copy_data_aside();
+    has_refounded_ = true;
+    // etcd would drop the entries that it does not know to be committed, though they may have been acknowledged.
+    disk_.commit_whole_log();
+    say("founds the cluster again from its own log, which the stores must now confirm");
+    Invocation alone = start_from_disk();
+    alone.arguments.emplace_back("--force-new-cluster");
+    return alone;
+  }
+
   /// Each step leaves a state from which prepare() can begin again. The old data is kept until its vote is gone.
   Invocation rejoin(const Leader& leader) {
     const std::optional<EtcdMember> old_self = find_self(leader.members);
@@ -360,6 +376,7 @@ class EtcdJob final : public Service {
       disk_.set_joining(false);
       cleared_ = true;
       failed_starts_ = 0;
+      options_.may_refound = false;
       failed_turns_ = 0;
       failures_on_data_ = 0;
       most_looks_left_out_ = kLooksLeftOut;
@@ -435,6 +452,7 @@ class EtcdJob final : public Service {
   EtcdScrubber scrubber_;
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
+  bool has_refounded_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
   u32 failed_starts_ = 0;
   u32 failures_on_data_ = 0;

@@ -36,6 +36,8 @@ struct EtcdJobOptions {
   std::optional<Credentials> credentials;
   /// The operator vouches that the disk is not an old one.
   bool trusts_disk = false;
+  /// The operator says that most of the disks are lost for good, so the best that is left may found the cluster again.
+  bool may_refound = false;
   /// Whether the next supervisor on this machine should know the disk too, and so need not wait for all the others.
   bool remembers_disk = false;
   DamagedMember damaged_member = DamagedMember::rejoins;

@@ -92,6 +92,17 @@ bool is_majority_cleared(Standings all) {
   return std::size_t(std::ranges::count_if(all, is_cleared)) > all.size() / 2;
 }
 
+bool is_best_survivor(Standings all, std::size_t seat) {
+  if (!are_enough_to_compare(all) || !is_voter(all[seat]) || is_an_entry_lost(all)) return false;
+  std::size_t survivors = 0;
+  for (std::size_t other = 0; other < all.size(); ++other) {
+    if (is_voter(all[other]) && std::pair(all[other]->position, other) > std::pair(all[seat]->position, seat))
+      return false;
+    survivors += all[other]->position != RaftPosition{} ? 1 : 0;
+  }
+  return survivors <= all.size() / 2;
+}
+
 bool has_lost(const Standing& leader, RaftPosition committed) {
   const auto displaces = [&](RaftPosition entry) {
     return entry.term > committed.term && entry.index <= committed.index;

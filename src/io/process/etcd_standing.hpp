@@ -52,6 +52,9 @@ bool is_awaited(Standings all, std::size_t seat);
 /// Whether enough members are cleared that they should have a quorum.
 bool is_majority_cleared(Standings all);
 
+/// Whether too few members have a log for there ever to be a quorum, and this one has the longest.
+bool is_best_survivor(Standings all, std::size_t seat);
+
 /// Whether Raft's leader has a log without this committed entry, which means that etcd has gone back.
 bool has_lost(const Standing& leader, RaftPosition committed);
 

@@ -31,6 +31,8 @@ constexpr u64 kSizeMask = UINT64_MAX >> 8;
 /// No election comes near this term. The ids of members, which other records hold in its place, are random 64-bit
 /// words.
 constexpr u64 kMostTerm = UINT32_MAX;
+/// More terms than a cluster goes through in its life.
+constexpr u64 kTermsOfAnEra = 1 << 20;
 constexpr std::size_t kMostTermStarts = 64;
 constexpr u64 kWindowBytes = 64 * KiB;
 
@@ -63,6 +65,15 @@ u64 take_varint(std::string_view& bytes) {
     if (byte < 0x80) break;
   }
   return value;
+}
+
+std::string varints(std::initializer_list<u64> values) {
+  std::string bytes;
+  for (u64 value : values) {
+    for (; value >= 0x80; value >>= 7) bytes += char(value | 0x80);
+    bytes += char(value);
+  }
+  return bytes;
 }
 
 u64 padding_after(u64 size) { return -size % 8; }
@@ -313,6 +324,23 @@ void follow_wal(const Path& data_dir, WalReading& reading) {
     if (path != reading.end.file) reading.end = {path};
     read_to_end(file, reading);
   }
+}
+
+void commit_whole_wal(const Path& data_dir) {
+  const WalReading log = read_wal(data_dir);
+  if (!log.damage.empty()) throw UserError("its log is damaged, at " + log.damage);
+  // Its fields are the term, the vote and the commit index.
+  const std::string state = varints({0x08, log.position.term + kTermsOfAnEra, 0x10, 0, 0x18, log.position.index});
+  const u32 checksum = extend_crc32c(log.end.checksum, state);
+  const std::string record =
+      varints({kTypeTag, u64(RecordType::hard_state), kChecksumTag, checksum, kDataTag, state.size()}) + state;
+  const u64 length_word = length_word_for(record.size());
+  const std::string frame = std::string(reinterpret_cast<const char*>(&length_word), sizeof length_word) + record +
+                            std::string(padding_after(record.size()), '\0');
+  const UniqueFd file(::open(log.end.file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (::ftruncate(file.get(), off_t(log.end.frame)) != 0 ||
+      ::write(file.get(), frame.data(), frame.size()) != std::ssize(frame) || ::fsync(file.get()) != 0)
+    throw UserError(fmt::format("{}: cannot write it", log.end.file.string()));
 }
 
 void remove_spare_wal_files(const Path& data_dir) {

@@ -49,6 +49,10 @@ void follow_wal(const Path& data_dir, WalReading& reading);
 /// Oldest first.
 std::vector<Path> wal_files(const Path& data_dir);
 
+/// Marks every entry of a sound log as committed, in a term that no other member has come near. etcd must not be
+/// running.
+void commit_whole_wal(const Path& data_dir);
+
 /// Deletes the large, empty files that etcd has allocated for later use. etcd must not be running.
 void remove_spare_wal_files(const Path& data_dir);
 

@@ -119,6 +119,14 @@ TEST(EtcdStanding, ALeaderHasLostAnEntryHoweverFarItsLogHasGrownSince) {
   EXPECT_TRUE(has_lost(*parse_standing(to_text(leader)), {3, 50}));
 }
 
+TEST(EtcdStanding, OnlyTheLongestLogOfAMinorityFoundsTheClusterAgain) {
+  const Standing empty{.blank = true};
+  const Members two_of_five{waiting(10), empty, waiting(20), empty, empty};
+  for (std::size_t seat = 0; seat < 5; ++seat) EXPECT_EQ(is_best_survivor(two_of_five, seat), seat == 2);
+  EXPECT_FALSE(is_best_survivor(Members{waiting(20), empty, std::nullopt}, 0));
+  EXPECT_FALSE(is_best_survivor(Members{waiting(20), empty, waiting(10)}, 0));
+}
+
 TEST(EtcdStanding, HalfAnAnswerIsNone) {
   const std::string text = to_text(running(123));
   EXPECT_EQ(parse_standing(text)->position.index, 123U);

@@ -1,0 +1,129 @@
+"""Most of etcd's disks are lost, and the operator has it founded again from the one that is left."""
+
+import os
+import shutil
+import signal
+import struct
+import time
+from pathlib import Path
+
+import pytest
+from cluster import TINY, eventually
+from hotspot import steady_fire
+from test_etcd_members import Etcd, freeze, kill_unnoticed
+from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, pause
+
+
+@pytest.fixture
+def endless(tmp_path):
+    return steady_fire(ticks=1_000_000, radius=20).write(tmp_path)
+
+
+def lose(members, folder):
+    for member in members:
+        shutil.move(member["data_dir"], folder / f"lost-{member['id']}")
+
+
+def find_again(members, folder):
+    for member in members:
+        shutil.rmtree(member["data_dir"])
+        shutil.move(folder / f"lost-{member['id']}", member["data_dir"])
+
+
+def take_varints(contents, at, count):
+    values = []
+    for _ in range(count):
+        size = next(size for size in range(1, 11) if contents[at + size - 1] < 0x80)
+        values.append(sum((byte & 0x7F) << 7 * place for place, byte in enumerate(contents[at : at + size])))
+        at += size
+    return values
+
+
+def log_in(folder):
+    return max(Path(folder).glob("member/wal/*.wal"))
+
+
+def last_entry(folder):
+    """The term and index of the last entry in a member's write-ahead log, and where it ends."""
+    with open(log_in(folder), "rb") as log:
+        contents, frame = log.read(16 << 20), 0
+    while word := struct.unpack_from("<Q", contents, frame)[0]:
+        record, frame = frame + 8, frame + 8 + (word & (1 << 56) - 1) + (word >> 56 & 7)
+        if contents.startswith(b"\x08\x02", record):
+            *_, term, _, index = take_varints(contents, record, 12)
+            last = (term, index), frame
+    return last
+
+
+def start_tiny(up, **options):
+    return up(TINY, 1, tick_ms=0, ticks=5, stay=True, **options)
+
+
+def test_nodes_go_on_from_one_disk_with_their_inputs(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(0)
+    add_input(cluster, EARLY)
+    inputs = pause(cluster)
+    saved = cluster.await_tick(0, "saved_tick")["saved_tick"]
+    cluster.crash()
+    # The longest log has all that was acknowledged.
+    for number in sorted(range(3), key=lambda number: last_entry(cluster.data(number) / "etcd")[0])[:2]:
+        shutil.rmtree(cluster.data(number) / "etcd")
+    cluster.start(0, 1, 2, refound_etcd=True)
+    cluster.await_tick(saved, "saved_tick")
+    assert_goes_on_rightly(cluster, endless, inputs)
+
+
+def test_no_acknowledged_write_is_dropped_and_the_lost_disks_never_vote_again(up, tmp_path):
+    etcd = Etcd(start_tiny(up))
+    etcd.cluster.await_state("finished")
+    # A member that has rejoined leaves a learner in the log.
+    before, rebuilt = etcd.await_whole(), etcd.members()[0]
+    freeze(rebuilt["pid"])
+    shutil.rmtree(Path(rebuilt["data_dir"]) / "member")
+    os.kill(rebuilt["pid"], signal.SIGKILL)
+    eventually("it to rejoin", lambda: etcd.await_whole() != before)
+
+    survivor, *lost = etcd.leader_last()
+    freeze(etcd.cluster.up.pid)
+    kill_unnoticed(lost[0]["pid"])
+    eventually("a write", lambda: etcd.write([lost[1]]))
+    etcd.cluster.crash()
+    # As if it had died before it heard that its last entry was committed.
+    os.truncate(log_in(survivor["data_dir"]), last_entry(survivor["data_dir"])[1])
+    lose(lost, tmp_path)
+    etcd.cluster = start_tiny(up, refound_etcd=True)
+    etcd.assert_nothing_lost()
+    etcd.cluster.await_state("finished")
+
+    etcd.cluster.crash()
+    find_again(lost, tmp_path)
+    etcd.cluster = start_tiny(up)
+    eventually("one to wait", lambda: "is behind" in etcd.cluster.complaints())
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        assert not etcd.write([member for member in etcd.members() if member["id"] != survivor["id"]])
+
+
+def test_a_survivor_that_lacks_what_the_stores_have_witnessed_halts_the_run(up, endless, tmp_path):
+    etcd = Etcd(up(endless, 1, tick_ms=20))
+    etcd.cluster.await_tick(0)
+    etcd.await_whole()
+    survivor, *lost = etcd.leader_last()
+    freeze(etcd.cluster.up.pid)
+    kill_unnoticed(survivor["pid"])
+    add_input(etcd.cluster, EARLY)
+    inputs = pause(etcd.cluster)
+    etcd.cluster.crash()
+    lose(lost, tmp_path)
+    cluster = up(endless, 1, tick_ms=20, refound_etcd=True)
+    cluster.await_status("the loss to be noticed", lambda status: "etcd has lost" in status["reason"])
+    assert not cluster.records()
+
+    cluster.crash()
+    find_again(lost, tmp_path)
+    shutil.rmtree(survivor["data_dir"])
+    cluster = up(endless, 1, tick_ms=20)
+    cluster.await_tick(0)
+    assert_goes_on_rightly(cluster, endless, inputs)
