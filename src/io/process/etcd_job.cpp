@@ -252,7 +252,7 @@ class EtcdJob final : public Service {
   /// The others have taken a write without it, so a majority holds whatever it may have forgotten.
   std::optional<Invocation> follow_the_quorum() {
     const std::optional<Leader> leader = find_leader();
-    if (leader && has_lost(leader->standing, log().committed)) {
+    if (leader && has_lost(leader->standing, standing())) {
       wait("has committed entries that the other members have lost, and keeps its data and stays out");
       return std::nullopt;
     }

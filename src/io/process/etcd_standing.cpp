@@ -27,12 +27,11 @@ RaftPosition longest_log(Standings all) {
 }  // namespace
 
 std::string to_text(const Standing& standing) {
-  std::string text = fmt::format("{:d} {:d} {:d} {:d} {}", standing.blank, standing.cleared, standing.served,
-                                 standing.joining, standing.failed_turns);
-  const auto add = [&](RaftPosition position) { text += fmt::format(" {} {}", position.term, position.index); };
-  add(standing.position);
-  add(standing.committed);
-  std::ranges::for_each(standing.term_starts, add);
+  std::string text = fmt::format("{:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared,
+                                 standing.served, standing.joining, standing.failed_turns, standing.position.term,
+                                 standing.position.index, standing.committed.term, standing.committed.index);
+  for (const TermStart& start : standing.term_starts)
+    text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   return text + "\n";
 }
 
@@ -41,7 +40,7 @@ std::optional<Standing> parse_standing(const std::string& text) {
   std::istringstream words(text);
   words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.failed_turns >>
       standing.position.term >> standing.position.index >> standing.committed.term >> standing.committed.index;
-  for (RaftPosition start; words >> start.term >> start.index;) standing.term_starts.push_back(start);
+  for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   return to_text(standing) == text ? std::optional(standing) : std::nullopt;
 }
 
@@ -103,11 +102,17 @@ bool is_best_survivor(Standings all, std::size_t seat) {
   return survivors <= all.size() / 2;
 }
 
-bool has_lost(const Standing& leader, RaftPosition committed) {
-  const auto displaces = [&](RaftPosition entry) {
-    return entry.term > committed.term && entry.index <= committed.index;
-  };
-  return !may_hold(leader.position, committed) || std::ranges::any_of(leader.term_starts, displaces);
+bool has_lost(const Standing& leader, const Standing& member) {
+  const RaftPosition committed = member.committed;
+  u64 leaders_term = committed.term;
+  for (const TermStart& start : leader.term_starts) {
+    if (start.index <= committed.index) leaders_term = start.term;
+    const auto is_its_double = [&](const TermStart& own) {
+      return own.term == start.term && own.index <= committed.index && own.mark != 0 && own.mark != start.mark;
+    };
+    if (start.mark != 0 && std::ranges::any_of(member.term_starts, is_its_double)) return true;
+  }
+  return leaders_term != committed.term || !may_hold(leader.position, committed);
 }
 
 }  // namespace tickgrid

@@ -23,7 +23,7 @@ struct Standing {
   RaftPosition position;
   /// As in WalReading. Even a damaged log tells these.
   RaftPosition committed;
-  std::vector<RaftPosition> term_starts;
+  std::vector<TermStart> term_starts;
 };
 
 std::string to_text(const Standing& standing);
@@ -55,7 +55,7 @@ bool is_majority_cleared(Standings all);
 /// Whether too few members have a log for there ever to be a quorum, and this one has the longest.
 bool is_best_survivor(Standings all, std::size_t seat);
 
-/// Whether Raft's leader has a log without this committed entry, which means that etcd has gone back.
-bool has_lost(const Standing& leader, RaftPosition committed);
+/// Whether Raft's leader lacks an entry that the member knows to be committed, which means that etcd has gone back.
+bool has_lost(const Standing& leader, const Standing& member);
 
 }  // namespace tickgrid

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "tickgrid/settings.hpp"
 
@@ -34,6 +35,8 @@ constexpr u64 kMostTerm = UINT32_MAX;
 /// More terms than a cluster goes through in its life.
 constexpr u64 kTermsOfAnEra = 1 << 20;
 constexpr std::size_t kMostTermStarts = 64;
+/// Each term begins with an entry that has no command.
+constexpr std::size_t kMostEmptyEntryBytes = 24;
 constexpr u64 kWindowBytes = 64 * KiB;
 
 Path wal_folder(const Path& data_dir) { return data_dir / "member" / "wal"; }
@@ -175,6 +178,8 @@ struct Record {
   u32 checksum = 0;
   Payload payload;
   u64 size = 0;
+  /// Valid until the file is read again.
+  std::string_view data = {};
 };
 
 /// Nothing unless the record is whole and its checksum is right. It goes by the record's own lengths, not the frame's.
@@ -199,7 +204,7 @@ std::optional<Record> read_record(FileWindow& file, u64 offset, std::optional<u3
   if (checksum_before && extend_crc32c(*checksum_before, data) != checksum) return std::nullopt;
   const Payload payload(data);
   if (!payload.fits(type)) return std::nullopt;
-  return Record{type, checksum, payload, header_size + data_size};
+  return Record{type, checksum, payload, header_size + data_size, data};
 }
 
 /// This is etcd's own test for a write that was cut short: the frame goes past the end of the file, or its part of some
@@ -226,10 +231,11 @@ std::optional<Record> read_frame(FileWindow& file, u64 frame, std::optional<u32>
 }
 
 void note_last_entry(RaftPosition entry, WalReading& reading) {
-  std::vector<RaftPosition>& starts = reading.term_starts;
+  std::vector<TermStart>& starts = reading.term_starts;
   if (entry.index > reading.position.index + 1) starts.clear();
   while (!starts.empty() && starts.back().index >= entry.index) starts.pop_back();
-  if (starts.empty() || starts.back().term != entry.term) starts.push_back(entry);
+  if (starts.empty() || starts.back().term != entry.term)
+    starts.push_back({.term = entry.term, .index = entry.index, .awaits_mark = !starts.empty()});
   if (starts.size() > kMostTermStarts) starts.erase(starts.begin());
   reading.position = entry;
 }
@@ -237,10 +243,15 @@ void note_last_entry(RaftPosition entry, WalReading& reading) {
 void note(const Record& record, WalReading& reading) {
   const auto [first, second, third] = record.payload.integers;
   if (record.type == RecordType::metadata) reading.member = first;
-  if (record.type == RecordType::entry) note_last_entry({.term = second, .index = third}, reading);
+  if (record.type == RecordType::entry) {
+    note_last_entry({.term = second, .index = third}, reading);
+    TermStart& start = reading.term_starts.back();
+    if (record.data.size() > kMostEmptyEntryBytes && std::exchange(start.awaits_mark, false))
+      start.mark = extend_crc32c(0, record.data);
+  }
   if (record.type == RecordType::hard_state) {
     const u64 index = std::min(third, reading.position.index);
-    for (const RaftPosition start : reading.term_starts) {
+    for (const TermStart& start : reading.term_starts) {
       if (start.index <= index) reading.committed = {.term = start.term, .index = index};
     }
   }

@@ -17,13 +17,25 @@ struct RaftPosition {
   friend auto operator<=>(RaftPosition, RaftPosition) = default;
 };
 
+/// The first entry that was read of one term.
+struct TermStart {
+  u64 term = 0;
+  u64 index = 0;
+  /// The checksum of the term's first command, or 0. It tells apart two terms that a fork has given the same number.
+  u32 mark = 0;
+  /// The term was read from its very beginning, and has had no command yet.
+  bool awaits_mark = false;
+
+  friend bool operator==(const TermStart&, const TermStart&) = default;
+};
+
 struct WalReading {
   /// From the records that are sound, as are the next three.
   RaftPosition position;
   /// The last entry that the member knew a majority to have.
   RaftPosition committed;
-  /// The first entry that was read of each of the last few terms.
-  std::vector<RaftPosition> term_starts;
+  /// Of the last few terms.
+  std::vector<TermStart> term_starts;
   /// etcd's id for the member that wrote it.
   u64 member = 0;
   /// Where the log is damaged, or empty. A write that a crash cut short is not damage: etcd discards it, as this does.

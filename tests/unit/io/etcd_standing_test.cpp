@@ -111,12 +111,15 @@ TEST(EtcdStanding, NoQuorumFormsWithoutAnEntryThatIsKnownToBeCommitted) {
 }
 
 TEST(EtcdStanding, ALeaderHasLostAnEntryHoweverFarItsLogHasGrownSince) {
-  const Standing leader{.position = {4, 900}, .term_starts = {{2, 5}, {4, 21}}};
+  const Standing leader =
+      parse_standing(to_text({.position = {4, 900}, .term_starts = {{2, 5, 77}, {4, 21, 88}}})).value();
   EXPECT_FALSE(has_lost(leader, {}));
-  EXPECT_FALSE(has_lost(leader, {2, 20}));
-  EXPECT_TRUE(has_lost(leader, {2, 21}));
-  EXPECT_TRUE(has_lost(leader, {4, 901}));
-  EXPECT_TRUE(has_lost(*parse_standing(to_text(leader)), {3, 50}));
+  EXPECT_FALSE(has_lost(leader, {.committed = {2, 20}, .term_starts = {{2, 5, 77}}}));
+  EXPECT_FALSE(has_lost(leader, {.committed = {4, 800}, .term_starts = {{4, 700}}}));
+  EXPECT_TRUE(has_lost(leader, {.committed = {2, 21}}));
+  EXPECT_TRUE(has_lost(leader, {.committed = {3, 15}}));
+  EXPECT_TRUE(has_lost(leader, {.committed = {4, 901}}));
+  EXPECT_TRUE(has_lost(leader, {.committed = {4, 50}, .term_starts = {{4, 21, 99}}}));
 }
 
 TEST(EtcdStanding, OnlyTheLongestLogOfAMinorityFoundsTheClusterAgain) {

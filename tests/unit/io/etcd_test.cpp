@@ -317,6 +317,7 @@ TEST_F(EtcdWal, FollowingALogReadsWhatReadingItAfreshDoes) {
   EXPECT_EQ(followed.committed, afresh.committed);
   EXPECT_EQ(followed.term_starts, afresh.term_starts);
   EXPECT_GE(afresh.committed.index + 1, whole_.index);
+  EXPECT_NE(afresh.term_starts.back().mark, 0U);
   EXPECT_FALSE(afresh.has_gap);
 }
 
