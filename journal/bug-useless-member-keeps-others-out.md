@@ -5,12 +5,12 @@ The run never resumed, and a sound member said that it was behind.
 
 **Cause.** Only one member that is behind may start. It lost that place only if etcd exited with a status other than 0.
 
-**Fix.** A member is judged by the result. While another waits, it ends its turn after two starts that came to nothing, or after 6 s without
+**Fix.** A member is judged by the result. While another waits, it ends its turn after two starts that came to nothing, or after 15 s without
 the quorum that it should have. It stops first, so the others never ignore a member that may still vote. Those with fewer failed turns
 go first. One that has failed more than each of a majority is left out, unless it knows of a committed entry that they lack.
 
 **Tests.** `test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one`, `test_two_old_disks_wait_for_a_newer_one_that_cannot_start`,
 and `EtcdStanding`.
 
-**Cost.** With a member that hangs, the test took 21 s. Each supervisor makes one more request of its member every 2 s. A member that
+**Cost.** A member that hangs may cost two turns. Each supervisor makes one more request of its member every 2 s. A member that
 has ended its turn is treated as if its machine had rebooted.

@@ -21,7 +21,8 @@ namespace fs = std::filesystem;
 /// often.
 constexpr u32 kMostFailedStarts = 2;
 /// It also ends its turn once it has run this long without the quorum that it should have. Each round takes longer.
-constexpr Duration kTurn = 6s;
+constexpr Duration kTurn = 15s;
+constexpr Duration kTurnGrowth = 2s;
 constexpr Duration kWatchEvery = 2s;
 /// One that stays outside the others' quorum for this many looks is started again, and given twice as long.
 constexpr u64 kLooksLeftOut = 30;
@@ -51,7 +52,7 @@ class EtcdJob final : public Service {
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
     served_ = false;
-    stuck_since_.reset();
+    stuck_for_ = {};
     looks_left_out_ = 0;
     const bool was_swapped = disk_was_swapped();
     if (was_swapped) cleared_ = false;
@@ -194,13 +195,15 @@ class EtcdJob final : public Service {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
     next_watch_ = now + kWatchEvery;
-    const AllStandings all = served_ && admin_of(seat_).healthy() ? AllStandings{} : ask_everybody();
-    if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) {
-      stuck_since_.reset();
+    if (served_ && admin_of(seat_).healthy()) {
+      stuck_for_ = {};
       return false;
     }
-    if (!stuck_since_) stuck_since_ = now;
-    return now - *stuck_since_ >= kTurn * (1 + most_failed_turns(all));
+    const AllStandings all = ask_everybody();
+    if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) return false;
+    // The time adds up while its partners change, or they might all take their turns beside it for ever.
+    stuck_for_ += kWatchEvery;
+    return stuck_for_ > kTurn + kTurnGrowth * most_failed_turns(all);
   }
 
   /// Only while etcd is not running. It keeps its vote and its data, and starts again when it is the best choice.
@@ -459,7 +462,7 @@ class EtcdJob final : public Service {
   u64 looks_left_out_ = 0;
   u64 most_looks_left_out_ = kLooksLeftOut;
   Instant next_watch_;
-  std::optional<Instant> stuck_since_;
+  Duration stuck_for_{};
   std::string waits_for_;
   /// The beacon's thread uses the rest.
   mutable std::mutex log_mutex_;
