@@ -12,6 +12,7 @@ from cluster import TINY, eventually
 from hotspot import steady_fire
 from test_etcd_members import Etcd, freeze, kill_unnoticed
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, pause
+from test_etcd_votes import await_seated
 
 
 @pytest.fixture
@@ -62,6 +63,7 @@ def start_tiny(up, **options):
 def test_nodes_go_on_from_one_disk_with_their_inputs(machines, endless):
     cluster = machines(endless, 3, tick_ms=20)
     cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
     cluster.await_tick(0)
     add_input(cluster, EARLY)
     inputs = pause(cluster)
@@ -85,6 +87,7 @@ def test_no_acknowledged_write_is_dropped_and_the_lost_disks_never_vote_again(up
     os.kill(rebuilt["pid"], signal.SIGKILL)
     eventually("it to rejoin", lambda: etcd.await_whole() != before)
 
+    await_seated(member["data_dir"] for member in etcd.members())
     survivor, *lost = etcd.leader_last()
     freeze(etcd.cluster.up.pid)
     kill_unnoticed(lost[0]["pid"])
@@ -110,6 +113,7 @@ def test_a_survivor_that_lacks_what_the_stores_have_witnessed_halts_the_run(up, 
     etcd = Etcd(up(endless, 1, tick_ms=20))
     etcd.cluster.await_tick(0)
     etcd.await_whole()
+    await_seated(member["data_dir"] for member in etcd.members())
     survivor, *lost = etcd.leader_last()
     freeze(etcd.cluster.up.pid)
     kill_unnoticed(survivor["pid"])

@@ -61,8 +61,11 @@ class FaultyEtcd(Etcd):
         for _ in range(count):
             eventually("a write", lambda: self.write([member]))
 
-    def await_words(self, member, words):
-        eventually(words, lambda: f"etcd {member['id']} {words}" in self.cluster.complaints())
+
+def await_seated(folders):
+    """Until each member's supervisor has seen it serve, as a voter."""
+    for folder in map(Path, folders):
+        eventually("a voter", lambda: (folder / "stamp").exists() and not (folder / "joining").exists())
 
 
 @pytest.fixture
@@ -70,7 +73,7 @@ def etcd(up, tmp_path):
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    eventually("stamps", lambda: all((Path(member["data_dir"]) / "stamp").exists() for member in etcd.members()))
+    await_seated(member["data_dir"] for member in etcd.members())
     return etcd
 
 
@@ -157,7 +160,7 @@ def test_a_running_member_whose_log_rots_is_rebuilt(etcd):
     before, victim = etcd.await_whole(), etcd.members()[0]
     etcd.write_some(20, victim)
     zero(victim, 512, 512)
-    etcd.await_words(victim, "has caught up")
+    eventually("a new identity", lambda: etcd.await_whole() != before)
     assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == {"etcd-0"}
     etcd.assert_nothing_lost()
 
@@ -191,7 +194,8 @@ def test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt(machin
     cluster = machines(steady_fire(ticks=1_000_000, radius=20).write(tmp_path), 3, tick_ms=20, checkpoint_every=0.2)
     folders = [cluster.data(number) / "etcd" for number in range(3)]
     cluster.start(0, 1, 2)
-    saved = cluster.await_tick(10, "saved_tick")["saved_tick"]
+    await_seated(folders)
+    saved = cluster.await_tick(cluster.await_tick(0)["tick"] + 20, "saved_tick")["saved_tick"]
     cluster.crash()
     for number in (0, 1):
         shutil.copytree(folders[number], tmp_path / f"old-{number}", ignore=shutil.ignore_patterns("*.tmp"))
@@ -205,7 +209,6 @@ def test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt(machin
         database.write(bytes(8192))
 
     cluster.start(0, 1, trust_etcd_disk=True)  # by mistake
-    cluster.await_status("a leader", lambda status: status["leader"] is not None)
     said = len(cluster.said(2))
     cluster.start(2)
     verdict = eventually("its verdict", lambda: re.search("stays out|rejoins", cluster.said(2)[said:]))
