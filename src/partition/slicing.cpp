@@ -15,9 +15,11 @@ struct Link {
   bool idle() const { return used_bytes < 1; }
 };
 
-/// The part of a transfer that ships no more bytes, and moves no more work, than `most`. If not even a tile fits, the
-/// part is empty, unless `at_least_a_tile` is set.
-Range slice_of(const Transfer& transfer, Load most, bool at_least_a_tile, const LoadForecast& forecast) {
+/// What happens to the first tile that does not fit in a slice.
+enum class Rounding : u8 { down, up_if_empty, up };
+
+/// The part of a transfer that ships no more bytes, and moves no more work, than `most`, but for the rounding.
+Range slice_of(const Transfer& transfer, Load most, Rounding rounding, const LoadForecast& forecast) {
   const Range range = transfer.move.range;
   const auto fits = [&](const Estimate& part) {
     return Load{forecast.expect(part).work_ns, forecast.bytes_now(part)}.within(most);
@@ -25,8 +27,8 @@ Range slice_of(const Transfer& transfer, Load most, bool at_least_a_tile, const 
   if (fits(forecast.existing.in(range))) return range;
   const auto [under, over] = forecast.existing.bracket(range, transfer.side, fits);
   const Range fitting = part_of(range, transfer.side, under);
-  if (forecast.shipped_bytes(fitting) > 0) return fitting;
-  return at_least_a_tile ? part_of(range, transfer.side, over) : Range{};
+  if (rounding != Rounding::up && forecast.shipped_bytes(fitting) > 0) return fitting;
+  return rounding == Rounding::down ? Range{} : part_of(range, transfer.side, over);
 }
 
 }  // namespace
@@ -63,7 +65,11 @@ std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const 
     const double most_ns =
         transfer.target_headroom_ns.value_or(kUnlimited) + coming_ns[index_of(transfer.move.target)] + 1;
     if (most_ns <= 0) continue;
-    const Range slice = slice_of(transfer, {most_ns, most_bytes}, out.idle() && in.idle(), forecast);
+    // Every further tick costs a slow link that tick's messages too, so its budget is used up.
+    const Rounding rounding = from_slow_link && out_bytes > 0 ? Rounding::up
+                              : out.idle() && in.idle()       ? Rounding::up_if_empty
+                                                              : Rounding::down;
+    const Range slice = slice_of(transfer, {most_ns, most_bytes}, rounding, forecast);
     if (slice.empty()) continue;
     const double bytes = forecast.shipped_bytes(slice);
     out.used_bytes += bytes;

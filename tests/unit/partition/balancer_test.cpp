@@ -151,6 +151,15 @@ RC_GTEST_PROP(Balancer, MovesATileOnRequestIfThereIsAny, ()) {
   RC_ASSERT(moved <= 3 + tiles.size() / 3);
 }
 
+TEST(Balancer, UsesUpTheBudgetOfASlowLinkThatIsBeingEmptied) {
+  const std::vector<RangeLoad> tiles = row_of_tiles(0, 60, 50'000);
+  Cluster cluster(2, tiles, kAllOnOne);
+  cluster.capacities[0].leaving = cluster.capacities[0].slow_link = true;
+  cluster.capacities[0].slice_bytes = tiles.front().bytes * 19 / 10;
+  for (int tick = 0; tick < 35; ++tick) cluster.advance();
+  EXPECT_EQ(cluster.tiles_of(1).size(), tiles.size());
+}
+
 TEST(Balancer, KeepsSlicesWithinBothWorkersBudgets) {
   Cluster cluster(3, row_of_tiles(0, 900, 50'000), kAllOnOne);
   cluster.capacities[1].slice_bytes = 100 * KiB;
