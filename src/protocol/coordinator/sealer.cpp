@@ -221,7 +221,8 @@ std::vector<Member> Sealer::choose_workers(Tick tick) {
   const MovePlan& plan = balancer_->plan();
   workers_ = capacities_for(*layout_.roster);
   const std::size_t worth = demand_.workers_worth_using(plan.expected_load(tick), workers_);
-  demand_.review(*layout_.roster, plan.measured() && !is_short_of_room() ? worth : SIZE_MAX);
+  const std::size_t helpful = demand_.workers_that_help(plan.expected_load(tick), workers_);
+  demand_.review(*layout_.roster, plan.measured() && !is_short_of_room() ? helpful : SIZE_MAX);
   const Cutover cutover{
       .epoch = successor(layout_.epoch), .first_tick = tick, .joining = joiners(layout_, workers_, worth)};
   if (!cutover.joining.empty()) workers_ = capacities_for(*layout_.after(cutover).roster);

@@ -34,6 +34,10 @@ void WorkerDemand::observe(Instant now, std::span<const WorkerTick> reports) {
 }
 
 std::size_t WorkerDemand::workers_worth_using(RangeLoad load, std::span<const WorkerCapacity> workers) const {
+  return std::max<std::size_t>(options_.always_used_workers, workers_that_help(load, workers));
+}
+
+std::size_t WorkerDemand::workers_that_help(RangeLoad load, std::span<const WorkerCapacity> workers) const {
   if (options_.use_all_workers || !options_.balance) return SIZE_MAX;
   double staying = 0;
   double threads = 0;
@@ -54,13 +58,15 @@ std::size_t WorkerDemand::workers_worth_using(RangeLoad load, std::span<const Wo
     by_time = step_ns / (kEnoughOfPeriod * double(options_.period.count()));
   else if (exchange_ns_per_worker_)
     by_time = std::sqrt(kExchangePerStep * step_ns / *exchange_ns_per_worker_);
-  return std::max<std::size_t>(options_.always_used_workers, std::size_t(std::max(by_bytes, by_time)) + 1);
+  return std::size_t(std::max(by_bytes, by_time)) + 1;
 }
 
-void WorkerDemand::review(const Roster& roster, std::size_t worth) {
+void WorkerDemand::review(const Roster& roster, std::size_t helpful) {
+  const std::size_t worth = std::max<std::size_t>(options_.always_used_workers, helpful);
   std::erase_if(surplus_, [&](WorkerId worker) { return find_member(roster, worker) == nullptr; });
   if (worth > roster.size() - surplus_.size()) surplus_.clear();
-  if (!published_at_ || worth >= (roster.size() - surplus_.size() + 1) / 2) return oversized_since_.reset();
+  const std::size_t staying = roster.size() - surplus_.size();
+  if (!published_at_ || worth >= staying || helpful >= (staying + 1) / 2) return oversized_since_.reset();
   if (!oversized_since_) oversized_since_ = published_at_;
   if (*published_at_ - *oversized_since_ < kLongLull) return;
   // A quarter more are kept than the load needs, so that they are not taken in again at once.

@@ -15,10 +15,12 @@ class WorkerDemand {
   /// Learns what the exchange between the steps costs. The reports are those of the tick that is published now.
   void observe(Instant now, std::span<const WorkerTick> reports);
   /// How many workers like those of `workers` that stay would help with a load. A cost of 0 is unknown.
+  std::size_t workers_that_help(RangeLoad load, std::span<const WorkerCapacity> workers) const;
+  /// The same, or the number that is always used if that is more.
   std::size_t workers_worth_using(RangeLoad load, std::span<const WorkerCapacity> workers) const;
 
-  /// Once the roster has long been over twice the size that is worth using, chooses the workers that should leave it.
-  void review(const Roster& roster, std::size_t worth);
+  /// Once the roster has long been over twice the size that helps, chooses the workers that should leave it.
+  void review(const Roster& roster, std::size_t helpful);
   bool is_surplus(WorkerId worker) const { return surplus_.contains(worker); }
 
  private:

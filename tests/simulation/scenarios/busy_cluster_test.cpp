@@ -13,6 +13,18 @@ TEST(BusyCluster, NoWorkerRunsAwayWhileFiresSpreadFast) {
   run.run_ticks(plan.run.ticks);
 }
 
+/// A stall that is taken for work does the same to a small fire.
+TEST(BusyCluster, SparesThatJoinedForAPassingLoadLeaveAgain) {
+  Plan plan = steady_plan(12, 10);
+  plan.run.use_all_workers = false;
+  WatchedRun run(plan);
+  run.run_ticks(50);
+  ASSERT_EQ(run.ticks.back().workers, 12);
+  for (Post* worker : run.cluster().posts_of(Role::worker)) worker->process.slowest_step /= 20;
+  run.run_ticks(400);
+  EXPECT_EQ(run.ticks.back().workers, plan.run.always_used_workers);
+}
+
 /// Uploads give way to ticks, but the only worker of a run has no neighbour to wait for. If it is unpaced or behind, it
 /// goes from each tick straight into the next.
 TEST(BusyCluster, AWorkerThatNeverWaitsAsksItsStoresBeforeItCallsThemSilent) {

@@ -1,0 +1,13 @@
+# Spares that joined for a moment's load never left
+
+**How it showed.** Two fault trials of [the work on replicas](replicas-set-aside.md) waited in vain for eight shards to be in use. Spares had joined a tiny fire at
+tick 17, probably because a stall was taken for work, and stayed for good. The same could fail `test_fault_spares.py` here on a busy machine.
+
+**Cause.** Workers leave when over twice as many are in use as help. But that number was never taken to be below the eight that are always used, so up
+to sixteen stayed however small the fire was. We did not confirm why the spares joined in those two trials.
+
+**Fix.** The roster is compared with what the load needs, and is then cut down to no fewer than eight.
+
+**Test.** `BusyCluster.SparesThatJoinedForAPassingLoadLeaveAgain` fails without the fix.
+
+**Cost.** A fire that dies down ships some tiles once more.
