@@ -101,6 +101,8 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     return {recovering, stall_or(fmt::format("replaying from tick {} to tick {}", schedule.generation_first_tick(),
                                              context_.books().replay_through))};
   }
+  // A checkpoint may only be waiting for the tick that stands still.
+  if (stall && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
   std::string trouble = checkpoints_.trouble(now);
   const bool begins = publisher_.tick() < schedule.generation_first_tick();
   if (trouble.empty()) return {running, stall_or(begins ? beginning : describe_health())};

@@ -11,6 +11,8 @@ constexpr Duration kLongestSilence = 2500ms;
 /// A feed that leaves a gap prompts a beat, and a beat prompts a feed: this keeps the two from spinning.
 constexpr Duration kLeastBetweenBeats = 10ms;
 constexpr Duration kResendAfterBreak = 50ms;
+/// By then a tick that stands still must have a reason.
+constexpr Duration kOverdue = 3500ms;
 
 /// Replies that were meant for an earlier process at this address must match no request of this one.
 u64 first_number(Incarnation incarnation) { return hash_pair(raw(incarnation), 1) >> 1; }
@@ -52,7 +54,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   if (feed.gateway != options_.incarnation || feed.term < term_ || !alarm_.empty()) return;
   if (feed.term > term_) {
     commands_.send_again(now);
-    if (leader_) ++takeovers_at_this_tick_;
+    if (standstill_) ++standstill_->takeovers;
   }
   term_ = feed.term;
   leader_address_ = from;
@@ -68,7 +70,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
 
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
-    if (feed.status.tick != status_.tick) takeovers_at_this_tick_ = 0;
+    watch_stall(now, feed.status);
     status_ = std::move(feed.status);
     announced_ = std::max(announced_, status_.tick);
     caught_up_ |= status_.caught_up;
@@ -77,6 +79,15 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
     out_of_touch_ = false;
   } else if (feed.position.index > state_.position().index) {
     next_beat_ = std::min(next_beat_, last_beat_ + kLeastBetweenBeats);
+  }
+}
+
+void Gateway::watch_stall(Instant now, const Status& status) {
+  if (status.tick != status_.tick || !standstill_) {
+    standstill_ = {now};
+  } else {
+    standstill_->lost_touch |= out_of_touch_;
+    standstill_->is_overdue = now - standstill_->since > kOverdue + 2 * status.period;
   }
 }
 
@@ -243,12 +254,19 @@ Overview Gateway::overview() const {
   if (!alarm_.empty() || (out_of_touch_ && (leader_ || obstacle_))) overview.status.phase = RunPhase::halted;
   if (out_of_touch_ && obstacle_) overview.status.damaged_etcd_members = obstacle_->first.damaged_etcd_members;
   if (!trouble().empty()) overview.status.reason = trouble();
-  // A leader explains a stall that it has watched. Leaders that keep deposing each other each watch too briefly.
-  if (overview.status.reason.empty() && status_.phase != RunPhase::finished && takeovers_at_this_tick_ > 1) {
-    overview.status.reason = fmt::format(
-        "the leader has changed {} times since the last tick; see the coordinators' logs", takeovers_at_this_tick_);
-  }
+  if (overview.status.reason.empty() && status_.phase != RunPhase::finished) overview.status.reason = describe_stall();
   return overview;
+}
+
+/// A leader explains a stall that it has watched. One that is new, or was not being run, has watched too briefly.
+std::string Gateway::describe_stall() const {
+  if (!standstill_) return {};
+  if (standstill_->takeovers > 1) {
+    return fmt::format("the leader has changed {} times since the last tick; see the coordinators' logs",
+                       standstill_->takeovers);
+  }
+  if (!standstill_->is_overdue || (standstill_->takeovers == 0 && !standstill_->lost_touch)) return {};
+  return "the next tick is overdue; the leader has changed or been silent meanwhile, and has yet to find the cause";
 }
 
 std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {

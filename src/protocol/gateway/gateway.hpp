@@ -59,6 +59,8 @@ class Gateway : public Machine {
   /// Why nothing that depends on the present can be answered, or empty.
   std::string trouble() const;
   Epoch current_epoch() const;
+  void watch_stall(Instant now, const Status& status);
+  std::string describe_stall() const;
 
   GatewayOptions options_;
   Term term_{};
@@ -72,8 +74,14 @@ class Gateway : public Machine {
   Instant last_beat_;
   Instant next_beat_;
 
-  /// How often the term has changed since the leader's tick last did.
-  u32 takeovers_at_this_tick_ = 0;
+  /// What has happened since the leader's tick last changed.
+  struct Standstill {
+    Instant since;
+    u32 takeovers = 0;
+    bool lost_touch = false;
+    bool is_overdue = false;
+  };
+  std::optional<Standstill> standstill_;
 
   RunState state_;
   Status status_;
