@@ -109,7 +109,7 @@ struct FailedAttempts {
   friend bool operator==(const FailedAttempts&, const FailedAttempts&) = default;
 };
 
-enum class SlowCause : u8 { link, disk, processor, stores_unreachable };
+enum class SlowCause : u8 { link, disk, processor, stores_unreachable, workers_unreachable, silences };
 
 /// A machine that is in quarantine.
 struct SlowMachine {

@@ -166,6 +166,11 @@ struct Activity {
   std::string text = "has not taken up its ranges";
   /// Whether it is waiting for data that should come at once, rather than for its own work or for the schedule.
   bool is_blocked = false;
+  /// Whose data that is, if it is the stores' or other workers'.
+  bool awaits_stores = false;
+  std::vector<WorkerId> awaited_workers;
+  /// It rises whenever a store answers, or a frame comes that is not a repeat.
+  u64 received = 0;
 };
 
 /// To every coordinator, four times a second, and to the leader at once when there is news.

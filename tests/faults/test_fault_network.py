@@ -21,20 +21,19 @@ def test_a_role_is_deaf_or_mute(tmp_path, mode):
 
 @in_each_mode
 def test_some_links_fail_while_the_rest_work(tmp_path, mode):
-    """It may go on or halt with a reason, but may not claim to be running while it stands still."""
+    """The rest can do without whoever is cut off, so the saving must go on."""
 
-    def goes_on_or_halts():
-        time.sleep(3)
-        mark = trial.wait_for("it answers")["tick"] + 15
-        trial.wait_for("it goes on or halts", lambda status: status["state"] == "halted" or status["saved_tick"] > mark)
+    def keeps_saving():
+        time.sleep(3)  # what was sealed and under way before the cut does not count
+        trial.goes_on()
 
     with under_load(tmp_path, mode) as trial:
         workers, stores = trial.having("worker"), trial.having("store")
         with trial.fault("one worker's packets miss the others", may_roll_back=True):
             with cut(workers[:1], workers[1:], one_way=True):
-                goes_on_or_halts()
+                keeps_saving()
         with trial.fault("a worker cannot reach the leader", may_roll_back=True), cut(workers[:1], [trial.leader()]):
-            goes_on_or_halts()
+            keeps_saving()
         with trial.fault("the leader cannot reach etcd"), cut([trial.leader()], trial.having("etcd")):
             trial.goes_on()
         with trial.fault("the coordinators cannot reach each other"), cut([trial.leader()], [trial.standby()]):
@@ -42,9 +41,14 @@ def test_some_links_fail_while_the_rest_work(tmp_path, mode):
         with trial.fault("the leader reaches only etcd"):
             leader = trial.leader()
             with cut([leader], trial.all_but(leader, *trial.having("etcd"))):
-                goes_on_or_halts()
+                keeps_saving()
         with trial.fault("a worker cannot reach the stores", may_roll_back=True), cut(workers[:1], stores):
-            goes_on_or_halts()
+            keeps_saving()
+        trial.wait_for("all are trusted again", lambda status: all(slow["share"] for slow in status["slow_machines"]))
+        with trial.fault("a worker cannot reach the stores in a rollback", may_roll_back=True):
+            with cut(workers[1:2], stores):
+                workers[2].kill("worker")
+                keeps_saving()
         with trial.fault("a gateway cannot reach a worker"), cut(workers[:1], trial.having("gateway")[1:]):
             trial.goes_on()
 

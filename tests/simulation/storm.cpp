@@ -224,12 +224,12 @@ bool Storm::destroy_worker() {
 bool Storm::bar_worker() {
   if (world_.network.swallows || plan_.scarce_memory_bytes > 0) return false;
   Post& worker = any(Role::worker);
-  const bool from_stores = random_.one_in(2);
-  world_.timeline.trace(worker.process.name(), "is barred from the {}", from_stores ? "stores" : "coordinators");
-  world_.network.swallows = [this, &worker, from_stores](const Endpoint& from, const Send& send) {
+  const auto peers = random_.pick<std::string_view>({"store", "coordinator", "worker"});
+  world_.timeline.trace(worker.process.name(), "is barred from the {}s", peers);
+  world_.network.swallows = [this, &worker, peers](const Endpoint& from, const Send& send) {
     if (!worker.process.alive() || &from != &worker.process.endpoint()) return false;
     if (cluster_.staying_workers().size() < 3) cluster_.add_worker(false);
-    return from_stores ? std::holds_alternative<ChunkPart>(send.message) : send.to.starts_with("coordinator");
+    return send.to.starts_with(peers) && (peers != "worker" || send.lane == Lane::tick);
   };
   return true;
 }

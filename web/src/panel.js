@@ -42,6 +42,8 @@ const SYMPTOMS = {
   disk: "slow disk",
   processor: "stolen processor time",
   stores_unreachable: "cannot reach the stores",
+  workers_unreachable: "is cut off from other workers",
+  silences: "keeps falling silent",
 };
 
 const describeSlow = ({ machine, cause, share }) =>

@@ -114,7 +114,8 @@ std::string_view name_of(RunPhase phase) {
 }
 
 std::string_view name_of(SlowCause cause) {
-  return std::array{"link", "disk", "processor", "stores_unreachable"}.at(raw(cause));
+  return std::array{"link", "disk", "processor", "stores_unreachable", "workers_unreachable", "silences"}.at(
+      raw(cause));
 }
 
 std::string status_json(const gateway::Overview& run, bool with_workers) {

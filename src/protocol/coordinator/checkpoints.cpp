@@ -9,6 +9,7 @@ namespace {
 /// long. One that is merely slow is left to finish, since starting again would only add to the load on its links.
 constexpr Duration kPatience = 40s;
 constexpr Duration kSlow = 30s;
+constexpr Duration kAfterStoresRecover = 5s;
 constexpr u32 kMostDoublings = 6;
 
 bool has_bytes(const PartStored& part) {
@@ -81,6 +82,7 @@ bool Checkpoints::awaits(WorkerId worker) const {
 void Checkpoints::save(Instant now, Entry& entry) {
   if (!current_) return;
   note_progress(now);
+  if (!stores_keep_up()) stores_troubled_at_ = now;
   if (current_->writers && current_->parts.size() == current_->writers->size()) {
     if (!context_.saved_is_witnessed()) return;
     entry.books.emplace_back(assemble());
@@ -90,7 +92,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
     blame_.clear();
   } else if (const std::string_view why = hopeless(now); !why.empty()) {
     context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
-    blame(now, stuck_writers());
+    blame(now, stuck_writers(now));
     due_at_ = now;
     current_.reset();
     ++failures_;
@@ -109,9 +111,17 @@ void Checkpoints::note_progress(Instant now) {
   progressed_at_ = now;
 }
 
-Roster Checkpoints::stuck_writers() const {
+bool Checkpoints::stores_keep_up() const {
+  const auto is_prompt = [&](const StoreLocation& store) { return context_.roll.is_prompt(store.id); };
+  return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
+    return std::cmp_greater_equal(std::ranges::count_if(stores, is_prompt), kQuorum);
+  });
+}
+
+Roster Checkpoints::stuck_writers(Instant now) const {
   Roster stuck;
-  if (!current_->writers) return stuck;
+  // A fault of the stores is never blamed on the workers, whose heartbeats tell of it for a while after its end.
+  if (!current_->writers || now < stores_troubled_at_ + kAfterStoresRecover) return stuck;
   for (const Member& writer : *current_->writers) {
     if (!awaits(writer.id)) continue;
     const WorkerBeat* beat = context_.roll.beat_of(writer);
@@ -124,8 +134,8 @@ Roster Checkpoints::stuck_writers() const {
 void Checkpoints::blame(Instant now, const Roster& stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most of all the workers cannot, spares included, the fault is more likely the stores'.
-  if (2 * stuck.size() > context_.roll.workers().size()) return;
+  // If most of the writers cannot, the fault is more likely the stores'.
+  if (2 * stuck.size() > current_->writers->size()) return;
   for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
 
@@ -159,7 +169,7 @@ std::string_view Checkpoints::hopeless(Instant now) const {
     return awaits(writer.id) && (was_released || roll.is_dead(writer));
   };
   if (std::ranges::any_of(*current_->writers, lost)) return "a worker is gone with its part";
-  if (!stuck_writers().empty()) return "a worker cannot reach its stores";
+  if (!stuck_writers(now).empty()) return "a worker cannot reach its stores";
   const Duration patience = current_->order.spread + kPatience * (1 << std::min(failures_, kMostDoublings));
   return now - progressed_at_ > patience ? "it is making no progress" : "";
 }

@@ -50,7 +50,8 @@ class Checkpoints {
   void note_published(const Tally& tally);
   void note_progress(Instant now);
   /// The writers that get no answer from their stores, once no other is awaited.
-  Roster stuck_writers() const;
+  Roster stuck_writers(Instant now) const;
+  bool stores_keep_up() const;
   void blame(Instant now, const Roster& stuck);
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
@@ -60,6 +61,7 @@ class Checkpoints {
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
+  Instant stores_troubled_at_ = Instant::min();
   Instant progressed_at_;
   Instant due_at_;
   Tick requested_ = kNoTick;

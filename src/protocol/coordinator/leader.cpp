@@ -22,7 +22,7 @@ Leader::Leader(LeaderContext context, Instant now)
       model_(context_),
       inputs_(context_, model_),
       sealer_(context_, publisher_, model_, now),
-      recovery_(context_, model_, cutter_),
+      recovery_(context_, context_.quarantine, model_, cutter_),
       rollback_limit_(context_, now),
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
@@ -102,7 +102,7 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
     raise(fmt::format("worker {}: {}", raw(beat.member.id), beat.alarm));
   }
   herald_.answer(now, beat);
-  recovery_.hear(beat);
+  recovery_.hear(now, beat);
   rollback_limit_.hear(beat);
   // An entry under way might call on it.
   const bool free =

@@ -95,22 +95,28 @@ void Quarantine::size_slices(Sanction& sanction, const MachineHealth& machine, c
   sanction.slice_bytes = u64(sanction.link_bytes_per_ms * shipping_ms) / machine.workers;
 }
 
-void Quarantine::add_unable_to_save(Instant now, const Member& worker) {
+void Quarantine::add_unable_to_save(Instant now, const Member& worker, SlowCause cause) {
   if (is_unable_to_save(worker)) return;
-  Sanction& sanction = impose(now, {worker.machine, worker.id}, SlowCause::stores_unreachable);
+  Sanction& sanction = impose(now, {worker.machine, worker.id}, cause);
   sanction.share = 0;
   sanction.incarnation = worker.incarnation;
   effects_.warn("worker_evicted", describe({worker.machine, worker.id, sanction.cause, 0}));
 }
 
 void Quarantine::note_saved(WorkerId worker) {
-  std::erase_if(sanctions_, [&](const auto& each) { return each.first.worker == worker; });
+  std::erase_if(sanctions_, [&](const auto& each) {
+    return each.first.worker == worker && each.second.cause == SlowCause::stores_unreachable;
+  });
 }
 
 void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room) {
   std::erase_if(sanctions_, [&](const auto& each) {
     const auto& [subject, sanction] = each;
-    const bool died = subject.worker && roll.beat_of({*subject.worker, sanction.incarnation}) == nullptr;
+    const bool is_away = subject.worker && roll.beat_of({*subject.worker, sanction.incarnation}) == nullptr;
+    // A worker that keeps falling silent must still serve its wait, unless a new process has taken its place.
+    const bool may_return = is_away && sanction.cause == SlowCause::silences && now < sanction.until &&
+                            !roll.workers().contains(*subject.worker);
+    const bool died = is_away && !may_return;
     return died || (sanction.lifted && now >= sanction.until);
   });
   for (auto& [subject, sanction] : sanctions_) {
@@ -185,8 +191,12 @@ std::vector<SlowMachine> Quarantine::list() const {
 }
 
 std::string describe(const SlowMachine& slow) {
-  constexpr std::array kSymptoms{"has a slow link", "has a slow disk", "is losing processor time",
-                                 "could not reach the stores"};
+  constexpr std::array kSymptoms{"has a slow link",
+                                 "has a slow disk",
+                                 "is losing processor time",
+                                 "could not reach the stores",
+                                 "was cut off from other workers",
+                                 "kept falling silent"};
   const std::string who = slow.worker ? fmt::format("worker {}", raw(*slow.worker)) : "machine " + slow.machine;
   const std::string remedy = slow.share == 0  ? "is evicted for a while"
                              : slow.share < 1 ? fmt::format("gets {:.0f}% of its share of the work", 100 * slow.share)

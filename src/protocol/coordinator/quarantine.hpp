@@ -23,8 +23,9 @@ class Quarantine {
 
   /// Acts on confirmed symptoms. Unless `may_evict` is set, no slow machine is evicted, or stays evicted.
   void observe(Instant now, const ClusterHealth& health, bool may_evict);
-  /// Evicts a worker that cannot reach the stores, whatever the load, since nothing can be saved while it has tiles.
-  void add_unable_to_save(Instant now, const Member& worker);
+  /// Evicts a worker that cannot reach the stores, its neighbours or the leader, whatever the load, since nothing can
+  /// be saved while it has tiles.
+  void add_unable_to_save(Instant now, const Member& worker, SlowCause cause = SlowCause::stores_unreachable);
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }

@@ -26,6 +26,8 @@ void share_headroom(const MemoryFit& fit, std::span<WorkerCapacity> capacities) 
 
 void Recovery::restart() {
   cause_.clear();
+  blockage_.restart();
+  blocked_by_.clear();
   obstacle_ = {};
   chunk_lost_ = false;
   cutter_.clear();
@@ -34,9 +36,11 @@ void Recovery::restart() {
   added_loads_.erase(added_loads_.begin(), added_loads_.lower_bound(context_.schedule().generation_first_tick()));
 }
 
-void Recovery::hear(const WorkerBeat& beat) {
+void Recovery::hear(Instant now, const WorkerBeat& beat) {
+  if (blockage_.catch_flapping(beat.member)) quarantine_.add_unable_to_save(now, beat.member, SlowCause::silences);
   const Generation generation = context_.schedule().generation();
   if (beat.generation != generation || !context_.is_needed(beat.member)) return;
+  blockage_.hear(now, beat);
   if (beat.needs_load_order) send_load_order(beat.member);
   chunk_lost_ |= beat.chunk_lost;
   if (!beat.overflow) return;
@@ -85,13 +89,26 @@ void Recovery::examine(Instant now, bool outgrown) {
     overflow_.reset();
     workers_advised_ = attempts_ = 0;
   }
+  if (cause_.empty()) evict_blockers(now);
   std::string cause = find_cause();
   if (cause.empty()) obstacle_ = {};
   if (!cause.empty() && cause_.empty()) {
     cause_since_ = now;
     if (context_.begun()) context_.effects.warn("generation_over", cause);
+    blockage_.note_losses();
   }
   cause_ = std::move(cause);
+}
+
+/// A worker that blocks a tick cannot hand over its tiles, so it takes a new generation to do without it.
+void Recovery::evict_blockers(Instant now) {
+  const std::optional<Blockage::Verdict> verdict = blockage_.judge();
+  if (!verdict) return;
+  const auto remedy =
+      std::ranges::find_if(verdict->remedies, [&](const Roster& workers) { return fits_without_leavers(workers); });
+  if (remedy == verdict->remedies.end()) return;
+  for (const Member& worker : *remedy) quarantine_.add_unable_to_save(now, worker, verdict->cause);
+  blocked_by_ = describe({.worker = verdict->remedies.back().front().id, .cause = verdict->cause, .share = 0});
 }
 
 std::string Recovery::find_cause() const {
@@ -106,6 +123,8 @@ std::string Recovery::find_cause() const {
   if (overflow_ && overflow_->generation == schedule.generation()) {
     return fmt::format("tick {} does not fit in a worker's memory", overflow_->tick);
   }
+
+  if (!blocked_by_.empty()) return blocked_by_;
 
   // At rest on a saved tick, a new generation replays nothing. It is how tiles move when no tick can run.
   if (context_.state().saved_tick() != context_.rest_tick()) return find_unsavable();
@@ -126,7 +145,7 @@ std::string Recovery::find_unsavable() const {
   const auto held =
       std::ranges::find_if(roster, [&](const Member& one) { return context_.quarantine.is_unable_to_save(one); });
   if (held == roster.end() || !fits_without_leavers()) return {};
-  return fmt::format("worker {} cannot reach the stores", raw(held->id));
+  return fmt::format("worker {} is evicted for its links, and cannot save its part", raw(held->id));
 }
 
 bool Recovery::may_be_cold() const {
@@ -185,14 +204,16 @@ bool Recovery::could_use_more_workers() const {
   // Only a checkpoint says what the grid costs to step.
   const std::optional<Prospect> next = starting_point() ? size_up(Leavers::excused) : std::nullopt;
   if (!next || next->fit().is_crowded()) return true;
-  CoordinatorOptions by_load_alone = context_.options;
-  by_load_alone.always_used_workers = 1;
-  return WorkerDemand(by_load_alone).workers_worth_using(next->load->total, next->capacities) > next->roster.size();
+  return WorkerDemand(context_.options).workers_that_help(next->load->total, next->capacities) > next->roster.size();
 }
 
-bool Recovery::fits_without_leavers() const {
-  const std::optional<Prospect> next = size_up(Leavers::excused);
-  return next && next->fit().fits();
+bool Recovery::fits_without_leavers(const Roster& further_leavers) const {
+  std::optional<Prospect> next = size_up(Leavers::excused);
+  if (!next || further_leavers.empty()) return next && next->fit().fits();
+  Roster staying = volunteers(Leavers::excused);
+  std::erase_if(staying, [&](const Member& one) { return std::ranges::count(further_leavers, one.id, &Member::id); });
+  next->capacities = capacities_of(staying, context_.roll);
+  return !staying.empty() && next->fit().fits();
 }
 
 std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {

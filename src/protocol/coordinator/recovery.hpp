@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/blockage.hpp"
 #include "protocol/coordinator/capacities.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/table_cutter.hpp"
@@ -16,11 +17,11 @@ class Recovery {
     bool lasting = false;
   };
 
-  Recovery(const LeaderContext& context, LeaderModel& model, TableCutter& cutter)
-      : context_(context), model_(model), cutter_(cutter) {}
+  Recovery(const LeaderContext& context, Quarantine& quarantine, LeaderModel& model, TableCutter& cutter)
+      : context_(context), quarantine_(quarantine), model_(model), cutter_(cutter), blockage_(context) {}
 
   void restart();
-  void hear(const WorkerBeat& beat);
+  void hear(Instant now, const WorkerBeat& beat);
 
   /// Looks for a reason to end the generation. `outgrown`: the workers were full, and more have come.
   void examine(Instant now, bool outgrown);
@@ -62,6 +63,7 @@ class Recovery {
   };
   enum class Leavers : u8 { excused, called };
 
+  void evict_blockers(Instant now);
   std::string find_cause() const;
   std::string find_unsavable() const;
   bool muster(Instant now);
@@ -69,15 +71,19 @@ class Recovery {
   const std::optional<Manifest>& starting_point() const;
   /// Nothing while jobs have yet to find what ignites in its first tick, and to sum up its load.
   std::optional<Prospect> size_up(Leavers leavers) const;
-  bool fits_without_leavers() const;
+  bool fits_without_leavers(const Roster& further_leavers = {}) const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;
   u32 workers_to_ask_for(const MemoryFit& fit);
   void send_load_order(const Member& member) const;
 
   const LeaderContext& context_;
+  Quarantine& quarantine_;
   LeaderModel& model_;
   TableCutter& cutter_;
+  Blockage blockage_;
+  /// Set once workers have been evicted for blocking this generation.
+  std::string blocked_by_;
   std::string cause_;
   Instant cause_since_;
   Instant next_attempt_ = Instant::min();

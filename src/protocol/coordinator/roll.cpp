@@ -7,6 +7,8 @@ constexpr Duration kSweepEvery = 50ms;
 constexpr Duration kLately = 3 * kBeatEvery;
 /// After this a standby that hears the worker takes over, or else the worker is soon taken for dead.
 constexpr Duration kLongestHearsay = 5s;
+/// Well below the time after which a worker says that its stores are silent.
+constexpr Duration kLongBacklog = 2500ms;
 /// Long enough for a restart; the next checkpoint makes new copies anyway.
 constexpr Duration kGiveUpOnStoreAfter = 20s;
 
@@ -96,6 +98,11 @@ u64 Roll::capacity_bytes() const {
 bool Roll::is_usable(const StoreLocation& store) const {
   const auto known = stores_.find(store.id);
   return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty();
+}
+
+bool Roll::is_prompt(StoreId store) const {
+  const auto known = stores_.find(store);
+  return known != stores_.end() && known->second.beat.trouble.empty() && known->second.beat.disk_backlog < kLongBacklog;
 }
 
 bool Roll::has_given_up_on(StoreId store) const {

@@ -53,6 +53,8 @@ class Roll {
 
   /// Alive, at this address, and able to write.
   bool is_usable(const StoreLocation& store) const;
+  /// Whether the store is up and its disk keeps up, so that a worker which it does not answer has a bad link.
+  bool is_prompt(StoreId store) const;
   /// Whether the store has been silent for so long that the run carries on without it.
   bool has_given_up_on(StoreId store) const;
 

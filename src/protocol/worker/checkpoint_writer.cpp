@@ -79,6 +79,7 @@ void CheckpointWriter::abandon() {
   next_release_.reset();
   stored_ = stuck_ = false;
   unanswered_since_.reset();
+  failing_stores_.clear();
 }
 
 void CheckpointWriter::pack_more() {
@@ -129,7 +130,10 @@ Instant CheckpointWriter::release_chunks(Instant now) {
 
 void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
   uploader_.handle(now, ack);
-  unanswered_since_.reset();
+  // A store that cannot write answers for ever, and brings no chunk nearer to its quorum.
+  if (ack.state == ChunkAck::State::failed) failing_stores_.insert(ack.store);
+  if (ack.state == ChunkAck::State::synced) failing_stores_.erase(ack.store);
+  if (!failing_stores_.contains(ack.store)) unanswered_since_.reset();
 }
 
 Instant CheckpointWriter::advance(Instant now, bool may_send) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "grid/snapshot.hpp"
 #include "protocol/job_handle.hpp"
 #include "protocol/memory/budget.hpp"
@@ -65,6 +67,7 @@ class CheckpointWriter {
   bool stored_ = false;
   /// Since when it has been owed an answer, and has had none.
   std::optional<Instant> unanswered_since_;
+  std::set<StoreId> failing_stores_;
   bool stuck_ = false;
 };
 

@@ -9,13 +9,14 @@ constexpr std::size_t kDroppedPieces = 1024;
 
 }  // namespace
 
-void FrameReceiver::add(Frame frame) {
-  if (frame.tick < awaited_tick_) return;
+bool FrameReceiver::add(Frame frame) {
+  if (frame.tick < awaited_tick_) return false;
   if (frame.tick == awaited_tick_) last_sender_ = frame.sender;
   FromSender& from = ticks_[frame.tick][frame.sender];
-  if (frame.sequence < from.next || from.waiting.contains(frame.sequence)) return;
+  if (frame.sequence < from.next || from.waiting.contains(frame.sequence)) return false;
   frame.batches = admit(frame.tick, std::move(frame.batches));
   from.waiting.emplace(frame.sequence, std::move(frame));
+  return true;
 }
 
 void FrameReceiver::count_local(u64 bytes) {

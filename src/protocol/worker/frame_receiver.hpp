@@ -17,7 +17,8 @@ class FrameReceiver {
   /// From now on, a tick's messages beyond this many bytes are measured and dropped.
   void limit_messages(u64 bytes) { most_message_bytes_ = bytes; }
 
-  void add(Frame frame);
+  /// Returns false for a repeat.
+  bool add(Frame frame);
   /// The worker's messages to itself count against the limit too, though they are never dropped.
   void count_local(u64 bytes);
 

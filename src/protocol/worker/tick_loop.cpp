@@ -60,6 +60,7 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
 
 void TickLoop::handle(Instant now, const Address& from, Message message) {
   const auto to_fetcher = [&](const auto& answer) {
+    ++received_;
     if (fetcher() != nullptr) fetcher()->handle(now, answer);
   };
   std::visit(Overloaded{
@@ -81,7 +82,7 @@ void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame.sender, frame.tick);
-  receiver_.add(std::move(frame));
+  if (receiver_.add(std::move(frame))) ++received_;
 }
 
 void TickLoop::receive(const LoadOrder& order) {
@@ -415,6 +416,7 @@ void TickLoop::describe(WorkerBeat& beat) const {
     beat.chunk_lost = !loading->fetcher->lost().empty();
   }
   beat.activity = activity();
+  beat.activity.received = received_;
   if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
 }
 
@@ -422,8 +424,9 @@ void TickLoop::describe(WorkerBeat& beat) const {
 Activity TickLoop::activity() const {
   return std::visit(
       Overloaded{
-          [&](const Loading&) -> Activity {
-            return {tick_, "is still waiting for the stores to send the saved tick", true};
+          [&](const Loading& loading) -> Activity {
+            return {tick_, "is still waiting for the stores to send the saved tick", true,
+                    loading.fetcher->busy() && !shard_job_.running()};
           },
           [&](const AtBoundary&) -> Activity {
             if (context_.schedule.horizon() <= tick_ + 1)
@@ -444,7 +447,7 @@ Activity TickLoop::activity() const {
             return {
                 tick_,
                 fmt::format("does not hear worker {}, whose messages of tick {} it needs", raw(missing.front()), tick_),
-                true};
+                true, false, missing};
           },
           [&](const Overflowed&) -> Activity {
             return {whole_tick_.value_or(tick_), "has no room for the next tick, and is waiting for a rollback"};

@@ -103,6 +103,7 @@ class TickLoop {
   u64 inherited_digest_ = 0;
   u64 inherited_message_bytes_ = 0;
   TickOutcome last_outcome_;
+  u64 received_ = 0;  ///< see Activity::received
   bool news_ = false;
 
   std::shared_ptr<Shard> shard_;

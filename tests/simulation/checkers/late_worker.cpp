@@ -27,6 +27,11 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
              send.message);
 }
 
+void LateWorkerChecker::see_link_trouble(const Address& from, const Address& to) {
+  Worker& sender = workers_[from];
+  sender.links[to].troubled_after = sender.finished.value_or(Moment{Generation{}, kNoTick});
+}
+
 void LateWorkerChecker::see_frame(const Address& from, const Address& to, const Frame& frame, bool relayed) {
   Worker& sender = workers_[from];
   // What a relay passes on was judged when it was sent to the relay.
@@ -38,8 +43,9 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
   const bool is_new = !relayed && std::pair(moment, frame.sequence) > link.furthest;
   if (is_new) link.furthest = {moment, frame.sequence};
   // The trouble may concern frames of the tick that the sender is stepping, which it has not sent yet.
-  if (std::exchange(link.troubled, false)) {
-    const Moment latest = std::max(moment, link.furthest.first);
+  if (const std::optional<Moment> finished = std::exchange(link.troubled_after, std::nullopt)) {
+    Moment latest = std::max(moment, link.furthest.first);
+    if (finished->first == latest.first) latest.second = std::min(latest.second, finished->second + 1);
     link.repeats_excused_through = {latest.first, latest.second + 1};
   }
   if (!is_new && moment > link.repeats_excused_through)
@@ -56,7 +62,7 @@ void LateWorkerChecker::see_relayed(const Address& from, const Address& to, cons
 
 void LateWorkerChecker::see_ping(Duration now, const Address& from, const Address& to) {
   const std::optional<Duration> before = std::exchange(workers_[from].links[to].pinged_at, now);
-  if (before && now - *before < 1s) forbid_if_late(from, to, "a second ping within a second");
+  if (before && now - *before < 10s) forbid_if_late(from, to, "a second ping within ten seconds");
 }
 
 void LateWorkerChecker::forbid_if_late(const Address& from, const Address& to, std::string_view what) {

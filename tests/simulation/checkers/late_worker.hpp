@@ -14,7 +14,7 @@ class LateWorkerChecker {
  public:
   void see_send(Duration now, const Address& from, const Send& send);
   /// The host of `from` has told it that its link to `to` has broken or stalled.
-  void see_link_trouble(const Address& from, const Address& to) { workers_[from].links[to].troubled = true; }
+  void see_link_trouble(const Address& from, const Address& to);
   /// Likewise for the link that carries reports, of which a copy may then be sent through a relay.
   void see_control_stall(const Address& from, const Address& to) { workers_[from].links[to].control_stalled = true; }
 
@@ -25,7 +25,8 @@ class LateWorkerChecker {
   struct Link {
     /// The furthest frame that has been sent, and its sequence number.
     std::pair<Moment, u32> furthest{{Generation{}, kNoTick}, 0};
-    bool troubled = false;
+    /// Trouble that no frame has followed yet, and the last tick that the sender had finished by then.
+    std::optional<Moment> troubled_after;
     bool control_stalled = false;
     std::optional<Moment> reports_excused_through;
     std::optional<Duration> pinged_at;

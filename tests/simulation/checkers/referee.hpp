@@ -48,7 +48,8 @@ class Referee {
   void see_event(const Address& at, const Event& event);
   void see_entry(const Entry& entry, bool writer_lives);
   void see_published(const Published& published);
-  void see_status(const Feed& feed);
+  void see_activity(const Address& process);
+  void see_status(const Address& from, const Feed& feed);
   void see_quarantine(const SlowMachine& slow) const;
   void see_alarm(std::string_view text);
 
@@ -73,6 +74,11 @@ class Referee {
   Duration published_at_{};
   /// For each leader, the tick in its status, and since when.
   std::map<Term, std::pair<Tick, Duration>> standing_;
+  struct SendTimes {
+    Duration last_sent_at{};
+    Duration woke_at{};
+  };
+  std::unordered_map<Address, SendTimes> activity_;
   /// By key: the entry that logged each input, and how many stores the log had then.
   std::map<std::string, std::pair<LogIndex, std::size_t>> logged_;
 };

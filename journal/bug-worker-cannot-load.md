@@ -1,0 +1,15 @@
+# A worker that could not reach the stores halted the next recovery
+
+**How it showed.** A spare that could not reach the stores went unnoticed. When another worker died, the rollback gave the spare a part of
+the saved tick to load. The run halted for as long as that link was bad, with sound spares idle, and the reason pointed at the stores.
+
+**Cause.** Only a failed upload got a worker evicted. One that was stuck in loading merely asked for its orders again.
+
+**Fix.** Each heartbeat says whose data the worker is waiting for, and counts what has come. `Blockage` times the waits in which nothing comes.
+After 25 s the leader evicts the worker, with the others on its machine if the rest can do without them, and begins a new generation. No worker is
+blamed if most are stuck, or if some chunk has no store that is up and keeping up.
+
+**Tests.** Transcript 40 fails without the fix. Transcript 42 checks that silent stores get nobody evicted. `test_some_links_fail_while_the_rest_work` used to
+accept any halt. It now demands that the saving goes on, and has a rollback during a cut.
+
+**Cost.** A second rollback, after 25 s. A heartbeat is a few bytes longer.
