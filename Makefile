@@ -6,7 +6,7 @@ BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libb
   libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   liblz4-dev libstb-dev python3-gdal curl $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
-  golly spin iproute2 openssl nftables prometheus systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray
+  python3-pytest-timeout golly spin iproute2 openssl nftables prometheus systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray
 FORMAT_PACKAGES := git clang-format-16 black
 LINT_PACKAGES := git clang-tidy-16 python3-pyflakes
 SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16
@@ -25,7 +25,7 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
-.PHONY: build package demo test test-build test-unit test-spec test-cluster test-planted test-slurm asan tsan fuzz format format-check lint bench-packages clean
+.PHONY: build package demo test test-build test-unit test-spec test-cluster test-faults-defaults test-known-issues test-planted test-slurm asan tsan fuzz format format-check lint bench-packages clean
 .NOTPARALLEL:
 
 build:
@@ -62,7 +62,14 @@ test-slurm: test-build
 	$(PYTHON) -m pytest tests/cluster/test_slurm.py
 
 test-cluster: test-build
-	$(PYTHON) -m pytest tests --ignore tests/spec -n $(CLUSTERS)
+	$(PYTHON) -m pytest tests --ignore tests/spec --ignore tests/known_issues -n $(CLUSTERS)
+
+test-faults-defaults: test-build
+	TICKGRID_FAULT_DEFAULTS=1 $(PYTHON) -m pytest tests/faults -n $(CLUSTERS)
+
+# Each of these shows a bug that is still open, and is expected to fail.
+test-known-issues: test-build
+	$(PYTHON) -m pytest tests/known_issues -n $(CLUSTERS)
 
 tsan: export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
 asan tsan:

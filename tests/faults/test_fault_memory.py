@@ -37,7 +37,8 @@ def test_a_full_cluster_saves_halts_and_goes_on_when_workers_join(tmp_path, mode
     def is_past_the_fire(status):
         return (status["tick"] or 0) > first_tick + FIRE[-1][0]
 
-    with under_load(tmp_path, mode, TWO_WORKERS, SHOWERS, 100, options=[f"--worker-memory={LIMIT_MIB}MiB"]) as trial:
+    more = {"options": [f"--worker-memory={LIMIT_MIB}MiB"], "keeps_its_workers": True}
+    with under_load(tmp_path, mode, TWO_WORKERS, SHOWERS, 100, **more) as trial:
         with trial.fault("the fire outgrows two workers, and everything is killed in the halt", may_roll_back=True):
             first_tick = trial.send_input({"spot": {"rounds": 1, "keys": FIRE}})
             print(trial.wait_for("it has saved, and asks for workers", has_saved))

@@ -6,7 +6,8 @@ from faultlab.trial import FIVE_TOGETHER, under_load
 
 def test_a_machine_behind_a_capped_link_is_named_and_relieved(tmp_path):
     with under_load(tmp_path, layout=FIVE_TOGETHER, scenario=DISC, tick_ms=100) as trial:
-        victim = trial.machines[-1]
+        in_use = {worker["machine"] for worker in trial.wait_for("it answers")["workers"] if not worker["spare"]}
+        victim = [machine for machine in trial.machines if machine.address in in_use][-1]
 
         def entries(status):
             return [slow for slow in status["slow_machines"] if slow["machine"] == victim.address]

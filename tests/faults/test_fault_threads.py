@@ -37,7 +37,7 @@ def assert_threads(trial, counts):
 
 @contextlib.contextmanager
 def threaded(folder, scenario, mode, tick_ms, *options, threads=THREADS):
-    more = {"threads": threads, "options": options, "clients": ["large", "patches", "saves"]}
+    more = {"threads": threads, "options": options, "clients": ["large", "patches", "saves"], "keeps_its_workers": True}
     with under_load(folder, mode, THREE_WORKERS_APART, scenario, tick_ms, **more) as trial:
         assert_threads(trial, threads)
         yield trial

@@ -27,7 +27,7 @@ TWO_WITH_WORKERS = [
 
 @contextlib.contextmanager
 def unpaced(folder, mode="slices"):
-    with under_load(folder, mode, TWO_WITH_WORKERS, HEAVY, tick_ms=0, workers=3) as trial:
+    with under_load(folder, mode, TWO_WITH_WORKERS, HEAVY, tick_ms=0, workers=3, keeps_its_workers=True) as trial:
         yield trial
 
 

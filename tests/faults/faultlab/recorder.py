@@ -278,7 +278,9 @@ class Recorder:
         threads = [threading.Thread(target=self.run_client, args=(client,), daemon=True) for client in clients]
         for thread in threads:
             thread.start()
-        self.stopping.wait()
+        # Python runs a signal's handler only in this thread, which sleeps on if another one took the signal.
+        while not self.stopping.wait(0.2):
+            pass
         for thread in threads:
             thread.join(timeout=1)
 

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import math
+import os
 import shutil
 import ssl
 import subprocess
@@ -34,6 +36,10 @@ FIVE_TOGETHER = TOGETHER + [("store", "worker")]
 
 # Unless a trial asks for the default options, all its workers have tiles, which move back to back.
 RESTLESS_OPTIONS = "--repartition-every=0.1", "--checkpoint-every=1", "--use-all-workers"
+
+# TICKGRID_FAULT_DEFAULTS runs every trial with the default options, and with workers enough for some to be spares.
+DEFAULTS = bool(os.environ.get("TICKGRID_FAULT_DEFAULTS"))
+WORKERS_WITH_SPARES = 12
 
 in_each_mode = pytest.mark.parametrize("mode", cutover_modes())
 
@@ -208,14 +214,24 @@ def skip_without_rights():
         pytest.skip("the fault tests need root, iproute2 and nftables, to give each machine a network namespace")
 
 
+def workers_for_spares(layout):
+    """How many workers on each machine make WORKERS_WITH_SPARES."""
+    return math.ceil(WORKERS_WITH_SPARES / sum("worker" in roles for roles in layout))
+
+
 @contextlib.contextmanager
 def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50, waived=(), **more):
     """Yields a running Trial. If it fails, the history, the logs and the disks stay in `folder`.
 
     `more` may have `workers` to a machine, `options` for `tickgrid init`, the recorder's further `clients`, and the
-    `threads` of each machine's workers. With `defaults`, there may be spares, and no move is forced.
+    `threads` of each machine's workers. With `defaults`, there may be spares, and no move is forced. A trial that
+    `keeps_its_workers` is given no further ones under TICKGRID_FAULT_DEFAULTS.
     """
     skip_without_rights()
+    if DEFAULTS and not more.get("defaults"):
+        more["defaults"] = True
+        if not more.get("keeps_its_workers"):
+            more["workers"] = max(more.get("workers", 1), workers_for_spares(layout))
     with network.hub():
         trial = Trial(folder, scenario, layout, more.get("workers", 1))
         try:
@@ -226,6 +242,8 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50
             access += ("--also", *more.get("clients", ()))
             with recording(folder, scenario, [gateway.url for gateway in trial.gateways], *access, waived=waived):
                 trial.is_whole_again()
+                if DEFAULTS:  # the balancer may never find a reason for a move, and one is demanded below
+                    trial.command("repartition")
                 yield trial
             wait_until("verify finds all sound", lambda: trial.verify().returncode == 0, trial.verify)
         finally:
