@@ -64,6 +64,10 @@ test-slurm: test-build
 test-cluster: test-build
 	$(PYTHON) -m pytest tests --ignore tests/spec -n $(CLUSTERS)
 
+# The fault tests in one of the configurations of tests/faults/README.md. `make test` runs only `restless`.
+test-faults-%: test-build
+	TICKGRID_FAULT_CONFIGURATION=$* $(PYTHON) -m pytest tests/faults -n $(CLUSTERS)
+
 tsan: export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
 asan tsan:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)

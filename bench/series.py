@@ -41,8 +41,8 @@ def parse(words):
     add("--interface", help="whose packets to count; by default the one that leads to the first head")
     add("--each-machine", action="store_true", help="add a table of every run's machines")
     add("--late", action="store_true", help="explain every gap over 200 ms")
-    add("--notes", nargs="+", default=[], metavar="EVENT", help="add the sums of these counters of all processes")
-    add("--fault-at", type=float, nargs="+", default=[], metavar="UNIX_TIME", help="when faults were imposed")
+    add("--log-events", nargs="+", default=[], metavar="EVENT", help="add the sums of these counters of all processes")
+    add("--fault-at", type=float, nargs="+", default=[], metavar="UNIX_TIME", help="when faults came from outside")
     add("--json", type=Path, metavar="FILE", help="also write all the figures here")
     return parser.parse_args(words)
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/main.hpp"
 
 namespace tickgrid::models {
 

@@ -1,4 +1,4 @@
-// A crop blight. It creeps from plant to plant, and ripe plants give spores to the wind.
+// A crop blight. It creeps from plant to plant, and ripe plants release spores that the wind carries.
 // docs/writing-a-model.md walks through this file.
 #include <algorithm>
 #include <vector>
@@ -15,11 +15,11 @@ class Blight {
   struct Cells {
     Plane<std::uint8_t> sickness;  // 0 is healthy, and takes no memory
   };
-  static constexpr std::tuple fields{Field{"sickness", &Cells::sickness, Visibility::near}};
+  static constexpr std::tuple fields{Field{"sickness", &Cells::sickness, Visibility::halo}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"sick"}, Total{"spores"}};
 
-  struct Far {
+  struct Message {
     std::uint32_t vigour;
   };
   std::uint32_t reach() const { return std::max(wind_.x, wind_.y); }
@@ -37,13 +37,18 @@ class Blight {
     outbreaks_.push_back({{coordinate("x"), coordinate("y")}, tick});
   }
 
-  bool ignites(Square square, Tick tick) const {
+  bool activates(Square square, Tick tick) const {
     return std::ranges::any_of(outbreaks_, [&](const Outbreak& outbreak) { return outbreak.is_in(square, tick); });
   }
 
+  // Plants grow everywhere, the model imports no data, and the map uses its default colours.
+  static bool habitable(Square /*square*/, Tick /*tick*/) { return true; }
+  static std::vector<PageNumber> pages(Square /*square*/) { return {}; }
+  static Description describe() { return {}; }
+
   void step(Tile<Blight>& tile) const {
     Plane<std::uint8_t>& sickness = tile.cells().sickness;
-    const auto was = tile.before(&Cells::sickness);
+    const auto was = tile.with_halo(&Cells::sickness);
     for (int r = 0; r < kTileSide; ++r) {
       for (int c = 0; c < kTileSide; ++c) {
         const bool exposed = std::max({was[r - 1][c], was[r + 1][c], was[r][c - 1], was[r][c + 1]}) >= kContagious;
@@ -52,14 +57,14 @@ class Blight {
       }
     }
     const auto infect = [&](int r, int c) { sickness[r][c] = std::max<std::uint8_t>(sickness[r][c], 1); };
-    for (const auto& spore : tile.arrivals()) {
-      if (spore.message().vigour >= kHardy) infect(spore.row(), spore.column());
+    for (const auto& spore : tile.messages()) {
+      if (spore.payload().vigour >= kHardy) infect(spore.row(), spore.column());
     }
     for (const Outbreak& outbreak : outbreaks_) {
       if (outbreak.is_in(tile.square(), tile.tick())) infect(outbreak.at.y % kTileSide, outbreak.at.x % kTileSide);
     }
     tile.activate_where(sickness);
-    tile.add(0, count(tile.active()));
+    tile.add("sick", count(tile.active()));
   }
 
  private:
@@ -78,14 +83,14 @@ class Blight {
   };
 
   void release_spore(Tile<Blight>& tile, Point from) const {
-    const std::uint64_t dice = roll(from, tile.tick());
-    const Point to{from.x + std::uint16_t(dice) % (wind_.x + 1), from.y + std::uint16_t(dice >> 16) % (wind_.y + 1)};
-    tile.send(to, Far{std::uint32_t(dice >> 32) % 100});
-    tile.add(1, 1);
+    const std::uint64_t bits = random_bits(from, tile.tick());
+    const Point to{from.x + std::uint16_t(bits) % (wind_.x + 1), from.y + std::uint16_t(bits >> 16) % (wind_.y + 1)};
+    tile.send(to, Message{std::uint32_t(bits >> 32) % 100});
+    tile.add("spores", 1);
   }
 
-  // Chance is a hash of the seed, the cell and the tick (here SplitMix64's), so every worker rolls the same dice.
-  std::uint64_t roll(Point cell, Tick tick) const {
+  // A random number is a SplitMix64 hash of the seed, the cell and the tick, so it is the same on every worker.
+  std::uint64_t random_bits(Point cell, Tick tick) const {
     const auto mix = [](std::uint64_t bits) {
       bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
       bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;

@@ -27,7 +27,7 @@ struct Layer {
   struct Stop {
     double value = 0;
     std::uint32_t rgba = 0;  ///< 0xRRGGBBAA
-    std::string label;       ///< Only for a field of categories, whose colours are not blended.
+    std::string label;       ///< Set only if the field holds categories. Their colours are then not blended.
   };
 
   std::string field;
@@ -38,7 +38,7 @@ struct Layer {
   bool outlined = false;
 };
 
-/// A picture to lie under the layers, with its top left corner at cell (0, 0).
+/// A picture that is drawn under the layers, with its top left corner at cell (0, 0).
 struct Backdrop {
   double cells_per_pixel = 1;
   int width = 0;

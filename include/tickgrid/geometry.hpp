@@ -50,7 +50,7 @@ struct Bounds {
   }
 };
 
-/// The position along the Z-order curve, with x in the even bits. The cells of a Square are one run of the curve.
+/// The position along the Z-order curve, with x in the even bits. The cells of a Square are consecutive on it.
 constexpr std::uint64_t morton(Point point) {
   constexpr auto spread = [](std::uint64_t bits) {
     bits = (bits | bits << 16) & 0x0000ffff0000ffff;
@@ -87,7 +87,7 @@ constexpr void for_each_column(std::uint64_t row, auto&& visit) {
 }
 
 /// The cells of a mask, by row and then column. For a few cells scattered over many rows this is much quicker than a
-/// loop for each row, whose length the processor can never guess.
+/// loop for each row, because the processor mispredicts where each of those loops ends.
 class CellList {
  public:
   struct Cell {
@@ -115,7 +115,7 @@ class CellList {
   int size() const { return size_; }
 
  private:
-  /// So many are written whether or not they are there; the next row overwrites the excess.
+  /// Cells are written in groups of this size, even if the row has fewer left. The next row overwrites the excess.
   static constexpr int kAtOnce = 4;
 
   std::array<Cell, kTileSide * kTileSide + kAtOnce> cells_;

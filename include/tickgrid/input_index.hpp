@@ -31,7 +31,7 @@ struct Extent {
 /// with its original, and the two may then be used on different threads. add() takes logarithmic time.
 ///
 /// It is a persistent AVL tree, ordered by the items' last ticks and then along the Z-order curve. Each node has the
-/// hull of the extents below it, so that a search skips what is elsewhere, what is over and what is still to come.
+/// hull of the extents below it, so that a search skips the subtrees that lie in other places or at other times.
 template <class T>
 class InputIndex {
  public:
@@ -39,13 +39,14 @@ class InputIndex {
   /// Like add(), but the item takes the place of one with the same last tick and the same centre.
   void replace(const Extent& extent, T item) { root_ = insert(root_, make_entry(extent, std::move(item)), true); }
 
-  /// Whether holds(item) for any item whose extent overlaps `wanted`. The items are tried in the order of their last
-  /// ticks, and those with the same extent in the order in which they were added.
+  /// Whether holds(item) is true for any item whose extent overlaps `wanted`. The items are tried in the order of their
+  /// last ticks, and those with the same extent in the order in which they were added.
   bool any_of(const Extent& wanted, auto&& holds) const {
     return any_where([&](const Extent& extent) { return extent.overlaps(wanted); }, holds);
   }
 
-  /// The same for the items whose extents are accepted. Whatever contains an accepted extent must be accepted too.
+  /// Like any_of(), for the items for which accepts(extent) is true. If it accepts an extent, it must also accept every
+  /// extent that contains that one.
   bool any_where(auto&& accepts, auto&& holds) const { return search(root_.get(), accepts, holds); }
 
   void for_each(const Extent& wanted, auto&& visit) const {
@@ -55,7 +56,7 @@ class InputIndex {
     });
   }
 
-  /// The last item, in that order, whose last tick is at most `tick`. Null if there is none.
+  /// The last item, in the order of any_of(), whose last tick is at most `tick`. Null if there is none.
   const T* latest_by(Tick tick) const {
     const T* latest = nullptr;
     for (const Node* node = root_.get(); node != nullptr;) {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/detail/kernel.hpp"
 
 namespace tickgrid {
 

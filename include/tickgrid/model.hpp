@@ -1,169 +1,69 @@
-// What makes a class a model. models/life/life.cpp is a short example, and docs/writing-a-model.md a tutorial.
+// What makes a class a model. models/life/life.cpp is a short example, and docs/writing-a-model.md is a tutorial.
 //
-// A model is a copyable class with:
+// A model is a copyable class with all of these public members:
 //
-//   static constexpr std::string_view name;          what scenarios call it
-//   struct Cells { Plane<T> ...; };                  a tile's state
+//   static constexpr std::string_view name;          what scenarios call the model
+//   struct Cells { Plane<T> ...; };                  the state of one tile
 //   static constexpr std::tuple fields{Field{...}};  one Field for each plane of Cells
 //   static constexpr Neighbourhood neighbourhood;
 //   static constexpr std::array totals{Total{...}};
 //   explicit Model(const Setup&);
-//   bool ignites(Square, Tick);   might a cell in the square become active in that tick with no message?
-//   void step(Tile<Model>&);      or step(Tile<Model>&, auto simd), with a type from simd.hpp
 //
-// and, if it needs them:
+//   void step(Tile<Model>&);
+//       Advances one tile by one tick. It may also be step(Tile<Model>&, auto simd), with a type from simd.hpp.
+//   bool activates(Square, Tick);
+//       Whether a cell in the square might become active in that tick by itself, with no message or active neighbour.
+//   bool habitable(Square, Tick);
+//       Whether a cell in the square might be active in that tick. If not, the runtime discards messages to empty
+//       land there instead of creating a tile for them. `return true;` is always correct.
+//   void add_input(const Settings&, Tick);
+//       Adds a live input, which may affect that tick and later ones, but never earlier ones. The runtime refuses an
+//       input if the cells that it activates in that tick do not fit in memory. To name a later tick, a smaller area
+//       or none at all, return std::optional<ActivationSite>. A model without live inputs calls input.refuse().
+//   std::vector<PageNumber> pages(Square) const;
+//       The imported pages that step() may read for the tiles in the square. Without an import, `return {};`.
+//   Description describe() const;
+//       Where the grid lies and how to draw it, for the map and for exports. `return {};` is allowed.
 //
-//   using Far = ...;  std::uint32_t reach() const;   far messages, and how many cells they fly along each axis
-//   bool habitable(Square, Tick);   might a cell in the square be active in that tick? If not, messages to empty
-//                                   land there are applied with no effect, and without making a tile
-//   void add_input(const Settings&, Tick);   a live input. It may affect that tick and later ones, never earlier ones.
-//                                            An input is refused if what it ignites in that tick cannot fit. To name a
-//                                            later tick, a smaller area or none, return std::optional<IgnitionSite>
-//   std::vector<PageNumber> pages(Square) const;   the imported pages that step() may read for tiles in the square
-//   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
+// None of the functions has a default, so that a misspelt one is a compile error. A model that sends messages also has:
+//
+//   struct Message { ... };          4, 8, 12 or 16 bytes
+//   std::uint32_t reach() const;     how many cells a message may travel along each axis
 //
 // Each thread has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
-// every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
-// The model is copied for every live input, so share what is large between the copies, and never change what is shared:
-// input_index.hpp has a container that does so.
-// Keep libm's exp, pow and the like out of anything that cells depend on, as their results vary with the processor:
-// maths.hpp and random.hpp have what to use instead.
+// every result must follow from the setup, the inputs and the arguments alone. A data member may be a cache, but it
+// must not carry state from one step to another.
+//
+// The model is copied for every live input. Share large data between the copies, and never change what is shared.
+// input_index.hpp has a container that works this way.
+//
+// Keep libm's exp, pow and the like out of anything that cells depend on, because their results vary with the
+// processor. maths.hpp and random.hpp have replacements.
 #pragma once
 
-#include <concepts>
 #include <memory>
-#include <tuple>
-#include <type_traits>
 
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/description.hpp"
+#include "tickgrid/detail/model_checks.hpp"
+#include "tickgrid/detail/model_kernel.hpp"
+#include "tickgrid/pages.hpp"
+#include "tickgrid/schema.hpp"
+#include "tickgrid/settings.hpp"
 #include "tickgrid/simd.hpp"
 #include "tickgrid/tile.hpp"
 
 namespace tickgrid {
 
+/// Offers a model to tickgrid::main(). If M is not a valid model, the compiler's error says what to change.
 template <class M>
-concept Model = std::copy_constructible<M> && std::constructible_from<M, const Setup&> &&
-                std::is_trivially_copyable_v<typename M::Cells> && M::totals.size() <= kMaxTotals &&
-                requires(M model, Square square, Tick tick) {
-                  { M::name } -> std::convertible_to<std::string_view>;
-                  { M::neighbourhood } -> std::convertible_to<Neighbourhood>;
-                  { model.ignites(square, tick) } -> std::same_as<bool>;
-                  std::get<0>(M::fields);
-                };
-
-namespace detail {
-
-template <class Cells, class T>
-FieldLayout layout_of(const Field<Cells, T>& field) {
-  static_assert(std::is_arithmetic_v<T> && !std::is_same_v<T, bool> && sizeof(T) <= 8);
-  const auto cells = std::make_unique<Cells>();
-  const auto offset = reinterpret_cast<std::byte*>(&(*cells.*field.plane)) - reinterpret_cast<std::byte*>(cells.get());
-  const Number number = std::is_floating_point_v<T> ? Number::floating
-                        : std::is_signed_v<T>       ? Number::signed_integer
-                                                    : Number::unsigned_integer;
-  return {std::string(field.name), std::string(field.unit), number, sizeof(T), std::size_t(offset), field.visibility};
-}
-
-template <Model M>
-Schema schema_of(const M& model) {
-  Schema schema{
-      .fields = std::apply([](const auto&... field) { return std::vector{layout_of(field)...}; }, M::fields),
-      .totals = {M::totals.begin(), M::totals.end()},
-      .cells_bytes = sizeof(typename M::Cells),
-      .neighbourhood = M::neighbourhood,
-  };
-  if constexpr (requires { typename M::Far; }) {
-    using Far = typename M::Far;
-    static_assert(std::is_trivially_copyable_v<Far> && sizeof(Far) % 4 == 0 && sizeof(Far) <= kMaxFarBytes,
-                  "a far message is 4, 8, 12 or 16 plain bytes, without padding");
-    schema.far_words = sizeof(Far) / 4;
-    schema.reach = model.reach();
-  }
-  return schema;
-}
-
-template <Model M>
-class KernelOf final : public Kernel {
- public:
-  explicit KernelOf(const Setup& setup) : model_(setup), schema_(schema_of(model_)) {}
-
-  const Schema& schema() const override { return schema_; }
-  std::unique_ptr<Kernel> clone() const override { return std::make_unique<KernelOf>(*this); }
-  bool ignites(Square square, Tick tick) override { return model_.ignites(square, tick); }
-
-  Description describe() const override {
-    if constexpr (requires { model_.describe(); }) {
-      return model_.describe();
-    } else {
-      return {};
-    }
-  }
-
-  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
-    if constexpr (!requires { model_.add_input(input, tick); }) {
-      input.refuse("this model takes no live inputs");
-    } else if constexpr (std::is_void_v<decltype(model_.add_input(input, tick))>) {
-      model_.add_input(input, tick);
-      return IgnitionSite{.tick = tick};
-    } else {
-      return model_.add_input(input, tick);
-    }
-  }
-
-  bool habitable(Square square, Tick tick) override {
-    if constexpr (requires { model_.habitable(square, tick); }) {
-      return model_.habitable(square, tick);
-    } else {
-      return true;
-    }
-  }
-
-  std::vector<PageNumber> pages(Square square) const override {
-    if constexpr (requires { model_.pages(square); }) {
-      return model_.pages(square);
-    } else {
-      return {};
-    }
-  }
-
-  void step(TileStep& step) override {
-    switch (level_) {
-      case simd::Level::avx512:
-        return step_avx512(step);
-      case simd::Level::avx2:
-        return step_avx2(step);
-      case simd::Level::sse2:
-        return step_sse2(step);
-    }
-  }
-
- private:
-  // Flattening copies the model's code into each of these, where it is compiled for that instruction set.
-  [[TICKGRID_AVX512, gnu::flatten]] void step_avx512(TileStep& step) { step_with(step, simd::Avx512{}); }
-  [[TICKGRID_AVX2, gnu::flatten]] void step_avx2(TileStep& step) { step_with(step, simd::Avx2{}); }
-  [[gnu::flatten]] void step_sse2(TileStep& step) { step_with(step, simd::Sse2{}); }
-
-  void step_with(TileStep& step, auto vectors) {
-    Tile<M> tile(step);
-    if constexpr (requires { model_.step(tile, vectors); }) {
-      model_.step(tile, vectors);
-    } else {
-      model_.step(tile);
-    }
-  }
-
-  M model_;
-  Schema schema_;
-  simd::Level level_ = simd::level();
-};
-
-}  // namespace detail
-
-/// Offers a model to tickgrid::main().
-template <Model M>
 ModelEntry model() {
-  return {M::name,
-          [](const Setup& setup) -> std::unique_ptr<Kernel> { return std::make_unique<detail::KernelOf<M>>(setup); }};
+  if constexpr (detail::ModelChecks<M>::kPassed) {
+    return {M::name, [](const Setup& setup) -> std::unique_ptr<Kernel> {
+              return std::make_unique<detail::ModelKernel<M>>(setup);
+            }};
+  } else {
+    return {};  // A static_assert has failed. Going on would bury its message under other errors.
+  }
 }
 
 }  // namespace tickgrid

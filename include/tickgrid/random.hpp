@@ -1,4 +1,4 @@
-// Random numbers that do not depend on who draws them, or in which order cells are stepped.
+// Random numbers that do not depend on which worker draws them, or on the order in which cells are stepped.
 #pragma once
 
 #include <cstdint>

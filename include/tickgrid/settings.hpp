@@ -14,14 +14,14 @@
 
 namespace tickgrid {
 
-/// A mistake in something that a user supplied. The message names the file, the key and the mend.
+/// A mistake in something that a user supplied. The message names the file, the key and the fix.
 class UserError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
 
-/// One value in a scenario or a live input, which knows where it came from. Every accessor throws a UserError if the
-/// value is not what was asked for. A key that the model never looks up is refused as unknown.
+/// One value in a scenario or a live input, with the file and the key that it came from. Every accessor throws a
+/// UserError if the value is not what was asked for. A key that the model never looks up is refused as unknown.
 class Settings {
  public:
   struct Node;
@@ -31,6 +31,7 @@ class Settings {
   std::optional<Settings> find(std::string_view key) const;
   std::vector<Settings> list() const;
 
+  /// Accepts 45.0 as well as 45.
   std::int64_t integer(std::int64_t least, std::int64_t most) const;
   double number(double least, double most) const;
   bool flag() const;
@@ -40,11 +41,14 @@ class Settings {
   bool is_list() const;
   bool is_table() const;
 
-  /// Accepts this value and all below it unread, as for the properties of somebody else's format.
+  /// Accepts this value and everything inside it unread, so that none of its keys is refused as unknown.
   void ignore() const;
 
-  /// Throws "FILE: KEY: `mend`".
-  [[noreturn]] void refuse(std::string_view mend) const;
+  /// Throws a UserError with the message "FILE: KEY: `fix`".
+  [[noreturn]] void refuse(std::string_view fix) const;
+  /// For a value in a scenario that is valid but probably a mistake. The command that reads the scenario prints
+  /// "warning: FILE: KEY: `text`", and goes on.
+  void warn(std::string_view text) const;
 
  private:
   std::shared_ptr<const Node> node_;
@@ -52,6 +56,7 @@ class Settings {
 
 struct Import;
 struct Imported;
+class Pages;
 
 /// What a model is constructed from.
 struct Setup {
@@ -62,8 +67,13 @@ struct Setup {
   /// The contents of the file that a setting names, relative to the scenario. The file becomes part of the run's
   /// identity and is copied with the scenario. Callable only during construction.
   std::function<std::string(const Settings& path)> read_file;
-  /// For files that are too large for that, or need other software: see pages.hpp. Callable once, during construction.
+  /// Imports files that are too large for read_file, or that need other software: see pages.hpp. Callable once, during
+  /// construction.
   std::function<Imported(const Import&)> import;
+  /// Set only when the user's own command reads the scenario, and null in a cluster's processes, which show no
+  /// warnings. It reads any page that `import` has made, so that the constructor can check its settings against the
+  /// data and call Settings::warn(). Nothing but warnings may depend on it.
+  const Pages* pages_for_warnings = nullptr;
 };
 
 }  // namespace tickgrid

@@ -1,4 +1,4 @@
-// Vectors for models that want more than the compiler finds in plain loops. A model whose step() takes one of these
+// Explicit vectors, for loops that the compiler does not vectorise by itself. A model whose step() takes one of these
 // types as a second argument is compiled for each, and the best that the processor has is chosen at run time.
 // Arithmetic on `Lanes` is written with the ordinary operators; the functions here connect lanes with Mask rows.
 #pragma once
@@ -15,7 +15,7 @@ namespace tickgrid::simd {
 
 enum class Level : std::uint8_t { sse2, avx2, avx512 };
 
-/// The best that this processor has, or less if the environment's TICKGRID_SIMD names a lower level.
+/// The best level that this processor has, unless the environment variable TICKGRID_SIMD names a lower one.
 Level level();
 
 // Vectors are passed by reference, because how they are passed by value depends on the instruction set.

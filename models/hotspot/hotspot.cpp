@@ -1,4 +1,5 @@
-// The synthetic stand-in for a wildfire, to the bit as in docs/hotspot-model.md, whose numbered rules are cited below.
+// A synthetic stand-in for a wildfire. docs/hotspot-model.md specifies it bit for bit, in the numbered rules cited
+// below.
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -13,7 +14,7 @@ namespace {
 using u32 = std::uint32_t;
 using u64 = std::uint64_t;
 
-/// For one value or a vector of them.
+/// T is one value, or a vector of values.
 template <class T>
 void mix(T& v) {
   v ^= v >> 16;
@@ -36,14 +37,13 @@ class Hotspot {
     Plane<u32> heat;
     Plane<u32> trace;
   };
-  static constexpr std::tuple fields{Field{"heat", &Cells::heat, Visibility::near}, Field{"trace", &Cells::trace}};
+  static constexpr std::tuple fields{Field{"heat", &Cells::heat, Visibility::halo}, Field{"trace", &Cells::trace}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
 
-  enum Totals : std::uint8_t { kCells, kEmbers, kChecksum };
   static constexpr std::array totals{Total{"cells"}, Total{"embers"}, Total{"checksum", Total::Format::hex}};
 
   /// An ember carries the heat of the cell that threw it.
-  using Far = u32;
+  using Message = u32;
   u32 reach() const { return ember_reach_; }
 
   explicit Hotspot(const Setup& setup)
@@ -56,32 +56,35 @@ class Hotspot {
     }
   }
 
-  IgnitionSite add_input(const Settings& input, Tick tick) { return spots_.add(input["spot"], tick); }
+  ActivationSite add_input(const Settings& input, Tick tick) { return spots_.add(input["spot"], tick); }
 
-  bool ignites(Square square, Tick tick) const { return spots_.ignite(square, tick); }
+  bool activates(Square square, Tick tick) const { return spots_.activate(square, tick); }
 
   bool habitable(Square square, Tick tick) {
     return std::ranges::any_of(spots_.near(square, tick), [&](const Ring& ring) { return ring.touches(square); });
   }
 
+  static std::vector<PageNumber> pages(Square /*square*/) { return {}; }
+  static Description describe() { return {}; }
+
   template <class Simd>
   void step(Tile<Hotspot>& tile, Simd /*vectors*/) {
     list_fuel(tile);
     const bool solid = fuel_.size() == 1 && is_full(fuel_.front().cells) && is_full(tile.active());
-    const Before<u32> heard = tile.before(&Cells::heat);
+    const WithHalo<u32> old_heat = tile.with_halo(&Cells::heat);
     if (!solid) change_active(tile);
-    for (const Arrival<Far>& ember : tile.arrivals()) {  // rule 4
+    for (const ReceivedMessage<Message>& ember : tile.messages()) {  // rule 4
       u32& trace = tile.cells().trace[ember.row()][ember.column()];
-      trace = mixed(trace + ember.message());
+      trace = mixed(trace + ember.payload());
     }
-    const Mask throwing = solid ? Sweep<Simd, true>{tile, heard, fuel_, ember_rate_}.run()
-                                : Sweep<Simd, false>{tile, heard, fuel_, ember_rate_}.run();
-    tile.add(kCells, count(tile.active()));
-    tile.add(kEmbers, throw_embers(tile, throwing));
+    const Mask throwing = solid ? Sweep<Simd, true>{tile, old_heat, fuel_, ember_rate_}.run()
+                                : Sweep<Simd, false>{tile, old_heat, fuel_, ember_rate_}.run();
+    tile.add("cells", count(tile.active()));
+    tile.add("embers", throw_embers(tile, throwing));
   }
 
  private:
-  /// The cells of a tile that take at least so many rounds.
+  /// The cells of a tile that take at least `rounds` rounds of mix().
   struct Fuel {
     int rounds;
     Mask cells;
@@ -89,7 +92,7 @@ class Hotspot {
 
   /// Rules 5 to 7, and the checksum. A round of mix() is one long chain of dependent instructions, so a batch of
   /// vectors, one above the other, goes through the rounds side by side to keep the processor's multipliers busy.
-  /// In a solid tile all cells are active and take the same rounds, so that no lanes need be masked.
+  /// In a solid tile all cells are active and take the same rounds, so no lanes are masked.
   template <class Simd, bool kSolid>
   struct Sweep {
     using Lanes = typename Simd::Lanes;
@@ -97,7 +100,7 @@ class Hotspot {
     using Batch = std::array<Lanes, kBatch>;
 
     Tile<Hotspot>& tile;
-    const Before<u32>& heard;
+    const WithHalo<u32>& old_heat;
     const std::vector<Fuel>& fuel;
     u32 ember_rate;
 
@@ -107,14 +110,14 @@ class Hotspot {
       typename Simd::WideLanes checksum{};
       for (int top = 0; top < kTileSide; top += kBatch) {
         for (int c = 0; c < kTileSide; c += Simd::kLanes) {
-          for (int lane = 0; lane < Simd::kLanes; lane += kBatch) tile.look_ahead(top + (c + lane) / kBatch);
+          for (int lane = 0; lane < Simd::kLanes; lane += kBatch) tile.prefetch_next_tile(top + (c + lane) / kBatch);
           Batch heat;
           gather(top, c, heat);
           burn(top, c, heat);
           settle(top, c, heat, checksum, throwing);
         }
       }
-      for (int lane = 0; lane < Simd::kLanes / 2; ++lane) tile.add(kChecksum, checksum[lane]);
+      for (int lane = 0; lane < Simd::kLanes / 2; ++lane) tile.add("checksum", checksum[lane]);
       return throwing;
     }
 
@@ -131,10 +134,10 @@ class Hotspot {
         Lanes own, trace, west, east, north, south;
         simd::load(&cells.heat[r][c], own);
         simd::load(&cells.trace[r][c], trace);
-        simd::load(heard[r] + c - 1, west);
-        simd::load(heard[r] + c + 1, east);
-        simd::load(heard[r - 1] + c, north);
-        simd::load(heard[r + 1] + c, south);
+        simd::load(old_heat[r] + c - 1, west);
+        simd::load(old_heat[r] + c + 1, east);
+        simd::load(old_heat[r - 1] + c, north);
+        simd::load(old_heat[r + 1] + c, south);
         heat[i] = own + trace + tick + 3 * west + 5 * east + 7 * north + 11 * south;
       });
     }
@@ -180,7 +183,7 @@ class Hotspot {
     }
   };
 
-  /// Costliest first. Each level includes those before it.
+  /// Lists the tile's levels of fuel, the costliest first. Each level includes the cells of those before it.
   void list_fuel(const Tile<Hotspot>& tile) {
     fuel_.clear();
     for (const Ring& ring : spots_.near(tile.square(), tile.tick())) {
@@ -195,10 +198,10 @@ class Hotspot {
 
   /// Rules 1 to 3. A new cell's trace is zero already, like every field of a cell that is not active.
   void change_active(Tile<Hotspot>& tile) {
-    Mask touched = tile.reached();
-    for (const Arrival<Far>& ember : tile.arrivals()) touched[ember.row()] |= u64{1} << ember.column();
+    Mask touched = tile.with_active_neighbour();
+    for (const ReceivedMessage<Message>& ember : tile.messages()) touched[ember.row()] |= u64{1} << ember.column();
     for (const Ring& ring : spots_.near(tile.square(), tile.tick())) {
-      if (!ring.ignites) continue;
+      if (!ring.activates) continue;
       const Mask lit = ring.cells_in(tile.square());
       for (int r = 0; r < kTileSide; ++r) touched[r] |= lit[r];
     }

@@ -9,7 +9,7 @@ namespace {
 
 using i64 = std::int64_t;
 
-constexpr i64 kDistrictSide = 512;
+constexpr i64 kRegionSide = 512;
 constexpr i64 kLatestKey = i64{1} << 31;
 
 i64 floor_divide(i64 a, i64 b) { return a / b - (a % b < 0 ? 1 : 0); }
@@ -67,7 +67,7 @@ Ring Spots::Spot::at(Tick tick) const {
   return {shape[0], shape[1], shape[2], shape[3], rounds, tick == keys.front().tick};
 }
 
-/// Between two keys each value is rounded down, which moves a ring by less than the cell that bounds() has to spare.
+/// Between two keys each value is rounded down, which moves a ring by less than the margin of one cell in bounds().
 Extent Spots::Spot::extent() const {
   Extent extent{at(keys.front().tick).bounds(), keys.front().tick};
   for (const Key& key : keys) extent.bounds = extent.bounds.hull(at(key.tick).bounds());
@@ -75,7 +75,7 @@ Extent Spots::Spot::extent() const {
   return extent;
 }
 
-IgnitionSite Spots::add(const Settings& spot, Tick offset) {
+ActivationSite Spots::add(const Settings& spot, Tick offset) {
   Spot added{int(spot["rounds"].integer(1, 4096)), {}};
   for (const Settings& key : spot["keys"].list()) {
     const Key read = read_key(key, offset);
@@ -87,7 +87,7 @@ IgnitionSite Spots::add(const Settings& spot, Tick offset) {
   added.keys.shrink_to_fit();
   const Extent extent = added.extent();
   const Ring first = added.at(extent.first);
-  ignitions_.add({first.bounds(), extent.first, extent.first}, first);
+  activations_.add({first.bounds(), extent.first, extent.first}, first);
   spots_.add(extent, std::move(added));
   rings_tick_ = -1;
   return {extent.first, first.bounds()};
@@ -107,22 +107,21 @@ Spots::Key Spots::read_key(const Settings& key, Tick offset) const {
 }
 
 const std::vector<Ring>& Spots::near(Square square, Tick tick) {
-  const i64 side = std::max(square.side, kDistrictSide);
-  const Square district{square.x & -side, square.y & -side, side};
-  if (tick == rings_tick_ && district.x == district_.x && district.y == district_.y && side == district_.side)
-    return rings_;
+  const i64 side = std::max(square.side, kRegionSide);
+  const Square region{square.x & -side, square.y & -side, side};
+  if (tick == rings_tick_ && region.x == region_.x && region.y == region_.y && side == region_.side) return rings_;
   rings_tick_ = tick;
-  district_ = district;
+  region_ = region;
   rings_.clear();
-  spots_.for_each({Bounds::of(district), tick, tick}, [&](const Spot& spot) {
-    if (const Ring ring = spot.at(tick); ring.touches(district)) rings_.push_back(ring);
+  spots_.for_each({Bounds::of(region), tick, tick}, [&](const Spot& spot) {
+    if (const Ring ring = spot.at(tick); ring.touches(region)) rings_.push_back(ring);
   });
   std::ranges::sort(rings_, std::greater{}, &Ring::rounds);
   return rings_;
 }
 
-bool Spots::ignite(Square square, Tick tick) const {
-  return ignitions_.any_of({Bounds::of(square), tick, tick}, [&](const Ring& ring) { return ring.touches(square); });
+bool Spots::activate(Square square, Tick tick) const {
+  return activations_.any_of({Bounds::of(square), tick, tick}, [&](const Ring& ring) { return ring.touches(square); });
 }
 
 }  // namespace tickgrid::models

@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "tickgrid/input_index.hpp"
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/schema.hpp"
+#include "tickgrid/settings.hpp"
 
 namespace tickgrid::models {
 
@@ -17,9 +18,9 @@ struct Ring {
   std::int64_t radius = 0;
   std::int64_t hole = 0;
   int rounds = 0;
-  bool ignites = false;
+  bool activates = false;
 
-  /// False only if it covers no cell of the square.
+  /// False only if the ring covers no cell of the square.
   bool touches(Square square) const;
   bool covers_all(Square square) const;
   Bounds bounds() const { return {x - radius, y - radius, x + radius, y + radius}; }
@@ -30,12 +31,12 @@ class Spots {
  public:
   explicit Spots(std::int64_t ember_reach) : ember_reach_(ember_reach) {}
 
-  /// `offset` is added to the tick of each of its keys.
-  IgnitionSite add(const Settings& spot, Tick offset);
+  /// Adds a spot. `offset` is added to the tick of each of the spot's keys.
+  ActivationSite add(const Settings& spot, Tick offset);
 
   /// The rings that may touch the square, costliest first. The list lasts until the next call.
   const std::vector<Ring>& near(Square square, Tick tick);
-  bool ignite(Square square, Tick tick) const;
+  bool activate(Square square, Tick tick) const;
 
  private:
   struct Key {
@@ -47,7 +48,7 @@ class Spots {
     std::vector<Key> keys;
 
     Ring at(Tick tick) const;
-    /// All that it ever covers.
+    /// Where and when the spot covers any cell.
     Extent extent() const;
   };
 
@@ -55,11 +56,11 @@ class Spots {
 
   std::int64_t ember_reach_;
   InputIndex<Spot> spots_;
-  InputIndex<Ring> ignitions_;  ///< each spot as it stands in its first tick
+  InputIndex<Ring> activations_;  ///< each spot as it stands in its first tick
 
-  // Tiles are stepped tick by tick and district by district, so the last answer is kept.
+  // Tiles are stepped tick by tick and region by region, so near() caches its last answer.
   Tick rings_tick_ = -1;
-  Square district_;
+  Square region_;
   std::vector<Ring> rings_;
 };
 

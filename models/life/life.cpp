@@ -17,7 +17,7 @@ class Life {
   struct Cells {
     Plane<std::uint8_t> alive;
   };
-  static constexpr std::tuple fields{Field{"alive", &Cells::alive, Visibility::near}};
+  static constexpr std::tuple fields{Field{"alive", &Cells::alive, Visibility::halo}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
   static constexpr std::array totals{Total{"cells"}};
 
@@ -37,7 +37,7 @@ class Life {
   }
 
   // Cells appear from nothing only in tick 0, where the pattern is. After that they spread by themselves.
-  bool ignites(Square square, Tick tick) const {
+  bool activates(Square square, Tick tick) const {
     const std::uint64_t first = morton({std::uint32_t(square.x), std::uint32_t(square.y)});
     return tick == 0 && pattern_->lower_bound(first) != pattern_->lower_bound(first + square.side * square.side);
   }
@@ -49,8 +49,14 @@ class Life {
       apply_rules(tile);
     }
     tile.activate_where(tile.cells().alive);
-    tile.add(0, count(tile.active()));
+    tile.add("cells", count(tile.active()));
   }
+
+  // Every model defines these. Life can live anywhere, and needs none of the others.
+  static bool habitable(Square /*square*/, Tick /*tick*/) { return true; }
+  static void add_input(const Settings& input, Tick /*tick*/) { input.refuse("this model takes no live inputs"); }
+  static std::vector<PageNumber> pages(Square /*square*/) { return {}; }
+  static Description describe() { return {}; }
 
  private:
   using Pattern = std::map<std::uint64_t, Mask>;  // by the Morton key of each tile's origin
@@ -63,8 +69,8 @@ class Life {
   }
 
   static void apply_rules(Tile<Life>& tile) {
-    // The last generation, with a rim from the tiles around, whichever machines they are on.
-    const auto was = tile.before(&Cells::alive);
+    // The last generation, with a halo from the tiles around, whichever machines they are on.
+    const auto was = tile.with_halo(&Cells::alive);
     Plane<std::uint8_t>& alive = tile.cells().alive;
     for (int r = 0; r < kTileSide; ++r) {
       for (int c = 0; c < kTileSide; ++c) {

@@ -69,8 +69,8 @@ class RleReader {
     for (std::int64_t back = symbol == 'o' ? length : 0; back > 0; --back) alive_(column_ - back, row_);
   }
 
-  [[noreturn]] void refuse(const std::string& mend) const {
-    throw UserError("line " + std::to_string(line_) + ": " + mend);
+  [[noreturn]] void refuse(const std::string& fix) const {
+    throw UserError("line " + std::to_string(line_) + ": " + fix);
   }
 
   const std::function<void(std::uint32_t, std::uint32_t)>& alive_;

@@ -30,8 +30,8 @@ std::uint32_t colour_of(std::uint8_t fuel) {
 }  // namespace
 
 std::vector<Layer> layers(double duration_s) {
-  // The steps of PM2.5 are those of the US air quality index, and those of flame length the limits of attack by hand
-  // crews, by machines, and at all.
+  // The steps of PM2.5 are those of the US air quality index, and those of flame length are the limits for attack by
+  // hand crews, for attack by machines, and for any direct attack.
   return {
       {.field = "pm25",
        .title = "Smoke (PM2.5)",

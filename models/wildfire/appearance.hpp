@@ -6,7 +6,7 @@
 
 namespace tickgrid::models::fire {
 
-/// `duration_s` is the whole run's.
+/// `duration_s` is the simulated time of the whole run.
 std::vector<Layer> layers(double duration_s);
 
 /// The land in the colours of its fuels, lit from the north-west.

@@ -50,7 +50,7 @@ void Behaviour::begin_step(const Pages& pages, const Weather& weather, const Per
   ellipses_.resize(std::size_t{1} << kEllipseBits);
 }
 
-void Behaviour::forget() {
+void Behaviour::clear_caches() {
   ellipses_.clear();
   fuel_beds_.clear();
 }
@@ -73,7 +73,7 @@ std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms, d
 
     const bool across = x.next_border <= until + kTie;
     const bool down = y.next_border <= until + kTie;
-    // Roads and rivers are often drawn as plots that touch only at their corners.
+    // Fire may not slip between two unburnable plots that touch at a corner: roads and rivers are often drawn so.
     if (across && down && !burns(landscape_.at(x.plot + x.step, y.plot)) &&
         !burns(landscape_.at(x.plot, y.plot + y.step))) {
       return std::nullopt;
@@ -113,14 +113,15 @@ double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms
 const Ellipse& Behaviour::ellipse(Ground ground, const Period& period) {
   std::uint64_t key = 0;
   std::memcpy(&key, &ground, sizeof ground);
-  Known& known = ellipses_[(key + (std::uint64_t{period.start_ms} << 29)) * 0x9e3779b97f4a7c15 >> (64 - kEllipseBits)];
-  if (known.ground != ground || known.period_ms != period.start_ms) {
-    known = {ground, period.start_ms, work_out(ground, period)};
+  CacheEntry& cached =
+      ellipses_[(key + (std::uint64_t{period.start_ms} << 29)) * 0x9e3779b97f4a7c15 >> (64 - kEllipseBits)];
+  if (cached.ground != ground || cached.period_ms != period.start_ms) {
+    cached = {ground, period.start_ms, compute_ellipse(ground, period)};
   }
-  return known.ellipse;
+  return cached.ellipse;
 }
 
-Ellipse Behaviour::work_out(Ground ground, const Period& period) {
+Ellipse Behaviour::compute_ellipse(Ground ground, const Period& period) {
   const FuelModel& fuel = *find_fuel_model(ground.fuel);
   if (fuel_beds_.size() > kMostFuelBeds) fuel_beds_.clear();
   const std::uint64_t bed_key = std::uint64_t{period.start_ms} << 8 | ground.fuel;
@@ -142,7 +143,7 @@ Ellipse Behaviour::work_out(Ground ground, const Period& period) {
   const double eccentricity = spread.eccentricity();
   return {.gradient = uphill * slope,
           .lead = (uphill * (spread.direction.x * stretch) + sideways * spread.direction.y) * eccentricity,
-          .pace = head_m_s > 0 ? 1000 * options_.cell_m / (head_m_s * (1 - eccentricity)) : HUGE_VAL,
+          .flank_ms = head_m_s > 0 ? 1000 * options_.cell_m / (head_m_s * (1 - eccentricity)) : HUGE_VAL,
           .head_m_s = head_m_s,
           .heat_kj_m2 = bed.reaction_btu_ft2_min() * bed.residence_min() * kKjM2InOneBtuFt2};
 }

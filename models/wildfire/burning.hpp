@@ -1,5 +1,5 @@
-// What becomes of a cell once it has caught. Its fine fuels flame while the front crosses it, then its coarse fuels
-// smoulder, and each gives off its smoke at a steady rate.
+// How a cell burns once it has caught fire. Its fine fuels flame while the front crosses it, and then its coarse fuels
+// smoulder. Each phase emits smoke at a steady rate.
 #pragma once
 
 #include <algorithm>
@@ -27,7 +27,7 @@ class Burning {
     return smouldering_ug_ > 0 && age_s < flaming_s_ + kSmouldering_s ? kSmouldering : kBurnt;
   }
 
-  /// All the smoke that it has given off by this age.
+  /// The total smoke that the cell has emitted `age_s` after it caught fire.
   std::uint64_t emitted_ug(double age_s) const {
     const auto done = [](double share) { return std::clamp(share, 0.0, 1.0); };
     return std::uint64_t(flaming_ug_ * done(age_s / flaming_s_) +

@@ -17,13 +17,13 @@ std::string trimmed(const std::string& value) {
 std::vector<std::string> split(const std::string& line) {
   std::vector<std::string> values(1);
   bool quoted = false;
-  for (const char letter : line) {
-    if (letter == '"') {
+  for (const char character : line) {
+    if (character == '"') {
       quoted = !quoted;
-    } else if (letter == ',' && !quoted) {
+    } else if (character == ',' && !quoted) {
       values.emplace_back();
     } else {
-      values.back() += letter;
+      values.back() += character;
     }
   }
   std::ranges::transform(values, values.begin(), trimmed);
@@ -62,13 +62,13 @@ double Csv::number(std::size_t row, std::string_view heading, double least, doub
   double value = 0;
   const auto [end, error] = std::from_chars(written.data(), written.data() + written.size(), value);
   if (error == std::errc{} && end == written.data() + written.size() && least <= value && value <= most) return value;
-  std::ostringstream mend;
-  mend << "must be a number from " << least << " to " << most << ", not \"" << written << '"';
-  refuse(row, heading, mend.str());
+  std::ostringstream fix;
+  fix << "must be a number from " << least << " to " << most << ", not \"" << written << '"';
+  refuse(row, heading, fix.str());
 }
 
-void Csv::refuse(std::size_t row, std::string_view heading, const std::string& mend) const {
-  throw UserError("line " + std::to_string(lines_.at(row + 1).number) + ": " + std::string(heading) + " " + mend);
+void Csv::refuse(std::size_t row, std::string_view heading, const std::string& fix) const {
+  throw UserError("line " + std::to_string(lines_.at(row + 1).number) + ": " + std::string(heading) + " " + fix);
 }
 
 }  // namespace tickgrid::models::fire

@@ -18,7 +18,7 @@ class Csv {
   /// These throw a UserError that names the line and the column.
   const std::string& text(std::size_t row, std::string_view heading) const;
   double number(std::size_t row, std::string_view heading, double least, double most) const;
-  [[noreturn]] void refuse(std::size_t row, std::string_view heading, const std::string& mend) const;
+  [[noreturn]] void refuse(std::size_t row, std::string_view heading, const std::string& fix) const;
 
  private:
   struct Line {

@@ -17,7 +17,7 @@ constexpr double kUsualFirebreak_m = 10;
 Events::Events(Georeference grid, Milliseconds tick_ms, std::optional<std::int64_t> start_time)
     : grid_(std::move(grid)), tick_ms_(tick_ms), start_time_(start_time) {}
 
-/// A line may run off the edge of the landscape, though not absurdly far.
+/// A line may run off the edge of the landscape, but only by a limited distance.
 Vector Events::read_position(const Settings& x, const Settings& y, double cells_per_unit) const {
   const double side = double(std::max(grid_.width, grid_.height)) / cells_per_unit;
   return Vector{x.number(-side, 2 * side), y.number(-side, 2 * side)} * cells_per_unit;
@@ -56,7 +56,7 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   return {Polyline({std::vector{centre, centre}}), false, radius};
 }
 
-void Events::schedule_ignition(const Settings& table, double cells_per_unit) {
+Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit) {
   constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
   double at_s = number_or(table, "time_s", 0, 0, kLatest_s);
   if (const auto time = table.find("time")) {
@@ -67,20 +67,22 @@ void Events::schedule_ignition(const Settings& table, double cells_per_unit) {
     at_s = std::min(double(*parsed - *start_time_), kLatest_s);
   }
   const auto at_ms = Milliseconds(at_s * 1000);
-  add_ignition(read_shape(table, cells_per_unit), at_ms / tick_ms_, at_ms);
+  Ignition ignition{read_shape(table, cells_per_unit), at_ms, ignitions_added_};
+  add_ignition(ignition.shape, at_ms / tick_ms_, at_ms);
+  return ignition;
 }
 
-IgnitionSite Events::ignite(const Settings& input, Tick tick) {
+ActivationSite Events::ignite(const Settings& input, Tick tick) {
   return add_ignition(read_shape(input, 1), tick, Milliseconds(tick) * tick_ms_);
 }
 
-IgnitionSite Events::add_ignition(Shape shape, Tick tick, Milliseconds at_ms) {
+ActivationSite Events::add_ignition(Shape shape, Tick tick, Milliseconds at_ms) {
   const Bounds bounds = shape.bounds();
   ignitions_.add({bounds, tick, tick}, {std::move(shape), at_ms, ignitions_added_++});
   return {tick, bounds};
 }
 
-bool Events::ignites(Square square, Tick tick) const {
+bool Events::has_ignition(Square square, Tick tick) const {
   return ignitions_.any_of({surroundings(square, 0), tick, tick},
                            [&](const Ignition& ignition) { return ignition.shape.may_touch(square); });
 }

@@ -1,8 +1,8 @@
-// What people do to the land: ignitions and firebreaks, from the scenario or from live inputs.
+// Ignitions and firebreaks, from the scenario or from live inputs.
 #pragma once
 
 #include "tickgrid/description.hpp"
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/schema.hpp"
 #include "wildfire/firebreaks.hpp"
 #include "wildfire/options.hpp"
 #include "wildfire/shape.hpp"
@@ -17,16 +17,16 @@ struct Ignition {
 
 class Events {
  public:
-  /// `start_time` is the weather's.
+  /// `start_time` is the date and time at which the run starts, if the scenario has one.
   Events(Georeference grid, Milliseconds tick_ms, std::optional<std::int64_t> start_time);
 
-  /// One of the scenario's, whose positions are in units of `cells_per_unit` cells.
-  void schedule_ignition(const Settings& table, double cells_per_unit);
-  IgnitionSite ignite(const Settings& input, Tick tick);
+  /// Adds one of the scenario's ignitions, and returns it. Its positions are in units of `cells_per_unit` cells.
+  Ignition schedule_ignition(const Settings& table, double cells_per_unit);
+  ActivationSite ignite(const Settings& input, Tick tick);
   void cut_firebreak(const Settings& input, Tick tick);
 
-  bool ignites(Square square, Tick tick) const;
-  /// Those of the tick that may touch the square, in the order in which they were added.
+  bool has_ignition(Square square, Tick tick) const;
+  /// The tick's ignitions that may touch the square, in the order in which they were added.
   std::vector<const Ignition*> ignitions(Square square, Tick tick) const;
   const Firebreaks& firebreaks() const { return firebreaks_; }
 
@@ -34,7 +34,7 @@ class Events {
   Vector read_position(const Settings& x, const Settings& y, double cells_per_unit) const;
   std::vector<Vector> read_points(const Settings& points, double cells_per_unit) const;
   Shape read_shape(const Settings& table, double cells_per_unit) const;
-  IgnitionSite add_ignition(Shape shape, Tick tick, Milliseconds at_ms);
+  ActivationSite add_ignition(Shape shape, Tick tick, Milliseconds at_ms);
 
   Georeference grid_;
   Milliseconds tick_ms_;

@@ -6,7 +6,7 @@ namespace tickgrid::models::fire {
 namespace {
 
 /// Through rounding, Segment::crosses() can be true of two segments that lie apart on the same straight line. Results
-/// must not depend on which edges a search skips, so it also looks at every run that may have an edge on that line.
+/// must not depend on which edges a search skips, so a search also enters every run that may have an edge on that line.
 bool may_be_in_line(const Capsule& hull, double shortest_edge, const Segment& line) {
   // An edge that is in line stays within kSlack of it for at least this distance, whatever the rounding.
   constexpr double kSurelyInLine = 256;

@@ -15,18 +15,18 @@ class Firebreaks {
   using Index = InputIndex<std::shared_ptr<const Firebreak>>;
 
  public:
-  /// It stands from that tick on.
+  /// The firebreak takes effect in that tick, and stays.
   void add(Polyline line, double half_width, Tick tick);
 
-  /// The edges that stand near one tile in one tick.
+  /// The edges of the firebreaks that exist near one tile in one tick.
   class Nearby {
    public:
-    /// They are those that may come within `distance` of the tile.
+    /// Collects the edges that may come within `distance` of the tile.
     Nearby(const Firebreaks& all, Square tile, double distance, Tick tick);
 
-    /// Whether one was cut in this very tick.
+    /// Whether any of these firebreaks was cut in this tick.
     bool any_is_new() const;
-    /// Whether a path along the line would cross one, or end within one.
+    /// Whether a path along the line would cross a firebreak, or end within one.
     bool block(const Segment& line) const { return any_ && search_for_block(line); }
 
    private:
@@ -41,7 +41,8 @@ class Firebreaks {
   };
 
  private:
-  /// Each is in both: for as long as it stands, and for the tick in which it is cut.
+  /// Each firebreak is in both indexes: in one for as long as it exists, and in the other for the tick in which it is
+  /// cut.
   Index standing_;
   Index cut_;
 };

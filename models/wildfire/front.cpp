@@ -10,9 +10,9 @@ namespace {
 
 constexpr double kKwMInOneBtuFtS = 3.461469;
 
-Vector start_of(const Letter& letter) {
-  return centre_of(letter.to) +
-         Vector{double(letter.path.from_x), double(letter.path.from_y)} * (1 / Path::kStepsInCell);
+Vector start_of(const PathMessage& message) {
+  return centre_of(message.to) +
+         Vector{double(message.path.from_x), double(message.path.from_y)} * (1 / Path::kStepsInCell);
 }
 
 Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(std::llround(time_ms)) : kNeverMs; }
@@ -25,7 +25,7 @@ Path timed(Path path, Timing timing) {
 
 double on_step(double cells) { return std::floor(cells * Path::kStepsInCell + 0.5) / Path::kStepsInCell; }
 
-/// Of the runs from a cell to another a few cells ahead, the one that keeps closest to this direction.
+/// The offset, in whole cells, of the leap whose direction is closest to `direction`.
 Vector nearest_leap(Vector direction) {
   const Vector step = direction * (1 / std::max(std::abs(direction.x), std::abs(direction.y)));
   Vector best;
@@ -47,9 +47,9 @@ double chance_of_ignition(double moisture_pct) {
 
 }  // namespace
 
-bool Front::Later::operator()(const Letter& a, const Letter& b) const {
-  const auto order = [](const Letter& l) {
-    return std::tie(l.path.due_ms, l.path.left_ms, l.to.y, l.to.x, l.path.from_y, l.path.from_x);
+bool Front::Later::operator()(const PathMessage& a, const PathMessage& b) const {
+  const auto order = [](const PathMessage& m) {
+    return std::tie(m.path.due_ms, m.path.left_ms, m.to.y, m.to.x, m.path.from_y, m.path.from_x);
   };
   return order(a) > order(b);
 }
@@ -71,20 +71,20 @@ void Front::receive(Point cell, Path path) {
   if (has_burnt(cell)) return;
   const bool is_ember = path.from_x == 0 && path.from_y == 0;
   if (conditions_changed_ && !is_ember) {
-    time_again({cell, path});
+    retime({cell, path});
   } else {
     route({cell, path});
   }
 }
 
-/// The fire of a perimeter is at its rim. What lies within has burnt already.
+/// Lights the cells on the edge of the ignition's shape, and marks those inside it as already burnt.
 void Front::light(const Ignition& ignition) {
   const Shape::Cover cover = ignition.shape.cover(origin_);
   for (int r = 0; r < kTileSide; ++r) {
     for_each_column(cover.all[r], [&](int c) {
       const Point cell{origin_.x + c, origin_.y + r};
       if (has_burnt(cell) || find_fuel_model(behaviour_.ground(centre_of(cell)).fuel) == nullptr) return;
-      if ((cover.rim[r] >> c & 1) != 0) {
+      if ((cover.edge[r] >> c & 1) != 0) {
         route({cell, {.left_ms = ignition.at_ms, .due_ms = ignition.at_ms}});
       } else {
         record(cell, kBurnt, ignition.at_ms, 0);
@@ -95,29 +95,30 @@ void Front::light(const Ignition& ignition) {
 
 void Front::advance() {
   while (!due_.empty()) {
-    const Letter letter = due_.top();
+    const PathMessage message = due_.top();
     due_.pop();
-    if (!has_burnt(letter.to)) catch_fire(letter);
+    if (!has_burnt(message.to)) catch_fire(message);
   }
-  if (!letters_.empty()) drop_losers();
+  if (!outgoing_.empty()) drop_slower_paths();
 }
 
-/// A path that another will beat is kept only if it is a single step, which a turn of the wind may yet favour.
-void Front::drop_losers() {
+/// Drops the paths that will reach their cell later than another. A path of a single step is kept even so, because a
+/// change of wind may still make it the first.
+void Front::drop_slower_paths() {
   Plane<Milliseconds> soonest_ms;
   const auto soonest = [&](Point cell) -> Milliseconds& { return soonest_ms[cell.y % kTileSide][cell.x % kTileSide]; };
-  for (const auto& [cell, path] : letters_) soonest(cell) = kNeverMs;
-  for (const auto& [cell, path] : letters_) {
-    if (is_mine(cell)) soonest(cell) = std::min(soonest(cell), path.due_ms);
+  for (const auto& [cell, path] : outgoing_) soonest(cell) = kNeverMs;
+  for (const auto& [cell, path] : outgoing_) {
+    if (is_in_tile(cell)) soonest(cell) = std::min(soonest(cell), path.due_ms);
   }
-  std::erase_if(letters_, [&](const Letter& letter) {
-    const bool is_step = std::max(std::abs(letter.path.from_x), std::abs(letter.path.from_y)) <= Path::kStepsInCell;
-    const bool loses = letter.path.due_ms > soonest(letter.to) || letter.path.due_ms == kNeverMs;
-    return is_mine(letter.to) && (has_burnt(letter.to) || (loses && !is_step));
+  std::erase_if(outgoing_, [&](const PathMessage& message) {
+    const bool is_step = std::max(std::abs(message.path.from_x), std::abs(message.path.from_y)) <= Path::kStepsInCell;
+    const bool loses = message.path.due_ms > soonest(message.to) || message.path.due_ms == kNeverMs;
+    return is_in_tile(message.to) && (has_burnt(message.to) || (loses && !is_step));
   });
 }
 
-void Front::offer(Point cell, Vector from, Milliseconds left_ms) {
+void Front::start_path(Point cell, Vector from, Milliseconds left_ms) {
   const Segment line{from, centre_of(cell)};
   if (line.from == line.to || firebreaks_.block(line)) return;
   const std::optional<Timing> timing = behaviour_.time_along(line, left_ms);
@@ -126,25 +127,25 @@ void Front::offer(Point cell, Vector from, Milliseconds left_ms) {
   route({cell, timed({std::int16_t(steps.x), std::int16_t(steps.y), left_ms}, *timing)});
 }
 
-void Front::time_again(Letter letter) {
-  const Segment line{start_of(letter), centre_of(letter.to)};
+void Front::retime(PathMessage message) {
+  const Segment line{start_of(message), centre_of(message.to)};
   if (firebreaks_.block(line)) return;
   // A path from another tile may have been due before the weather changed.
-  if (Path& path = letter.path; present_.start_ms > progress_ms_ && path.due_ms > present_.start_ms) {
-    const bool from_start = weather_.changes_between(path.left_ms, present_.start_ms) <= kMostChangesFromStart;
+  if (Path& path = message.path; present_.start_ms > progress_ms_ && path.due_ms > present_.start_ms) {
+    const bool from_start = weather_.changes_between(path.left_ms, present_.start_ms) <= kMaxChangesFromStart;
     const std::optional<Timing> timing =
         from_start ? behaviour_.time_along(line, path.left_ms)
                    : behaviour_.time_along(line, progress_ms_, path.progress / Path::kWholeWay);
     path = timed(path, timing.value());
   }
-  route(letter);
+  route(message);
 }
 
-void Front::route(const Letter& letter) {
-  if (is_mine(letter.to) && letter.path.due_ms < options_.start_of(tick_ + 1)) {
-    due_.push(letter);
+void Front::route(const PathMessage& message) {
+  if (is_in_tile(message.to) && message.path.due_ms < options_.start_of(tick_ + 1)) {
+    due_.push(message);
   } else {
-    letters_.push_back(letter);
+    outgoing_.push_back(message);
   }
 }
 
@@ -152,30 +153,29 @@ void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity
   const std::uint32_t r = cell.y - origin_.y;
   const std::uint32_t c = cell.x - origin_.x;
   cells_.phase[r][c] = phase;
-  // Zero would mean that it has not burnt.
+  // An arrival time of zero would mean that the cell has not burnt.
   cells_.arrival_s[r][c] = float(std::max(at_ms, Milliseconds{1}) / 1000.0);
   cells_.flame_m[r][c] = float(flame_length_ft(intensity_kw_m / kKwMInOneBtuFtS) * kFoot_m);
   cells_.intensity_kw_m[r][c] = std::uint16_t(std::min<double>(intensity_kw_m + 0.5, UINT16_MAX));
 }
 
-void Front::catch_fire(const Letter& letter) {
-  const Vector centre = centre_of(letter.to);
-  const Vector run = centre - start_of(letter);
-  const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, letter.path.due_ms);
-  // Embers and ignitions come by no line that was checked.
+void Front::catch_fire(const PathMessage& message) {
+  const Vector centre = centre_of(message.to);
+  const Vector run = centre - start_of(message);
+  const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, message.path.due_ms);
+  // Embers and ignitions do not travel along a line, so their fuel and firebreaks have not been checked yet.
   if (intensity_kw_m == 0 || firebreaks_.block({centre, centre})) return;
-  record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
-  caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
-  spread_from(letter);
-  throw_embers(letter.to, letter.path.due_ms);
+  record(message.to, kFlaming, message.path.due_ms, intensity_kw_m);
+  caught_.cells[message.to.y - origin_.y] |= std::uint64_t{1} << (message.to.x - origin_.x);
+  spread_from(message);
+  throw_embers(message.to, message.path.due_ms);
 }
 
-std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
-  const Vector centre = centre_of(letter.to);
-  const Vector start = start_of(letter);
-  const Milliseconds left_ms = letter.path.left_ms;
-  if (start == centre || weather_.changes_between(left_ms, present_.start_ms) > kMostChangesOnTrail)
-    return std::nullopt;
+std::optional<Front::Trail> Front::trail_of(const PathMessage& message) {
+  const Vector centre = centre_of(message.to);
+  const Vector start = start_of(message);
+  const Milliseconds left_ms = message.path.left_ms;
+  if (start == centre || weather_.changes_between(left_ms, present_.start_ms) > kMaxChangesOnTrail) return std::nullopt;
   const Vector back = start - centre;
   if (length(back) <= kTrail) return Trail{start, left_ms};
   const Vector exact = centre + back * (kTrail / length(back));
@@ -185,23 +185,24 @@ std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
   return Trail{nearer, rounded(timing->due_ms)};
 }
 
-void Front::spread_from(const Letter& letter) {
-  const Vector centre = centre_of(letter.to);
-  const std::optional<Trail> trail = trail_of(letter);
+void Front::spread_from(const PathMessage& message) {
+  const Vector centre = centre_of(message.to);
+  const std::optional<Trail> trail = trail_of(message);
   for (int dy = -1; dy <= 1; ++dy) {
     for (int dx = -1; dx <= 1; ++dx) {
-      const Point next{letter.to.x + dx, letter.to.y + dy};
+      const Point next{message.to.x + dx, message.to.y + dy};
       if (has_burnt(next) || (next.x | next.y) >= kMapSide) continue;
-      offer(next, centre, letter.path.due_ms);
-      if (trail) offer(next, trail->start, trail->left_ms);
+      start_path(next, centre, message.path.due_ms);
+      if (trail) start_path(next, trail->start, trail->left_ms);
     }
   }
   if (!trail) return;
   const Vector ahead = centre + nearest_leap(centre - trail->start);
-  if (ahead.x > 0 && ahead.y > 0) offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms);
+  if (ahead.x > 0 && ahead.y > 0)
+    start_path({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms);
 }
 
-/// An ember rises in proportion to the flames, and is carried by the wind while it falls.
+/// An ember rises to a height in proportion to the flame length, and is carried by the wind while it falls.
 void Front::throw_embers(Point cell, Milliseconds at_ms) {
   constexpr double kLoftInFlames = 12;
   constexpr double kFall_m_s = 4;
@@ -219,7 +220,7 @@ void Front::throw_embers(Point cell, Milliseconds at_ms) {
     const bool lights = random.uniform() < chance_of_ignition(present_.moisture_pct[kDead1h]);
     if (!lights || length(flight_m) > options_.embers.farthest_m || std::min(landing.x, landing.y) < 0) continue;
     const Milliseconds lands_ms = rounded(at_ms + 1000 * flight_s);
-    letters_.push_back(
+    outgoing_.push_back(
         {{std::uint32_t(landing.x), std::uint32_t(landing.y)}, {.left_ms = lands_ms, .due_ms = lands_ms}});
     ++caught_.embers;
   }

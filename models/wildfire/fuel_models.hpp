@@ -11,7 +11,7 @@ using ByClass = std::array<double, 5>;
 
 struct FuelModel {
   std::uint8_t code;
-  bool dynamic;  ///< its herbs die as they dry
+  bool dynamic;  ///< whether its live herbaceous load becomes dead fuel as it cures
   double depth_ft;
   double extinction_pct;  ///< the moisture at which its dead fuel stops burning
   double heat_btu_lb;

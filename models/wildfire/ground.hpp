@@ -1,4 +1,5 @@
-// A landscape is a raster of plots, often 30 m wide. Each is divided into as many cells as the scenario asks for.
+// A landscape is a raster, whose pixels are called plots to tell them from the model's cells. A plot is often 30 m
+// wide, and is divided into as many cells as the scenario asks for.
 #pragma once
 
 #include <array>
@@ -7,7 +8,7 @@
 
 namespace tickgrid::models::fire {
 
-/// What one plot is like. import_landscape.py writes this layout.
+/// The fuel, terrain and canopy of one plot. import_landscape.py writes this layout.
 struct Ground {
   std::uint8_t fuel = 0;  ///< a fuel model's code; 91 to 99 do not burn, and 0 is unmapped
   std::uint8_t slope_deg = 0;
@@ -23,7 +24,7 @@ static_assert(sizeof(Ground) == 6);
 inline constexpr int kPageSide = 64;
 using GroundPage = std::array<Ground, std::size_t{kPageSide} * kPageSide>;
 
-/// The whole landscape at a low resolution, to be drawn.
+/// The whole landscape at a low resolution, for the map's backdrop.
 struct Overview {
   int plots_per_pixel = 1;
   int width = 0;

@@ -1,6 +1,7 @@
 """Turns a landscape's rasters and a GeoJSON file of ignitions into pages. See tickgrid/pages.hpp and landscape.cpp.
 
-The arguments are KEY=VALUE, with the keys of the scenario's [wildfire.landscape] table.
+The arguments are KEY=VALUE, with the keys of the scenario's [wildfire.landscape] table. `not_a_table` says that the
+scenario has only the name of a file in place of that table.
 """
 
 import json
@@ -13,8 +14,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 
-def refuse(key, mend):
-    print(f"{key}: {mend}", file=sys.stderr)
+def refuse(key, fix):
+    print(f"{key}: {fix}", file=sys.stderr)
     sys.exit(2)
 
 
@@ -110,8 +111,8 @@ class Grid:
 class Layer:
     """One band of a raster."""
 
-    def __init__(self, key, path, dataset, band):
-        self.key, self.path = f"landscape.{key}", path
+    def __init__(self, key, path, dataset, band, in_table=True):
+        self.key, self.path, self.in_table = f"landscape.{key}", path, in_table
         if band > dataset.RasterCount:
             self.refuse(f"has no band {band}, only {dataset.RasterCount}")
         if dataset.GetGeoTransform(can_return_null=True) is None:
@@ -124,22 +125,28 @@ class Layer:
         self.source = dataset  # The view reads through it.
         self.view = gdal.Translate("", dataset, format="VRT", bandList=[band])
 
-    def refuse(self, mend):
-        refuse(self.key, f"{self.path} {mend}")
+    def refuse(self, fix, setting=None):
+        """`setting` is the TOML that `fix` asks for. The message then says where to write it."""
+        if setting and self.in_table:
+            fix += ". That key goes in the landscape's table, beside its files"
+        elif setting:
+            table = f"{{ file = {json.dumps(self.path, ensure_ascii=False)}, {setting} }}"
+            fix += f". To do so, replace the landscape's line with: landscape = {table}"
+        refuse(self.key, f"{self.path} {fix}")
 
     def shares_grid_with(self, other):
         sizes = [(layer.view.RasterXSize, layer.view.RasterYSize) for layer in (self, other)]
         return sizes[0] == sizes[1] and np.allclose(self.view.GetGeoTransform(), other.view.GetGeoTransform(), 1e-9)
 
     def read(self, grid):
-        """Its nearest value at each plot, and NaN where it has none."""
+        """Resamples the layer to the grid by nearest neighbour. Plots with no data are NaN."""
         target = gdal.GetDriverByName("MEM").Create("", grid.columns, grid.rows, 1, gdal.GDT_Float32)
         target.SetSpatialRef(grid.crs)
         target.SetGeoTransform(grid.geotransform())
         target.GetRasterBand(1).Fill(math.nan)
         gdal.Warp(target, self.view, resampleAlg="near", errorThreshold=0)
         values = target.ReadAsArray()
-        # These mean no data even where the file forgets to say so.
+        # These mean no data even where the file does not declare them.
         values[(values <= -9999) | (values >= 32767)] = math.nan
         return values
 
@@ -173,7 +180,7 @@ def open_layers(options):
     if "file" in options:
         dataset = open_raster("file", options["file"])
         for key, band in (numbered if "fuel" in numbered else guess_bands(dataset) | numbered).items():
-            layers[key] = Layer(key, options["file"], dataset, band)
+            layers[key] = Layer(key, options["file"], dataset, band, in_table="not_a_table" not in options)
     elif numbered:
         refuse("landscape.file", "is missing; a layer that is given as a number is a band of that file")
     for key in BAND_NAMES:
@@ -194,14 +201,16 @@ def supply_missing_crs(layers, options):
         elif twins:
             layer.view.SetProjection(twins[0].view.GetProjection())
         else:
-            layer.refuse('has no coordinate system; add one to [wildfire.landscape], such as crs = "EPSG:5070"')
+            layer.refuse('has no coordinate system; add one, such as crs = "EPSG:5070"', 'crs = "EPSG:5070"')
 
 
 def choose_grid(fuel):
     """The fuel's own grid if distances on it are true metres, and otherwise one in the local UTM zone."""
     view, crs = fuel.view, parse_crs(fuel.view.GetProjection(), fuel.key)
     if not crs.IsProjected() and not crs.IsGeographic():
-        fuel.refuse("is not tied to the Earth; assign it a coordinate system with gdal_edit.py -a_srs")
+        fuel.refuse(
+            "has only a local coordinate system; assign it a geographic or projected one with gdal_edit.py -a_srs"
+        )
     west, across, skew_x, north, skew_y, down = view.GetGeoTransform()
     own = Grid(crs, west, north, across, view.RasterXSize, view.RasterYSize)
     if skew_x == skew_y == 0 and math.isclose(across, -down, rel_tol=1e-6) and own.is_true_to_scale():
@@ -213,7 +222,7 @@ def choose_grid(fuel):
     zone = f"EPSG:{(32600 if lat >= 0 else 32700) + int((lon + 180) // 6) % 60 + 1}"
     view = gdal.Warp("", view, format="VRT", dstSRS=zone)
     west, across, _, north, _, _ = view.GetGeoTransform()
-    note(f"{fuel.path} does not have square cells in true metres, so it is laid on {zone} at {across:.2f} m")
+    note(f"{fuel.path} does not have square cells in true metres, so it is reprojected to {zone} at {across:.2f} m")
     return Grid(parse_crs(zone, fuel.key), west, north, across, view.RasterXSize, view.RasterYSize)
 
 
@@ -225,12 +234,15 @@ def read_fuel(layer, grid, options):
     unknown = ~np.isin(codes, FUEL_CODES)
     lenient = choice(options, "unknown_fuel", ["refuse", "unburnable"], "refuse") == "unburnable"
     if np.isin([*range(110, 121), *range(125, 141)], codes).all() and not lenient:
-        layer.refuse("has every code between the real ones; if it is a fuel map, resample it by nearest neighbour")
+        layer.refuse(
+            "has interpolated codes between the real ones; if it is a fuel map, resample it by nearest neighbour"
+        )
     if unknown.any() and not lenient:
         listed = ", ".join(str(int(code)) for code in np.unique(codes[unknown])[:8])
         layer.refuse(
             f"has {unknown.sum()} cells with codes that are not Anderson's or Scott and Burgan's ({listed}); "
-            'reclassify them, or set unknown_fuel = "unburnable"'
+            'reclassify them, or set unknown_fuel = "unburnable"',
+            'unknown_fuel = "unburnable"',
         )
     codes[unknown] = 0
     if not burnable(codes).any():
@@ -243,7 +255,7 @@ def burnable(fuel):
 
 
 def check_cover(layer, values, needed):
-    """`needed` is true of the plots in which the layer should have a value."""
+    """Refuses or notes a layer that has no data in too many of the plots where `needed` is true."""
     missing = np.isnan(values[needed]).mean() if needed.any() else 0
     if missing > 0.05 and "canopy" not in layer.key:
         layer.refuse(f"has no values under {missing:.0%} of the fuel; check its extent and its coordinate system")
@@ -257,7 +269,7 @@ def slope_and_aspect(elevation, plot_m):
 
 
 def unit_that_fits(slopes_deg, measured_deg):
-    """Of the slopes as read in each unit, the one that is about as steep as the elevations are, if any."""
+    """The unit in which the slopes agree with those computed from the elevations, or None if that is unclear."""
     known = ~np.isnan(measured_deg + slopes_deg["degrees"])
     if not known.any() or measured_deg[known].mean() < 1:
         return None
@@ -267,7 +279,7 @@ def unit_that_fits(slopes_deg, measured_deg):
 
 
 def slope_in_degrees(layer, values, measured_deg, options):
-    """Unless told its unit, this believes the file's header, then the elevations, then the file's name."""
+    """The unit comes from the first that decides it: the scenario, the header, the elevations or the file name."""
     slopes_deg = {"degrees": values, "percent": np.degrees(np.arctan(values / 100))}
     unit = choice(options, "slope_unit", slopes_deg, layer.metadata.get("SLOPE_UNIT_NAME", "").lower())
     if not unit and (unit := unit_that_fits(slopes_deg, measured_deg)):
@@ -277,16 +289,25 @@ def slope_in_degrees(layer, values, measured_deg, options):
     if not unit and (np.nanmax(values) <= 0 or "slpd" in layer.name):
         unit = "degrees"
     if not unit:
-        layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent"')
+        layer.refuse(
+            'could be in degrees or in percent; set slope_unit = "degrees" or "percent"', 'slope_unit = "degrees"'
+        )
     if unit == "degrees" and np.nanmax(values) > 90:
-        layer.refuse(f'has slopes of {np.nanmax(values):.0f}, which cannot be degrees; set slope_unit = "percent"')
+        layer.refuse(
+            f'has slopes of {np.nanmax(values):.0f}, which cannot be degrees; set slope_unit = "percent"',
+            'slope_unit = "percent"',
+        )
     return slopes_deg[unit]
 
 
 def aspect_on_grid(layer, values, measured_slope, measured_aspect, grid):
-    """A file's north may be the true one, its grid's, or that of a grid that it once had. The elevations tell."""
+    """Rotates aspects to the grid's north.
+
+    A file may measure them from true north, from its grid's, or from that of a grid from which it was reprojected.
+    Comparing them with aspects computed from the elevations shows which.
+    """
     if layer.metadata.get("ASPECT_UNIT", "2") != "2":
-        layer.refuse("has GRASS's aspects; write them as degrees clockwise from north")
+        layer.refuse("has aspects in GRASS's convention; write them as degrees clockwise from north")
     steep = (measured_slope > 3) & (values >= 0)
     if steep.sum() < 100:
         turn, reason = round(grid.true_north_deg()), "taking them to be from true north"
@@ -304,7 +325,10 @@ def in_metres(layer, values, options, header, usual):
     stated = UNIT_NAMES.get(layer.metadata.get(header, layer.unit).lower())
     unit = choice(options, layer.key.removeprefix("landscape.") + "_unit", METRES, stated)
     if not unit and usual == "dm" and 0 < np.nanmax(values, initial=0) <= 60:
-        layer.refuse('is too low for LANDFIRE\'s metres x 10; set canopy_height_unit = "m", or "dm" if it is so')
+        layer.refuse(
+            'is too low for LANDFIRE\'s metres x 10; set canopy_height_unit = "m", or "dm" if it really is that low',
+            'canopy_height_unit = "m"',
+        )
     return values * METRES[unit or usual]
 
 
@@ -313,7 +337,7 @@ def whole(values, most):
 
 
 def lay_terrain(ground, layers, values, elevation, grid, options):
-    """The elevations stand in wherever the slope or the aspect is missing."""
+    """Fills in the slope and the aspect. Where a layer lacks them, they are computed from the elevations."""
     slope, aspect = measured = slope_and_aspect(elevation, grid.plot_m)
     fuel = burnable(ground["fuel"])
     if "slope" in layers:
@@ -323,13 +347,13 @@ def lay_terrain(ground, layers, values, elevation, grid, options):
     elif "elevation" not in layers:
         return note("there is no slope or elevation, so the land is level")
     if "aspect" in layers:
-        # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.
+        # Level ground has no aspect, which some tools write as nodata, and LANDFIRE as -1.
         check_cover(layers["aspect"], values["aspect"], fuel & (slope > 3))
         given = aspect_on_grid(layers["aspect"], values["aspect"], *measured, grid)
         aspect = np.where((values["aspect"] >= 0) | np.isnan(aspect), given, aspect)
     elif "elevation" not in layers:
         refuse("landscape.aspect", "is missing; a slope needs an aspect, or an elevation to work that out from")
-    # Whole degrees, as in FlamMap.
+    # Slopes are rounded to whole degrees, as in FlamMap.
     ground["slope"] = whole(np.where(np.isnan(aspect), 0, slope), 80)
     ground["aspect"] = whole(aspect, 360) % 360
 
@@ -384,7 +408,7 @@ def shapes_of(geometry, place):
 
 
 def settings_of(path, feature):
-    """The properties that mean something. A feature whose time goes by another name must not be lit at the start."""
+    """The properties that the model reads. A time under another name is refused, or it would be lit at the start."""
     properties = {key.lower(): value for key, value in (feature.get("properties") or {}).items() if value is not None}
     settings = {key: properties[key] for key in ("time", "time_s", "radius_m") if key in properties}
     if not settings.keys() & {"time", "time_s"}:
@@ -422,14 +446,6 @@ def read_ignitions(path, grid):
         refuse(
             "ignitions", f"{path} is not GeoJSON of points, lines or polygons, as ogr2ogr -f GeoJSON makes ({error})"
         )
-
-
-def warn_of_barren_ignitions(ignitions, fuel):
-    for ignition in ignitions:
-        if "x" in ignition and not burnable(code := fuel[int(ignition["y"]), int(ignition["x"])]):
-            note(
-                f"the ignition in column {ignition['x']:.0f}, row {ignition['y']:.0f} is on {code}, which does not burn"
-            )
 
 
 def facts_of(grid):
@@ -471,7 +487,7 @@ def file_on_disk(name):
 
 
 def files_of_rasters(names):
-    """With their sidecars, and the rasters under mosaics. GDAL lists only one level of those, so this opens each."""
+    """The rasters' files, with their sidecars and the parts of mosaics. GDAL lists only one level, so this recurses."""
     files, seen, pending = set(), set(), list(names)
     while pending:
         if (name := pending.pop()) in seen:
@@ -497,14 +513,13 @@ def sources_of(options):
 
 def records(options):
     yield sources_of(options)
-    if "made_up_plots" in options:
-        plots = int(options["made_up_plots"])
+    if "synthetic_plots" in options:
+        plots = int(options["synthetic_plots"])
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
         yield from (json.dumps({"ignitions": read_ignitions(options["ignitions"], grid)}).encode(), b"")
         return
     grid, ground, elevation = read_landscape(options)
     ignitions = read_ignitions(options["ignitions"], grid) if "ignitions" in options else []
-    warn_of_barren_ignitions(ignitions, ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     yield from (json.dumps(facts_of(grid) | overview_facts | {"ignitions": ignitions}).encode(), overview)
     yield from pages_of(ground)

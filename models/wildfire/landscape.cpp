@@ -26,7 +26,10 @@ Import plan_import(const Settings& wildfire) {
   if (const auto ignitions = wildfire.find("ignitions"); ignitions && ignitions->is_text()) {
     add_file("ignitions", *ignitions);
   }
-  if (landscape.is_text()) add_file("file", landscape);
+  if (landscape.is_text()) {
+    add_file("file", landscape);
+    import.arguments.emplace_back("not_a_table=1");
+  }
   if (landscape.is_text() || landscape.find("generate")) return import;
 
   if (const auto file = landscape.find("file")) add_file("file", *file);
@@ -44,13 +47,14 @@ Import plan_import(const Settings& wildfire) {
 Ground read_uniform_ground(const Settings& table) {
   const auto fuel = std::uint8_t(table["fuel"].integer(1, 255));
   if (find_fuel_model(fuel) == nullptr) table["fuel"].refuse("must be an Anderson or a Scott and Burgan fuel model");
-  const auto whole = [&](std::string_view key, int most) { return table.find(key) ? table[key].integer(0, most) : 0; };
+  // These are rounded to whole numbers, as the importer rounds the values in rasters.
+  const auto whole = [&](std::string_view key, int most) { return std::lround(number_or(table, key, 0, 0, most)); };
   return {fuel, std::uint8_t(whole("slope_deg", 80)), std::uint16_t(whole("aspect_deg", 360)),
           std::uint8_t(whole("canopy_cover_pct", 100)), std::uint8_t(whole("canopy_height_m", 150))};
 }
 
-/// A made-up place is put in the sea south-east of 0 N 0 E, where web Mercator's metres are true ones.
-Georeference made_up_place(std::int64_t plots) {
+/// A generated landscape is placed in the sea south-east of 0 N 0 E, where Web Mercator is true to scale.
+Georeference synthetic_place(std::int64_t plots) {
   constexpr double kEarthRadius_m = 6378137;
   const double radians = double(plots) * Valleys::kPlot_m / kEarthRadius_m;
   const double east = radians * 180 / std::numbers::pi;
@@ -69,7 +73,7 @@ Site read_site(const Setup& setup) {
   }
   const Landscape made_up(table, setup.seed);
   if (import.arguments.empty()) return {made_up};
-  import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
+  import.arguments.push_back("synthetic_plots=" + std::to_string(made_up.place().width));
   return {made_up, setup.import(import).facts["ignitions"]};
 }
 
@@ -82,7 +86,7 @@ Landscape::Landscape(const Settings& table, std::uint32_t seed) {
   } else {
     kind.refuse(R"(must be "valleys" or "uniform")");
   }
-  place_ = made_up_place(std::int64_t(std::ceil(number_or(table, "side_m", 30'000, 30, 500'000) / Valleys::kPlot_m)));
+  place_ = synthetic_place(std::int64_t(std::ceil(number_or(table, "side_m", 30'000, 30, 500'000) / Valleys::kPlot_m)));
 }
 
 Landscape::Landscape(const Imported& imported) {

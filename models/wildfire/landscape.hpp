@@ -15,11 +15,11 @@ namespace tickgrid::models::fire {
 
 class Landscape {
  public:
-  /// A generated one.
+  /// A generated landscape.
   Landscape(const Settings& table, std::uint32_t seed);
   explicit Landscape(const Imported& imported);
 
-  /// Its cells are the plots.
+  /// Where the landscape lies. The cells of this Georeference are the plots.
   const Georeference& place() const { return place_; }
   /// Where north lies, clockwise from the top of the map.
   double true_north_deg() const { return true_north_deg_; }
@@ -34,7 +34,7 @@ class Landscape {
     open_page_ = nullptr;
   }
 
-  /// Unmapped outside the landscape.
+  /// Outside the landscape, the fuel is 0, which does not burn.
   Ground at(std::int64_t column, std::int64_t row) {
     if (column < 0 || row < 0 || column >= place_.width || row >= place_.height) return {};
     const PageNumber number = page_number(column / kPageSide, row / kPageSide);
@@ -64,14 +64,14 @@ class Landscape {
   std::shared_ptr<SharedPages> shared_ = std::make_shared<SharedPages>();
 
   const Pages* pages_ = nullptr;
-  GeneratedPages generated_pages_;  ///< those that this copy uses, which it reads without the lock
+  GeneratedPages generated_pages_;  ///< the pages that this copy uses, which it reads without the lock
   PageNumber open_number_ = 0;
   const Ground* open_page_ = nullptr;
 };
 
 struct Site {
   Landscape landscape;
-  std::optional<Settings> ignitions;  ///< those of the scenario's GeoJSON file, with positions in plots
+  std::optional<Settings> ignitions;  ///< from the scenario's GeoJSON file, with positions in plots
 };
 
 /// Runs the import only if the scenario names rasters or GeoJSON.

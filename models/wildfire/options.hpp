@@ -17,7 +17,7 @@ inline double number_or(const Settings& table, std::string_view key, double othe
 }
 
 struct Options {
-  /// `ground_m` is the side of the landscape's own cells.
+  /// `ground_m` is the side of the landscape's plots.
   Options(const Setup& setup, double ground_m);
 
   /// Tick t takes the fire from start_of(t) to start_of(t + 1).
@@ -43,6 +43,8 @@ struct Options {
     double diffusivity_m2_s = 50;
     double half_life_s = 3600;
     double threshold_ug_m3 = 5;
+
+    bool is_on() const { return g_per_kg > 0; }
   } smoke;
 };
 

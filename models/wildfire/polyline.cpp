@@ -20,7 +20,8 @@ bool Segment::crosses(const Segment& other) const {
   return parts(*this, other) && parts(other, *this);
 }
 
-/// A capsule is convex, so its chord is the hull of those of its two ends and of where its two sides cross the line.
+/// A capsule is convex, so its chord spans the chords of its two round ends, and the points at which its two straight
+/// sides cross the line.
 Capsule::Chord Capsule::chord(double y) const {
   Chord chord;
   const auto include = [&](double x, double half) {
@@ -72,7 +73,7 @@ Bounds Polyline::bounds(double distance) const {
   return Capsule{{{west.x, north.y}, {east.x, south.y}}, distance}.bounds();
 }
 
-/// The axis joins two points that are about as far apart as any.
+/// The axis of each node's capsule joins two of the run's points that are nearly the furthest apart.
 void Polyline::build(std::size_t node, std::uint32_t first, std::uint32_t last) {
   const auto points = std::span(points_).subspan(first, last - first + 1);
   const auto farthest_from = [&](Vector origin) {

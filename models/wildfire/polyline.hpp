@@ -1,4 +1,4 @@
-// Lines of many thousands of edges, such as a mapped perimeter, of which a search looks only at the few that matter.
+// Polylines with a bounding volume hierarchy, so that a search visits only a few of their many thousands of edges.
 #pragma once
 
 #include <vector>
@@ -15,16 +15,16 @@ struct Segment {
   bool crosses(const Segment& other) const;
 };
 
-/// In cells, and far more than any rounding error. Searches look this much further than they need to, and leave the
-/// decision to an exact test of each edge, so that no result depends on how the edges are grouped.
+/// A distance in cells that is far more than any rounding error. Searches look this much further than they need to, and
+/// leave the decision to an exact test of each edge, so that no result depends on how the edges are grouped.
 inline constexpr double kSlack = 0.01;
 
-/// All that is within `radius` of a segment.
+/// The points within `radius` of a segment.
 struct Capsule {
   Segment axis;
   double radius = 0;
 
-  /// Where it meets a line of latitude. If it does not, `west` is greater than `east`.
+  /// Where the capsule meets a horizontal line. If it does not, `west` is greater than `east`.
   struct Chord {
     double west = HUGE_VAL;
     double east = -HUGE_VAL;
@@ -57,7 +57,7 @@ class Polyline {
   /// The cells that may be within `distance` of it.
   Bounds bounds(double distance) const;
 
-  /// Whether holds(edge) for any edge. It skips each run for which enter(run) is false.
+  /// Whether holds(edge) is true for any edge. It skips each run for which enter(run) is false.
   bool any_edge(auto&& enter, auto&& holds) const {
     return search(1, run(1, 0, std::uint32_t(points_.size() - 1)), enter, holds);
   }

@@ -26,7 +26,7 @@ struct Particles {
   }
 };
 
-/// The dead fuel or the live, with each kind of particle weighted by its share of the surface.
+/// Either the dead fuel or the live fuel, with each size class weighted by its share of the surface area.
 struct Category {
   double area = 0;
   double load = 0;
@@ -81,7 +81,7 @@ double live_extinction(const Category& dead, const Category& live, double dead_e
   return std::max(dead_extinction, 2.9 * dead.fine_load / live.fine_load * dryness - 0.226);
 }
 
-/// Anderson (1983), as Behave has it.
+/// Anderson (1983), as implemented in Behave.
 double length_to_width(double effective_wind_ft_min) {
   const double mph = effective_wind_ft_min / kFeetAMinuteInOneMph;
   return mph > 0 ? std::clamp(0.936 * exp(0.1147 * mph) + 0.461 * exp(-0.0692 * mph) - 0.397, 1.0, 8.0) : 1;

@@ -9,7 +9,7 @@ namespace tickgrid::models::fire {
 
 inline constexpr double kFoot_m = 0.3048;
 
-/// What drives a fire, with x pointing straight up the slope.
+/// The wind and slope that drive a fire, with x pointing straight up the slope.
 struct Drive {
   Vector midflame_wind_ft_min;
   double slope = 0;  ///< rise over run
@@ -51,7 +51,7 @@ class FuelBed {
 /// Byram (1959).
 double flame_length_ft(double fireline_btu_ft_s);
 
-/// The wind at midflame height over the wind 20 ft above the vegetation, after Albini and Baughman (1979).
+/// The ratio of the midflame wind to the wind 20 ft above the vegetation, after Albini and Baughman (1979).
 double wind_adjustment(const FuelModel& fuel, double canopy_cover, double canopy_height_ft);
 
 }  // namespace tickgrid::models::fire

@@ -16,13 +16,13 @@ Vector middle_of(Square square) {
 
 double half_diagonal(Square square) { return 0.71 * double(square.side); }
 
-/// The first of the places start, start + 1 and so on that is at least `at`, or kSide if none is.
+/// The least index i for which start + i >= at, or kSide if there is none below that.
 int first_from(double at, double start) { return int(std::clamp(std::ceil(at - start), 0.0, double(kSide))); }
 
 Row columns_from(int column) { return ~Row{} << column; }
 
 /// Adds the cells within `radius` of an edge. In each row it tests only those that the edge's capsule spans and that
-/// are not held yet, so a tile's cells are tested about once each, however many edges there are.
+/// are not in `holds` yet, so a tile's cells are tested about once each, however many edges there are.
 void add_cells_near(const Segment& edge, double radius, Vector corner, Rows& holds) {
   const Capsule capsule{edge, radius + kSlack};
   const int end_row = first_from(std::max(edge.from.y, edge.to.y) + capsule.radius, corner.y);
@@ -103,7 +103,7 @@ Shape::Cover Shape::cover(Point origin) const {
   for (int r = 0; r < kTileSide; ++r) {
     const Row& row = holds[r + 1];
     cover.all[r] = within_tile(row);
-    cover.rim[r] = within_tile(row & ~(holds[r] & holds[r + 2] & row << 1 & row >> 1));
+    cover.edge[r] = within_tile(row & ~(holds[r] & holds[r + 2] & row << 1 & row >> 1));
   }
   return cover;
 }

@@ -7,25 +7,25 @@
 
 namespace tickgrid::models::fire {
 
-/// All that is within `radius` of some edges and, if they are the rings of a polygon, all that they enclose.
+/// The points within `radius` of a polyline. If the polyline is a polygon's rings, the shape includes its inside too.
 class Shape {
  public:
   Shape(Polyline edges, bool filled, double radius);
 
-  /// The cells that it may hold.
+  /// A bounding box of the shape.
   Bounds bounds() const;
-  /// May be true of a square that it only comes close to.
+  /// Conservative: it may also be true of a square that the shape only comes close to.
   bool may_touch(Square square) const;
 
-  /// The cells of a tile whose centres it holds, and those of them that touch a cell outside it.
+  /// `all` is the tile's cells whose centres are in the shape. `edge` is those of them that touch a cell outside it.
   struct Cover {
     Mask all = {};
-    Mask rim = {};
+    Mask edge = {};
   };
   Cover cover(Point origin) const;
 
  private:
-  /// Of `count` cells in a row, the first of which has its centre at `start`, those that the rings enclose.
+  /// Which of `count` cells in a row the rings enclose. `start` is the first cell's centre.
   std::bitset<kTileSide + 2> enclosed(Vector start, int count) const;
 
   Polyline edges_;
@@ -35,9 +35,9 @@ class Shape {
 
 /// Whether any point of the segment may be within `distance` of the square.
 bool may_come_within(const Segment& segment, double distance, Square square);
-/// True of every capsule that holds such a segment.
+/// The same test for a capsule. It is true whenever the capsule contains a segment that passes the test above.
 bool may_come_within(const Capsule& capsule, double distance, Square square);
-/// Every such segment passes through these cells.
+/// A box that every segment which passes that test must enter.
 Bounds surroundings(Square square, double distance);
 
 }  // namespace tickgrid::models::fire

@@ -6,20 +6,20 @@ namespace tickgrid::models::fire {
 namespace {
 
 constexpr int kTaps = 4;
-/// Three equal shares, which is the most that one tick can spread a node's smoke.
+/// The variance of three equal shares, which is the most that one tick can spread a node's smoke.
 constexpr double kMostVariance = 2.0 / 3;
 constexpr int kMostStreakPuffs = 8;
-/// Plumes have no detail finer than this, so nodes are spaced more widely, up to the usual, until they reach it.
+/// Plumes have no detail finer than this. The nodes' spacing is doubled until it reaches this, or kUsualSpacing cells.
 constexpr double kFinestNode_m = 50;
 constexpr int kUsualSpacing = 16;
 
-/// How a node's smoke is shared between four in a line, by moving it and then diffusing it.
+/// The stencil that advects and then diffuses a node's smoke along one axis, which shares it among four nodes.
 class Split {
  public:
   Split(double shift, double variance) : first_(std::int64_t(std::floor(shift)) - 1) {
     const double far = shift - std::floor(shift);
     const double near = 1 - far;
-    // Sharing between two nodes has already spread it somewhat.
+    // Linear interpolation between two nodes already adds a variance of near * far.
     const double side = std::max(0.0, variance - near * far) / 2;
     const double stay = 1 - 2 * side;
     const std::array shares{near * side, near * stay + far * side, near * side + far * stay, far * side};
@@ -27,10 +27,10 @@ class Split {
     largest_ = far < 0.5 ? 1 : 2;
   }
 
-  /// The offset of the first of the four.
+  /// The offset of the first of the four nodes.
   std::int64_t first() const { return first_; }
 
-  /// The parts add up to exactly the whole.
+  /// Calls add(tap, part) with parts that add up to exactly `mass`.
   void share(std::uint64_t mass, auto&& add) const {
     if (mass == 0) return;
     std::uint64_t rest = mass;
@@ -52,14 +52,14 @@ class Split {
 
 }  // namespace
 
-Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& blamed)
+Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& tick_s)
     : width_(grid.width), height_(grid.height) {
-  const double variance_m2 = 2 * options.smoke.diffusivity_m2_s * options.tick_s();
+  const double variance_m2 = options.smoke.is_on() ? 2 * options.smoke.diffusivity_m2_s * options.tick_s() : 0;
   const auto node_m = [&] { return spacing_ * options.cell_m; };
   while (node_m() < kFinestNode_m && spacing_ < kUsualSpacing) spacing_ *= 2;
   while (variance_m2 > kMostVariance * node_m() * node_m()) spacing_ *= 2;
   if (spacing_ > kTileSide) {
-    blamed.refuse(
+    tick_s.refuse(
         "smoke would spread over more than a tile in one tick; lower tick_s or smoke.diffusivity_m2_s, or raise "
         "cell_m");
   }
@@ -74,27 +74,27 @@ void Smoke::begin(Point origin) {
   origin_ = origin;
   for (int row = 0; row < nodes(); ++row) mass_ug_[row] = fresh_ug_[row] = {};
   puffs_.clear();
-  account_ = {};
+  budget_ = {};
 }
 
-void Smoke::blow(Vector wind_m_s) {
+void Smoke::advance(Vector wind_m_s) {
   interpolate_rows();
   for (int row = 0; row < nodes(); ++row) {
     for (int column = 0; column < nodes(); ++column) {
       std::uint64_t& mass_ug = mass_ug_[row][column];
       const bool is_copy = row == nodes() - 1 || column == nodes() - 1;
       if (is_copy) mass_ug = 0;
-      if (mass_ug < least_ug_) account_.dropped_ug += std::exchange(mass_ug, 0);
+      if (mass_ug < least_ug_) budget_.dropped_ug += std::exchange(mass_ug, 0);
       const auto settled_ug = std::uint64_t(double(mass_ug) * settling_);
-      account_.settled_ug += settled_ug;
+      budget_.settled_ug += settled_ug;
       mass_ug -= settled_ug;
     }
   }
   const Vector shift = wind_m_s * nodes_per_m_s_;
-  carry(mass_ug_, shift);
-  if (account_.emitted_ug == 0) return;
+  advect(mass_ug_, shift);
+  if (budget_.emitted_ug == 0) return;
 
-  // What was given off during the tick lies in a streak downwind.
+  // Smoke is emitted throughout the tick, so it is split into parts that travel different distances downwind.
   const int parts = std::min(int(length(shift)) + 1, kMostStreakPuffs);
   for (int left = parts; left > 0; --left) {
     Nodes part_ug;
@@ -104,7 +104,7 @@ void Smoke::blow(Vector wind_m_s) {
         fresh_ug_[row][column] -= part_ug[row][column];
       }
     }
-    carry(part_ug, shift * ((left - 0.5) / parts));
+    advect(part_ug, shift * ((left - 0.5) / parts));
   }
 }
 
@@ -123,7 +123,7 @@ void Smoke::interpolate_rows() {
   }
 }
 
-void Smoke::carry(const Nodes& mass_ug, Vector shift) {
+void Smoke::advect(const Nodes& mass_ug, Vector shift) {
   constexpr int kMostSpread = kMostNodes + kTaps - 1;
   const Split across(shift.x, variance_);
   const Split down(shift.y, variance_);
@@ -150,18 +150,18 @@ void Smoke::carry(const Nodes& mass_ug, Vector shift) {
 
 void Smoke::send(std::int64_t x, std::int64_t y, std::uint64_t mass_ug) {
   if (x < 0 || y < 0 || x >= width_ || y >= height_) {
-    account_.dropped_ug += mass_ug;
+    budget_.dropped_ug += mass_ug;
     return;
   }
-  account_.airborne_ug += mass_ug;
-  // A node on a tile's west or north edge is also copied to the tile before.
+  budget_.airborne_ug += mass_ug;
+  // A node on a tile's west or north edge is also copied to the neighbouring tile on that side.
   const int to_node = std::countr_zero(unsigned(spacing_));
   for (int back_y = 0; back_y <= int{y > 0 && y % kTileSide == 0}; ++back_y) {
     for (int back_x = 0; back_x <= int{x > 0 && x % kTileSide == 0}; ++back_x) {
       const Point to{std::uint32_t(x - back_x), std::uint32_t(y - back_y)};
       const auto column = std::uint16_t((to.x % kTileSide + back_x) >> to_node);
       const auto row = std::uint16_t((to.y % kTileSide + back_y) >> to_node);
-      // Any cell of the tile will do, and mail is sorted fastest when few messages share a row.
+      // Any cell of the tile will do, and messages are sorted fastest when few of them share a row.
       const auto any_row = std::uint32_t(puffs_.size() % kTileSide);
       puffs_.push_back({{to.x, to.y - to.y % kTileSide + any_row}, {mass_ug, column, row}});
     }

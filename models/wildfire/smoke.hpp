@@ -1,8 +1,9 @@
 // Smoke in a well-mixed layer of air.
 //
 // The wind crosses many cells in a tick, and spreads smoke far wider than a cell. So, as in coupled fire and weather
-// models, the air has a coarser grid of its own: a node at every 4th to 64th cell. Its mass is in whole micrograms and
-// all of it travels as puffs in each tick, so none is lost to rounding. Cells show it interpolated.
+// models, smoke has a coarser grid of its own, with a node at every 4th to 64th cell. Mass is counted in whole
+// micrograms, so none is lost to rounding, and all of it is sent on as messages, called puffs, in each tick. The cells'
+// `pm25` field is interpolated from the nodes.
 #pragma once
 
 #include <algorithm>
@@ -14,17 +15,18 @@
 
 namespace tickgrid::models::fire {
 
-/// In each tick, airborne = the last tick's airborne + emitted - settled - dropped.
-struct SmokeAccount {
+/// The mass budget. In each tick, airborne = the last tick's airborne + emitted - settled - dropped.
+struct SmokeBudget {
   std::uint64_t emitted_ug = 0;
   std::uint64_t airborne_ug = 0;
   std::uint64_t settled_ug = 0;
   std::uint64_t dropped_ug = 0;  ///< too thin, or blown off the landscape
 
-  friend bool operator==(const SmokeAccount&, const SmokeAccount&) = default;
+  friend bool operator==(const SmokeBudget&, const SmokeBudget&) = default;
 };
 
-/// The air over one tile at a time. The nodes on its east and south edges are copies of the next tiles' own.
+/// Computes the smoke over one tile at a time. The nodes on its east and south edges are copies of nodes that belong to
+/// the neighbouring tiles, and serve only for interpolation.
 class Smoke {
  public:
   struct Sent {
@@ -32,25 +34,26 @@ class Smoke {
     Puff puff;
   };
 
-  /// `blamed` is refused if smoke would spread too far in one tick.
-  Smoke(const Options& options, const Georeference& grid, const Settings& blamed);
+  /// Refuses the setting `tick_s` if smoke is on and would spread too far in one tick.
+  Smoke(const Options& options, const Georeference& grid, const Settings& tick_s);
 
-  /// How many cells a puff may fly.
+  /// How many cells a puff may travel in one tick.
   double reach(double wind_m_s) const { return wind_m_s * nodes_per_m_s_ * spacing_ + 4 * spacing_ + kTileSide; }
 
   void begin(Point origin);
   void receive(const Puff& puff) { mass_ug_.at(puff.row).at(puff.column) += puff.mass_ug; }
   void emit(int row, int column, std::uint64_t mass_ug) {
     fresh_ug_[(row + spacing_ / 2) / spacing_][(column + spacing_ / 2) / spacing_] += mass_ug;
-    account_.emitted_ug += mass_ug;
+    budget_.emitted_ug += mass_ug;
   }
-  /// Drops what is too thin, and sends the rest on its way.
-  void blow(Vector wind_m_s);
+  /// Drops the smoke that is too thin, lets some settle, and advects and diffuses the rest into puffs().
+  void advance(Vector wind_m_s);
 
   const std::vector<Sent>& puffs() const { return puffs_; }
-  const SmokeAccount& account() const { return account_; }
+  const SmokeBudget& budget() const { return budget_; }
 
-  /// After blow(): writes one row of what had arrived. Inline, so that it is compiled for each instruction set.
+  /// After advance(): writes one row of concentrations, from the smoke that was received in this tick. It is inline so
+  /// that it is compiled for each instruction set.
   void paint(int row, std::array<std::uint16_t, kTileSide>& pm25_ug_m3) const {
     const auto& above = along_rows_[row / spacing_];
     const auto& below = along_rows_[row / spacing_ + 1];
@@ -70,12 +73,12 @@ class Smoke {
 
   int nodes() const { return kTileSide / spacing_ + 1; }
   void interpolate_rows();
-  void carry(const Nodes& mass_ug, Vector shift);
+  void advect(const Nodes& mass_ug, Vector shift);
   void send(std::int64_t x, std::int64_t y, std::uint64_t mass_ug);
 
   int spacing_ = kLeastSpacing;  ///< in cells
   double nodes_per_m_s_;
-  double variance_;  ///< that diffusion adds in a tick, in nodes squared
+  double variance_;  ///< what diffusion adds in a tick, in nodes squared
   double settling_;  ///< the share that settles in a tick
   double volume_m3_;
   std::uint64_t least_ug_;
@@ -87,7 +90,7 @@ class Smoke {
   Nodes fresh_ug_ = {};
   std::array<std::array<float, kTileSide>, kMostNodes> along_rows_ = {};
   std::vector<Sent> puffs_;
-  SmokeAccount account_;
+  SmokeBudget budget_;
 };
 
 }  // namespace tickgrid::models::fire

@@ -20,7 +20,7 @@ struct Vegetation {
   std::uint8_t canopy_cover_pct;
   std::uint8_t canopy_height_m;
 };
-/// From rock on the peaks down through timber and chaparral to grass.
+/// The belts of vegetation by elevation: rock on the peaks, then timber, chaparral and grass.
 constexpr std::array<Vegetation, 7> kBelts{{
     {1500, 99, 0, 0},
     {1150, 165, 35, 18},

@@ -1,4 +1,4 @@
-// A made-up landscape of ridges, valleys and lakes, which needs no files. Any part can be made without the rest.
+// A synthetic landscape of ridges, valleys and lakes, which needs no files. Each part can be generated alone.
 #pragma once
 
 #include "wildfire/ground.hpp"
@@ -15,7 +15,7 @@ class Valleys {
   double elevation_m(std::int64_t column, std::int64_t row) const;
 
  private:
-  /// Smooth, from about -1 to 1, with features about one unit apart. Each `layer` is a different pattern.
+  /// Smooth noise from about -1 to 1, with features about one unit apart. Each `layer` is a different pattern.
   double noise(double x, double y, int layer) const;
 
   std::uint32_t seed_;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr double kHurricane_m_s = 70;
 constexpr double kUsualStrongestWind_m_s = 30;
-constexpr const char* kTimeMend = "must be a date and time such as 2024-08-01T14:00";
+constexpr const char* kTimeAdvice = "must be a date and time such as 2024-08-01T14:00";
 
 struct SpeedUnit {
   std::string_view key;
@@ -48,7 +48,7 @@ std::optional<std::int64_t> parse_time(const std::string& text) {
 Weather::Weather(const Setup& setup, const Options& options, double true_north_deg) : true_north_deg_(true_north_deg) {
   if (const auto start = setup.settings.find("start")) {
     start_time_ = parse_time(start->text());
-    if (!start_time_) start->refuse(kTimeMend);
+    if (!start_time_) start->refuse(kTimeAdvice);
   }
   const Settings source = setup.settings["weather"];
   std::map<Milliseconds, Row> rows;
@@ -79,7 +79,7 @@ std::map<Milliseconds, Weather::Row> Weather::read_csv(const Settings& path, con
   const auto seconds_at = [&](std::size_t row) {
     if (clock == "hour") return 3600 * csv.number(row, clock, -1e5, 1e5);
     const auto time = parse_time(csv.text(row, clock));
-    if (!time) csv.refuse(row, clock, kTimeMend);
+    if (!time) csv.refuse(row, clock, kTimeAdvice);
     start_time_ = start_time_.value_or(*time);
     return double(*time - *start_time_);
   };
@@ -98,7 +98,7 @@ std::map<Milliseconds, Weather::Row> Weather::read_csv(const Settings& path, con
   path.refuse(path.text() + ", " + error.what());
 }
 
-void Weather::turn_wind(const Settings& input, Milliseconds from_ms) {
+void Weather::set_wind(const Settings& input, Milliseconds from_ms) {
   const Wind wind{input["speed_m_s"].number(0, strongest_wind_m_s_), input["from_deg"].number(0, 360)};
   live_winds_.replace({.first = from_ms, .last = from_ms},
                       {from_ms, on_map(wind), live_winds_by(Tick{from_ms} - 1) + 1});

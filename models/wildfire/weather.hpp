@@ -21,7 +21,7 @@ struct Wind {
 /// A stretch of steady weather, which lasts until the next one starts.
 struct Period {
   Milliseconds start_ms = 0;
-  Vector wind_m_s;  ///< where it blows to, on the map
+  Vector wind_m_s;  ///< points downwind, in map coordinates
   ByClass moisture_pct = {};
 };
 
@@ -33,8 +33,8 @@ class Weather {
   /// `true_north_deg` is where north lies, clockwise from the top of the map.
   Weather(const Setup& setup, const Options& options, double true_north_deg);
 
-  /// From then on this wind blows in place of the forecast's.
-  void turn_wind(const Settings& input, Milliseconds from_ms);
+  /// Adds a live wind, which replaces the forecast's wind from `from_ms` on.
+  void set_wind(const Settings& input, Milliseconds from_ms);
 
   /// The period that is under way at that time.
   Period at(Milliseconds time_ms) const;
@@ -42,8 +42,9 @@ class Weather {
   /// How many lines of the forecast and live winds take effect after `from_ms` and no later than `until_ms`.
   std::int64_t changes_between(Milliseconds from_ms, Milliseconds until_ms) const;
 
-  /// Calls ends_in(period, end_ms) for the period at `from_ms` and each after it, until that returns true or the next
-  /// is the one at `now_ms`. Later periods are kept from the fire, as a live input may yet change them.
+  /// Calls ends_in(period, end_ms) for each period in turn, from the one at `from_ms` to the last that has ended by
+  /// `now_ms`. Stops and returns true as soon as a call does. Future periods are never used, because a live input may
+  /// still change them.
   bool any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& ends_in) const;
 
   /// No wind in the run is stronger.
@@ -74,7 +75,7 @@ class Weather {
   double strongest_wind_m_s_ = 0;
   std::optional<std::int64_t> start_time_;
   std::shared_ptr<const Forecast> forecast_;
-  InputIndex<LiveWind> live_winds_;  ///< by their starts, in milliseconds rather than ticks
+  InputIndex<LiveWind> live_winds_;  ///< indexed by their start times, in milliseconds rather than ticks
 };
 
 bool Weather::any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& ends_in) const {

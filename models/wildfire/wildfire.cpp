@@ -38,7 +38,7 @@ class Wildfire {
   static constexpr std::string_view name = "wildfire";
 
   using Cells = fire::Cells;
-  using Far = Message;
+  using Message = fire::Message;
   static constexpr std::tuple fields{
       Field{"fire", &Cells::phase},
       Field{"arrival_s", &Cells::arrival_s, Visibility::own, "s"},
@@ -48,7 +48,6 @@ class Wildfire {
   };
   static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
 
-  enum { kCells, kBurntCells, kBurningCells, kEmbers, kEmitted, kAirborne, kSettled, kDropped };
   static constexpr std::array totals{
       Total{"cells"},
       Total{"burnt_cells"},
@@ -64,23 +63,26 @@ class Wildfire {
 
   std::uint32_t reach() const {
     const double embers = options_.embers.per_hectare > 0 ? options_.embers.farthest_m / options_.cell_m : 0;
-    return std::uint32_t(std::max(embers, smoke_.reach(weather_.strongest_wind_m_s()))) + Front::kLongestLeap;
+    const double smoke = options_.smoke.is_on() ? smoke_.reach(weather_.strongest_wind_m_s()) : 0;
+    return std::uint32_t(std::max(embers, smoke)) + Front::kLongestLeap;
   }
 
-  bool ignites(Square square, Tick tick) const { return habitable(square, tick) && events_.ignites(square, tick); }
+  bool activates(Square square, Tick tick) const {
+    return habitable(square, tick) && events_.has_ignition(square, tick);
+  }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
 
   std::vector<PageNumber> pages(Square square) const { return behaviour_.pages(square, Front::kMargin); }
 
-  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) {
+  std::optional<ActivationSite> add_input(const Settings& input, Tick tick) {
     const std::string kind = input["kind"].text();
     if (kind == "ignite") return events_.ignite(input, tick);
     if (kind == "firebreak") {
       events_.cut_firebreak(input, tick);
     } else if (kind == "wind") {
-      weather_.turn_wind(input, options_.start_of(tick));
-      behaviour_.forget();
+      weather_.set_wind(input, options_.start_of(tick));
+      behaviour_.clear_caches();
     } else {
       input["kind"].refuse(R"(must be "ignite", "firebreak" or "wind")");
     }
@@ -100,22 +102,22 @@ class Wildfire {
     const Period present = weather_.at(options_.start_of(tile.tick()));
     behaviour_.begin_step(tile.pages(), weather_, present);
     smoke_.begin(tile.origin());
-    const bool fire_arrives = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
-    const Catch caught = fire_arrives ? spread(tile) : Catch{};
+    const bool fire_arrives = receive_smoke(tile) || activates(tile.square(), tile.tick());
+    const NewFire caught = fire_arrives ? spread(tile) : NewFire{};
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
-    smoke_.blow(present.wind_m_s);
+    smoke_.advance(present.wind_m_s);
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
-    const bool only_scar = show(tile, may_have_burnt);
-    const SmokeAccount& smoke = smoke_.account();
-    tile.add(kBurningCells, burning);
-    tile.add(kEmbers, caught.embers);
-    tile.add(kEmitted, smoke.emitted_ug);
-    tile.add(kAirborne, smoke.airborne_ug);
-    tile.add(kSettled, smoke.settled_ug);
-    tile.add(kDropped, smoke.dropped_ug);
-    if (only_scar && burning == 0 && caught.embers == 0 && smoke == SmokeAccount{}) tile.sleep();
+    const bool smokeless = finish_tile(tile, may_have_burnt);
+    const SmokeBudget& smoke = smoke_.budget();
+    tile.add("burning_cells", burning);
+    tile.add("embers", caught.embers);
+    tile.add("smoke_emitted_ug", smoke.emitted_ug);
+    tile.add("smoke_airborne_ug", smoke.airborne_ug);
+    tile.add("smoke_settled_ug", smoke.settled_ug);
+    tile.add("smoke_dropped_ug", smoke.dropped_ug);
+    if (smokeless && burning == 0 && caught.embers == 0 && smoke == SmokeBudget{}) tile.sleep();
   }
 
  private:
@@ -131,33 +133,69 @@ class Wildfire {
     if (!ignitions) return;
     const double cells_per_unit = ignitions->is_text() ? site.landscape.place().cell_m / options_.cell_m : 1;
     for (const Settings& ignition : (ignitions->is_text() ? site.ignitions.value() : *ignitions).list()) {
-      events_.schedule_ignition(ignition, cells_per_unit);
+      const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit);
+      if (setup.pages_for_warnings != nullptr) warn_if_ineffective(scheduled, *ignitions, *setup.pages_for_warnings);
     }
   }
 
-  /// Returns whether anything else has arrived.
-  bool take_in_smoke(const Tile<Wildfire>& tile) {
+  void warn_if_ineffective(const Ignition& ignition, const Settings& setting, const Pages& pages) const {
+    const Bounds bounds = ignition.shape.bounds();
+    const std::string which = "ignition " + std::to_string(ignition.number + 1) + ", around cell (" +
+                              std::to_string((bounds.west + bounds.east) / 2) + ", " +
+                              std::to_string((bounds.north + bounds.south) / 2) + "), ";
+    const Tick tick = ignition.at_ms / options_.tick_ms;
+    if (tick >= ticks_) {
+      return setting.warn(which + "is due in tick " + std::to_string(tick) + ", but the run ends with tick " +
+                          std::to_string(ticks_ - 1) + "; light it earlier, or raise ticks");
+    }
+    Behaviour behaviour = behaviour_;  // A copy, so that the model's own caches stay empty and cheap to clone.
+    behaviour.begin_step(pages, weather_, weather_.at(options_.start_of(tick)));
+    if (!can_start_fire(behaviour, ignition, {0, 0, kMapSide})) {
+      setting.warn(which + "starts no fire, because the ground there does not burn or is too wet at that time");
+    }
+  }
+
+  /// Whether any cell in the square, on the edge of the ignition's shape, can burn when it is lit.
+  bool can_start_fire(Behaviour& behaviour, const Ignition& ignition, Square square) const {
+    if (!habitable(square, 0) || !ignition.shape.may_touch(square)) return false;
+    if (square.side > kTileSide) {
+      const std::int64_t half = square.side / 2;
+      return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int quarter) {
+        return can_start_fire(behaviour, ignition,
+                              {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half});
+      });
+    }
+    const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
+    return std::ranges::any_of(CellList(ignition.shape.cover(origin).edge), [&](CellList::Cell cell) {
+      const Vector centre = centre_of({origin.x + cell.column, origin.y + cell.row});
+      return behaviour.intensity_kw_m(centre, {}, ignition.at_ms) > 0;
+    });
+  }
+
+  /// Hands the tile's smoke messages to smoke_. Returns whether any other message has arrived.
+  bool receive_smoke(const Tile<Wildfire>& tile) {
     bool others = false;
-    for (const auto& arrival : tile.arrivals()) {
-      if (arrival.message().kind == Kind::puff) smoke_.receive(std::bit_cast<Puff>(arrival.message()));
-      others |= arrival.message().kind != Kind::puff;
+    for (const auto& message : tile.messages()) {
+      if (message.payload().kind == Kind::puff) smoke_.receive(std::bit_cast<Puff>(message.payload()));
+      others |= message.payload().kind != Kind::puff;
     }
     return others;
   }
 
-  Catch spread(Tile<Wildfire>& tile) {
+  NewFire spread(Tile<Wildfire>& tile) {
     Front front(options_, behaviour_, events_, weather_, tile.tick(), tile.origin(), tile.cells());
-    for (const auto& arrival : tile.arrivals()) {
-      const Point cell{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
-      if (arrival.message().kind == Kind::path) front.receive(cell, std::bit_cast<Path>(arrival.message()));
+    for (const auto& message : tile.messages()) {
+      const Point cell{tile.origin().x + message.column(), tile.origin().y + message.row()};
+      if (message.payload().kind == Kind::path) front.receive(cell, std::bit_cast<Path>(message.payload()));
     }
     for (const Ignition* ignition : events_.ignitions(tile.square(), tile.tick())) front.light(*ignition);
     front.advance();
-    for (const auto& [to, path] : front.letters()) tile.send(to, std::bit_cast<Message>(path));
+    for (const auto& [to, path] : front.outgoing()) tile.send(to, std::bit_cast<Message>(path));
     return front.caught();
   }
 
-  /// Ages the cells that are alight, and returns how many still are. One that has just caught shows as flaming.
+  /// Advances the burning cells' phases, emits their smoke, and returns how many still burn. A cell that caught fire in
+  /// this tick stays flaming, however long the tick is.
   int burn(Tile<Wildfire>& tile, const Mask& caught) {
     Cells& cells = tile.cells();
     const double before_s = options_.start_of(tile.tick()) / 1000.0;
@@ -177,13 +215,13 @@ class Wildfire {
     return burning;
   }
 
-  /// Paints the smoke and counts the cells. Returns whether there is no smoke.
-  bool show(Tile<Wildfire>& tile, bool may_have_burnt) const {
+  /// Writes the smoke field, sets the active cells and counts them. Returns true if the tile has no smoke.
+  bool finish_tile(Tile<Wildfire>& tile, bool may_have_burnt) const {
     Cells& cells = tile.cells();
     std::uint64_t any_smoke = 0;
     int burnt = 0;
     for (int r = 0; r < kTileSide; ++r) {
-      tile.look_ahead<sizeof cells.pm25_ug_m3>(r);
+      tile.prefetch_next_tile<sizeof cells.pm25_ug_m3>(r);
       smoke_.paint(r, cells.pm25_ug_m3[r]);
       const std::uint64_t smoke = at_least<std::uint16_t>(cells.pm25_ug_m3[r], 1);
       const std::uint64_t fire = may_have_burnt ? at_least<std::uint8_t>(cells.phase[r], kBurnt) : 0;
@@ -191,8 +229,8 @@ class Wildfire {
       any_smoke |= smoke;
       burnt += std::popcount(fire);
     }
-    tile.add(kCells, count(tile.active()));
-    tile.add(kBurntCells, burnt);
+    tile.add("cells", count(tile.active()));
+    tile.add("burnt_cells", burnt);
     if (burnt == 0) tile.leave_blank_from(&Cells::phase);
     return any_smoke == 0;
   }

@@ -1,8 +1,10 @@
 import functools
 import io
+import itertools
 import json
 import math
 import uuid
+from contextlib import closing
 from urllib.parse import urlencode
 
 import numpy as np
@@ -11,15 +13,15 @@ from .connection import Connection
 
 
 class Run:
-    """A run, reached through one gateway's URL or any of a list.
+    """A run, reached through its gateways. Given one URL, it asks that gateway for the others. Given a list, it uses those.
 
-    Every call is repeated for up to `patience_s` while gateways are down or the run is recovering, and then raises
+    Every call is retried for up to `timeout_s` while gateways are down or the run is recovering, and then raises
     Unavailable. No window is older than a tick that this object has already seen or changed, whichever gateway answers.
     `authority` is the cluster's authority.pem.
     """
 
-    def __init__(self, urls="http://127.0.0.1:8700", token=None, authority=None, patience_s=60):
-        self._connection = Connection(urls, token, authority, patience_s)
+    def __init__(self, urls="http://127.0.0.1:8700", token=None, authority=None, timeout_s=60):
+        self._connection = Connection(urls, token, authority, timeout_s)
         self.min_tick = 0
 
     def _get(self, path):
@@ -31,21 +33,22 @@ class Run:
 
     @functools.cached_property
     def model(self):
-        """Its fields, their units, and where its grid lies."""
+        """The model's fields, their units, and where its grid lies."""
         return self._get("/v1/model")
 
     def status(self):
         return self._get("/v1/status")
 
     def ticks(self, start=None):
-        """Yields each tick's record once and in order, from `start` or else the latest, until the run's last."""
+        """Yields each tick's record once and in order, from `start` or else the latest, until the run's last.
+
+        It follows two gateways at once, so that losing one delays no tick.
+        """
         tick = start if start is not None else max(self.min_tick, self.status()["tick"] or 0)
-        while tick < self.model["ticks"]:
-            for record in self._connection.events(f"/v1/ticks?from={tick}"):
-                tick = self._saw(record["tick"]) + 1
+        with closing(self._connection.ticks(tick)) as records:
+            for record in itertools.islice(records, max(0, self.model["ticks"] - tick)):
+                self._saw(record["tick"])
                 yield record
-                if tick >= self.model["ticks"]:
-                    return
 
     def cells(self, x, y, width, height, step=1, min_tick=0):
         """The tick, and a numpy record array of the window's active cells in it."""
@@ -56,7 +59,7 @@ class Run:
     def window(self, x=0, y=0, width=None, height=None, step=1, min_tick=0):
         """One tick of a window, by default the whole landscape, as an xarray Dataset. Inactive cells are zero.
 
-        The arguments count cells. If the model lies on the Earth, the coordinates x and y are in metres in the system
+        The arguments are in cells. If the model is georeferenced, the coordinates x and y are in metres in the system
         of the attribute `crs`, with `column` and `row` beside them.
         """
         import xarray  # Slow to load, and needed only here.
@@ -107,18 +110,18 @@ class Run:
         side = math.isqrt(len(place["lon_lat"]))
         cells = np.mgrid[: 1 : side * 1j, : 1 : side * 1j][::-1].reshape(2, -1).T * (place["width"], place["height"])
         offsets = np.array(place["lon_lat"]) - (longitude, latitude)
-        # A plane through the nearest points of the model's mesh.
+        # Fit an affine map from degrees to cells through the nearest points of the model's mesh.
         near = np.argsort(np.hypot(*offsets.T))[:9]
         plane = np.linalg.lstsq(np.c_[np.ones(len(near)), offsets[near]], cells[near], rcond=None)[0]
         return tuple(map(float, plane[0]))
 
     def send(self, document, key=None):
-        """Adds a live input exactly once, however often it has to be repeated, and returns its tick."""
+        """Adds a live input exactly once, however often the request is retried, and returns its tick."""
         headers = {"Content-Type": "application/json", "Idempotency-Key": key or str(uuid.uuid4())}
         body = json.dumps(document, default=lambda value: value.tolist()).encode()
         return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
 
-    # The wildfire model's inputs. Positions count cells.
+    # The wildfire model's inputs. Positions are in cells.
 
     def ignite(self, x, y, radius_m=0):
         return self.send({"kind": "ignite", "x": x, "y": y, "radius_m": radius_m})

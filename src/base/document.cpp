@@ -19,6 +19,7 @@ struct Document::Tree {
   /// For each table, the keys that were looked up, whether or not they were there.
   std::map<const json::value*, std::set<std::string, std::less<>>> asked;
   std::set<const json::value*> ignored;
+  std::vector<std::string> warnings;
 };
 
 struct Settings::Node {
@@ -61,9 +62,11 @@ Node element(const Node& list, std::size_t index) {
 
 Settings view(Node node) { return Settings(std::make_shared<Node>(std::move(node))); }
 
-[[noreturn]] void refuse_at(const Node& node, std::string_view mend) {
-  throw UserError(fmt::format("{}: {}{}{}", node.tree->source, node.path, node.path.empty() ? "" : ": ", mend));
+std::string located(const Node& node, std::string_view text) {
+  return fmt::format("{}: {}{}{}", node.tree->source, node.path, node.path.empty() ? "" : ": ", text);
 }
+
+[[noreturn]] void refuse_at(const Node& node, std::string_view fix) { throw UserError(located(node, fix)); }
 
 [[noreturn]] void refuse_kind(const Node& node, std::string_view wanted) {
   constexpr std::size_t kShown = 40;
@@ -112,6 +115,8 @@ Settings Document::root() const { return view({tree_, &tree_->root, ""}); }
 
 void Document::refuse_unread_keys() const { refuse_unread({tree_, &tree_->root, ""}); }
 
+const std::vector<std::string>& Document::warnings() const { return tree_->warnings; }
+
 std::optional<Settings> Settings::find(std::string_view key) const {
   if (!is_table()) refuse_kind(*node_, "a table of keys and values");
   node_->tree->asked[node_->value].emplace(key);
@@ -133,8 +138,9 @@ std::vector<Settings> Settings::list() const {
 }
 
 std::int64_t Settings::integer(std::int64_t least, std::int64_t most) const {
-  const auto* value = node_->value->if_int64();
-  if (value != nullptr && least <= *value && *value <= most) return *value;
+  json::error_code not_whole;
+  const auto value = node_->value->to_number<std::int64_t>(not_whole);
+  if (!not_whole && least <= value && value <= most) return value;
   refuse_kind(*node_, fmt::format("a whole number from {} to {}", least, most));
 }
 
@@ -162,6 +168,8 @@ bool Settings::is_table() const { return node_->value->is_object(); }
 
 void Settings::ignore() const { node_->tree->ignored.insert(node_->value); }
 
-void Settings::refuse(std::string_view mend) const { refuse_at(*node_, mend); }
+void Settings::refuse(std::string_view fix) const { refuse_at(*node_, fix); }
+
+void Settings::warn(std::string_view text) const { node_->tree->warnings.push_back(located(*node_, text)); }
 
 }  // namespace tickgrid

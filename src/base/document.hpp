@@ -18,6 +18,8 @@ class Document {
 
   /// Throws a UserError for the first key that nobody has looked up, which is usually a misspelling.
   void refuse_unread_keys() const;
+  /// All that has been passed to Settings::warn(), each with its source and key.
+  const std::vector<std::string>& warnings() const;
 
   struct Tree;
 

@@ -1,4 +1,4 @@
-// A run's status, for people.
+// Formats a run's status for a terminal or a log.
 #pragma once
 
 #include <cstdio>
@@ -7,7 +7,7 @@
 
 #include "cli/run_status.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// The run's figures, and a row for each worker.
 std::string status_table(const RunStatus& status);
@@ -15,7 +15,7 @@ std::string status_table(const RunStatus& status);
 /// Whether a person is watching the stream, on a terminal that can move its cursor.
 bool is_terminal(std::FILE* stream);
 
-/// Progress on stdout, and notices on stderr. For any thread.
+/// Shows progress on stdout, and notices on stderr. It is thread-safe.
 class Display {
  public:
   enum class Style {
@@ -27,8 +27,6 @@ class Display {
   explicit Display(Style style, Duration line_every) : style_(style), line_every_(line_every) {}
 
   void show(const RunStatus& status);
-  /// Whether show() would print a line for this status, if lines are its style.
-  bool line_is_due(const RunStatus& status);
   void notify(const std::string& text);
 
  private:
@@ -45,4 +43,4 @@ class Display {
   Instant next_line_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -6,10 +6,10 @@
 
 #include "base/document.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log) {
-  return model_with_inputs(scenario, log.string(), log.empty() ? "" : read_required_file(log));
+  return model_with_inputs(scenario, log.string(), log.empty() ? "" : runtime::read_required_file(log));
 }
 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log) {
@@ -28,4 +28,4 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
   return model;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

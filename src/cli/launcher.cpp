@@ -2,18 +2,19 @@
 
 #include <fmt/format.h>
 
-#include "io/process/ports.hpp"
-#include "io/process/resources.hpp"
+#include "runtime/process/ports.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
-/// Against a busy worker this leaves a store a quarter of the core: enough that checkpoints are never starved.
+/// A store that shares a core with a busy worker then gets a quarter of it, so checkpoints are never starved.
 constexpr int kStoreNiceness = 5;
 
 }  // namespace
 
-Launcher::Launcher(Supervisor& supervisor) : supervisor_(supervisor), executable_(own_executable()) {}
+Launcher::Launcher(supervisor::Supervisor& supervisor)
+    : supervisor_(supervisor), executable_(runtime::own_executable()) {}
 
 void Launcher::start(const WorkerArguments& worker) {
   std::vector<std::string> more{fmt::format("--memory={}", worker.memory_bytes),
@@ -37,10 +38,18 @@ void Launcher::start(const StoreArguments& store) {
   start({.role = "store", .data_dir = store.data}, store.role, {"--data=" + store.data.string()}, kStoreNiceness);
 }
 
-void Launcher::start(const GatewayArguments& gateway) { start({"gateway"}, gateway.role, {"--http=" + gateway.http}); }
+void Launcher::start_gateway(const RoleArguments& role, const Address& http, const std::vector<std::string>& urls) {
+  std::vector<std::string> more{"--http=" + http};
+  // Each gateway's list begins with the next gateway, so that the clients of different gateways fail over to different
+  // ones.
+  for (std::size_t after = 1; after < urls.size(); ++after)
+    more.push_back("--other-gateways=" + urls[(role.id + after) % urls.size()]);
+  start({.role = "gateway", .url = urls.at(role.id)}, role, std::move(more));
+}
 
-void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness) {
-  std::vector<std::string> words{listing.role, role.scenario, fmt::format("--id={}", role.id)};
+void Launcher::start(supervisor::ProcessInfo info, const RoleArguments& role, std::vector<std::string> more,
+                     int niceness) {
+  std::vector<std::string> words{info.role, role.scenario, fmt::format("--id={}", role.id)};
   const auto add = [&](std::string_view option, const std::string& value) {
     if (!value.empty()) words.push_back(fmt::format("--{}={}", option, value));
   };
@@ -49,19 +58,22 @@ void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std
   add("advertise", role.advertise);
   add("metrics", role.metrics);
   add("credentials", role.credentials);
-  if (listing.role != "coordinator") {
+  if (info.role != "coordinator") {
     add("machine", role.machine);
+    add("zone", role.zone);
     add("coordinators", fmt::to_string(fmt::join(role.coordinators, ",")));
   }
   if (role.insecure) words.emplace_back("--insecure");
   words.insert(words.end(), more.begin(), more.end());
 
-  listing.id = role.id;
-  listing.address =
-      role.advertise.empty() ? role.listen : join_address({role.advertise, parse_address(role.listen).port});
-  listing.metrics = role.metrics;
-  supervisor_.start(std::move(listing),
-                    plain_job({.program = executable_, .arguments = std::move(words), .niceness = niceness}));
+  info.id = role.id;
+  info.address = role.advertise.empty()
+                     ? role.listen
+                     : runtime::join_address({role.advertise, runtime::parse_address(role.listen).port});
+  info.metrics = role.metrics;
+  supervisor_.start(
+      std::move(info),
+      supervisor::plain_service({.program = executable_, .arguments = std::move(words), .niceness = niceness}));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

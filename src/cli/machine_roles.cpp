@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include "cli/store_folder.hpp"
-#include "io/process/etcd_job.hpp"
-#include "io/process/resources.hpp"
+#include "etcd/executable.hpp"
+#include "etcd/member_service.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr std::string_view kMachineRole = "machine ";
@@ -22,7 +23,7 @@ std::string own_name(const NodeArguments& node, const ClusterFile& cluster) {
     throw UserError(fmt::format("--name: \"{}\" is not a host name or an IP address", node.name));
   }
   const auto first_label = [](const std::string& name) { return name.substr(0, name.find('.')); };
-  std::string host = host_name();
+  std::string host = runtime::host_name();
   if (place_of(host, cluster.machines)) return host;
   for (const std::string& listed : cluster.machines) {
     if (listed == first_label(host) || first_label(listed) == host) return listed;
@@ -30,40 +31,56 @@ std::string own_name(const NodeArguments& node, const ClusterFile& cluster) {
   return host;
 }
 
+std::string own_zone(const NodeArguments& node, const ClusterFile& cluster, const std::string& name) {
+  if (cluster.zones.empty() && !node.zone.empty()) {
+    throw UserError(
+        "--zone: the cluster file names no zones, and either every machine has one or none has; leave it out");
+  }
+  if (cluster.zones.empty() || place_of(name, cluster.machines)) {
+    std::string listed = cluster.zone_of(name);
+    if (node.zone.empty() || node.zone == listed) return listed;
+    throw UserError(fmt::format("--zone: the cluster file puts {} in zone {}; leave the option out", name, listed));
+  }
+  if (is_machine_name(node.zone)) return node.zone;
+  throw UserError(fmt::format("--zone: the cluster has zones, and its file does not list {}; name its zone, such as {}",
+                              name, cluster.zones[0].name));
+}
+
 WorkerLayout own_workers(const NodeArguments& node, const ClusterFile& cluster, const std::string& name) {
   const std::optional<u32> in_file = place_of(name, cluster.no_workers) ? 0 : cluster.workers_per_machine;
   return WorkerLayout::choose({node.workers ? node.workers : in_file, cluster.threads, cluster.worker_memory_bytes},
-                              usable_cores(), usable_numa_nodes());
+                              runtime::usable_cores(), runtime::usable_numa_nodes());
 }
 
 }  // namespace
 
 std::string DataFolder::machine() const {
-  const std::optional<FolderOwner> owner = read_owner(path);
+  const std::optional<supervisor::FolderOwner> owner = supervisor::read_owner(path);
   if (owner && owner->role.starts_with(kMachineRole)) return owner->role.substr(kMachineRole.size());
   throw UserError(
       fmt::format("{}: does not say which machine it belongs to; name the --data of a `node`", path.string()));
 }
 
 MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario,
-                           Notify notify)
+                           supervisor::Notify notify)
     : cluster_(cluster),
-      run_(RunIdentity::of_cluster(cluster.name, scenario.fingerprint)),
+      run_(supervisor::RunIdentity::of_cluster(cluster.name, scenario.fingerprint)),
       notify_(std::move(notify)),
       name_(own_name(node, cluster)),
+      zone_(own_zone(node, cluster, name_)),
       workers_(own_workers(node, cluster, name_)),
-      etcd_program_(place_of(name_, cluster.etcd) ? find_etcd() : Path()),
+      etcd_program_(place_of(name_, cluster.etcd) ? etcd::find_etcd() : Path()),
       trusts_etcd_disk_(node.trust_etcd_disk),
-      data_{create_writable_folder(node.data)},
+      data_{runtime::create_writable_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
   for (const Path& folder : {cluster.credentials(), cluster.etcd_credentials()}) {
     if (const auto tls = tls_from(folder)) {
-      for (const Path& file : {tls->authority, tls->certificate, tls->key}) read_required_file(file);
+      for (const Path& file : {tls->authority, tls->certificate, tls->key}) runtime::read_required_file(file);
     }
   }
   reserve_ports();
-  claim_folder(data_.path, {std::string(kMachineRole) + name_, run_}, notify_);
+  supervisor::claim_folder(data_.path, {std::string(kMachineRole) + name_, run_}, notify_);
 }
 
 void MachineRoles::reserve_ports() {
@@ -74,7 +91,7 @@ void MachineRoles::reserve_ports() {
   if (place_of(name_, cluster_.etcd)) {
     reserve_role(Port::etcd_client);
     ports_.reserve(listen(Port::etcd_peer));
-    ports_.reserve(listen(Port::etcd_beacon));
+    ports_.reserve(listen(Port::etcd_status));
     for (const Port port : {Port::local_etcd_client, Port::local_etcd_peer}) ports_.reserve(on_loopback(port));
   }
   if (place_of(name_, cluster_.gateways)) {
@@ -89,16 +106,17 @@ void MachineRoles::reserve_ports() {
 bool MachineRoles::start() {
   const auto machine = number();
   if (!machine) return false;
-  const std::optional<u32> seat = place_of(name_, cluster_.etcd);
+  const std::optional<u32> etcd_index = place_of(name_, cluster_.etcd);
   const bool has_store = !place_of(name_, cluster_.no_store);
-  // They would refuse these folders themselves, but again and again, and the store only in its log.
-  if (seat) refuse_other_owner(data_.etcd(), etcd_owner(*seat, run_));
+  // The roles would refuse these folders themselves. But they would then be restarted for ever, and the store would
+  // give the reason only in its log.
+  if (etcd_index) supervisor::refuse_other_owner(data_.etcd(), etcd::etcd_owner(*etcd_index, run_));
   if (has_store) check_store_folder(data_.store(), store_owner(*machine, run_));
 
-  if (seat) start_etcd(*seat);
+  if (etcd_index) start_etcd(*etcd_index);
   if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);
   if (const auto id = place_of(name_, cluster_.gateways)) {
-    launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)});
+    launcher_.start_gateway(role(*id, Port::gateway), listen(Port::http), cluster_.gateway_urls());
   }
   if (has_store) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
   for (u32 i = 0; i < workers_.count; ++i)
@@ -112,15 +130,16 @@ void MachineRoles::drain_workers() {
   for (const u32 worker : supervisor_.workers()) supervisor_.drain(worker);
 }
 
-// A newcomer takes the first number that is free or is its own already. The keys are beside the run's, not among them.
+// A machine that is not in the cluster file takes the first number that is free, or that it has claimed before. The
+// claims are in etcd, under another prefix than the run's keys.
 std::optional<u32> MachineRoles::number() try {
   if (const auto listed = place_of(name_, cluster_.machines)) return listed;
-  EtcdOptions etcd = cluster_.etcd_options();
+  etcd::EtcdOptions etcd = cluster_.etcd_options();
   for (auto candidate = u32(cluster_.machines.size());; ++candidate) {
     etcd.prefix = fmt::format("/tickgrid-machines/{}/{}/", cluster_.name, candidate);
-    if (EtcdAdmin(etcd).claim(name_)) return candidate;
+    if (etcd::EtcdAdmin(etcd).claim(name_)) return candidate;
   }
-} catch (const EtcdError& error) {
+} catch (const etcd::EtcdError& error) {
   if (!std::exchange(said_it_waits_, true)) {
     notify_(
         fmt::format("{} is not in the cluster file, and waits for etcd to give it a number: {}", name_, error.what()));
@@ -131,12 +150,15 @@ std::optional<u32> MachineRoles::number() try {
 // Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
 Address MachineRoles::listen(Port port, u32 offset) const {
   const bool ipv6 = name_.find(':') != std::string::npos;
-  const std::string host = name_ == "localhost" ? "127.0.0.1" : is_loopback(name_) ? name_ : ipv6 ? "::" : "0.0.0.0";
+  const std::string host = name_ == "localhost"          ? "127.0.0.1"
+                           : runtime::is_loopback(name_) ? name_
+                           : ipv6                        ? "::"
+                                                         : "0.0.0.0";
   return cluster_.address(host, port, offset);
 }
 
 Address MachineRoles::on_loopback(Port port, u32 offset) const {
-  return is_loopback(name_) ? listen(port, offset) : cluster_.address("127.0.0.1", port, offset);
+  return runtime::is_loopback(name_) ? listen(port, offset) : cluster_.address("127.0.0.1", port, offset);
 }
 
 Address MachineRoles::metrics(Port port, u32 offset) const {
@@ -151,27 +173,28 @@ RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
           .advertise = name_,
           .metrics = metrics(port, offset),
           .machine = name_,
+          .zone = zone_,
           .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator),
           .credentials = cluster_.credentials(),
           .insecure = cluster_.insecure};
 }
 
-void MachineRoles::start_etcd(u32 seat) {
+void MachineRoles::start_etcd(u32 etcd_index) {
   const std::string scheme = cluster_.insecure ? "http://" : "https://";
-  EtcdJobOptions options{.program = etcd_program_,
-                         .own_seat = seat,
-                         .folder = data_.etcd(),
-                         .run = run_,
-                         .cluster = cluster_.name,
-                         .prefix = cluster_.etcd_options().prefix,
-                         .listen_peer_url = scheme + listen(Port::etcd_peer),
-                         .listen_client = listen(Port::etcd_client),
-                         .listen_beacon = listen(Port::etcd_beacon),
-                         .listen_metrics = metrics(Port::etcd_client),
-                         .credentials = tls_from(cluster_.credentials()),
-                         .trusts_disk = trusts_etcd_disk_,
-                         .remembers_disk = true,
-                         .notify = notify_};
+  etcd::EtcdServiceOptions options{.program = etcd_program_,
+                                   .own_index = etcd_index,
+                                   .folder = data_.etcd(),
+                                   .run = run_,
+                                   .cluster = cluster_.name,
+                                   .prefix = cluster_.etcd_options().prefix,
+                                   .listen_peer_url = scheme + listen(Port::etcd_peer),
+                                   .listen_client = listen(Port::etcd_client),
+                                   .listen_status = listen(Port::etcd_status),
+                                   .listen_metrics = metrics(Port::etcd_client),
+                                   .credentials = tls_from(cluster_.credentials()),
+                                   .trusts_disk = trusts_etcd_disk_,
+                                   .remembers_disk = true,
+                                   .notify = notify_};
   if (options.credentials) {
     options.listen_client = on_loopback(Port::local_etcd_client);
     options.listen_peer_url = scheme + on_loopback(Port::local_etcd_peer);
@@ -179,17 +202,17 @@ void MachineRoles::start_etcd(u32 seat) {
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), on_loopback(Port::local_etcd_peer), *options.credentials);
   }
   for (const std::string& host : cluster_.etcd) {
-    options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
-                             cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});
+    options.members.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
+                               cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_status)});
   }
-  supervisor_.start({"etcd", seat, data_.etcd(), options.seats[seat].client, options.listen_metrics},
-                    etcd_job(options));
+  supervisor_.start({"etcd", etcd_index, data_.etcd(), options.members[etcd_index].client, options.listen_metrics},
+                    etcd::etcd_service(options));
 }
 
 void MachineRoles::start_coordinator(u32 id) {
-  const EtcdOptions etcd = cluster_.etcd_options();
+  const etcd::EtcdOptions etcd = cluster_.etcd_options();
   const auto working_machines = u32(cluster_.machines.size() - cluster_.no_workers.size());
-  const u32 workers_each = cluster_.workers_per_machine.value_or(u32(usable_numa_nodes().size()));
+  const u32 workers_each = cluster_.workers_per_machine.value_or(u32(runtime::usable_numa_nodes().size()));
   launcher_.start(CoordinatorArguments{.role = role(id, Port::coordinator),
                                        .etcd = etcd.endpoints,
                                        .etcd_prefix = etcd.prefix,
@@ -198,4 +221,4 @@ void MachineRoles::start_coordinator(u32 id) {
                                        .run = cluster_.run});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -4,11 +4,11 @@
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
-#include "io/process/folder_owner.hpp"
-#include "io/process/member_proxy.hpp"
-#include "io/process/ports.hpp"
+#include "etcd/member_proxy.hpp"
+#include "runtime/process/ports.hpp"
+#include "supervisor/folder_owner.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// The folder of a `node`.
 struct DataFolder {
@@ -23,8 +23,10 @@ struct DataFolder {
 
 class MachineRoles {
  public:
-  /// Refuses whatever it can foresee. Nothing runs until start().
-  MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario, Notify notify);
+  /// Checks the arguments, credentials, ports and data folder, and throws a UserError if any is wrong. Nothing runs
+  /// until start().
+  MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario,
+               supervisor::Notify notify);
 
   /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet.
   bool start();
@@ -39,24 +41,25 @@ class MachineRoles {
   Address on_loopback(Port port, u32 offset = 0) const;
   Address metrics(Port port, u32 offset = 0) const;
   RoleArguments role(u32 id, Port port, u32 offset = 0) const;
-  void start_etcd(u32 seat);
+  void start_etcd(u32 etcd_index);
   void start_coordinator(u32 id);
 
   const ClusterFile& cluster_;
-  RunIdentity run_;
-  Notify notify_;
+  supervisor::RunIdentity run_;
+  supervisor::Notify notify_;
   std::string name_;
+  std::string zone_;
   WorkerLayout workers_;
   Path etcd_program_;
   bool trusts_etcd_disk_;
   DataFolder data_;
-  FolderLock lock_;
-  PortBook ports_;
-  std::optional<MemberProxy> etcd_client_proxy_;
-  std::optional<MemberProxy> etcd_peer_proxy_;
-  Supervisor supervisor_;
+  runtime::FolderLock lock_;
+  runtime::PortReservations ports_;
+  std::optional<etcd::MemberProxy> etcd_client_proxy_;
+  std::optional<etcd::MemberProxy> etcd_peer_proxy_;
+  supervisor::Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

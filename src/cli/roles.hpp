@@ -4,7 +4,7 @@
 #include "cli/run_options.hpp"
 #include "cli/scenario_files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 struct RoleArguments {
   Path scenario;
@@ -15,6 +15,8 @@ struct RoleArguments {
   Address metrics;
   /// Copies of a chunk never share one.
   std::string machine;
+  /// A shard's replicas never share one. It is empty if the cluster names no zones.
+  std::string zone;
   std::vector<Address> coordinators;
   Path credentials;
   bool insecure = false;
@@ -45,6 +47,7 @@ struct StoreArguments {
 struct GatewayArguments {
   RoleArguments role;
   Address http = "127.0.0.1:8700";
+  std::vector<std::string> other_gateways;
 };
 
 int run(const WorkerArguments& worker, Models models);
@@ -52,4 +55,4 @@ int run(const CoordinatorArguments& coordinator, Models models);
 int run(const StoreArguments& store, Models models);
 int run(const GatewayArguments& gateway, Models models);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

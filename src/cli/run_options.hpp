@@ -7,30 +7,32 @@
 
 #include "protocol/roles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-/// How a run is conducted, in the operator's units. None of it affects what is published.
+/// The options of a run, in the units that the operator uses. None of them affects the published results.
 struct RunOptions {
   std::optional<Tick> ticks;
-  double tick_ms = in_ms(CoordinatorOptions().period);
-  CutoverMode cutover = CoordinatorOptions().cutover;
+  u32 replicas = 1;
+  double tick_ms = in_ms(protocol::CoordinatorOptions().period);
+  protocol::CutoverMode cutover = protocol::CoordinatorOptions().cutover;
   bool balance = true;
   bool use_all_workers = false;
   double repartition_every_s = 0;
-  double checkpoint_every_s = in_ms(CoordinatorOptions().checkpoint_every) / 1000;
+  double checkpoint_every_s = in_ms(protocol::CoordinatorOptions().checkpoint_every) / 1000;
 
+  static constexpr u32 kMostReplicas = 2;
   static constexpr double kMostMs = 3'600'000;
   static constexpr double kMostSeconds = 30 * 86'400;
 
-  /// As the `coordinator` command takes them.
+  /// These options as arguments of the `coordinator` command.
   std::vector<std::string> arguments() const;
-  CoordinatorOptions for_coordinator(const Scenario& scenario) const;
+  protocol::CoordinatorOptions for_coordinator(const Scenario& scenario) const;
 };
 
 Duration from_seconds(double seconds);
 
-const std::map<std::string, CutoverMode>& cutover_modes();
-std::string name_of(CutoverMode mode);
+const std::map<std::string, protocol::CutoverMode>& cutover_modes();
+std::string name_of(protocol::CutoverMode mode);
 
 /// How many ticks to run. Throws a UserError if more are asked for than the scenario has.
 Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked);
@@ -41,4 +43,4 @@ u64 parse_worker_memory(const std::string& text);
 /// A worker's share of this machine's memory.
 u64 default_worker_memory(u32 workers);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

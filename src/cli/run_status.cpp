@@ -1,18 +1,23 @@
 #include "cli/run_status.hpp"
 
-#include <algorithm>
 #include <boost/json.hpp>
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 namespace json = boost::json;
 
-/// A member that is missing or null is `otherwise`.
+/// Nothing if the member is missing or null.
+template <class T>
+std::optional<T> optional_member(const json::value& object, std::string_view key) {
+  const json::value* value = object.as_object().if_contains(key);
+  if (value == nullptr || value->is_null()) return std::nullopt;
+  return json::value_to<T>(*value);
+}
+
 template <class T>
 T member(const json::value& object, std::string_view key, T otherwise = {}) {
-  const json::value* value = object.as_object().if_contains(key);
-  return value != nullptr && !value->is_null() ? json::value_to<T>(*value) : otherwise;
+  return optional_member<T>(object, key).value_or(std::move(otherwise));
 }
 
 WorkerStatus worker_from(const json::value& worker) {
@@ -21,11 +26,8 @@ WorkerStatus worker_from(const json::value& worker) {
           .cells = member<u64>(worker, "cells"),
           .busy_ms = member<double>(worker, "busy_ms"),
           .memory_bytes = member<u64>(worker, "memory_bytes"),
-          .leaving = member<bool>(worker, "leaving")};
-}
-
-std::optional<RunStatus> status_in(const HttpAnswer& answer) {
-  return answer.status == 200 ? RunStatus::parse(answer.body) : std::nullopt;
+          .leaving = member<bool>(worker, "leaving"),
+          .shard = optional_member<u32>(worker, "shard")};
 }
 
 }  // namespace
@@ -34,15 +36,26 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
   const json::value root = json::parse(text);
   RunStatus status{.state = json::value_to<std::string>(root.at("state")),
                    .reason = member<std::string>(root, "reason"),
+                   .reason_kind = member<std::string>(root, "reason_kind"),
                    .tick = member(root, "current_tick", kNoTick),
                    .saved_tick = member(root, "saved_tick", kNoTick),
+                   .runnable_tick = member(root, "runnable_tick", kNoTick),
                    .last_tick = member(root, "last_tick", kNoTick),
                    .epoch = member<u64>(root, "epoch"),
                    .generation = member<u64>(root, "generation"),
+                   .leader = optional_member<u32>(root, "leader"),
                    .at_rest = member<bool>(root, "at_rest"),
                    .intent = member<std::string>(root, "intent"),
-                   .alarm = member<std::string>(root, "alarm")};
-  if (!root.at("leader").is_null()) status.leader = member<u32>(root, "leader");
+                   .alarm = member<std::string>(root, "alarm"),
+                   .gateway_build = member<std::string>(root, "gateway_build"),
+                   .cells = member<u64>(root, "cells"),
+                   .replicas = member<u32>(root, "replicas", 1),
+                   .unprotected_shards = member<u32>(root, "unprotected_shards"),
+                   .other_gateways = member<std::vector<std::string>>(root, "other_gateways"),
+                   .busy_ms = member<double>(root, "busy_ms"),
+                   .balance = member(root, "balance", 1.0),
+                   .worker_count = member<u32>(root, "worker_count"),
+                   .leaving_count = member<u32>(root, "leaving_count")};
   if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {
     status.upgrade = {member<std::string>(*upgrade, "from"), member<std::string>(*upgrade, "to"),
                       member(*upgrade, "through_tick", kNoTick)};
@@ -53,47 +66,4 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
   return std::nullopt;
 }
 
-u64 RunStatus::cells() const {
-  u64 sum = 0;
-  for (const WorkerStatus& worker : workers) sum += worker.cells;
-  return sum;
-}
-
-double RunStatus::tick_ms() const {
-  return workers.empty() ? 0 : std::ranges::max(workers, {}, &WorkerStatus::busy_ms).busy_ms;
-}
-
-double RunStatus::balance() const {
-  double sum_ms = 0;
-  for (const WorkerStatus& worker : workers) sum_ms += worker.busy_ms;
-  return sum_ms > 0 ? tick_ms() * double(workers.size()) / sum_ms : 1;
-}
-
-GatewayClient::GatewayClient(const std::vector<HttpServer>& gateways) {
-  for (const HttpServer& gateway : gateways) gateways_.emplace_back(gateway);
-}
-
-HttpAnswer GatewayClient::get(const std::string& target, Duration patience) {
-  return ask([&](HttpClient& gateway) { return gateway.get(target, patience); });
-}
-
-HttpAnswer GatewayClient::post(const std::string& target, Duration patience) {
-  return ask([&](HttpClient& gateway) { return gateway.post(target, patience); });
-}
-
-std::optional<RunStatus> GatewayClient::status(Duration patience) { return status_in(get("/v1/status", patience)); }
-
-std::optional<RunStatus> GatewayClient::brief_status(Duration patience) {
-  return status_in(get("/v1/status?workers=false", patience));
-}
-
-HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& request) {
-  HttpAnswer answer = request(gateways_[current_]);
-  for (std::size_t asked = 1; answer.status == 0 && asked < gateways_.size(); ++asked) {
-    current_ = (current_ + 1) % gateways_.size();
-    answer = request(gateways_[current_]);
-  }
-  return answer;
-}
-
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -1,14 +1,14 @@
-// What a gateway says of a run, and how commands ask it.
+// A run's status, as a gateway reports it.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "io/process/http_client.hpp"
+#include "protocol/halt_reason.hpp"
 #include "protocol/ids.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 struct WorkerStatus {
   u32 id = 0;
@@ -17,6 +17,7 @@ struct WorkerStatus {
   double busy_ms = 0;
   u64 memory_bytes = 0;
   bool leaving = false;
+  std::optional<u32> shard;  ///< nothing for a spare
 };
 
 /// The run has halted because it was computed by another build than the cluster's.
@@ -30,53 +31,44 @@ struct PendingUpgrade {
 struct RunStatus {
   std::string state = "starting";
   std::string reason;
+  std::string reason_kind;  ///< the name of a HaltReason::Kind
   /// Where the workers are, which after a rollback is behind the newest tick published.
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
-  Tick last_tick = kNoTick;  ///< unknown until there is a leader
+  Tick runnable_tick = kNoTick;  ///< the highest that may have been published
+  Tick last_tick = kNoTick;      ///< unknown until there is a leader
   u64 epoch = 0;
   u64 generation = 0;
   std::optional<u32> leader;
   bool at_rest = false;
   std::string intent;
   std::string alarm;
+  std::string gateway_build;
   std::optional<PendingUpgrade> upgrade;
+  u64 cells = 0;
+  u32 replicas = 1;
+  u32 unprotected_shards = 0;
+  std::vector<std::string> other_gateways;
+  double busy_ms = 0;  ///< the busiest worker's time, which is what a tick waits for
+  double balance = 1;  ///< that time divided by the mean
+  u32 worker_count = 0;
+  u32 leaving_count = 0;
+  /// Empty in a brief status.
   std::vector<WorkerStatus> workers;
 
   /// Nothing if the text is not a status.
   static std::optional<RunStatus> parse(std::string_view text);
 
-  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick && !upgrade; }
-  /// Whether an operator's `stop` has brought it to rest, and saved it there.
+  bool finished() const {
+    return last_tick != kNoTick && saved_tick == last_tick && runnable_tick <= last_tick && !upgrade;
+  }
+  /// Whether an operator's `stop` has halted the run, and its last tick is saved.
   bool stopped() const { return intent == "stop" && at_rest && saved_tick >= tick && state == "halted"; }
-  bool alarmed() const { return !alarm.empty() && reason == alarm; }
-
-  u64 cells() const;
-  /// The busiest worker's time, which is what a tick waits for.
-  double tick_ms() const;
-  /// The busiest worker's time over the mean.
-  double balance() const;
+  /// Whether an alarm is what halts the run. One that is left in the log from before the cluster started does not.
+  bool alarmed() const {
+    return !alarm.empty() && (is(protocol::HaltReason::Kind::alarm) || is(protocol::HaltReason::Kind::log_lost));
+  }
+  bool is(protocol::HaltReason::Kind kind) const { return reason_kind == name_of(kind); }
 };
 
-/// Asks one of a run's gateways, and turns to the next when that one does not answer.
-class GatewayClient {
- public:
-  explicit GatewayClient(const std::vector<HttpServer>& gateways);
-
-  HttpAnswer get(const std::string& target, Duration patience);
-  HttpAnswer post(const std::string& target, Duration patience);
-  std::optional<RunStatus> status(Duration patience);
-  /// The status without its workers, which costs the gateway the same however many there are.
-  std::optional<RunStatus> brief_status(Duration patience);
-
-  /// Of the gateway that was asked last.
-  const std::string& url() const { return gateways_[current_].url(); }
-
- private:
-  HttpAnswer ask(const std::function<HttpAnswer(HttpClient&)>& request);
-
-  std::vector<HttpClient> gateways_;
-  std::size_t current_ = 0;
-};
-
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
-#include "io/process/build.hpp"
-#include "io/process/import.hpp"
+#include "cli/import.hpp"
+#include "runtime/process/build.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr std::string_view kText = "scenario.toml";
@@ -21,21 +21,31 @@ std::string name_in_copy(const std::string& path) {
 
 std::string fingerprint_line(const Scenario& scenario) { return fmt::format("{:016x}\n", scenario.fingerprint); }
 
-Scenario read_original_or_copy(const Path& path, Models models) {
-  const auto fingerprint = read_file(path / kFingerprint);
+void print_warnings(const Scenario& scenario) {
+  constexpr std::size_t kMostShown = 20;
+  if (const auto& imported = scenario.kernel->imported) fmt::print(stderr, "{}", imported->files().printed);
+  const std::size_t shown = std::min(scenario.warnings.size(), kMostShown);
+  for (const std::string& warning : std::span(scenario.warnings).first(shown))
+    fmt::print(stderr, "warning: {}\n", warning);
+  if (shown < scenario.warnings.size()) fmt::print(stderr, "warning: and {} more\n", scenario.warnings.size() - shown);
+}
+
+Scenario read_original_or_copy(const Path& path, Models models, grid::Warnings warnings) {
+  const auto fingerprint = runtime::read_file(path / kFingerprint);
   if (!fingerprint) {
-    return read_scenario(
-        path, read_required_file(path), models,
-        [&](const std::string& named) { return read_file(path.parent_path() / named); },
-        [&](const Import& import, const std::string& table) { return run_import(import, path.parent_path(), table); });
+    return grid::read_scenario(
+        path, runtime::read_required_file(path), models,
+        [&](const std::string& named) { return runtime::read_file(path.parent_path() / named); },
+        [&](const Import& import, const std::string& table) { return run_import(import, path.parent_path(), table); },
+        warnings);
   }
   const auto copied_import = [&](const Import& /*import*/, const std::string& /*table*/) {
     if (auto files = find_import(path / kImported)) return std::move(*files);
     throw UserError(fmt::format("{}: {}.index is missing; put it back", path.string(), kImported));
   };
-  Scenario scenario = read_scenario(
-      path / kText, read_required_file(path / kText), models,
-      [&](const std::string& named) { return read_file(path / name_in_copy(named)); }, copied_import);
+  Scenario scenario = grid::read_scenario(
+      path / kText, runtime::read_required_file(path / kText), models,
+      [&](const std::string& named) { return runtime::read_file(path / name_in_copy(named)); }, copied_import);
   if (fingerprint_line(scenario) != fingerprint) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
@@ -44,16 +54,18 @@ Scenario read_original_or_copy(const Path& path, Models models) {
 
 }  // namespace
 
-Scenario load_scenario(const Path& path, Models models) {
-  Scenario scenario = read_original_or_copy(path, models);
-  require_unchanged_build();  // The first time, this fixes the build, with what the model's constructor has loaded.
+Scenario load_scenario(const Path& path, Models models, grid::Warnings warnings) {
+  Scenario scenario = read_original_or_copy(path, models, warnings);
+  if (warnings == grid::Warnings::collect) print_warnings(scenario);
+  runtime::require_unchanged_build();  // The first time, this fixes the build, with what the model's constructor has
+                                       // loaded.
   return scenario;
 }
 
 Path scenario_copy_in(const Path& folder) { return folder / "scenario-copy"; }
 
 bool holds_scenario(const Path& folder, const Scenario& scenario) {
-  const auto fingerprint = read_file(scenario_copy_in(folder) / kFingerprint);
+  const auto fingerprint = runtime::read_file(scenario_copy_in(folder) / kFingerprint);
   if (fingerprint && fingerprint != fingerprint_line(scenario)) {
     throw UserError(fmt::format("{}: holds the run of another scenario; use another --dir, or resume that run with {}",
                                 folder.string(), scenario_copy_in(folder).string()));
@@ -64,9 +76,10 @@ bool holds_scenario(const Path& folder, const Scenario& scenario) {
 void copy_scenario(const Scenario& scenario, const Path& folder) {
   const Path copy = scenario_copy_in(folder);
   const auto keep = [&](std::string_view name, const std::string& contents) {
-    if (read_file(copy / name) != contents) replace_file(copy / name, contents, Keeping::durable);
+    if (runtime::read_file(copy / name) != contents)
+      runtime::replace_file(copy / name, contents, runtime::Durability::durable);
   };
-  create_writable_folder(copy);
+  runtime::create_writable_folder(copy);
   keep(kText, scenario.text);
   for (const auto& [named, contents] : scenario.files) keep(name_in_copy(named), contents);
   if (const auto& imported = scenario.kernel->imported; imported && !imported->lacks_pages()) {
@@ -75,4 +88,4 @@ void copy_scenario(const Scenario& scenario, const Path& folder) {
   keep(kFingerprint, fingerprint_line(scenario));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

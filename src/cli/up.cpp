@@ -4,20 +4,21 @@
 #include <future>
 
 #include "cli/display.hpp"
+#include "cli/gateway_client.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/record_printer.hpp"
 #include "cli/upgrade.hpp"
-#include "io/process.hpp"
-#include "io/process/signals.hpp"
+#include "runtime/process.hpp"
+#include "runtime/process/signals.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr Duration kPollEvery = 100ms;
-constexpr Duration kStatusPatience = 500ms;
-/// For each request after an interrupt, when there is no next poll to make up for a slow answer.
-constexpr Duration kPartingPatience = 3s;
-/// For outside clients, to receive the end of the tick stream.
+constexpr Duration kStatusTimeout = 500ms;
+/// The timeout of each request after an interrupt. It is longer, since no later poll makes up for a slow answer.
+constexpr Duration kShutdownTimeout = 3s;
+/// How long the gateways stay up after the run, so that clients can receive the end of the tick stream.
 constexpr Duration kLinger = 300ms;
 
 Display::Style style_for(const UpArguments& up) {
@@ -25,7 +26,7 @@ Display::Style style_for(const UpArguments& up) {
   return is_terminal(stdout) ? Display::Style::panel : Display::Style::lines;
 }
 
-/// Starts a local cluster, and watches it through its gateway until there is a reason to end it.
+/// Starts a local cluster, and watches it through its gateways until there is a reason to end it.
 class Up {
  public:
   Up(const UpArguments& up, const Scenario& scenario, Tick last_tick)
@@ -33,46 +34,55 @@ class Up {
         scenario_(scenario),
         display_(style_for(up), 1s),
         cluster_(up, scenario, [this](const std::string& text) { display_.notify(text); }),
-        gateway_({{cluster_.url()}}),
+        gateways_(cluster_.gateways()),
+        gateway_(gateways_),
         last_tick_(last_tick),
         status_{.last_tick = last_tick} {}
 
   int run() {
     display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
-                                up_.scenario.string(), up_.dir.string(), cluster_.url()));
-    // To tell what this launch publishes from what was published before, see the run once before any worker does.
+                                up_.scenario.string(), up_.dir.string(), gateways_[0].url));
+    // The status is read once before any worker starts, to tell the ticks of this launch from those published earlier.
     while (up_.json && cluster_.resumes() && !(refresh() && status_.leader)) {
       if (const auto signal = signals_.wait(20ms)) return 128 + *signal;
     }
-    if (up_.json) printer_.emplace(HttpServer{cluster_.url()}, status_);
+    if (up_.json) printer_.emplace(gateways_, status_);
     cluster_.start_workers();
     while (true) {
       if (const auto signal = signals_.wait(kPollEvery)) return interrupt(*signal);
       if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);
       cluster_.serve_scale_request();
       refresh();
-      attend_to_upgrade();
+      refuse_to_end_before_published_tick();
+      check_pending_upgrade();
       if (const auto exit_status = ending()) return *exit_status;
     }
   }
 
  private:
-  bool refresh(Duration patience = kStatusPatience) {
-    auto status = gateway_.status(patience);
+  bool refresh(Duration timeout = kStatusTimeout) {
+    auto status = gateway_.status(timeout);
     if (status) status_ = std::move(*status);
     status_.last_tick = last_tick_;
     display_.show(status_);
     return status.has_value();
   }
 
+  void refuse_to_end_before_published_tick() const {
+    if (status_.runnable_tick <= last_tick_) return;
+    throw UserError(fmt::format(
+        "--ticks: the run in {} may already have published tick {}; ask for at least {}, or use another --dir",
+        up_.dir.string(), status_.runnable_tick, status_.runnable_tick + 1));
+  }
+
   /// If another build has computed the run, this one is checked in the background. Throws if it fails the check.
-  void attend_to_upgrade() {
+  void check_pending_upgrade() {
     if (status_.upgrade && !upgrader_.joinable()) {
       std::packaged_task<void(std::stop_token)> task(
-          [this, status = status_, url = cluster_.url()](const std::stop_token& stop) {
-            const Notify notify = [this](const std::string& text) { display_.notify(text); };
-            if (up_.force_upgrade) return force_upgrade({{url}}, status, notify);
-            upgrade_if_same({{url}}, status.upgrade.value(), scenario_, notify, stop);
+          [this, status = status_, gateways = gateways_](const std::stop_token& stop) {
+            const supervisor::Notify notify = [this](const std::string& text) { display_.notify(text); };
+            if (up_.force_upgrade) return force_upgrade(gateways, status, notify);
+            upgrade_if_same(gateways, status.upgrade.value(), scenario_, notify, stop);
           });
       upgraded_ = task.get_future();
       upgrader_ = std::jthread(std::move(task));
@@ -92,14 +102,14 @@ class Up {
     return 0;
   }
 
-  /// A short run can start and finish between two polls, so it looks afresh.
+  /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
   int interrupt(int signal) {
-    if (refresh(kPartingPatience) && !status_.finished() && status_.state == "running") {
+    if (refresh(kShutdownTimeout) && !status_.finished() && status_.state == "running") {
       display_.notify("saving before it stops");
       // Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
-      const Instant deadline = std::chrono::steady_clock::now() + kPartingPatience;
-      gateway_.post("/v1/stop", kPartingPatience);
-      while (refresh(kPartingPatience) && !status_.stopped() && !status_.finished() &&
+      const Instant deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
+      gateway_.post("/v1/stop", kShutdownTimeout);
+      while (refresh(kShutdownTimeout) && !status_.stopped() && !status_.finished() &&
              std::chrono::steady_clock::now() < deadline)
         std::this_thread::sleep_for(kPollEvery);
     }
@@ -116,7 +126,7 @@ class Up {
 
   const UpArguments& up_;
   const Scenario& scenario_;
-  StopSignals signals_;
+  runtime::StopSignals signals_;
   Display display_;
   /// Destroyed after the cluster, since it may be stuck behind a reader that does not read.
   std::optional<RecordPrinter> printer_;
@@ -124,6 +134,7 @@ class Up {
   std::jthread upgrader_;
   std::future<void> upgraded_;
   LocalCluster cluster_;
+  const std::vector<runtime::HttpServer> gateways_;
   GatewayClient gateway_;
   const Tick last_tick_;
   RunStatus status_;
@@ -132,9 +143,9 @@ class Up {
 }  // namespace
 
 int run(const UpArguments& up, Models models) {
-  raise_descriptor_limit();
+  runtime::raise_descriptor_limit();
   const Scenario scenario = load_scenario(up.scenario, models);
   return Up(up, scenario, ticks_to_run(scenario, up.run.ticks) - 1).run();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

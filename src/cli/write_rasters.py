@@ -1,4 +1,4 @@
-"""Writes one tick's cells as a GeoTIFF for each layer and a GeoJSON perimeter. See raster_writer.hpp."""
+"""Writes one tick's cells as a GeoTIFF for each field and a GeoJSON perimeter. See raster_writer.hpp."""
 
 import json
 import os
@@ -7,8 +7,8 @@ import sys
 import tempfile
 
 
-def refuse(mend):
-    print(mend, file=sys.stderr)
+def refuse(fix):
+    print(fix, file=sys.stderr)
     sys.exit(2)
 
 
@@ -42,13 +42,15 @@ class Export:
         side, back = place["cell_m"] * step, place["cell_m"] * (step - 1) / 2
         self.geotransform = (place["west_m"] - back, side, 0, place["north_m"] + back, 0, -side)
         self.moment = {"tick": tick} | ({"time_s": (tick + 1) * model["tick_s"]} if model["tick_s"] else {})
-        self.rasters = {layer["field"]: self.create_raster(layer) for layer in model["layers"]}
+        titles = {layer["field"]: layer["title"] for layer in model["layers"]}
+        self.rasters = {name: self.create_raster(f, titles.get(name) or name) for name, f in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
 
-    def create_raster(self, layer):
-        field = self.fields[layer["field"]]
-        number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
+    def create_raster(self, field, title):
+        # GDAL has no signed bytes before version 3.7.
+        stored = np.int16 if np.dtype(field["type"]) == np.int8 else field["type"]
+        number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(stored))
         path = os.path.join(self.folder, field["name"] + ".tif")
         raster = gdal.GetDriverByName("GTiff").Create(path, self.width, self.height, 1, number, OPTIONS)
         raster.SetSpatialRef(self.crs)
@@ -56,7 +58,7 @@ class Export:
         raster.SetMetadata({key: str(value) for key, value in self.moment.items()})
         band = raster.GetRasterBand(1)
         band.SetNoDataValue(0)
-        band.SetDescription(layer["title"])
+        band.SetDescription(title)
         band.SetUnitType(field["unit"])
         return raster
 

@@ -2,11 +2,10 @@
 
 #include "grid/inbox.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
-/// One block's messages, put for each tile into an order that depends on nothing but their content. Several threads may
-/// each step part of a block, so only the split by tile is done for the whole block, and a tile's are sorted when it is
-/// stepped.
+/// One block's messages, split by tile and sorted into an order that depends only on their content. Several threads may
+/// each step part of a block, so each splits the whole block's messages, but sorts only those of the tiles it steps.
 class BlockMessages {
  public:
   explicit BlockMessages(const BatchFormat& format);
@@ -15,22 +14,22 @@ class BlockMessages {
   void split_by_tile(std::span<const BatchGroup> groups);
   /// The ledger of all the messages in some groups, for a block on which they have no effect.
   Ledger discard(std::span<const BatchGroup> groups);
-  /// The tiles for which there are any.
+  /// The tiles that have messages.
   TileSet addressed() const { return addressed_; }
-  /// Says that the messages for tile n of the block are wanted next.
-  void look_ahead(u32 n) const;
+  /// Prefetches the messages for tile n of the block.
+  void prefetch_tile(u32 n) const;
   /// Puts the messages for tile n of the block into a step, and returns their ledger.
   Ledger deliver(u32 n, TileStep& step);
 
  private:
   std::size_t strip_bytes(std::size_t from) const { return format_.item_bytes(strips_from(Direction(from))); }
-  /// Lists the batches, and starts to fetch them: other threads have written them, each to a different place.
+  /// Lists the batches and prefetches them. Other threads wrote them, so they are scattered and not in this cache.
   void gather(std::span<const BatchGroup> groups);
-  std::span<const u32> far_messages_for(u32 n) const;
-  template <class Far>
-  void split_far_messages();
-  template <class Far>
-  void sort_far_messages(u32 n);
+  std::span<const u32> cell_messages_for(u32 n) const;
+  template <class Item>
+  void split_cell_messages();
+  template <class Item>
+  void sort_cell_messages(u32 n);
 
   const BatchFormat& format_;
   std::vector<Batch> batches_;
@@ -38,9 +37,9 @@ class BlockMessages {
   TileSet addressed_ = 0;
   std::array<std::array<const std::byte*, kDirections>, kBlockTiles> strips_ = {};
   std::vector<std::byte> no_strip_;
-  std::vector<u32> far_words_;
-  std::array<u32, kBlockTiles + 1> first_far_ = {};
+  std::vector<u32> message_words_;
+  std::array<u32, kBlockTiles + 1> first_message_ = {};
   std::vector<u32> scratch_words_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -1,5 +1,5 @@
-// Whether a model keeps the rules on which determinism rests. It is stepped in several ways at once, and each way must
-// agree with the plain one after every tick.
+// Checks that a model follows the rules that make a run deterministic. The model is stepped in several configurations
+// side by side, and after every tick each must agree with the baseline, which is one worker with one thread.
 #pragma once
 
 #include <memory>
@@ -8,34 +8,34 @@
 #include <vector>
 
 #include "base/job.hpp"
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/detail/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 class Check {
  public:
-  /// The same model, made or run in another way that must not matter, such as on several threads.
-  struct Twin {
+  /// A further configuration, whose results must equal the baseline's.
+  struct Variant {
     std::string how;  ///< such as "with sse2 instructions"
     std::shared_ptr<const Kernel> model;
     JobRunner runner;
   };
 
-  Check(const std::shared_ptr<const Kernel>& model, const std::vector<Twin>& twins);
+  Check(const std::shared_ptr<const Kernel>& model, const std::vector<Variant>& variants);
   ~Check();
 
-  /// The ways that are compared with the plain one, in words.
-  std::vector<std::string> ways() const;
+  /// Describes each configuration that is compared with the baseline.
+  std::vector<std::string> configurations() const;
 
   /// Steps tick 0, then tick 1, and so on. Returns what is wrong, if anything, and must then not be called again.
   std::optional<std::string> step();
 
  private:
-  class Way;
+  class Run;
 
-  /// The first is the plain one.
-  std::vector<std::unique_ptr<Way>> ways_;
+  /// The first is the baseline.
+  std::vector<std::unique_ptr<Run>> runs_;
   Tick next_tick_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -8,9 +8,9 @@
 #include <string>
 
 #include "grid/paged_file.hpp"
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/detail/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// A scenario that has been read and found valid.
 struct Scenario {
@@ -19,23 +19,33 @@ struct Scenario {
   /// The scenario's own text, and the files that it names, by the paths that it uses for them.
   std::string text;
   std::map<std::string, std::string> files;
-  /// The same for two scenarios exactly if their text, files and imported data are.
+  /// Two scenarios have the same fingerprint only if their text, files and imported data are the same.
   u64 fingerprint = 0;
   /// The model with no live input yet. Each user steps a clone.
   std::shared_ptr<const Kernel> kernel;
+  /// About settings that are probably mistakes. Each names the file and the key.
+  std::vector<std::string> warnings;
 };
 
 /// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.
 using FileReader = std::function<std::optional<std::string>(const std::string& path)>;
 
-/// The output of an import, however it comes by it. `table` names the model's settings in a UserError.
+/// Returns the output of an import, by running it or from a cache. `table` names the model's settings in a UserError.
 using Importer = std::function<ImportFiles(const Import&, const std::string& table)>;
 
-/// Throws a UserError that names `source`, the key and the mend.
+/// Looking for warnings may take time, so only a command that shows them to the user asks for them.
+enum class Warnings : std::uint8_t { skip, collect };
+
+/// Throws a UserError that names `source`, the key and the fix.
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file, const Importer& importer = {});
+                       const FileReader& read_file, const Importer& importer = {}, Warnings warnings = Warnings::skip);
 
-/// Gives a model a live input. After a UserError the model may hold part of it, so try a doubtful input on a clone.
-std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick);
+/// Gives a model a live input. After a UserError the model may hold part of it, so try an unchecked input on a clone.
+std::optional<ActivationSite> add_input(Kernel& kernel, std::string_view json, Tick tick);
 
+}  // namespace tickgrid::grid
+
+// Every layer above uses this name, so it needs no qualifier.
+namespace tickgrid {
+using grid::Scenario;
 }  // namespace tickgrid

@@ -4,7 +4,7 @@
 
 #include "grid/shard.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// The state of some ranges at one tick boundary, to be cut into chunks while the shard goes on. It is copy-on-write:
 /// each tile is copied straight to its place in its chunk, either when that chunk is packed or just before the tile
@@ -22,7 +22,7 @@ class Snapshot {
   /// Use Shard::snapshot(). A chunk has at most `chunk_bytes`, unless one block's messages take up half of that.
   Snapshot(std::shared_ptr<const Shard> shard, Ranges ranges, u64 chunk_bytes);
 
-  /// Their ranges add up to those of the snapshot.
+  /// The chunks' ranges add up to those of the snapshot.
   std::size_t chunk_count();
   /// May be called once for each chunk.
   Chunk pack(std::size_t chunk);
@@ -33,7 +33,7 @@ class Snapshot {
   void preserve(TileKey key);
   /// Whether preserve() still has anything to do.
   bool refers_to_tiles();
-  /// No chunk is wanted any more, so nothing more is copied.
+  /// Says that no more chunks will be packed, so that no more tiles are copied.
   void discard() { discarded_ = true; }
 
  private:
@@ -81,4 +81,4 @@ Snapshot::Chunk copy_range(Shard& shard, Range range = kAllKeys);
 /// A new shard for one thread, with what a chunk holds for the range.
 std::shared_ptr<Shard> load_range(const Schema& schema, const Bytes& chunk, Range range = kAllKeys);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

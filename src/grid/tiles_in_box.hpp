@@ -5,7 +5,7 @@
 
 #include "grid/tiles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// Calls visit(entry) with the index entry of each block that overlaps the box, in key order.
 void for_each_block_in(const Tiles& tiles, const Box& box, auto&& visit) {
@@ -29,4 +29,4 @@ void for_each_tile_in(TileKey key, const Tiles::Block& block, const Box& box, au
   });
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -4,7 +4,7 @@
 
 #include "partition/planner.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// No move is worth a difference in time below this, or below this share of the period of a paced run.
@@ -14,7 +14,7 @@ constexpr Tick kTicksBetweenCompactions = 8;
 /// When each epoch pauses the run, a difference must be this many times as large to be worth a move.
 constexpr double kCautionWithPauses = 2;
 constexpr double kImbalanceGain = 0.1;
-/// A greater imbalance counts as this much, so that a real overload cannot make the balancer put up with more.
+/// The measured imbalance is capped at this, so that a real overload cannot raise the balancer's tolerance further.
 constexpr double kMostImbalance = 0.5;
 
 bool is_requested(const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; }
@@ -47,12 +47,12 @@ struct Balancer::State {
   bool shuffled_forwards = false;
   Tick next_compaction = 0;
 
-  Goals next_goals(const Situation& situation, const MovePlan& current, bool ignites);
+  Goals next_goals(const Situation& situation, const MovePlan& current, bool activates);
 };
 
-Goals Balancer::State::next_goals(const Situation& situation, const MovePlan& current, bool ignites) {
+Goals Balancer::State::next_goals(const Situation& situation, const MovePlan& current, bool activates) {
   const double caution = situation.policy.sliced ? 1 : kCautionWithPauses;
-  const bool may_move = situation.policy.sliced || current.may_pause(situation.tick) || ignites;
+  const bool may_move = situation.policy.sliced || current.may_pause(situation.tick) || activates;
   Goals goals{.reach = reach,
               .balance = situation.policy.balance && may_move,
               .measured = forecaster.measured(),
@@ -84,23 +84,23 @@ void Balancer::observe(const LoadSample& sample) {
   state_->stale = true;
 }
 
-void Balancer::ignite(Tick tick, std::span<const RangeLoad> tiles) { state_->forecaster.ignite(tick, tiles); }
+void Balancer::activate(Tick tick, std::span<const RangeLoad> tiles) { state_->forecaster.activate(tick, tiles); }
 
 void Balancer::request_repartition() { state_->requested = state_->stale = true; }
 
 MovePlan Balancer::plan(const Situation& situation, MovePlan current) {
   State& state = *state_;
   Forecast forecast = state.forecaster.forecast(situation.tick);
-  const bool ignites = forecast.expects_new_tiles(situation.tick);
+  const bool activates = forecast.expects_new_tiles(situation.tick);
   std::vector<Transfer> transfers = current.transfers();
-  if (ignites || (forecast.measured() && (state.stale || !current.is_for(situation.workers)))) {
+  if (activates || (forecast.measured() && (state.stale || !current.is_for(situation.workers)))) {
     state.stale = false;
     state.workers.assign(situation.workers.begin(), situation.workers.end());
     Plan plan(situation.table, situation.workers, state.forecaster, forecast.at(situation.tick));
-    transfers = plan_transfers(plan, state.next_goals(situation, current, ignites), transfers, state.tuning);
+    transfers = plan_transfers(plan, state.next_goals(situation, current, activates), transfers, state.tuning);
   }
   current.revise(std::move(forecast), situation.workers, std::move(transfers));
   return current;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

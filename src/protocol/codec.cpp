@@ -7,7 +7,7 @@
 #include <boost/pfr/core.hpp>
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 template <class T, template <class...> class Template>
@@ -61,7 +61,7 @@ class Writer {
   std::string text_;
 };
 
-/// Trusts nothing in its bytes, and allocates only for elements that are really there.
+/// Treats its input as untrusted, and allocates memory only for elements that are really present.
 class Reader {
  public:
   explicit Reader(std::string_view bytes) : at_(bytes.data()), end_(at_ + bytes.size()) {}
@@ -166,7 +166,7 @@ Bytes* body_of(Message& message) {
     return frame != nullptr ? &frame->batches : nullptr;
   }
   if (auto* frame = std::get_if<Frame>(&message)) return &frame->batches;
-  if (auto* bulletin = std::get_if<Bulletin>(&message)) return &bulletin->news;
+  if (auto* update = std::get_if<ScheduleUpdate>(&message)) return &update->delta;
   if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* probe = std::get_if<Probe>(&message)) return &probe->padding;
@@ -195,16 +195,25 @@ std::optional<Message> decode_message(std::string_view head, Bytes body) {
   return message;
 }
 
-Bytes encode_news(const ScheduleNews& news) {
+WrappedMessage wrap(Message message) {
+  EncodedMessage encoded = encode_message(std::move(message));
+  return {std::move(encoded.head), std::string(encoded.body.text())};
+}
+
+std::optional<Message> unwrap(const WrappedMessage& wrapped) {
+  return decode_message(wrapped.head, wrapped.body.empty() ? Bytes{} : Bytes::copy_of(wrapped.body));
+}
+
+Bytes encode_delta(const ScheduleDelta& delta) {
   Writer writer;
-  writer.write(news);
+  writer.write(delta);
   const auto text = std::make_shared<const std::string>(writer.take());
   return {text, std::as_bytes(std::span(*text))};
 }
 
-ScheduleNews decode_news(const Bytes& bytes) {
+ScheduleDelta decode_delta(const Bytes& bytes) {
   if (bytes.empty()) return {};
-  return Reader(bytes.text()).next<ScheduleNews>().value_or(ScheduleNews{});
+  return Reader(bytes.text()).next<ScheduleDelta>().value_or(ScheduleDelta{});
 }
 
 template <class Stored>
@@ -240,4 +249,4 @@ TICKGRID_STORED(ArchiveRef);
 TICKGRID_STORED(Archive);
 TICKGRID_STORED(LogPosition);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 
 #include "protocol/schedule.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A published tick.
 struct TickRecord {
@@ -12,31 +12,33 @@ struct TickRecord {
   Generation generation{};
   bool replay = false;
   Tick saved_tick = kNoTick;
-  Tally tally;
+  grid::TickSummary summary;
   u64 cross_worker = 0;
   u64 moved_bytes = 0;
 };
 
-/// Ticks that were published since the entry before, in order, each in the generation that it names.
+/// The ticks on which all replicas have agreed since the previous entry, in order. Each record names its own
+/// generation.
 struct Records {
   std::vector<TickRecord> records;
 };
 
-/// A stretch of the log that has left etcd for the stores. Its chunk holds an encoded Archive.
+/// A part of the log that has been moved from etcd to the stores. Its chunk holds an encoded Archive.
 struct ArchiveRef {
   ChunkRef chunk;
-  /// It holds the first record of each tick, and the start of each epoch, above the archive before and up to these.
+  /// The archive holds the original record of each tick and the start of each epoch, from the end of the previous
+  /// archive up to these.
   Tick last_tick = kNoTick;
   Epoch last_epoch{};
 };
 
-/// Every chunk that belongs on one store, which is away, now belongs on another as well.
+/// Store `from` is down, so every chunk that is assigned to it is now assigned to store `to` as well.
 struct Rehome {
   StoreId from{};
   StoreId to{};
 };
 
-/// A store that is away is forgotten, now that each of its chunks has all its copies elsewhere.
+/// A store that is down is forgotten, now that each of its chunks has all its copies elsewhere.
 struct Retirement {
   StoreId store{};
 };
@@ -50,18 +52,20 @@ enum class Previous : u8 {
 /// What the operator has asked for.
 enum class Intent : u8 { run, pause, stop };
 
-/// A promise was about to be broken. The run stays halted until all its processes are started again.
+/// A check has failed, and going on would break one of the guarantees in docs/promises.md. The run stays halted until
+/// all its processes are started again.
 struct Alarm {
   std::string reason;
 };
 
 /// The horizon may go this far once the entry is witnessed. A new leader cannot know whether etcd has lost the last few
-/// entries, but it knows that they sealed nothing beyond the ceiling.
-struct Ceiling {
+/// entries, but it knows that they sealed nothing beyond the seal limit.
+struct SealLimit {
   Tick tick = kNoTick;
 };
 
-/// Goes with a Restart. Entries that etcd has lost may have let the ticks through here be published.
+/// Accompanies a Restart. The ticks through `through` may have been published under entries that etcd has since lost,
+/// so they count as replays.
 struct Replay {
   Tick through = kNoTick;
 };
@@ -69,17 +73,18 @@ struct Replay {
 /// What a majority of the stores has witnessed, so that etcd cannot lose it unnoticed. Clients are told only this.
 struct Witnessed {
   Tick saved_tick = kNoTick;
-  u64 inputs = 0;  ///< how many of the schedule's
-  Tick ceiling = kNoTick;
+  u64 inputs = 0;  ///< how many of the schedule's inputs
+  Tick seal_limit = kNoTick;
 
   /// The lesser of each.
   Witnessed within(const Witnessed& other) const;
   friend bool operator==(const Witnessed&, const Witnessed&) = default;
 };
 
-/// A build of the program takes charge of the run. No other may compute its ticks until it has taken over in turn.
+/// Records which build of the program computes the run from now on. No other build may compute a tick until it has such
+/// a record of its own.
 struct Build {
-  /// Why it was allowed to.
+  /// Why this build was allowed to take over.
   enum class Basis : u8 {
     first,     ///< it began the run
     verified,  ///< it has computed all the published ticks again, and they were the same
@@ -91,8 +96,8 @@ struct Build {
   Basis basis = Basis::first;
 };
 
-/// Room for the tiles that a live input ignites in this tick, and for their messages. Until they exist, no other input
-/// is accepted for it.
+/// Room for the tiles that a live input activates in this tick, and for their messages. Until the tiles exist, this
+/// memory is not available to other inputs.
 struct Reservation {
   Tick tick = 0;
   u64 bytes = 0;
@@ -109,7 +114,7 @@ struct FailedAttempts {
   friend bool operator==(const FailedAttempts&, const FailedAttempts&) = default;
 };
 
-enum class SlowCause : u8 { link, disk, processor, stores_unreachable };
+enum class SlowCause : u8 { link, disk, processor, stores_unreachable, lag };
 
 /// A machine that is in quarantine.
 struct SlowMachine {
@@ -129,39 +134,40 @@ struct SlowMachines {
 };
 
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                Alarm, Ceiling, Replay, Witnessed, Build, Reservation, FailedAttempts, SlowMachines>;
+using MetadataChange =
+    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Alarm, SealLimit,
+                 Replay, Witnessed, Build, Reservation, FailedAttempts, SlowMachines>;
 
 struct Entry {
   LogIndex index{};
   Term term{};
   u64 previous_hash = 0;
   /// Applied first, so that ticks are recorded in their generation before a restart ends it.
-  std::vector<BookChange> books;
+  std::vector<MetadataChange> metadata;
   std::vector<ScheduleChange> schedule;
 };
 
 /// What the leader and the gateways know beyond the schedule.
-struct Books {
+struct RunMetadata {
   std::optional<Manifest> saved;
   std::optional<Manifest> previous;
-  /// The tally of the schedule's recorded tick, against which the next tick's ledger must balance.
-  Tally last_tally;
+  /// The summary of the last recorded tick. The next tick must apply exactly the messages that this one sent.
+  grid::TickSummary last_summary;
   /// The highest tick with a record, in any generation.
   Tick highest_recorded = kNoTick;
   /// The highest tick that an earlier generation may have published.
   Tick replay_through = kNoTick;
-  /// Fingerprints of the tallies of the ticks up to highest_recorded that a rollback may run again.
+  /// Fingerprints of the summaries of the ticks up to highest_recorded that a rollback may run again.
   std::vector<u64> originals;
   std::vector<ArchiveRef> archives;
   std::vector<StoreLocation> stores;
   Intent intent = Intent::run;
   std::string alarm;
-  Tick ceiling = kNoTick;
+  Tick seal_limit = kNoTick;
   Witnessed witnessed;
-  /// Oldest first. The last is in charge.
+  /// Oldest first. The last one is the current build.
   std::vector<Build> builds;
-  /// Those for ticks after the saved one.
+  /// The reservations for ticks after the saved one.
   std::vector<Reservation> reservations;
   FailedAttempts failures;
   std::vector<SlowMachine> slow_machines;
@@ -170,7 +176,7 @@ struct Books {
 struct RunImage {
   LogPosition position;
   ScheduleImage schedule;
-  Books books;
+  RunMetadata metadata;
 };
 
 /// The contents of an archive's chunk. Manifests, which nobody needs again, are left out, and the image has only what
@@ -180,9 +186,9 @@ struct Archive {
   std::vector<Entry> entries;
 };
 
-u64 fingerprint(const Tally& tally);
+u64 fingerprint(const grid::TickSummary& summary);
 
-/// The log, folded.
+/// The state that results from applying the log's entries in order.
 class RunState {
  public:
   RunState() = default;
@@ -194,19 +200,21 @@ class RunState {
 
   LogPosition position() const { return position_; }
   const Schedule& schedule() const { return schedule_; }
-  const Books& books() const { return books_; }
+  const RunMetadata& metadata() const { return metadata_; }
 
-  Tick saved_tick() const { return books_.saved ? books_.saved->tick : kNoTick; }
+  Tick saved_tick() const { return metadata_.saved ? metadata_.saved->tick : kNoTick; }
+  /// The highest tick that any generation has been allowed to step. A client may have seen it, even without a record.
+  Tick highest_runnable() const { return std::max(metadata_.replay_through, schedule_.horizon() - 1); }
   /// What will have been witnessed once position() is.
-  Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), books_.ceiling}; }
+  Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), metadata_.seal_limit}; }
   std::span<const Input> witnessed_inputs() const {
-    return std::span(schedule_.inputs()).first(books_.witnessed.inputs);
+    return std::span(schedule_.inputs()).first(metadata_.witnessed.inputs);
   }
-  /// The fingerprint of the tick's first record, if there is one and it is still kept.
+  /// The fingerprint of the tick's original record, if there is one and it is still kept.
   std::optional<u64> original(Tick tick) const;
 
  private:
-  void apply(const BookChange& change);
+  void apply(const MetadataChange& change);
   void record(const TickRecord& record);
   void save(const Manifest& manifest);
   void rehome(const Rehome& rehome);
@@ -215,7 +223,7 @@ class RunState {
 
   LogPosition position_;
   Schedule schedule_;
-  Books books_;
+  RunMetadata metadata_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

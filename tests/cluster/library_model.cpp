@@ -28,13 +28,16 @@ class Heat {
     if (!plugin_.empty() && open_in_tick_ < 0) open_plugin();
   }
 
-  static bool ignites(Square square, Tick tick) { return tick == 0 && square.x == 0 && square.y == 0; }
+  static bool activates(Square square, Tick tick) { return tick == 0 && square.x == 0 && square.y == 0; }
+  static bool habitable(Square /*square*/, Tick /*tick*/) { return true; }
+  static void add_input(const Settings& input, Tick /*tick*/) { input.refuse("this model takes no live inputs"); }
+  static std::vector<PageNumber> pages(Square /*square*/) { return {}; }
 
   void step(Tile<Heat>& tile) {
     if (tile.tick() == open_in_tick_) open_plugin();
     std::uint32_t& heat = tile.cells().heat[0][0];
     heat = warm_(heat);
-    tile.add(0, heat);
+    tile.add("heat", heat);
     tile.activate_where(tile.cells().heat);
   }
 

@@ -10,7 +10,7 @@ class OwnersClient(Gateway):
     """Has the run's own credentials. `member` is an entry of processes.json."""
 
     def __init__(self, member, credentials=None):
-        super().__init__(f"https://{member['address']}", patience_s=1)
+        super().__init__(f"https://{member['address']}", timeout_s=1)
         self.own = Path(member["data_dir"]).parent / "credentials"
         self.presented = credentials or self.own
 

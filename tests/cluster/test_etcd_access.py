@@ -23,7 +23,7 @@ class Anonymous(Gateway):
 
 
 def is_served(client, path):
-    client.patience_s = 30
+    client.timeout_s = 30
     with suppress(*UNREACHABLE):
         return client.request("POST", f"/v3/kv/{path}", EVERY_KEY, WEB_PAGE).status == 200
     return False

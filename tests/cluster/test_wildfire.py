@@ -52,7 +52,7 @@ def test_the_demo_is_the_same_with_every_instruction_set():
 def test_inputs_moves_and_deaths_change_nothing(up, land):
     scenario = land.scenario(land.layers(), ticks=ENDLESS, cell_m=5, tick_s=2)
     cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
-    run = client.Run(cluster.gateway.url, patience_s=240)
+    run = client.Run(cluster.gateway.url, timeout_s=240)
     run.ignite(600, 200, radius_m=40)
     run.firebreak([(330, 0), (310, 779)], width_m=20)
     cluster.await_tick(60)
@@ -141,7 +141,7 @@ def test_an_export_asks_for_less_when_a_worker_is_short_of_memory(up, tmp_path):
 
 def test_the_python_client_carries_on_through_a_gateways_death(up, land):
     cluster = up(land.scenario(land.layers(), ticks=150, tick_s=5), 2, tick_ms=50, stay=True)
-    run = client.Run(["http://127.0.0.1:1", cluster.gateway.url], patience_s=480)
+    run = client.Run(["http://127.0.0.1:1", cluster.gateway.url], timeout_s=480)
     lit = run.ignite(*run.cell_at(land.WEST + 4005, land.NORTH - 505))
     window = run.window(380, 30, 50, 40)
     assert window.tick >= lit and window.crs == land.CRS and window.pm25.units == "µg/m³"
@@ -158,7 +158,7 @@ def test_the_python_client_carries_on_through_a_gateways_death(up, land):
     assert [record["tick"] for record in records] == list(range(150))
     assert int(run.window().active.sum()) == records[-1]["totals"]["cells"]
     with pytest.raises(client.Unavailable):
-        client.Run("http://127.0.0.1:1", patience_s=0.2).status()
+        client.Run("http://127.0.0.1:1", timeout_s=0.2).status()
 
 
 def test_santa_ana_is_the_same_on_a_cluster(up, tmp_path):

@@ -5,11 +5,12 @@ import signal
 
 import pytest
 
-from faultlab.machine import is_stopped, wait_until
+from faultlab.machine import down_together, is_stopped, wait_until
 from faultlab.network import send
-from faultlab.trial import in_each_mode, under_load
+from faultlab.trial import WITH_ONE_REPLICA, in_each_mode, under_load
 
 by_each_action = pytest.mark.parametrize("action", ["kill", "stop"])
+EVENTS_OF_MOVES = "cutover_", "tiles_shipped"
 
 
 def is_out(machine, pid):
@@ -18,16 +19,26 @@ def is_out(machine, pid):
 
 @contextlib.contextmanager
 def struck(trial, machine, event, action):
-    """Arms a machine's one process. The body provokes the event; the run must then go on without that process."""
+    """Arms a machine of one role. The body provokes the event; the run must then go on without whoever is struck."""
+
+    def all_processes():
+        pids = machine.pids(*machine.roles)
+        return len(pids) >= max(1, machine.workers) and pids
+
+    def is_struck():
+        if event.startswith(EVENTS_OF_MOVES):
+            trial.provoke_move()
+        return any(is_out(machine, pid) for pid in armed)
+
     machine.restart(TICKGRID_STRIKE=f"{event}:{action}")
-    pid = machine.pid(*machine.roles)
+    armed = wait_until(f"{machine} runs its processes", all_processes)
     yield
-    wait_until(f"{machine} is struck at {event}", lambda: is_out(machine, pid))
+    wait_until(f"{machine} is struck at {event}", is_struck)
     if action == "kill":
         machine.crash()
     trial.goes_on()
     if action == "stop":
-        send([pid], signal.SIGCONT)  # it wakes in the middle of its step, in a world that has moved on
+        send(armed, signal.SIGCONT)  # it wakes in the middle of its step, in a world that has moved on
         trial.goes_on()
     machine.restart()
 
@@ -57,7 +68,7 @@ def test_a_worker_is_struck(tmp_path, mode, action):
     events = ["tiles_shipped:2", "snapshot_begun:2", "part_stored:2"]
     with under_load(tmp_path, mode) as trial:
         for event in events + (["cutover_prepared:2"] if mode == "pause" else []):
-            with trial.fault(f"{action} a worker at {event}", may_roll_back=True):
+            with trial.fault(f"{action} a worker at {event}", may_roll_back=WITH_ONE_REPLICA):
                 with struck(trial, trial.having("worker")[0], event, action):
                     pass
 
@@ -66,17 +77,17 @@ def test_a_worker_is_struck(tmp_path, mode, action):
 @by_each_action
 def test_a_second_death_during_recovery(tmp_path, mode, action):
     with under_load(tmp_path, mode) as trial:
-        first, second, _ = trial.having("worker")
+        first, second, third, *_ = trial.having("worker")
         with trial.fault(f"{action} a second worker when it has loaded", may_roll_back=True):
             with struck(trial, second, "loaded", action):
-                trial.wait_for("it has joined", lambda status: len(status["workers"]) == 3)
-                first.kill("worker")
+                trial.wait_for("it has joined", lambda status: len(status["workers"]) == trial.workers())
+                trial.kill_shard(third if first in trial.with_partner(second) else first)
         heir = trial.standby()
         with trial.fault(f"{action} the leader as it begins a generation", may_roll_back=True):
             with struck(trial, heir, "generation_begun", action):
                 hand_over(trial, heir)
-                first.kill("worker")
-        with trial.fault("a store is lost together with a worker", may_roll_back=True):
+                trial.kill_shard(first)
+        with trial.fault("a store is lost together with a shard", may_roll_back=True):
             store = trial.having("store")[0]
-            with store.down() if action == "kill" else store.paused(), first.down():
+            with store.down() if action == "kill" else store.paused(), down_together(trial.with_partner(first)):
                 trial.goes_on()

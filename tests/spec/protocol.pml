@@ -27,7 +27,7 @@
 #define GENERATIONS 2
 #define NONE 0
 
-/* The log, folded. Only one leader writes in a term, so the term stands for the log's end in a compare-and-swap. */
+/* The state that the log's entries add up to. Only one leader writes in a term, so the term stands for the log's end in a compare-and-swap. */
 typedef Schedule {
   byte term;
   byte generation;
@@ -40,7 +40,7 @@ typedef Schedule {
   byte restarted_after
 }
 
-/* A worker's tick, as its frames and its report tell it. */
+/* What a worker's frames and report say about one tick. */
 typedef Step {
   bit done;
   bit stepped_range;
@@ -216,10 +216,10 @@ inline load() {
   phase = WHOLE
 }
 
-inline hear(bulletin) {
+inline hear(update) {
   if
-  :: bulletin.generation != view.generation -> copy(view, bulletin); load()
-  :: else -> copy(view, bulletin)
+  :: update.generation != view.generation -> copy(view, update); load()
+  :: else -> copy(view, update)
   fi
 }
 
@@ -260,8 +260,8 @@ inline receive(frame) {
 
 /* The highest term wins. A worker hears of later seals only once it is stuck, so it acts on the oldest view it could. */
 #define stuck (phase == WHOLE && tick < TICKS && !sealed(tick + 1))
-#define news(bulletin) (bulletin.term >= view.term && bulletin.horizon > bulletin.restarted_after && \
-                        (bulletin.generation != view.generation || stuck && bulletin.horizon > view.horizon))
+#define news(update) (update.term >= view.term && update.horizon > update.restarted_after && \
+                        (update.generation != view.generation || stuck && update.horizon > view.horizon))
 
 proctype worker(bit me) {
   Schedule view;
@@ -287,7 +287,7 @@ end:
   od
 }
 
-/* Once the faults are spent and nothing can move, every tick must have been published in the last generation. */
+/* Once no more faults may happen and nothing can move, every tick must have been published in the last generation. */
 init {
   atomic {
     etcd.generation = 1;

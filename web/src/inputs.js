@@ -52,7 +52,8 @@ export function offerInputs(map, model) {
     try {
       const tick = await addInput({ kind, ...where, ...Object.fromEntries(options) });
       toast(`${byId(kind).textContent}: takes effect in tick ${whole(tick)}`);
-      await refresh();
+      // The input is in the log, so a failure here must not look like a refusal. The next refresh will show the mark.
+      refresh().catch(() => {});
     } catch (error) {
       toast(error.message);
     }

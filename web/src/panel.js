@@ -6,7 +6,8 @@ import { colourOf } from "./owners.js";
 const POLL_MS = 400;
 const POLLS_AVERAGED = 10;
 const MOVES_LISTED = 12;
-const MOST_NAMED_WORKERS = 16;
+/** How many characters fit side by side under the bars of the workers' loads. */
+const LABEL_CHARACTERS = 48;
 
 const meanOf = (numbers) => numbers.reduce((sum, number) => sum + number, 0) / numbers.length;
 
@@ -15,6 +16,7 @@ export function showState(state, reason) {
   Object.assign(byId("banner"), { textContent: `${state}: ${reason}`, className: state, hidden: !reason });
 }
 
+/** `status.tick` may be newer than the rest, since it comes from the tick streams too. */
 function showFigures(model, status) {
   const tick = (number) => (number === null ? "–" : whole(number));
   const figures = {
@@ -22,14 +24,24 @@ function showFigures(model, status) {
     ...(model.tick_s && { simulated: clock(((status.tick ?? -1) + 1) * model.tick_s) }),
     cells: brief(status.cells),
     workers: status.workers.length,
+    ...(status.replicas > 1 && { unprotected: status.unprotected_shards }),
     epoch: whole(status.epoch),
     saved: tick(status.saved_tick),
   };
-  const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
+  const figure = ([name, value]) =>
+    element("div", { id: `figure-${name}` }, element("dt", {}, name), element("dd", {}, value));
   byId("figures").replaceChildren(...Object.entries(figures).map(figure));
+  byId("figure-unprotected")?.classList.toggle("warning", status.unprotected_shards > 0);
 }
 
-/** The workers of the last status, each with its mean time in all of them. One tick's times would only flicker. */
+/** The shards that have fewer replicas than they should. */
+function unprotectedIn({ workers, replicas }) {
+  const counts = new Map();
+  for (const { shard } of workers) if (shard !== null) counts.set(shard, (counts.get(shard) ?? 0) + 1);
+  return new Set([...counts.keys()].filter((shard) => counts.get(shard) < replicas));
+}
+
+/** The workers of the last status, each with its busy time averaged over all the statuses. A single tick's times would flicker. */
 function averaged(statuses) {
   const times = new Map();
   for (const { id, busy_ms } of statuses.flatMap(({ workers }) => workers))
@@ -42,44 +54,50 @@ const SYMPTOMS = {
   disk: "slow disk",
   processor: "stolen processor time",
   stores_unreachable: "cannot reach the stores",
+  lag: "cannot keep up with its partners",
 };
 
 const describeSlow = ({ machine, cause, share }) =>
   `${machine}: ${SYMPTOMS[cause]}, ${share === 0 ? "evicted" : `${Math.round(100 * share)}% of its share`}. `;
 
-function showLoad(workers, slowMachines) {
+function showLoad(workers, { slow_machines: slowMachines, replicas }, unprotected) {
   const times = workers.filter(({ spare }) => !spare).map(({ busy_ms }) => busy_ms);
   const busiest = Math.max(0, ...times);
   const balance = busiest / meanOf(times) || 1;
   const load = byId("load");
   while (load.children.length > workers.length) load.lastChild.remove();
   while (load.children.length < workers.length) load.append(element("div", {}, element("i"), element("span")));
-  workers.forEach(({ id, machine, busy_ms, cells, memory_bytes, leaving, spare }, index) => {
+  const labelWidth = 1 + Math.max(...workers.map(({ id }) => String(id).length));
+  const idsFit = workers.length * labelWidth <= LABEL_CHARACTERS;
+  workers.forEach(({ id, machine, busy_ms, cells, memory_bytes, leaving, spare, shard }, index) => {
     const slow = slowMachines.find((one) => one.machine === machine && (one.worker ?? id) === id);
     const column = load.children[index];
-    column.title = `Worker ${id}: ${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}. ${slow ? describeSlow(slow) : ""}Click to drain.`;
+    const role = replicas > 1 && !spare ? `, ${unprotected.has(shard) ? "the only" : "a"} replica of shard ${shard}` : "";
+    column.title = `Worker ${id}${role}: ${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}. ${slow ? describeSlow(slow) : ""}Click to drain.`;
     column.onclick = () =>
       confirm(`Drain worker ${id}?`) && operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
     column.className = slow ? "slow" : leaving || spare ? "idle" : "";
-    Object.assign(column.firstChild.style, { height: `${(80 * busy_ms) / (busiest || 1)}%`, background: colourOf(id) });
-    column.lastChild.textContent = workers.length <= MOST_NAMED_WORKERS ? id : "";
+    column.classList.toggle("unprotected", unprotected.has(shard));
+    const height = `${(80 * busy_ms) / (busiest || 1)}%`;
+    Object.assign(column.firstChild.style, { height, background: colourOf(shard ?? id) });
+    column.lastChild.textContent = idsFit ? id : "";
   });
   byId("balance").textContent = `busiest ${busiest.toFixed(1)} ms, ${balance.toFixed(2)} × the mean`;
 }
 
 function showMoves(moves) {
-  const worker = (id) => element("b", { style: { color: colourOf(id) } }, id);
+  const shard = (id) => element("b", { style: { color: colourOf(id) } }, id);
   const rowOf = (move) => {
     const cells = [
       [whole(move.first_tick)],
-      [worker(move.source), " → ", worker(move.target)],
+      [shard(move.source), " → ", shard(move.target)],
       [move.reason],
       [mebibytes(move.bytes || move.expected_bytes)],
       [move.state === "done" ? `${move.transfer_ms.toFixed(0)} ms` : move.state],
     ];
     return element("tr", { className: move.state }, ...cells.map((cell) => element("td", {}, ...cell)));
   };
-  const head = element("tr", {}, ...["tick", "workers", "why", "size", "took"].map((name) => element("th", {}, name)));
+  const head = element("tr", {}, ...["tick", "shards", "why", "size", "took"].map((name) => element("th", {}, name)));
   byId("moves").replaceChildren(
     head,
     ...moves
@@ -96,7 +114,7 @@ function operate(command, describe) {
   );
 }
 
-/** Keeps `run` current too. */
+/** Also keeps `run` up to date. Returns the function to call with each tick that is published. */
 export function showPanel(model, run) {
   let isPaused = false;
   const statuses = [];
@@ -106,19 +124,26 @@ export function showPanel(model, run) {
   byId("save").onclick = () => operate("save", (tick) => `Tick ${tick} is saved`);
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning");
   byId("sign-in").onclick = askForToken;
+  // Gateways may be a tick apart, and the tick that is shown never goes back.
+  let latest = null;
+  const showTick = (tick) => {
+    if (tick !== null) run.tick = latest = Math.max(run.tick, tick);
+    if (statuses.length) showFigures(model, { ...statuses.at(-1), tick: latest });
+  };
   const poll = async () => {
     const [status, { moves }] = await Promise.all([getJson("v1/status"), getJson("v1/moves")]);
-    Object.assign(run, { tick: status.tick ?? 0, moves });
+    Object.assign(run, { moves, unprotected: unprotectedIn(status) });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
     showState(status.state, status.reason);
-    showFigures(model, status);
     if (statuses.push(status) > POLLS_AVERAGED) statuses.shift();
-    showLoad(averaged(statuses), status.slow_machines);
+    showTick(status.tick);
+    showLoad(averaged(statuses), status, run.unprotected);
     showMoves(moves);
   };
   repeat(POLL_MS, poll, showUnreachable);
+  return showTick;
 }
 
 export const showUnreachable = (error) =>
-  showState("offline", error.status ? error.message : "the gateway does not answer");
+  showState("offline", error.status ? error.message : "no gateway answers");

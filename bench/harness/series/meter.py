@@ -17,7 +17,7 @@ SAMPLES_PER_SCRAPE = 10
 # Multiples of this, modulo 1, are spread evenly however many machines there are.
 GOLDEN_RATIO = 0.6180339887
 NEIGHBOURS = "tickgrid_worker_neighbours"
-KEPT_METRICS = ("tickgrid_notes_total", "tickgrid_link", "tickgrid_worker_")
+KEPT_METRICS = ("tickgrid_log_events_total", "tickgrid_link", "tickgrid_worker_")
 
 
 def interface_towards(host):
@@ -58,6 +58,12 @@ def scrape(address, timeout_s):
         pairs = (line.rsplit(" ", 1) for line in lines if line.startswith(KEPT_METRICS))
         return {name: float(value) for name, value in pairs}
     return {}
+
+
+def is_stopped(pid):
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T")
+    return False
 
 
 class Meter:
@@ -103,7 +109,7 @@ class Meter:
     def _scrape(self, processes, timeout_s):
         """Adds the workers' neighbours to the latest sample, and returns the metrics by process."""
         metrics, neighbours = {}, {}
-        for process in processes:
+        for process in filter(lambda process: not is_stopped(process["pid"]), processes):
             metrics[f"{process['role']}-{process['id']}"] = found = scrape(process["metrics"], timeout_s)
             if NEIGHBOURS in found:
                 neighbours[process["id"]] = int(found[NEIGHBOURS])

@@ -3,23 +3,22 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
-#include "protocol/coordinator/checkpoints.hpp"
+#include "protocol/coordinator/copysets.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// A new leader reads all of the log that is in etcd before it can do anything.
 constexpr u64 kMostLogBytes = 2 * MiB;
-constexpr Duration kPatience = 10s;
 
 }  // namespace
 
 Instant Archiver::advance(Instant now) {
   const StoredLog& log = context_.log;
-  if (current_ && now - current_->began > kPatience) current_.reset();
+  if (current_ && now - current_->began > kArchiveTimeout) current_.reset();
   const bool due = log.links().size() >= context_.options.archive_every || log.bytes_after_base() >= kMostLogBytes;
   if (due && !current_ && !log.writing() && context_.begun()) begin(now);
-  return uploader_.advance(now, false, context_.effects);
+  return uploader_.advance(now, TickPhase::idle, context_.effects);
 }
 
 void Archiver::begin(Instant now) {
@@ -32,8 +31,8 @@ void Archiver::begin(Instant now) {
   archive.before.inputs.clear();
   for (const StoredLog::Link& link : context_.log.links()) {
     archive.entries.push_back(link.entry);
-    std::erase_if(archive.entries.back().books,
-                  [](const BookChange& change) { return !std::holds_alternative<Records>(change); });
+    std::erase_if(archive.entries.back().metadata,
+                  [](const MetadataChange& change) { return !std::holds_alternative<Records>(change); });
   }
   const Bytes bytes = Bytes::copy_of(encode(archive));
   ChunkRef chunk{.name = {ChunkName::Kind::archive, end}, .size = bytes.size(), .hash = hash_bytes(bytes.span())};
@@ -42,14 +41,15 @@ void Archiver::begin(Instant now) {
   uploader_.cancel_all();
   uploader_.add(chunk, bytes, copyset);
   current_ = {
-      {chunk, context_.books().highest_recorded, context_.schedule().newest().epoch}, context_.state().image(), now};
+      {chunk, context_.metadata().highest_recorded, context_.schedule().newest().epoch}, context_.state().image(), now};
 }
 
 std::optional<RunImage> Archiver::propose(Entry& entry) {
-  if (!current_ || !uploader_.all_count()) return std::nullopt;
+  if (!current_ || !uploader_.all_durable()) return std::nullopt;
   context_.effects.debug("archived", fmt::format("through entry {}", raw(current_->ref.chunk.name.entry)));
-  entry.books.emplace_back(current_->ref);
+  assign_missing_copies(context_, current_->ref.chunk);
+  entry.metadata.emplace_back(current_->ref);
   return std::move(std::exchange(current_, std::nullopt)->image);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

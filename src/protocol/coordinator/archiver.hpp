@@ -3,7 +3,7 @@
 #include "protocol/coordinator/context.hpp"
 #include "protocol/transfer/uploader.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Keeps etcd small: copies the old part of the log to the stores, and then has it replaced by an image.
 class Archiver {
@@ -14,7 +14,7 @@ class Archiver {
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
   Instant advance(Instant now);
 
-  /// If an archive counts, adds it to the entry and returns the new base.
+  /// If an archive has become durable, adds it to the entry and returns the new base.
   std::optional<RunImage> propose(Entry& entry);
 
  private:
@@ -31,4 +31,4 @@ class Archiver {
   std::optional<UnderWay> current_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

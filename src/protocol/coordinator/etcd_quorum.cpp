@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = TransactionResult::Outcome;
@@ -10,9 +10,11 @@ using Outcome = TransactionResult::Outcome;
 /// A member that no majority needs is still asked this often, so that its damage and its repair are noticed.
 constexpr Duration kAskEveryMemberEvery = 1s;
 
-/// A request that reaches etcd as its leader dies is lost without an answer, so a slow one is made again. A read of
-/// every key may be many megabytes, and asking again too soon only slows it down.
-Duration retry_interval(const Transaction& transaction) { return transaction.read_all ? 400ms : 100ms; }
+/// A read of every key may be many megabytes, and a write half of one. Asking again too soon only slows those down.
+Duration retry_interval(const Transaction& transaction) {
+  const auto is_large = [](const auto& put) { return put.second.size() > 64 * KiB; };
+  return kEtcdRetryInterval * (transaction.read_all ? 8 : std::ranges::any_of(transaction.puts, is_large) ? 2 : 1);
+}
 
 }  // namespace
 
@@ -33,12 +35,21 @@ void EtcdQuorum::submit(Instant now, Transaction transaction) {
   }
 }
 
+void EtcdQuorum::check_members() {
+  for (u32 member = 0; member < members_.size(); ++member)
+    send({.expected_head = kNoSuchHead, .read_all = true}, member).is_check = true;
+}
+
 void EtcdQuorum::ask(Instant now, u32 member) {
-  Transaction& request = effects_.transactions.emplace_back(pending_->transaction);
+  send(pending_->transaction, member);
+  members_[member].asked_at = now;
+}
+
+EtcdQuorum::Request& EtcdQuorum::send(const Transaction& transaction, u32 member) {
+  Transaction& request = effects_.transactions.emplace_back(transaction);
   request.id = next_request_++;
   request.member = member;
-  requests_[request.id] = {member, request.read_all, agreed_};
-  members_[member].asked_at = now;
+  return requests_[request.id] = {member, request.read_all, agreed_};
 }
 
 std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
@@ -47,7 +58,7 @@ std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
   const Request& request = found.mapped();
   const bool answered = answer.outcome != Outcome::unknown;
   if (answered) examine(request, answer);
-  if (!pending_ || answer.id < pending_->first_request) return std::nullopt;
+  if (!pending_ || request.is_check || answer.id < pending_->first_request) return std::nullopt;
 
   const bool counts = answered && head_in(answer.head).has_value();
   if (counts) {
@@ -91,10 +102,10 @@ std::optional<TransactionResult> EtcdQuorum::decide(const TransactionResult& lat
 
   const Head head = head_in(latest.head).value();
   TransactionResult result{pending_->transaction.id, latest.outcome, latest.head};
-  if (pending_->transaction.read_all) {
+  if (pending_->transaction.read_all || pending_->transaction.read_after) {
     std::vector<const LogCopy*> copies;
     for (const auto& [member, vote] : votes) copies.push_back(&vote.contents);
-    MergedLog merged = merge_copies(head, copies);
+    MergedLog merged = merge_copies(head, copies, pending_->transaction.read_after);
     if (!merged.lost.empty()) return std::nullopt;
     result.contents = std::move(merged.values);
   }
@@ -138,4 +149,4 @@ std::string EtcdQuorum::describe_damage() const {
   return fmt::to_string(fmt::join(sentences, "; "));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,12 +1,16 @@
-// A coordinator's only way to etcd. Raft gives every member the same transactions, but each member evaluates them
-// against its own database. One whose database has rotted can therefore report a wrong value, refuse a write that the
-// others applied, or apply one that they refused. So a result counts only once a majority of the members has given it.
+// All of a coordinator's requests to etcd go through this. Raft gives every member the same transactions, but each
+// member evaluates them against its own database. One whose database is corrupt can therefore report a wrong value,
+// refuse a write that the others applied, or apply one that they refused. So a result counts only once a majority of
+// the members has given it.
 #pragma once
 
 #include "protocol/coordinator/log_copy.hpp"
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
+
+/// A transaction that expects this head changes nothing. It serves as a read, since a plain read can be stale.
+inline constexpr const char* kNoSuchHead = "";
 
 /// Makes one transaction at a time, by sending it to several members. That is safe because only the first repeat can
 /// apply, and each of them returns the head.
@@ -22,6 +26,8 @@ class EtcdQuorum {
   std::optional<TransactionResult> advance(Instant now);
   Instant next_call() const { return pending_ ? std::min(pending_->retry_at, pending_->deadline) : kNever; }
 
+  /// Reads every member's whole copy, beside any transaction, only to find out which are damaged.
+  void check_members();
   std::vector<Address> damaged_members() const;
   /// Says what is wrong with each of them. It is empty if there is none.
   std::string describe_damage() const;
@@ -32,7 +38,7 @@ class EtcdQuorum {
   /// Damage to the base or to an entry, which only a read of every key shows.
   struct LogDamage {
     std::string description;
-    /// It is over once the member has been replaced, or the base has passed this entry.
+    /// The damage is over once the member has been replaced, or the base has passed this entry.
     u64 identity = 0;
     LogIndex log_end{};
   };
@@ -53,6 +59,7 @@ class EtcdQuorum {
     bool read_all = false;
     /// The agreed head when it was sent. A sound member cannot answer with an older one.
     Head agreed;
+    bool is_check = false;
   };
 
   struct Pending {
@@ -66,6 +73,7 @@ class EtcdQuorum {
   };
 
   void ask(Instant now, u32 member);
+  Request& send(const Transaction& transaction, u32 member);
   void examine(const Request& request, const TransactionResult& answer);
   bool votes_differ() const;
   std::optional<TransactionResult> decide(const TransactionResult& latest);
@@ -80,4 +88,4 @@ class EtcdQuorum {
   std::string obstacle_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

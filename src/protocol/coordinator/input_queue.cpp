@@ -6,7 +6,7 @@
 
 #include "protocol/memory/inputs.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = CommandReply::Outcome;
@@ -24,8 +24,8 @@ InputQueue::InputQueue(const LeaderContext& context, LeaderModel& model)
 
 std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input) {
   if (const auto logged = logged_.find(input.key); logged != logged_.end()) {
-    // The stores' witness is what shows it up, should etcd ever lose the entry.
-    if (logged->second >= context_.books().witnessed.inputs) return std::nullopt;
+    // An input is acknowledged only once it is witnessed, so that its loss by etcd would be noticed.
+    if (logged->second >= context_.metadata().witnessed.inputs) return std::nullopt;
     const Input& first = context_.schedule().inputs()[logged->second];
     if (first.json != input.json)
       return CommandReply{.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
@@ -59,11 +59,11 @@ void InputQueue::vet_next(const Entry& entry) {
   // The room is worked out from the log, so that must first have the inputs of this entry.
   if (waiting_.empty() || batch_ || find_change<Input>(entry.schedule) != nullptr) return;
   const Seal* seal = find_change<Seal>(entry.schedule);
-  if (const std::optional<InputRoom> room = find_input_room(context_))
+  if (const std::optional<InputBudget> room = find_input_budget(context_))
     start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room);
 }
 
-void InputQueue::start_job(Tick earliest, const InputRoom& room) {
+void InputQueue::start_job(Tick earliest, const InputBudget& room) {
   if (batch_ || !model_.newest()) return;
   const Tick last_tick = context_.last_tick();
   const Tick tick = std::max(earliest, std::min(earliest + margin_, last_tick));
@@ -103,7 +103,10 @@ void InputQueue::propose(Entry& entry) {
   // A new generation may have fewer workers, and so less room.
   if (batch.generation != context_.schedule().generation()) return put_back(std::move(batch));
   const Tick earliest = earliest_tick(context_.schedule().horizon());
-  margin_ = batch.tick < earliest || !waiting_.empty() ? 2 * (earliest - batch.earliest) : 0;
+  // One tick may be sealed during even the shortest vetting, so that alone does not show that a margin is needed.
+  const Tick sealed = earliest - batch.earliest;
+  const bool is_slow = sealed + std::exchange(sealed_while_vetting_, sealed) > 1;
+  margin_ = is_slow && (batch.tick < earliest || !waiting_.empty()) ? 2 * sealed : 0;
   if (batch.tick < earliest) return put_back(std::move(batch));
 
   for (Input& input : batch.inputs) {
@@ -111,8 +114,8 @@ void InputQueue::propose(Entry& entry) {
     logged_.emplace(input.key, logged_.size());
     entry.schedule.emplace_back(std::move(input));
   }
-  entry.books.insert(entry.books.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
-  model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->ignitions));
+  entry.metadata.insert(entry.metadata.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
+  model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->activations));
 }
 
 void InputQueue::put_back(Batch batch) {
@@ -121,4 +124,4 @@ void InputQueue::put_back(Batch batch) {
     waiting_.push_front({std::move(input.key), std::move(input.json)});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -5,7 +5,7 @@
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/vetting.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Live inputs on their way into the log. Each is vetted by a job, bound to a tick that nobody can have run, and
 /// acknowledged once it cannot be lost.
@@ -44,7 +44,7 @@ class InputQueue {
   bool is_waiting(const std::string& key) const;
   /// The first tick to which an input could be bound once the horizon is this.
   Tick earliest_tick(Tick horizon) const;
-  void start_job(Tick earliest, const InputRoom& room);
+  void start_job(Tick earliest, const InputBudget& room);
   void put_back(Batch batch);
 
   const LeaderContext& context_;
@@ -56,8 +56,10 @@ class InputQueue {
   JobHandle job_;
   /// How many ticks beyond the earliest the next batch aims for.
   Tick margin_ = 0;
-  /// By key and JSON.
+  /// How far the horizon moved while the last batch was being vetted.
+  Tick sealed_while_vetting_ = 0;
+  /// The refusals that wait to be collected, by the input's key and JSON.
   std::map<std::pair<std::string, std::string>, CommandReply> refused_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,15 +1,13 @@
-// What operators and forecasters ask of the leader, through a gateway.
+// The commands that clients send to the leader through a gateway.
 #include <fmt/format.h>
 
 #include "protocol/coordinator/leader.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = CommandReply::Outcome;
 
-/// A gateway repeats a command until it is answered. One that it no longer repeats is forgotten after this long.
-constexpr Duration kRememberFor = 10s;
 constexpr std::size_t kMostRequests = 16'384;
 
 }  // namespace
@@ -23,7 +21,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   }
   if (requests_.size() >= kMostRequests) return;
   // Before any tick is published, a save waits for the first.
-  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, Tick{0}});
+  const Tick published = std::max({publisher_.tick(), context_.metadata().highest_recorded, Tick{0}});
   requests_.emplace(key, Request{command.action, now, published});
   std::visit(Overloaded{
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },
@@ -39,7 +37,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
 }
 
 void Leader::serve_requests(Instant now) {
-  std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
+  std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberCommandFor; });
   for (auto& [key, request] : requests_) {
     if (request.reply) continue;
     request.reply = serve(request);
@@ -52,7 +50,7 @@ void Leader::serve_requests(Instant now) {
 
 std::optional<CommandReply> Leader::serve(const Request& request) {
   using Reply = std::optional<CommandReply>;
-  const Tick saved = context_.books().witnessed.saved_tick;
+  const Tick saved = context_.metadata().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
     if (context_.rest_tick() < context_.last_tick()) return CommandReply{};
     return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
@@ -60,7 +58,8 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
   const auto intend = [&](Intent intent) -> Reply {
     if (intent != intent_)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
-    if (context_.books().intent != intent || context_.log.appending() || doubt_ || !notary_.is_witnessed(intent_entry_))
+    if (context_.metadata().intent != intent || context_.log.appending() || conflict_ ||
+        !loss_guard_.is_witnessed(intent_entry_))
       return std::nullopt;
     if (!rollback_limit_.is_logged()) return std::nullopt;
     return CommandReply{.tick = std::max(context_.rest_tick(), context_.must_reach())};
@@ -70,7 +69,7 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
           [&](const Command::AddInput& input) { return inputs_.submit(input); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Command::Save&) { return saved >= request.tick ? Reply({.tick = saved}) : std::nullopt; },
-          [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
+          [&](const Alarm&) { return context_.metadata().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           repartition,
           intend,
@@ -82,7 +81,7 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
   if (!context_.awaits_upgrade()) return CommandReply{};
   // The entry under way may be the upgrade itself.
   if (context_.log.appending()) return std::nullopt;
-  const Tick last = context_.books().highest_recorded;
+  const Tick last = context_.metadata().highest_recorded;
   const auto refuse = [](std::string why) {
     return CommandReply{.outcome = Outcome::conflict, .detail = std::move(why)};
   };
@@ -94,20 +93,31 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
   return std::nullopt;
 }
 
-/// The wish to leave is kept by the worker itself, so that it outlives this leader.
+/// The worker itself remembers that it is leaving, so that the request outlives this leader.
 std::optional<CommandReply> Leader::drain(WorkerId worker) {
-  const auto& workers = context_.roll.workers();
+  const auto& workers = context_.detector.workers();
   const auto heard = workers.find(worker);
   if (heard == workers.end())
     return CommandReply{.outcome = Outcome::not_found, .detail = fmt::format("there is no worker {}", raw(worker))};
-  const WorkerBeat& beat = heard->second.beat;
-  if (beat.leaving) return CommandReply{};
-  if (std::ranges::count_if(workers, [](const auto& other) { return !other.second.beat.leaving; }) == 1) {
+  const WorkerHeartbeat& heartbeat = heard->second.heartbeat;
+  if (heartbeat.leaving) return CommandReply{};
+  const auto stays = [&](const auto& other) { return other.first != worker && !is_leaving(other.second.heartbeat); };
+  if (std::ranges::none_of(workers, stays)) {
     return CommandReply{.outcome = Outcome::conflict,
                         .detail = "it is the last worker; add another first, or stop the run"};
   }
-  context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation});
+  // Until a worker has heard of this term, it may still obey an earlier leader that has asked it to leave.
+  const Term term = context_.log.term();
+  const auto surely_stays = [&](const auto& other) { return stays(other) && other.second.heartbeat.term == term; };
+  if (std::ranges::none_of(workers, surely_stays)) return std::nullopt;
+  context_.effects.send(heartbeat.member.address, Lane::control, Leave{heartbeat.member.incarnation, term});
+  asked_to_leave_[worker] = heartbeat.member.incarnation;
   return std::nullopt;
 }
 
-}  // namespace tickgrid
+bool Leader::is_leaving(const WorkerHeartbeat& heartbeat) const {
+  const auto asked = asked_to_leave_.find(heartbeat.member.id);
+  return heartbeat.leaving || (asked != asked_to_leave_.end() && asked->second == heartbeat.member.incarnation);
+}
+
+}  // namespace tickgrid::protocol

@@ -2,14 +2,14 @@
 #pragma once
 
 #include "protocol/coordinator/checkpoints.hpp"
-#include "protocol/coordinator/notary.hpp"
+#include "protocol/coordinator/log_loss_guard.hpp"
 #include "protocol/coordinator/sealer.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 struct Stall {
-  /// Who is waited for, and for what. Never empty.
-  std::string reason;
+  /// Who is waited for, and for what. There always is a reason.
+  HaltReason reason;
   /// Whether something that was sent or asked for does not arrive. Otherwise the work is only slow.
   bool is_blocked = false;
 };
@@ -17,7 +17,7 @@ struct Stall {
 /// Nothing unless the next tick is long overdue. The next tick is always waiting for a worker, for the workers' reports
 /// or for its seal, so an overdue tick always gets an explanation. The run must have begun.
 std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const Publisher& publisher,
-                                const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model,
-                                const Sealer& sealer);
+                                const LogLossGuard& loss_guard, const Checkpoints& checkpoints,
+                                const LeaderModel& model, const Sealer& sealer);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

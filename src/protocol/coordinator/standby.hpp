@@ -1,46 +1,55 @@
 #pragma once
 
 #include "protocol/coordinator/etcd_quorum.hpp"
-#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 #include "protocol/roles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// Watches the head, and claims it when the leader has stopped writing, or hears fewer processes than this one does.
-/// A wrong guess costs a moment and nothing else: the swap of the head is what fences the old leader.
+/// Follows the log, and claims its head when the leader has stopped writing, or hears clearly fewer processes than this
+/// one does. A needless takeover costs only a little time, because the compare-and-swap on the head fences the old
+/// leader.
 class Standby {
  public:
-  Standby(const CoordinatorOptions& options, u64 scenario, const Roll& roll, EtcdQuorum& etcd, Effects& effects)
-      : options_(options), scenario_(scenario), roll_(roll), etcd_(etcd), effects_(effects) {}
+  Standby(const CoordinatorOptions& options, u64 scenario, const FailureDetector& detector, EtcdQuorum& etcd,
+          Effects& effects)
+      : options_(options), scenario_(scenario), detector_(detector), etcd_(etcd), effects_(effects) {}
 
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
   std::optional<StoredLog> handle(Instant now, const TransactionResult& result);
 
  private:
-  /// Counts polls as well as time, so that a stall of etcd, or of this process, is not held against the leader.
-  struct Grievance {
-    u32 polls = 0;
-    Instant since;
+  /// Once a symptom has lasted for its timeout, further polls must confirm it. They are counted rather than timed, so
+  /// that a stall of etcd, or of this process, is not held against the leader.
+  struct Suspicion {
+    std::optional<Instant> since;
+    /// How many polls have been answered since the timeout passed.
+    u32 late_polls = 0;
 
-    bool persists(Instant now, bool holds);
+    /// What a poll shows is dated from when it was sent, so the timeout runs during an election in etcd.
+    void note_poll(Instant sent_at, Instant now, bool persists, Duration timeout);
   };
 
-  void consider(Instant now, const std::optional<std::string>& seen);
+  Transaction poll(Instant now) const;
+  void consider(Instant now, const Head& head, bool has_changed);
 
   const CoordinatorOptions& options_;
   u64 scenario_;
-  const Roll& roll_;
+  const FailureDetector& detector_;
   EtcdQuorum& etcd_;
   Effects& effects_;
 
+  /// The head that the last poll showed, and the log through it. A claim then has nothing left to read.
   std::optional<std::string> seen_;
-  Grievance silent_;
-  Grievance deaf_;
+  std::optional<StoredLog> log_;
+  Suspicion silent_;
+  Suspicion deaf_;
   std::optional<Head> claiming_;
   Instant send_at_ = Instant::min();
+  Instant sent_at_;
   u64 awaited_id_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

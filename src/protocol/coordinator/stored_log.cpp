@@ -4,17 +4,13 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kPartBytes = 512 * KiB;
 
 std::pair<std::string, std::string> through(std::string_view folder, LogIndex index) {
   return {key_prefix(folder, LogIndex{}), key_prefix(folder, successor(index))};
-}
-
-std::pair<std::string, std::string> beyond(std::string_view folder, LogIndex index) {
-  return {key_prefix(folder, successor(index)), key_prefix(folder, LogIndex{UINT64_MAX})};
 }
 
 u64 transaction_id(const Head& head) { return hash_text(encode(head)); }
@@ -25,21 +21,28 @@ Transaction claim(const std::optional<std::string>& seen, const Head& head) {
   return {.id = transaction_id(head),
           .expected_head = seen,
           .puts = {{"head", encode_head(head)}},
-          .delete_ranges = {beyond("log", head.position.index), beyond("base", head.base)},
-          .read_all = true};
+          .delete_ranges = {keys_after("log", head.position.index), keys_after("base", head.base)}};
 }
 
-StoredLog::StoredLog(Instant now, const Head& head, const LogCopy& contents) : head_(head), confirmed_at_(now) {
+StoredLog::StoredLog(Instant now, const Head& head, const LogCopy& contents) : head_(head) {
   if (head.base != LogIndex{}) base_ = decode<RunImage>(joined_parts(contents, key_prefix("base", head.base)));
   state_ = RunState(base_);
+  ensure(follow(now, head, contents), "the log in etcd does not lead to its head");
+}
+
+bool StoredLog::follow(Instant now, const Head& head, const LogCopy& contents) {
+  if (head.base != head_.base || head.base_hash != head_.base_hash) return false;
   while (state_.position().index < head.position.index) {
     const std::string encoded = joined_parts(contents, key_prefix("log", successor(state_.position().index)));
-    bytes_after_base_ += encoded.size();
     auto entry = decode<Entry>(encoded);
+    if (entry.previous_hash != state_.position().hash) return false;
+    bytes_after_base_ += encoded.size();
     state_.apply(entry);
     links_.push_back({std::move(entry), state_.position(), Instant::min()});
   }
-  ensure(state_.position() == head.position, "the log in etcd does not lead to its head");
+  head_ = head;
+  confirmed_at_ = now;
+  return state_.position() == head.position;
 }
 
 bool StoredLog::contradicts(LogPosition position) const {
@@ -78,13 +81,13 @@ void StoredLog::stage(std::string_view folder, LogIndex index, std::string_view 
   }
 }
 
-std::optional<Transaction> StoredLog::next_transaction(const Roll& roll) {
+std::optional<Transaction> StoredLog::next_transaction(const FailureDetector& detector) {
   if (!writing() || std::exchange(awaits_result_, true)) return std::nullopt;
   auto& [head, transaction] = steps_.front();
   // A retry must be the very same transaction, since the first attempt may yet apply.
   if (!transaction.expected_head) {
-    head.beat = head_.beat + 1;
-    head.heard = roll.heard_lately();
+    head.writes = head_.writes + 1;
+    head.heard = detector.heard_lately();
     transaction.id = transaction_id(head);
     transaction.expected_head = encode_head(head_);
     transaction.puts.emplace_back("head", encode_head(head));
@@ -113,4 +116,4 @@ void StoredLog::commit(Instant now) {
   links_.erase(links_.cbegin(), links_after(base_.position.index).begin());
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,21 +1,21 @@
 // The log as a leader writes it to etcd. log_copy.hpp has its keys.
 //
-// etcd takes only so much in one request, so a large value is written in parts by several transactions, and means
-// nothing until the last of them moves the head.
+// etcd takes only so much in one request, so a large value is written in parts by several transactions, and takes
+// effect only when the last of them moves the head.
 #pragma once
 
 #include <deque>
 
+#include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/coordinator/log_copy.hpp"
-#include "protocol/coordinator/roll.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// The transaction that replaces `seen` by a new leader's head, clears away unfinished values and reads the rest.
+/// The transaction that replaces `seen` by a new leader's head, and clears away unfinished values.
 Transaction claim(const std::optional<std::string>& seen, const Head& head);
 
-/// A leader's copy of the log, and its only way to change it. One write is under way at a time, and nobody is told of
-/// an entry until etcd has it.
+/// A coordinator's copy of the log, and a leader's only way to change it. One write is under way at a time, and nobody
+/// is told of an entry until etcd has it.
 class StoredLog {
  public:
   struct Link {
@@ -26,15 +26,18 @@ class StoredLog {
 
   enum class Progress : u8 { none, confirmed, committed, deposed };
 
-  /// From what a successful claim read, once merge_copies has checked it.
+  /// Builds the log from a read of every key, once merge_copies has checked it.
   StoredLog(Instant now, const Head& head, const LogCopy& contents);
+  /// Moves on to a head that this process has read or claimed. `contents` has the entries that this copy lacks. Returns
+  /// false if the log has a new base or has lost entries, and this copy is then of no further use.
+  [[nodiscard]] bool follow(Instant now, const Head& head, const LogCopy& contents);
 
   const RunState& state() const { return state_; }
   Term term() const { return head_.term; }
   const RunImage& base() const { return base_; }
   /// The entries after the base.
   const std::deque<Link>& links() const { return links_; }
-  /// Those of them after this index.
+  /// The entries after this index.
   auto links_after(LogIndex index) const {
     return std::ranges::subrange(std::ranges::upper_bound(links_, index, {}, index_of), links_.end());
   }
@@ -44,8 +47,8 @@ class StoredLog {
 
   /// Writes that were begun, and that etcd has confirmed. A confirmation proves that this process still led when the
   /// write began.
-  u64 writes_begun() const { return head_.beat + (writing() ? 1 : 0); }
-  u64 writes_confirmed() const { return head_.beat; }
+  u64 writes_begun() const { return head_.writes + (writing() ? 1 : 0); }
+  u64 writes_confirmed() const { return head_.writes; }
   Instant confirmed_at() const { return confirmed_at_; }
 
   bool writing() const { return !steps_.empty(); }
@@ -55,7 +58,7 @@ class StoredLog {
   void touch() { steps_.push_back({.head = head_}); }
 
   /// The transaction to send next, unless there is none or the result of one is awaited.
-  std::optional<Transaction> next_transaction(const Roll& roll);
+  std::optional<Transaction> next_transaction(const FailureDetector& detector);
   Progress handle(Instant now, const TransactionResult& result);
 
  private:
@@ -81,4 +84,4 @@ class StoredLog {
   std::optional<RunImage> new_base_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

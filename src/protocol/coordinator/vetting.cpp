@@ -2,45 +2,45 @@
 
 #include <fmt/format.h>
 
-#include "grid/ignition_trial.hpp"
+#include "grid/activation_trial.hpp"
 #include "grid/tiles.hpp"
-#include "partition/memory_fit.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/memory/inputs.hpp"
+#include "protocol/memory/margins.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = CommandReply::Outcome;
 
 u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
-/// The tiles at an input's site that ignite.
+/// The tiles at an input's site that activate.
 struct SiteTiles {
   std::vector<TileKey> keys;
-  /// How many of them would not ignite without the input.
+  /// How many of them would not activate without the input.
   u64 added = 0;
 };
 
 /// The search stops once more than `most_added` have been added.
-SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most_added) {
+SiteTiles find_site_tiles(Kernel& with, Kernel& without, const ActivationSite& site, u64 most_added) {
   SiteTiles tiles;
-  descend([&](Range node) {
-    const Square square = square_of(node);
-    if (tiles.added > most_added || !site.bounds.overlaps(Bounds::of(square)) || !with.ignites(square, site.tick))
+  grid::descend([&](Range node) {
+    const Square square = grid::square_of(node);
+    if (tiles.added > most_added || !site.bounds.overlaps(Bounds::of(square)) || !with.activates(square, site.tick))
       return false;
     if (node.width() > 1) return true;
     tiles.keys.push_back(node.from);
-    if (!without.ignites(square, site.tick)) ++tiles.added;
+    if (!without.activates(square, site.tick)) ++tiles.added;
     return true;
   });
   return tiles;
 }
 
-/// How many more bytes of messages the tiles send with the input than without it, in the tick in which they ignite.
+/// How many more bytes of messages the tiles send with the input than without it, in the tick in which they activate.
 u64 added_sent_bytes(const Kernel& with, const Kernel& without, Tick tick, const SiteTiles& tiles) try {
-  const u64 before = tiles.added < tiles.keys.size() ? estimate_sent_bytes(without, tick, tiles.keys) : 0;
-  return minus(estimate_sent_bytes(with, tick, tiles.keys), before);
+  const u64 before = tiles.added < tiles.keys.size() ? grid::estimate_sent_bytes(without, tick, tiles.keys) : 0;
+  return minus(grid::estimate_sent_bytes(with, tick, tiles.keys), before);
 } catch (const Violation&) {
   // This machine's copy of the imported pages may be damaged, and that is no fault of the input.
   return 0;
@@ -49,19 +49,19 @@ u64 added_sent_bytes(const Kernel& with, const Kernel& without, Tick tick, const
 /// Takes inputs one by one, each from the room that those before it have left.
 class Vetting {
  public:
-  Vetting(const Kernel& model, InputRoom room, Tick last_tick)
+  Vetting(const Kernel& model, InputBudget room, Tick last_tick)
       : model_(model.clone()), room_(room), last_tick_(last_tick) {}
 
   /// Returns why it is refused, if it is. Throws if the model does.
   std::optional<CommandReply> take(const Input& input) {
     std::unique_ptr<Kernel> trial = model_->clone();
-    const std::optional<IgnitionSite> site = add_input(*trial, input.json, input.tick);
+    const std::optional<ActivationSite> site = grid::add_input(*trial, input.json, input.tick);
     if (input.tick > last_tick_) return conflict("every tick of the run is sealed already");
-    InputRoom left = room_;
+    InputBudget left = room_;
     if (auto refusal = take_room_for_input(input, left)) return refusal;
 
     if (site && site->tick <= last_tick_) {
-      if (auto refusal = take_room_for_ignition(*trial, *site, left)) return refusal;
+      if (auto refusal = take_room_for_activation(*trial, *site, left)) return refusal;
     }
     model_ = std::move(trial);
     room_ = left;
@@ -80,7 +80,7 @@ class Vetting {
     return {.outcome = Outcome::invalid, .detail = why + "; make it smaller, or add workers"};
   }
 
-  static std::optional<CommandReply> take_room_for_input(const Input& input, InputRoom& room) {
+  static std::optional<CommandReply> take_room_for_input(const Input& input, InputBudget& room) {
     if (logged_bytes(input) > room.log_bytes)
       return conflict(fmt::format("the run's input log is full: it holds {} MiB at most", kMostInputLogBytes / MiB));
     room.log_bytes -= logged_bytes(input);
@@ -99,22 +99,23 @@ class Vetting {
     return std::nullopt;
   }
 
-  std::optional<CommandReply> take_room_for_ignition(Kernel& trial, const IgnitionSite& site, InputRoom& room) {
-    const u64 bytes_each = tile_bytes(model_->schema());
+  std::optional<CommandReply> take_room_for_activation(Kernel& trial, const ActivationSite& site, InputBudget& room) {
+    const u64 bytes_each = grid::tile_bytes(model_->schema());
     const u64 most_tiles = room.free_bytes / bytes_each;
     const SiteTiles tiles = find_site_tiles(trial, *model_, site, most_tiles);
     if (tiles.added > most_tiles) {
-      return too_large(fmt::format("in tick {} it ignites more than the {} cells for which the workers still have room",
-                                   site.tick, most_tiles * kTileSide * kTileSide));
+      return too_large(
+          fmt::format("in tick {} it activates more than the {} cells for which the workers still have room", site.tick,
+                      most_tiles * kTileSide * kTileSide));
     }
     const u64 sent_bytes = added_sent_bytes(trial, *model_, site.tick, tiles);
     const u64 for_tiles = tiles.added * bytes_each;
     const u64 for_messages = MemoryBudget::message_load_bytes(for_tiles, sent_bytes, room.message_share);
     // The balancer cannot plan for where the messages will arrive, so they get the same margin as after an overflow.
-    const u64 bytes = for_tiles + u64(double(for_messages) / MemoryFit::kCrowded);
+    const u64 bytes = for_tiles + u64(double(for_messages) / kCrowdedFullness);
     if (bytes > room.free_bytes) {
       return too_large(
-          fmt::format("in tick {} the cells that it ignites send {} KiB of messages, and with those it "
+          fmt::format("in tick {} the cells that it activates send {} KiB of messages, and with those it "
                       "takes {} KiB of the workers' capacity, of which {} KiB are free",
                       site.tick, sent_bytes / KiB, bytes / KiB, room.free_bytes / KiB));
     }
@@ -124,47 +125,47 @@ class Vetting {
   }
 
   std::unique_ptr<Kernel> model_;
-  InputRoom room_;
+  InputBudget room_;
   Tick last_tick_;
   std::vector<Reservation> reservations_;
 };
 
 }  // namespace
 
-std::optional<InputRoom> find_input_room(const LeaderContext& context) {
+std::optional<InputBudget> find_input_budget(const LeaderContext& context) {
   const Schedule& schedule = context.schedule();
   // Every worker's tiles are those of this tick or a later one.
   Tick held_tick = schedule.horizon() - 1;
   for (const Member& member : *schedule.newest().roster) {
-    const WorkerBeat* beat = context.current_beat(member);
-    if (beat == nullptr || beat->phase == WorkerBeat::Phase::loading) return std::nullopt;
-    held_tick = std::min(held_tick, beat->whole_tick.value_or(held_tick));
+    const WorkerHeartbeat* heartbeat = context.current_heartbeat(member);
+    if (heartbeat == nullptr || heartbeat->phase == WorkerHeartbeat::Phase::loading) return std::nullopt;
+    held_tick = std::min(held_tick, heartbeat->whole_tick.value_or(held_tick));
   }
 
-  InputRoom room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
-                 .input_memory_bytes = schedule.input_memory_bytes(),
-                 .most_input_memory_bytes = UINT64_MAX,
-                 .message_share = context.roll.message_share().value_or(kUsualMessageShare)};
+  InputBudget room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
+                   .input_memory_bytes = schedule.input_memory_bytes(),
+                   .most_input_memory_bytes = UINT64_MAX,
+                   .message_share = context.detector.message_share().value_or(kUsualMessageShare)};
   u64 taken_bytes = 0;
-  std::vector<WorkerCapacity> workers;
-  for (const auto& [id, heard] : context.roll.workers()) {
-    const WorkerBeat& beat = heard.beat;
-    if (!context.can_hold_inputs(beat)) continue;
-    const u64 held_bytes = beat.generation == schedule.generation() ? beat.tile_bytes : 0;
-    const u64 beside_tiles = most_input_memory(room.input_memory_bytes, minus(beat.capacity_bytes, held_bytes));
-    room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, beat.most_input_bytes, beside_tiles});
-    room.capacity_bytes += beat.capacity_bytes;
-    workers.push_back({.id = id, .capacity_bytes = beat.capacity_bytes});
+  std::vector<partition::WorkerCapacity> workers;
+  for (const auto& [id, heard] : context.detector.workers()) {
+    const WorkerHeartbeat& heartbeat = heard.heartbeat;
+    if (!context.can_hold_inputs(heartbeat)) continue;
+    const u64 held_bytes = heartbeat.generation == schedule.generation() ? heartbeat.tile_bytes : 0;
+    const u64 beside_tiles = most_input_memory(room.input_memory_bytes, minus(heartbeat.capacity_bytes, held_bytes));
+    room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, heartbeat.most_input_bytes, beside_tiles});
+    room.capacity_bytes += heartbeat.capacity_bytes;
+    workers.push_back({.capacity_bytes = heartbeat.capacity_bytes});
     taken_bytes += held_bytes;
   }
-  for (const Reservation& reserved : context.books().reservations)
+  for (const Reservation& reserved : context.metadata().reservations)
     taken_bytes += reserved.tick > held_tick ? reserved.bytes : 0;
   room.workers = workers.size();
-  room.free_bytes = MemoryFit(double(taken_bytes), workers).free_bytes();
+  room.free_bytes = partition::MemoryFit(double(taken_bytes), workers).free_bytes();
   return room;
 }
 
-VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputRoom room, Tick last_tick) {
+VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputBudget room, Tick last_tick) {
   Vetting vetting(model, room, last_tick);
   VettedBatch batch;
   for (const Input& input : inputs) {
@@ -178,11 +179,11 @@ VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputRoom ro
 
   std::unique_ptr<Kernel> newest = vetting.take_model();
   const Tick tick = inputs.front().tick;
-  batch.ignitions =
-      find_ignitions(*newest, tick, std::min(LeaderModel::kLookahead, last_tick + 1 - tick), room.capacity_bytes);
+  batch.activations =
+      find_activations(*newest, tick, std::min(LeaderModel::kLookahead, last_tick + 1 - tick), room.capacity_bytes);
   batch.reservations = vetting.reservations();
   batch.model = std::move(newest);
   return batch;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 constexpr std::size_t kMostPending = 256;
-constexpr Duration kSendEvery = 500ms;
-constexpr Duration kPatience = 8s;
-constexpr Duration kPatienceForSave = 60s;
 
 Refusal::Kind kind_of(CommandReply::Outcome outcome) {
   if (outcome == CommandReply::Outcome::not_found) return Refusal::Kind::not_found;
@@ -20,7 +17,7 @@ bool shows(const RunState& log, const Command::Action& action, Done done) {
     const auto of_its_tick = std::ranges::equal_range(log.witnessed_inputs(), done.tick, {}, &Input::tick);
     return std::ranges::count(of_its_tick, input->key, &Input::key) > 0;
   }
-  return !std::holds_alternative<Command::Save>(action) || log.books().witnessed.saved_tick >= done.tick;
+  return !std::holds_alternative<Command::Save>(action) || log.metadata().witnessed.saved_tick >= done.tick;
 }
 
 }  // namespace
@@ -30,8 +27,8 @@ void Commands::ask(Instant now, RequestId request, Command::Action action, Answe
   if (auto* input = std::get_if<Command::AddInput>(&action); input && input->key.empty()) {
     input->key = fmt::format("gateway-{:016x}", next_number_);
   }
-  const Duration patience = std::holds_alternative<Command::Save>(action) ? kPatienceForSave : kPatience;
-  pending_[next_number_++] = {request, std::move(action), now, now + patience};
+  const Duration timeout = std::holds_alternative<Command::Save>(action) ? kSaveCommandTimeout : kCommandTimeout;
+  pending_[next_number_++] = {request, std::move(action), now, now + timeout};
 }
 
 void Commands::raise(Instant now, Alarm alarm) { pending_[next_number_++] = {{}, std::move(alarm), now, kNever}; }
@@ -74,7 +71,7 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
     }
     if (now >= pending.next_send) {
       if (!leader.empty() && !pending.done) effects.send(leader, Lane::control, Command{number, pending.action});
-      pending.next_send = now + kSendEvery;
+      pending.next_send = now + kResendCommandEvery;
     }
     next = std::min({next, pending.next_send, pending.deadline});
     ++at;
@@ -82,4 +79,4 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
   return next;
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "protocol/gateway/client.hpp"
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// Commands on their way to the leader. Each is repeated until it is answered or its time is up.
 class Commands {
@@ -14,11 +14,11 @@ class Commands {
   explicit Commands(u64 first_number) : next_number_(first_number) {}
 
   void ask(Instant now, RequestId request, Command::Action action, Answers& answers);
-  /// Has no client to answer, and no time limit.
+  /// Reports an alarm to the leader. Unlike a client's command, it is repeated without a time limit.
   void raise(Instant now, Alarm alarm);
 
   void handle(const CommandReply& reply, Answers& answers);
-  /// The leader has changed, or the link to it has broken.
+  /// Call this when the leader has changed, or the link to it has broken.
   void send_again(Instant when);
 
   /// An input or a save is acknowledged only once it is in `log`, so that this gateway's next answer shows it.
@@ -40,4 +40,4 @@ class Commands {
   u64 next_number_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

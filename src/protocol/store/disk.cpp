@@ -1,6 +1,6 @@
 #include "protocol/store/disk.hpp"
 
-namespace tickgrid::store {
+namespace tickgrid::protocol::store {
 namespace {
 
 constexpr const char* kProbeFile = "probe";
@@ -17,11 +17,11 @@ void Disk::remove(std::string file, Done done) {
 void Disk::write(std::string file, Bytes bytes, Done done) {
   request(DiskRequest::Kind::write, file, bytes,
           [this, file, bytes, done = std::move(done)](Instant now, const DiskResult& result) {
-            if (!result.error.empty() && trouble_.empty()) {
-              trouble_ = result.error;
+            if (!result.error.empty() && problem_.empty()) {
+              problem_ = result.error;
               probe_bytes_ = bytes;
               probe_at_ = now + kProbeEvery;
-              effects_.error("disk_trouble", "cannot write " + file + ": " + trouble_);
+              effects_.error("disk_write_failed", "cannot write " + file + ": " + problem_);
             }
             done(now, result);
           });
@@ -41,7 +41,7 @@ void Disk::probe(Instant now) {
   probe_at_ = kNever;
   write(kProbeFile, probe_bytes_, [this](Instant, const DiskResult& written) {
     remove(kProbeFile, [this, error = written.error](Instant removed_at, const DiskResult&) {
-      trouble_ = error;
+      problem_ = error;
       if (error.empty()) {
         probe_bytes_ = {};
         effects_.info("disk_recovered", "the disk can be written again");
@@ -57,4 +57,4 @@ void Disk::request(DiskRequest::Kind kind, std::string file, Bytes bytes, Done d
   effects_.disk_requests.push_back({last_id_, kind, std::move(file), std::move(bytes)});
 }
 
-}  // namespace tickgrid::store
+}  // namespace tickgrid::protocol::store

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 struct StoreOptions {
   StoreLocation self;
@@ -14,6 +14,6 @@ struct StoreOptions {
   std::vector<std::string> files;
 };
 
-std::unique_ptr<Machine> make_store(StoreOptions options);
+std::unique_ptr<StateMachine> make_store(StoreOptions options);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

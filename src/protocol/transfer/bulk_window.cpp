@@ -2,17 +2,16 @@
 
 #include <algorithm>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-constexpr u64 kLargestPartBytes = 256 * KiB;
 constexpr Duration kBasePeriod = 30s;
 constexpr std::size_t kRecentTrips = 8;
 
 }  // namespace
 
-u64 BulkWindow::next_part_bytes(u64 cap_bytes, u64 floor_bytes) const {
-  const u64 window = std::max(kLeastBytes, std::min(std::max(window_bytes_, floor_bytes), cap_bytes));
+u64 BulkWindow::next_part_bytes(u64 cap_bytes) const {
+  const u64 window = std::max(kLeastBytes, std::min(window_bytes_, cap_bytes));
   const u64 part = std::clamp(window / 3, kLeastBytes, kLargestPartBytes);
   return flying_bytes_ + part <= window ? part : 0;
 }
@@ -76,4 +75,4 @@ void BulkWindow::end_round(Instant now) {
   round_peak_bytes_ = flying_bytes_;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

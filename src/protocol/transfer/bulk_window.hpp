@@ -2,24 +2,26 @@
 
 #include <deque>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// The most bulk bytes that all of a machine's processes have in flight, however fast its links are.
 inline constexpr u64 kMachineBulkBytes = 12 * MiB;
 
 /// How many bulk bytes may be in flight to or from one peer. The window grows while round trips stay near their
 /// shortest and shrinks when they lengthen, so bulk bytes fill an idle link but keep its queue short for tick bytes.
-/// All who share a bottleneck see the same queue, and so share it without a word. See journal/bulk-bytes.md.
+/// All senders that share a bottleneck see the same queueing delay, and so share it fairly without coordinating. See
+/// journal/bulk-bytes.md.
 class BulkWindow {
  public:
   static constexpr Duration kTargetQueueing = 6ms;
   static constexpr u64 kLeastBytes = 16 * KiB;
+  static constexpr u64 kLargestPartBytes = 256 * KiB;
 
-  /// How many bytes to send in the next part; 0 if the window, or `cap_bytes` if that is less, is full. The window
-  /// is taken to be `floor_bytes` at least.
-  u64 next_part_bytes(u64 cap_bytes, u64 floor_bytes = 0) const;
+  /// How many bytes to send in the next part; 0 if the window, or `cap_bytes` if that is less, is full.
+  u64 next_part_bytes(u64 cap_bytes) const;
+  u64 flying_bytes() const { return flying_bytes_; }
   bool idle() const { return flights_.empty(); }
 
   /// The part of `chunk` that ends at offset `end` has been sent, or asked for.
@@ -46,7 +48,7 @@ class BulkWindow {
   u64 flying_bytes_ = 0;
   u64 window_bytes_ = kLeastBytes;
 
-  /// A round ends when a part that was sent in it has arrived. Its best trip is free of most jitter.
+  /// A round ends when a part that was sent in it has arrived. Its shortest round trip is free of most jitter.
   Instant round_began_ = Instant::min();
   Duration round_best_ = Duration::max();
   u64 round_peak_bytes_ = 0;
@@ -60,4 +62,4 @@ class BulkWindow {
   Duration shortest_before_ = Duration::max();
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

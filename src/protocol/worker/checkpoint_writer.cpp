@@ -5,25 +5,20 @@
 #include "grid/sparse.hpp"
 #include "protocol/worker/measured_load.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr u64 kChunkBytes = 4 * MiB;
-/// Less than this crowds nobody, and leaves sooner in proportion.
-constexpr u64 kLeastSpreadBytes = 32 * MiB;
-/// In a paced run, a part is overdue once it has taken twice the time over which it was to be spread, or this much
-/// more.
-constexpr Duration kLongestGrace = 7500ms;
-constexpr u64 kOverdueWindowBytes = 512 * KiB;
 constexpr std::size_t kPiecesPerChunk = 4;
-constexpr Duration kLongestSilence = 5s;
 
-/// One copy then costs no network, and a reload is likely to find it at home.
-const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
-  const auto home = std::ranges::find_if(copysets, [&](const Copyset& stores) {
-    return std::ranges::count(stores, self.machine, &StoreLocation::machine) > 0;
-  });
-  return home != copysets.end() ? *home : copysets.at(raw(self.id) % copysets.size());
+/// A copy on this machine costs no network, and a reload is likely to read it locally.
+const Copyset& choose_copyset(const std::vector<Copyset>& copysets, const Member& self) {
+  const auto rank = [&](const Copyset& stores) {
+    const std::size_t turn =
+        (&stores - copysets.data() + copysets.size() - raw(self.id) % copysets.size()) % copysets.size();
+    return std::pair(std::ranges::count(stores, self.machine, &StoreLocation::machine) == 0, turn);
+  };
+  return *std::ranges::min_element(copysets, {}, rank);
 }
 
 struct ChunkCount {
@@ -32,21 +27,22 @@ struct ChunkCount {
 
 struct PackedChunk {
   u32 part = 0;
-  Snapshot::Chunk contents;
+  grid::Snapshot::Chunk contents;
   u64 hash = 0;
   std::vector<RangeLoad> load;
 };
 
 /// Packs at most one chunk on each thread, so that a tick which is queued behind the job waits only a millisecond or
 /// two.
-Job pack_job(const std::shared_ptr<Snapshot>& snapshot, std::size_t first, u32 threads, const MemoryBudget& budget) {
+Job pack_job(const std::shared_ptr<grid::Snapshot>& snapshot, std::size_t first, u32 threads,
+             const MemoryBudget& budget) {
   const auto count = [=](const JobThread& thread) {
     thread.emit(ChunkCount{snapshot->chunk_count()});
     return std::min<std::size_t>(snapshot->chunk_count() - first, threads);
   };
   const auto pack = [=](const JobThread& thread, std::size_t task) {
-    Snapshot::Chunk chunk = snapshot->pack(first + task);
-    chunk.batches = make_sparse(chunk.batches);
+    grid::Snapshot::Chunk chunk = snapshot->pack(first + task);
+    chunk.batches = grid::make_sparse(chunk.batches);
     thread.emit(
         PackedChunk{u32(first + task), chunk, hash_bytes(chunk.batches.span()),
                     load_of(snapshot->view(), budget, {&chunk.range, 1}, kPiecesPerChunk, &snapshot->messages())});
@@ -56,27 +52,25 @@ Job pack_job(const std::shared_ptr<Snapshot>& snapshot, std::size_t first, u32 t
 
 }  // namespace
 
-void CheckpointWriter::begin_if_ordered(Instant now, Shard& shard, Tick tick, const Ranges& ranges) {
+void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick tick, const Ranges& ranges) {
   const std::optional<CheckpointOrder>& ordered = context_.schedule.checkpoint();
   if (!ordered || ordered->tick != tick || ordered->id == part_.order) return;
   const CheckpointOrder& order = *ordered;
+  if (!std::ranges::binary_search(order.writers, context_.id())) return;
   effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
   abandon();
   snapshot_ = shard.snapshot(ranges, kChunkBytes);
   part_ = {.order = order.id, .worker = context_.id()};
-  copyset_ = nearest(order.copysets, context_.options.self);
-  spread_ = order.spread;
-  deadline_ = now + spread_ + (context_.paced ? std::min(spread_, kLongestGrace) : 0s);
+  copyset_ = choose_copyset(order.copysets, context_.options.self);
+  uploader_.cancel_all(UploadThrottle(now, order.spread, context_.paced ? kUploadGrace : 0s));
   pack_more();
 }
 
 void CheckpointWriter::abandon() {
   job_.cancel();
-  uploader_.cancel_all();
   if (snapshot_) std::exchange(snapshot_, nullptr)->discard();
+  uploader_.cancel_all();
   part_ = {};
-  queued_.clear();
-  next_release_.reset();
   stored_ = stuck_ = false;
   unanswered_since_.reset();
 }
@@ -94,7 +88,7 @@ void CheckpointWriter::handle(JobOutput& output) {
                .hash = packed->hash};
   if (ref.size > 0) {
     for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
-    queued_.push_back({ref, packed->contents.batches});
+    uploader_.add(ref, packed->contents.batches, copyset_);
   }
   part_.chunks.push_back({ref, packed->contents.range, std::move(packed->load)});
   part_.digest += packed->contents.digest;
@@ -107,49 +101,39 @@ void CheckpointWriter::handle(const JobDone& done) {
   snapshot_.reset();
 }
 
-Instant CheckpointWriter::release_chunks(Instant now) {
-  if (snapshot_ || queued_.empty()) return kNever;
-  const auto time_for = [&](const Queued& chunk) {
-    return Duration(i64(double(chunk.ref.size) * release_ns_per_byte_));
-  };
-  if (!next_release_) {
-    u64 bytes = 0;
-    for (const Queued& chunk : queued_) bytes += chunk.ref.size;
-    release_ns_per_byte_ = double(spread_.count()) / double(std::max(bytes, kLeastSpreadBytes));
-    // Workers take turns, rather than all sending their first chunk at once.
-    next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
-  }
-  const bool hurry = is_awaited();
-  for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
-    uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_);
-    *next_release_ += time_for(queued_.front());
-  }
-  return queued_.empty() ? kNever : *next_release_;
-}
-
 void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
   uploader_.handle(now, ack);
   unanswered_since_.reset();
 }
 
-Instant CheckpointWriter::advance(Instant now, bool may_send) {
-  const Instant next_release = release_chunks(now);
-  // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
-  // proportion to the threads, as the bytes to be saved and those of the ticks are.
-  const bool lags = !context_.paced && (is_overdue(now) || uploader_.unsent_chunks() > 2);
-  uploader_.keep_windows_open(lags ? kOverdueWindowBytes * context_.threads() : 0);
-  if (may_send && !unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
-  stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
-  if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_count()) {
+Instant CheckpointWriter::advance(Instant now, TickPhase phase) {
+  const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
+  if (uploading() && !stored_ && order && order->id != part_.order) abandon();
+  if (is_awaited()) uploader_.throttle().stop_spreading();
+  // The hand-over of a machine with a slow link needs all of that link. The checkpoint is ordered again once it has
+  // left.
+  if (context_.paced && uploader_.busy() && context_.schedule.is_draining(context_.shard()))
+    uploader_.throttle().drop_deadline();
+  if (!unanswered_since_ && uploader_.awaits_answer()) unanswered_since_ = now;
+  stuck_ = unanswered_since_ && now - *unanswered_since_ > kStoresUnreachableAfter;
+  if (!stored_ && part_.order != LogIndex{} && !snapshot_ && uploader_.all_durable()) {
     stored_ = true;
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }
-  return std::min(next_release, uploader_.advance(now, !may_send, effects_));
+  return uploader_.advance(now, context_.paced && !is_awaited() ? phase : TickPhase::idle, effects_);
+}
+
+void CheckpointWriter::describe(WorkerHeartbeat& heartbeat) const {
+  heartbeat.uploading = uploading();
+  heartbeat.latest_order = part_.order;
+  heartbeat.part_stored = stored_;
+  heartbeat.stored_chunks = uploader_.durable_chunks();
+  heartbeat.stuck_order = stuck_order();
 }
 
 void CheckpointWriter::resend() {
-  if (stored_) effects_.send(context_.leader, Lane::control, part_);
+  if (stored_) context_.uplink.send(context_.leader, part_, Uplink::Urgency::with_heartbeats, effects_);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -6,45 +6,44 @@
 #include "protocol/transfer/uploader.hpp"
 #include "protocol/worker/context.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A worker's part of a checkpoint. A snapshot freezes it at a tick boundary, jobs pack its chunks while the ticks go
-/// on, and the chunks are then uploaded evenly over the time that the order allows.
+/// on, and the chunks are then uploaded under a throttle. It outlives a tick loop, since a worker that has handed over
+/// its ranges may still have chunks to deliver.
 class CheckpointWriter {
  public:
   CheckpointWriter(const WorkerContext& context, const MemoryBudget& budget, Effects& effects)
-      : context_(context), budget_(budget), effects_(effects), job_(effects), uploader_(context.options.bulk_sharers) {}
+      : context_(context),
+        budget_(budget),
+        effects_(effects),
+        job_(effects),
+        uploader_(context.options.bulk_sharers, context.options.self.machine) {}
 
-  /// For a worker at the boundary after `tick`. Takes the snapshot if a checkpoint of that tick is newly ordered.
-  void begin_if_ordered(Instant now, Shard& shard, Tick tick, const Ranges& ranges);
+  /// For a worker at the boundary after `tick`. Takes the snapshot if a checkpoint of that tick is newly ordered,
+  /// and this worker is one of its writers.
+  void begin_if_ordered(Instant now, grid::Shard& shard, Tick tick, const Ranges& ranges);
 
   void handle(JobOutput& output);
   void handle(const JobDone& done);
   void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
-  /// Nothing is sent unless `may_send` is set.
-  Instant advance(Instant now, bool may_send);
+  Instant advance(Instant now, TickPhase phase);
   /// Tells the leader again, if the part is stored.
   void resend();
-  bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
-  /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
+  bool uploading() const { return snapshot_ || uploader_.busy(); }
+  /// Whether it is uploading while the workers have no sealed tick left to step, as in a pause or at the end of the
+  /// run. The run is then waiting for the checkpoint.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
-  bool is_overdue(Instant now) const { return now > deadline_; }
-  LogIndex latest_order() const { return part_.order; }
-  u32 stored_chunks() const { return uploader_.counted_chunks(); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
+  /// Fills in the heartbeat's fields about checkpoints.
+  void describe(WorkerHeartbeat& heartbeat) const;
+  /// Gives up the part, if there is one.
+  void abandon();
 
  private:
-  struct Queued {
-    ChunkRef ref;
-    Bytes bytes;
-  };
-
-  void abandon();
   void pack_more();
-  /// Hands the uploader the chunks whose time has come, and returns that of the next.
-  Instant release_chunks(Instant now);
 
   const WorkerContext& context_;
   const MemoryBudget& budget_;
@@ -54,18 +53,12 @@ class CheckpointWriter {
 
   PartStored part_;
   Copyset copyset_;
-  std::shared_ptr<Snapshot> snapshot_;  ///< until all its chunks are packed
+  std::shared_ptr<grid::Snapshot> snapshot_;  ///< until all its chunks are packed
   std::size_t chunk_count_ = 0;
-  std::deque<Queued> queued_;
-  Duration spread_{};
-  Instant deadline_ = kNever;
-  /// Both are set once all chunks are packed.
-  std::optional<Instant> next_release_;
-  double release_ns_per_byte_ = 0;
   bool stored_ = false;
   /// Since when it has been owed an answer, and has had none.
   std::optional<Instant> unanswered_since_;
   bool stuck_ = false;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

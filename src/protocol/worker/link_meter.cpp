@@ -1,20 +1,21 @@
 #include "protocol/worker/link_meter.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
   const auto echo = echoes_.extract(to);
   return {now.time_since_epoch(), echo ? std::optional(echo.mapped()) : std::nullopt};
 }
 
-void LinkMeter::count_sent(const SendBuffer& buffer) {
-  if (remote(WorkerId{buffer.destination}) != nullptr) sent_bytes_ += buffer.batches.size();
+void LinkMeter::count_sent(const grid::SendBuffer& buffer, const Layout& next) {
+  const ReplicaSet& receivers = next.replicas_of(ShardId{buffer.destination});
+  if (remote(receivers.on_side(context_.replica.side).id) != nullptr) sent_bytes_ += buffer.batches.size();
 }
 
 void LinkMeter::count_received(Instant now, const Address& from, const Frame& frame) {
   const Member* sender = remote(frame.sender);
   if (sender == nullptr || sender->address != from) return;
-  received_bytes_ += frame.batches.size();
+  received_bytes_ += frame.payload_bytes();
   if (!frame.stamp) return;
   const Duration apparent = echoes_[frame.sender] = now.time_since_epoch() - frame.stamp->sent_at;
   if (!frame.stamp->echo) return;
@@ -40,4 +41,4 @@ const Member* LinkMeter::remote(WorkerId worker) const {
   return nullptr;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,9 +2,9 @@
 
 #include "protocol/job_handle.hpp"
 #include "protocol/schedule.hpp"
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/detail/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A worker's model, with the live inputs so far. Each version is immutable: a job adds inputs to a clone of the last.
 class LiveModel {
@@ -28,4 +28,4 @@ class LiveModel {
   JobHandle job_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

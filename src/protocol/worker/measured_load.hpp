@@ -5,19 +5,20 @@
 #include "partition/load.hpp"
 #include "protocol/memory/budget.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// The tiles and the messages in the ranges, as about `limit` pieces. If no index of the messages is given, one is
 /// built when they are too many to ignore.
-std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
-                               std::size_t limit, const MessageIndex* index = nullptr);
+std::vector<RangeLoad> load_of(const grid::ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
+                               std::size_t limit, const grid::MessageIndex* index = nullptr);
 
 /// A piece for each block that has messages. Its bytes are those of the messages themselves.
-std::vector<RangeLoad> messages_by_block(std::span<const Batch> batches);
-std::vector<RangeLoad> messages_by_block(std::span<const BatchGroup> groups);
+std::vector<RangeLoad> messages_by_block(std::span<const grid::Batch> batches);
+std::vector<RangeLoad> messages_by_block(std::span<const grid::BatchGroup> groups);
 
-/// Of such pieces, what lies in the ranges and is more than the tiles there have room for, as bytes of tiles.
-std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const ShardView& shard,
+/// Takes a result of messages_by_block(), and returns the messages in the ranges that exceed the allowance of the tiles
+/// there. They are expressed as bytes of tiles.
+std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const grid::ShardView& shard,
                                   const MemoryBudget& budget, std::span<const Range> ranges);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

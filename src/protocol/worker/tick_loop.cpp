@@ -4,11 +4,11 @@
 
 #include "protocol/worker/measured_load.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-/// No event says that an answer has left and has made room for the next, so that is looked at this often.
-constexpr Duration kPollForRoom = 1ms;
+/// No event says that an answer has left and has made room for the next, so that is polled this often.
+constexpr Duration kPollUnsentAnswersEvery = 1ms;
 
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a schedule update is stuck on its way.
 constexpr Tick kShortLookahead = 2;
@@ -21,25 +21,38 @@ constexpr Duration kClearTheLink = 5ms;
 
 using Wait = WorkerTick::Wait;
 
+/// The coordinators, in the order in which this worker asks them for pages. The leader of a large cluster has no time
+/// for pages, so it comes last.
+std::vector<Address> page_holders(const WorkerContext& context) {
+  std::vector<Address> holders = context.options.coordinators;
+  const auto is_first_choice = [&](const Address& one) {
+    return one != context.leader || !context.uplink.has_aggregator();
+  };
+  const auto last_resort = std::ranges::stable_partition(holders, is_first_choice).begin();
+  if (const auto choices = last_resort - holders.begin(); choices > 0)
+    std::rotate(holders.begin(), holders.begin() + raw(context.id()) % choices, last_resort);
+  return holders;
+}
+
 }  // namespace
 
-TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, Effects& effects,
-                   const Layout& first, Instant now)
+TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
+                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now)
     : context_(context),
       model_(model),
       budget_(budget),
       effects_(effects),
       tick_(first.first_tick - 1),
-      shard_(Shard::create(context.kernel->schema(), context.threads())),
-      stepper_(ShardStepper::create(shard_, context.options.stopwatch)),
+      shard_(grid::Shard::create(context.kernel->schema(), context.threads())),
+      stepper_(grid::ShardStepper::create(shard_, context.options.stopwatch)),
       shard_job_(effects),
-      survey_job_(effects),
-      pages_(context.kernel->imported, context.page_bytes()),
-      page_fetcher_(pages_, context.options.coordinators, raw(context.id()), effects),
+      profile_job_(effects),
+      pages_(pages),
+      page_fetcher_(pages_, page_holders(context), effects),
       receiver_(shard_->format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
       reporter_(context, effects),
-      checkpoint_(context, budget, effects),
+      checkpoint_(checkpoint),
       queries_(context, effects, tick_),
       began_at_(now),
       finished_at_(now) {
@@ -49,7 +62,7 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
     neighbours_.find(context, tick_);
     return;
   }
-  neighbours_.owned_next = first.table.ranges_of(context.id());
+  neighbours_.owned_next = first.table.ranges_of(context.shard());
   if (tick_ == kNoTick) {
     reach_boundary();
   } else {
@@ -65,10 +78,11 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
   std::visit(Overloaded{
                  [&](Frame& frame) { receive(now, std::move(frame), from); },
                  [&](Receipt& receipt) { sender_.handle(receipt); },
+                 [&](TickFinished& finished) { partner_.handle(finished); },
+                 [&](FrameRequest& request) { sender_.handle(request); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
                  [&](Query& query) { queries_.add(from, query); },
-                 [&](ChunkAck& ack) { checkpoint_.handle(now, ack); },
-                 [&](LoadOrder& order) { receive(order); },
+                 [&](LoadOrder& order) { receive(now, order); },
                  [&](ChunkPart& part) { to_fetcher(part); },
                  [&](ChunkMissing& missing) { to_fetcher(missing); },
                  [&](PageReply& reply) { page_fetcher_.handle(reply); },
@@ -80,17 +94,18 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
-  sender_.heard_from(frame.sender, frame.tick);
+  sender_.heard_from(frame);
   receiver_.add(std::move(frame));
 }
 
-void TickLoop::receive(const LoadOrder& order) {
+void TickLoop::receive(Instant now, const LoadOrder& order) {
   auto* loading = std::get_if<Loading>(&phase_);
   if (loading == nullptr) return;
   loading->ordered = true;
   for (const ChunkRef& chunk : order.chunks) {
     if (!loading->loaded.contains(chunk.name)) loading->fetcher->want(chunk, order.stores);
   }
+  for (const StoreId store : order.silent_stores) loading->fetcher->suspect(now, store);
 }
 
 Fetcher* TickLoop::fetcher() const {
@@ -100,44 +115,39 @@ Fetcher* TickLoop::fetcher() const {
 
 void TickLoop::handle(Instant now, const LinkBroken& broken) {
   if (fetcher() != nullptr) fetcher()->handle(now, broken);
-  checkpoint_.handle(now, broken);
   if (broken.lane == Lane::tick) sender_.resend_to(broken.peer);
   if (broken.lane != Lane::control) return;
   reporter_.resend_to(broken.peer);
-  if (broken.peer == context_.leader) checkpoint_.resend();
 }
 
 void TickLoop::handle(Instant now, JobOutput& output) {
-  if (auto* progress = shard_job_.output<StepProgress>(output)) {
+  if (auto* progress = shard_job_.output<grid::StepProgress>(output)) {
     limit_received(progress->sent_bytes);
-    for (SendBuffer& buffer : progress->buffers) {
-      link_meter_.count_sent(buffer);
+    for (grid::SendBuffer& buffer : progress->buffers) {
+      link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
       sender_.send(std::move(buffer));
     }
-  } else if (const auto* needed = shard_job_.output<PagesNeeded>(output)) {
+  } else if (const auto* needed = shard_job_.output<grid::PagesNeeded>(output)) {
     page_fetcher_.require(*needed);
     phase_ = AwaitingPages{};
-  } else if (auto* outcome = shard_job_.output<TickOutcome>(output)) {
+  } else if (auto* outcome = shard_job_.output<grid::TickOutcome>(output)) {
     finish_tick(now, std::move(*outcome));
-  } else if (auto* profile = survey_job_.output<ProfileReport>(output)) {
-    effects_.send(context_.leader, Lane::control, std::move(*profile));
+  } else if (auto* profile = profile_job_.output<ProfileReport>(output)) {
+    context_.uplink.send(context_.leader, std::move(*profile), Uplink::Urgency::at_once, effects_);
   }
   page_fetcher_.handle(output);
-  checkpoint_.handle(output);
   queries_.handle(output);
 }
 
 void TickLoop::handle(const JobDone& done) {
-  for (JobHandle* job : {&shard_job_, &survey_job_}) job->ends(done);
+  for (JobHandle* job : {&shard_job_, &profile_job_}) job->ends(done);
   page_fetcher_.handle(done);
-  checkpoint_.handle(done);
   queries_.handle(done);
 }
 
 void TickLoop::schedule_changed() {
-  // A tick is recorded only after everybody has stepped it, for which they needed the frames of the tick before.
-  sender_.forget_through(context_.schedule.recorded() - 1);
-  reporter_.forget_recorded();
+  sender_.schedule_changed();
+  reporter_.schedule_changed();
 }
 
 void TickLoop::leader_changed() { reporter_.resend_to(context_.leader); }
@@ -154,19 +164,13 @@ Instant TickLoop::advance(Instant now) {
         phase_);
   }
   relay_.advance(now);
-  return std::min({next, page_fetcher_.advance(now), checkpoint_.advance(now, may_upload(now))});
+  return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
-/// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
-/// So in a paced run they get the time between ticks, until the checkpoint is overdue. After that they make way only
-/// for the moves of a run that is behind, since those are what lets it catch up.
-bool TickLoop::may_upload(Instant now) const {
-  if (!context_.paced || checkpoint_.is_awaited()) return true;
-  const bool is_packing = std::holds_alternative<Stepping>(phase_) && neighbours_.owned != neighbours_.owned_next;
-  const bool is_moving = is_packing || sender_.shipping();
-  const bool has_time = now < next_tick_due() - kClearTheLink;
-  if (checkpoint_.is_overdue(now)) return has_time || !is_moving;
-  return has_time && !is_moving && std::holds_alternative<AtBoundary>(phase_);
+TickPhase TickLoop::tick_phase(Instant now) const {
+  if (std::holds_alternative<AwaitingNeighbours>(phase_) || sender_.shipping()) return TickPhase::exchanging;
+  const bool has_time = !std::holds_alternative<Stepping>(phase_) && now < next_tick_due() - kClearTheLink;
+  return has_time ? TickPhase::idle : TickPhase::stepping;
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
@@ -202,25 +206,38 @@ void TickLoop::reach_boundary() {
 
 Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   checkpoint_.begin_if_ordered(now, *shard_, tick_, neighbours_.owned_next);
-  if (!std::exchange(boundary.surveyed, true) && (tick_ + 1) % context_.survey_every == 0) start_survey();
+  if (!std::exchange(boundary.sampled, true) && (tick_ + 1) % context_.sample_every == 0) start_profile();
 
   const Instant due = next_tick_due();
   if (queries_.capture(shard_, tick_, query_budget(due == kNever ? Duration::max() : due - now))) return kNever;
   if (now < due) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
-    return queries_.has_query_for(tick_) ? std::min(due, now + kPollForRoom) : due;
+    return queries_.has_query_for(tick_) ? std::min(due, now + kPollUnsentAnswersEvery) : due;
   }
   if (!model_.for_tick(tick_ + 1)) {
     timing_.waited_for = Wait::inputs;
+    return kNever;
+  }
+  if (waits_for_replicas()) {
+    news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
   }
   begin_tick(now, due);
   return kNever;
 }
 
+u64 TickLoop::backlog_budget_bytes() const {
+  return budget_.spare_bytes(shard_->tiles().bytes(), inherited_message_bytes_);
+}
+
+/// The wait ends when the replicas that are behind have caught up, or have been dropped for it.
+bool TickLoop::waits_for_replicas() const {
+  return std::holds_alternative<AtBoundary>(phase_) && sender_.bytes_kept_before(tick_) > backlog_budget_bytes();
+}
+
 PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
   const u64 message_bytes = std::max(shard_->inbox().bytes(), inherited_message_bytes_);
-  return {budget_.answer_bytes(shard_->tiles().bytes(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
+  return {budget_.spare_bytes(shard_->tiles().bytes(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
 }
 
 /// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
@@ -236,23 +253,29 @@ Instant TickLoop::next_tick_due() const {
   const Tick next = tick_ + 1;
   if (context_.schedule.horizon() <= next) return kNever;
   if (!context_.paced) return finished_at_;
-  if (context_.metronome.running()) return context_.metronome.due(next);
+  if (context_.clock.running()) return context_.clock.due(next);
   return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
+}
+
+/// A worker that joins hears of its first tick long before its neighbours step the one before.
+Instant TickLoop::waiting_since() const {
+  return whole_tick_ || !context_.clock.running() ? finished_at_
+                                                  : std::max(finished_at_, context_.clock.due(tick_ + 1));
 }
 
 bool TickLoop::short_of_lookahead() const {
   return context_.paced && context_.schedule.horizon() - tick_ <= kShortLookahead;
 }
 
-void TickLoop::start_survey() {
-  const Profile without_load{
-      .worker = context_.id(), .speed = last_outcome_.speed, .busy_ns = u64(last_outcome_.overhead_ns)};
-  survey_job_.start(
-      serial_job("survey", [report = ProfileReport{context_.schedule.generation(), tick_ + 1, without_load},
-                            shard = shard_->view(), budget = budget_, ranges = neighbours_.owned_next] {
+void TickLoop::start_profile() {
+  const partition::Profile without_load{
+      .worker = context_.shard(), .speed = last_outcome_.speed, .busy_ns = u64(last_outcome_.overhead_ns)};
+  profile_job_.start(serial_job(
+      "profile", [report = ProfileReport{context_.schedule.generation(), tick_ + 1, without_load, context_.id()},
+                  shard = shard_->view(), budget = budget_, ranges = neighbours_.owned_next] {
         ProfileReport whole = report;
-        whole.profile.pieces = load_of(shard, budget, ranges, kProfilePieces);
-        whole.profile.busy_ns += total_of(whole.profile.pieces).cost_ns;
+        whole.profile.pieces = load_of(shard, budget, ranges, partition::kProfilePieces);
+        whole.profile.busy_ns += partition::total_of(whole.profile.pieces).cost_ns;
         return whole;
       }));
 }
@@ -271,7 +294,7 @@ void TickLoop::begin_tick(Instant now, Instant due) {
   phase_ = Stepping{};
 }
 
-TickPlan TickLoop::plan_tick() const {
+grid::TickPlan TickLoop::plan_tick() const {
   return {.tick = tick_,
           .model = model_.for_tick(tick_),
           .owned = neighbours_.owned,
@@ -279,9 +302,9 @@ TickPlan TickLoop::plan_tick() const {
           .route =
               [table = neighbours_.next_table](TileKey key) {
                 const std::size_t row = table->row_at(key);
-                return Route{raw(table->rows[row].worker), table->range_of(row).end};
+                return grid::Route{raw(table->rows[row].worker), table->range_of(row).end};
               },
-          .self = raw(context_.id()),
+          .self = raw(context_.shard()),
           .time_not_running = context_.options.time_not_running,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },
@@ -297,9 +320,10 @@ Instant TickLoop::advance(Instant /*now*/, AwaitingPages& /*awaiting*/) {
 
 void TickLoop::limit_received(u64 sent_bytes) {
   receiver_.limit_messages(budget_.most_received_bytes(shard_->tiles().bytes(), sent_bytes));
+  receiver_.limit_backlog(backlog_budget_bytes());
 }
 
-void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
+void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
   finished_at_ = now;
   last_outcome_ = std::move(outcome);
   budget_.set_aside(last_outcome_.index_bytes);
@@ -307,6 +331,7 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
 
   sender_.finish([&](WorkerId to) { return link_meter_.stamp(now, to); });
   report(last_outcome_);
+  partner_.finish(now, tick_, Hop::first, next_tick_due());
   limit_received(last_outcome_.sent_bytes);
   receiver_.count_local(last_outcome_.local_bytes);
   budget_.observe(last_outcome_.tile_bytes, last_outcome_.sent_bytes);
@@ -318,12 +343,13 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
   phase_ = AwaitingNeighbours{};
 }
 
-void TickLoop::report(const TickOutcome& outcome) {
+void TickLoop::report(const grid::TickOutcome& outcome) {
   if (outcome.moved_bytes > 0)
     effects_.debug("tiles_shipped", fmt::format("tick {}, {} bytes", tick_, outcome.moved_bytes));
   stepping_ += outcome.stepping;
   timing_.worker = context_.id();
-  timing_.cells = outcome.tally.cells;
+  timing_.shard = context_.shard();
+  timing_.cells = outcome.summary.cells;
   timing_.memory_bytes = context_.options.resident_bytes();
   timing_.busy = outcome.elapsed;
   timing_.began = began_at_ - due_at_;
@@ -332,22 +358,19 @@ void TickLoop::report(const TickOutcome& outcome) {
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
   timing_.deliveries = sender_.take_deliveries();
-  reporter_.add({.generation = context_.schedule.generation(),
-                 .tick = tick_,
-                 .sender = context_.id(),
-                 .tally = outcome.tally,
-                 .coverage = coverage_of(neighbours_.owned),
-                 .inherited_digest = inherited_digest_,
-                 .cross_worker = outcome.cross_worker,
-                 .moved_bytes = outcome.moved_bytes,
-                 .workers = {std::exchange(timing_, {})}});
+  const ShardResult result{.summary = outcome.summary,
+                           .coverage = coverage_of(neighbours_.owned),
+                           .inherited_digest = inherited_digest_,
+                           .cross_worker = outcome.cross_worker,
+                           .moved_bytes = outcome.moved_bytes};
+  reporter_.add({context_.schedule.generation(), tick_, context_.id(), {{result, std::exchange(timing_, {})}}});
 }
 
 std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> dropped) const {
-  const ShardView shard = shard_->view();
+  const grid::ShardView shard = shard_->view();
   const std::vector<RangeLoad> messages =
-      overlay(messages_by_block(MessageIndex::of(shard.inbox).groups(kAllKeys)), dropped);
-  const double known = std::min(double(inherited_message_bytes_) / double(total_of(messages).bytes), 1.0);
+      partition::overlay(messages_by_block(grid::MessageIndex::of(shard.inbox).groups(grid::kAllKeys)), dropped);
+  const double known = std::min(double(inherited_message_bytes_) / double(partition::total_of(messages).bytes), 1.0);
   std::vector<RangeLoad> added = surplus_of(messages, shard, budget_, neighbours_.owned_next);
   for (RangeLoad& piece : added) piece.bytes -= u64(known * double(piece.bytes));
   return added;
@@ -362,24 +385,33 @@ void TickLoop::overflow(std::span<const RangeLoad> message_load) {
                 fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of messages", tick_,
                             tiles.size(), last_outcome_.sent_bytes));
   budget_.observe_overflow(last_outcome_.tile_bytes, last_outcome_.sent_bytes);
-  phase_ = Overflowed{summarise(overlay(tiles, message_load), neighbours_.owned, kProfilePieces)};
+  phase_ = Overflowed{
+      partition::summarise(partition::overlay(tiles, message_load), neighbours_.owned, partition::kProfilePieces)};
   news_ = true;
 }
 
+void TickLoop::forward_subframes(Instant now) {
+  std::optional<std::vector<Subframe>> subframes = receiver_.take_subframes(neighbours_);
+  if (!subframes) return;
+  sender_.forward(std::move(*subframes), [&](WorkerId to) { return link_meter_.stamp(now, to); });
+  partner_.finish(now, tick_, Hop::second, next_tick_due());
+}
+
 Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
+  if (sender_.must_forward()) forward_subframes(now);
   std::ranges::move(receiver_.take_batches(neighbours_), std::back_inserter(awaiting.received));
   if (!shard_job_.running()) {
     std::vector<Bytes> tiles;
     for (Bytes& batches : std::exchange(awaiting.received, {})) {
-      starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
-                                       : shard_->accept_messages(std::move(batches));
+      grid::starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
+                                             : shard_->accept_messages(std::move(batches));
     }
     if (!tiles.empty()) shard_job_.start(shard_->adopt_tiles(std::move(tiles)));
   }
-  if (!receiver_.missing(neighbours_).empty()) {
+  if (const std::vector<ShardId> missing = receiver_.missing(neighbours_); !missing.empty()) {
     timing_.waited_for = Wait::neighbour;
     capture_while_waiting(now);
-    return kNever;
+    return partner_.request_frames(now, tick_, missing, waiting_since());
   }
   if (shard_job_.running()) return kNever;
 
@@ -387,7 +419,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   if (receiver_.over_limit()) {
     const std::vector<RangeLoad> dropped = receiver_.dropped();
     effects_.warn("messages_dropped", fmt::format("the messages for tick {} do not fit; {} bytes were dropped",
-                                                  tick_ + 1, total_of(dropped).bytes));
+                                                  tick_ + 1, partition::total_of(dropped).bytes));
     overflow(added_message_load(dropped));
   } else {
     reach_boundary();
@@ -401,21 +433,18 @@ Instant TickLoop::busy_poll_until() const {
   return context_.paced ? Instant::min() : std::max(began_at_, finished_at_) + kBusyPollFor;
 }
 
-void TickLoop::describe(WorkerBeat& beat) const {
-  beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
-  beat.whole_tick = whole_tick_;
-  beat.tile_bytes = shard_->tiles().bytes();
-  beat.missed_bulletin |= short_of_lookahead();
-  beat.uploading = checkpoint_.uploading();
-  beat.latest_order = checkpoint_.latest_order();
-  beat.stored_chunks = checkpoint_.stored_chunks();
-  beat.stuck_order = checkpoint_.stuck_order();
+void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
+  heartbeat.phase = fetcher() != nullptr ? WorkerHeartbeat::Phase::loading : WorkerHeartbeat::Phase::stepping;
+  heartbeat.whole_tick = whole_tick_;
+  heartbeat.tile_bytes = shard_->tiles().bytes();
+  heartbeat.missed_update |= short_of_lookahead();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
-    beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
-    beat.chunk_lost = !loading->fetcher->lost().empty();
+    heartbeat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
+    heartbeat.chunk_lost = !loading->fetcher->lost().empty();
   }
-  beat.activity = activity();
-  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
+  heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
+  heartbeat.activity = activity();
+  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) heartbeat.overflow = overflowed->load;
 }
 
 /// There is no catch-all case, so that a new phase does not compile until it can say what it is waiting for.
@@ -430,6 +459,8 @@ Activity TickLoop::activity() const {
               return {tick_, fmt::format("is waiting for the leader to seal tick {}", tick_ + 2)};
             if (!model_.for_tick(tick_ + 1))
               return {tick_, fmt::format("is still adding the live inputs of tick {} to its model", tick_ + 1)};
+            if (waits_for_replicas())
+              return {tick_, "has no room to keep more frames, and is waiting for earlier ticks to be logged"};
             return {tick_, fmt::format("is waiting for tick {} to be due, or is answering queries", tick_ + 1)};
           },
           [&](const Stepping&) -> Activity {
@@ -439,12 +470,13 @@ Activity TickLoop::activity() const {
             return {tick_ - 1, page_fetcher_.describe_wait(), true};
           },
           [&](const AwaitingNeighbours&) -> Activity {
-            const std::vector<WorkerId> missing = receiver_.missing(neighbours_);
+            const std::vector<ShardId> missing = receiver_.missing(neighbours_);
             if (missing.empty()) return {tick_, fmt::format("is taking in the tiles of tick {}", tick_)};
-            return {
-                tick_,
-                fmt::format("does not hear worker {}, whose messages of tick {} it needs", raw(missing.front()), tick_),
-                true};
+            const Member& sender =
+                context_.schedule.layout_at(tick_).replicas_of(missing.front()).on_side(context_.replica.side);
+            return {tick_,
+                    fmt::format("does not hear worker {}, whose messages of tick {} it needs", raw(sender.id), tick_),
+                    true, neighbours_.is_in_group(missing.front())};
           },
           [&](const Overflowed&) -> Activity {
             return {whole_tick_.value_or(tick_), "has no room for the next tick, and is waiting for a rollback"};
@@ -456,15 +488,18 @@ Activity TickLoop::activity() const {
       phase_);
 }
 
-void TickLoop::add_readings(std::vector<Reading>& readings) const {
-  readings.push_back(
+void TickLoop::add_metrics(std::vector<Metric>& metrics) const {
+  metrics.push_back(
       {"tickgrid_worker_tick", "The last tick that it has held whole.", double(whole_tick_.value_or(kNoTick))});
-  readings.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_->tiles().bytes())});
-  readings.push_back({"tickgrid_worker_stepping_seconds_total",
-                      "The time that its threads have spent on tiles in this generation, added up.",
-                      in_ms(stepping_) / 1000});
-  readings.push_back({"tickgrid_worker_neighbours", "The workers that it waits for in each tick.",
-                      double(neighbours_.senders.size())});
+  metrics.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_->tiles().bytes())});
+  metrics.push_back({"tickgrid_worker_stepping_seconds_total",
+                     "The time that its threads have spent on tiles in this generation, added up.",
+                     in_ms(stepping_) / 1000});
+  metrics.push_back({"tickgrid_worker_covered_ticks_total",
+                     "The ticks whose frames it has sent to both sides, because its partner was late.",
+                     double(partner_.covered_ticks())});
+  metrics.push_back(
+      {"tickgrid_worker_neighbours", "The shards that it waits for in each tick.", double(neighbours_.senders.size())});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,14 +1,15 @@
 // A hello and then messages, as a link's listener reads them. The first byte says how they are cut into reads.
 #include "fuzz/fuzz.hpp"
-#include "io/links/wire.hpp"
+#include "runtime/links/wire.hpp"
 
 namespace tickgrid::fuzz {
 
 std::vector<std::string> seeds() {
-  SendQueue queue;
-  queue.push_hello({.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = Lane::tick, .address = "[::1]:9000"});
-  queue.push(put_in_envelope(Frame{.tick = 5, .batches = Bytes::copy_of("some batches")}));
-  queue.push(put_in_envelope(Receipt{.tick = 4}));
+  runtime::SendQueue queue;
+  queue.push_hello(
+      {.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = protocol::Lane::tick, .address = "[::1]:9000"});
+  queue.push(runtime::put_in_envelope(protocol::Frame{.tick = 5, .batches = Bytes::copy_of("some batches")}));
+  queue.push(runtime::put_in_envelope(protocol::Receipt{.tick = 4}));
   std::array<iovec, 8> pieces{};
   std::string seed = "\7";
   for (const iovec& piece : queue.gather(pieces, SIZE_MAX))
@@ -21,9 +22,9 @@ void try_input(std::string_view input) try {
   const std::size_t read_size = 1 + u8(input.front());
   std::span<const std::byte> rest = std::as_bytes(std::span(input.substr(1)));
 
-  const std::optional<Hello> hello = HelloReader().feed(rest);
-  if (!hello || hello->version != kWireVersion) return;
-  for (MessageReader reader; !rest.empty();) {
+  const std::optional<runtime::Hello> hello = runtime::HelloReader().feed(rest);
+  if (!hello || hello->version != protocol::kWireVersion) return;
+  for (runtime::MessageReader reader; !rest.empty();) {
     const std::span<std::byte> space = reader.space();
     ensure(!space.empty(), "a reader has no space");
     const std::size_t count = std::min({space.size(), rest.size(), read_size});
@@ -31,7 +32,7 @@ void try_input(std::string_view input) try {
     rest = rest.subspan(count);
     reader.filled(count);
   }
-} catch (const Refusal&) {
+} catch (const runtime::Refusal&) {
 }
 
 }  // namespace tickgrid::fuzz

@@ -25,10 +25,10 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
       }
       synced_[file].erase(store);
       if (!log_is_true) return;
-      const Books& books = log_.books();
+      const RunMetadata& metadata = log_.metadata();
       const auto is_of = [&](const auto& manifest) { return manifest && manifest->order == key->name.entry; };
-      demand(key->name.kind == ChunkName::Kind::checkpoint && !is_of(books.saved) && !is_of(books.previous), "saved",
-             "store {} removes {}, which is still needed", raw(store), file);
+      demand(key->name.kind == ChunkName::Kind::checkpoint && !is_of(metadata.saved) && !is_of(metadata.previous),
+             "saved", "store {} removes {}, which is still needed", raw(store), file);
     };
   }
 }
@@ -45,7 +45,7 @@ void CopiesChecker::check_manifest(const Manifest& manifest) const {
     demand(range.from == covered, "saved", "the chunks of tick {} overlap or leave a gap", manifest.tick);
     covered = range.end;
   }
-  demand(covered == kEndKey, "saved", "the chunks of tick {} leave out the last keys", manifest.tick);
+  demand(covered == grid::kEndKey, "saved", "the chunks of tick {} leave out the last keys", manifest.tick);
 }
 
 void CopiesChecker::check_counts(const ChunkRef& chunk) const {
@@ -53,7 +53,7 @@ void CopiesChecker::check_counts(const ChunkRef& chunk) const {
   const auto synced = synced_.find(file);
   const std::size_t copies = std::ranges::count_if(
       chunk.stores, [&](StoreId store) { return synced != synced_.end() && synced->second.contains(store); });
-  demand(copies >= kQuorum, "saved", "{} counts with {} durable copies", file, copies);
+  demand(copies >= kQuorum, "saved", "{} is logged with only {} durable copies", file, copies);
 }
 
 void CopiesChecker::note_witness(StoreId store) {
@@ -93,7 +93,7 @@ bool CopiesChecker::can_spare(StoreId store, const Drive::Files& contents) const
 /// Two leaders may upload one archive to different stores, and only the log tells whose are asked for it.
 bool CopiesChecker::would_be_asked(StoreId store, const std::string& file) const {
   const ChunkKey key = *parse_chunk_file_name(file);
-  const std::vector<ArchiveRef>& archives = log_.books().archives;
+  const std::vector<ArchiveRef>& archives = log_.metadata().archives;
   if (key.name.kind != ChunkName::Kind::archive) return true;
   const auto listed = std::ranges::find(archives, key, [](const ArchiveRef& archive) { return key_of(archive.chunk); });
   if (listed != archives.end()) return std::ranges::count(listed->chunk.stores, store) > 0;
@@ -103,10 +103,10 @@ bool CopiesChecker::would_be_asked(StoreId store, const std::string& file) const
 
 std::vector<ChunkRef> CopiesChecker::relied_on() const {
   std::vector<ChunkRef> chunks;
-  const Books& books = log_.books();
-  if (books.saved)
-    for (const CheckpointChunk& chunk : books.saved->chunks) chunks.push_back(chunk.ref);
-  for (const ArchiveRef& archive : books.archives) chunks.push_back(archive.chunk);
+  const RunMetadata& metadata = log_.metadata();
+  if (metadata.saved)
+    for (const CheckpointChunk& chunk : metadata.saved->chunks) chunks.push_back(chunk.ref);
+  for (const ArchiveRef& archive : metadata.archives) chunks.push_back(archive.chunk);
   return chunks;
 }
 

@@ -5,11 +5,20 @@
 
 namespace tickgrid::sim {
 
+bool LateWorkerChecker::Link::note_sent(const Frame& frame) {
+  std::vector<u32>& by_tick = next_sequences[frame.generation];
+  const auto tick = static_cast<std::size_t>(frame.tick);
+  if (tick >= by_tick.size()) by_tick.resize(tick + 1);
+  if (frame.sequence < by_tick[tick]) return false;
+  by_tick[tick] = frame.sequence + 1;
+  return true;
+}
+
 void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& send) {
-  if (const auto* beat = std::get_if<WorkerBeat>(&send.message)) {
+  if (const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message)) {
     Worker& worker = workers_[from];
-    if (worker.incarnation != beat->member.incarnation)
-      worker = {.id = beat->member.id, .incarnation = beat->member.incarnation};
+    if (worker.incarnation != heartbeat->member.incarnation)
+      worker = {.id = heartbeat->member.id, .incarnation = heartbeat->member.incarnation};
   }
   if (send.lane != Lane::tick) return;
   std::visit(Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
@@ -22,6 +31,8 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
                           // What a relay passes on was judged when it was sent to the relay.
                           if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
                         },
+                        [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
+                        [&](const FrameRequest&) { see_request(now, from, send.to); },
                         [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {},
                         [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
              send.message);
@@ -35,28 +46,46 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
   if (frame.last) sender.finished = std::max(sender.finished.value_or(moment), moment);
 
   Link& link = sender.links[to];
-  const bool is_new = !relayed && std::pair(moment, frame.sequence) > link.furthest;
-  if (is_new) link.furthest = {moment, frame.sequence};
-  // The trouble may concern frames of the tick that the sender is stepping, which it has not sent yet.
-  if (std::exchange(link.troubled, false)) {
-    const Moment latest = std::max(moment, link.furthest.first);
+  const bool is_new = !relayed && (has_replicas_ || moment >= link.furthest) && link.note_sent(frame);
+  if (is_new) link.furthest = std::max(link.furthest, moment);
+  const Moment furthest = std::max(moment, link.furthest);
+  // The link's failure may concern frames of the tick that the sender is stepping, which it has not sent yet.
+  if (std::exchange(link.has_failed, false)) {
+    const Moment latest = has_replicas_ ? std::max(furthest, sender.finished.value_or(furthest)) : furthest;
     link.repeats_excused_through = {latest.first, latest.second + 1};
   }
   if (!is_new && moment > link.repeats_excused_through)
-    forbid_if_late(from, to, fmt::format("a frame of tick {} again, though their link is well", frame.tick));
+    forbid_if_late(from, to, fmt::format("a frame of tick {} again, though their link has not failed", frame.tick));
+}
+
+void LateWorkerChecker::see_control_stall(const Address& from, const Address& to) {
+  Worker& sender = workers_[from];
+  if (sender.finished) sender.links[to].reports_excused_through = {sender.finished->first, sender.finished->second + 1};
 }
 
 void LateWorkerChecker::see_relayed(const Address& from, const Address& to, const Report& report) {
   const Moment moment{report.generation, report.tick};
-  Link& link = workers_[from].links[to];
-  if (std::exchange(link.control_stalled, false)) link.reports_excused_through = workers_[from].finished;
-  if (moment > link.reports_excused_through)
-    forbid_if_late(from, to, fmt::format("its report of tick {} again, though their link is well", report.tick));
+  if (moment > workers_[from].links[to].reports_excused_through)
+    forbid_if_late(from, to, fmt::format("its report of tick {} again, though their link has not failed", report.tick));
+}
+
+void LateWorkerChecker::see_finished(const Address& from, const Address& to, const TickFinished& finished) {
+  const std::pair hop{Moment{finished.generation, finished.tick}, finished.hop};
+  const bool hop_can_exist = finished.hop == Hop::first || workers_.size() > most_direct_neighbours_ + 1;
+  if (!has_replicas_ || !hop_can_exist || std::exchange(workers_[from].links[to].told_finished, hop) >= hop)
+    forbid_if_late(from, to, fmt::format("a needless notice that it has finished tick {}", finished.tick));
+}
+
+void LateWorkerChecker::see_request(Duration now, const Address& from, const Address& to) {
+  const std::optional<Duration> before = std::exchange(workers_[from].links[to].requested_at, now);
+  // A simulated clock may run fast by a few parts in ten thousand.
+  if (!has_replicas_ || (before && now - *before < kHeartbeatInterval - 1ms))
+    forbid_if_late(from, to, "a needless request for frames");
 }
 
 void LateWorkerChecker::see_ping(Duration now, const Address& from, const Address& to) {
   const std::optional<Duration> before = std::exchange(workers_[from].links[to].pinged_at, now);
-  if (before && now - *before < 1s) forbid_if_late(from, to, "a second ping within a second");
+  if (before && now - *before < 10s) forbid_if_late(from, to, "a second ping within ten seconds");
 }
 
 void LateWorkerChecker::forbid_if_late(const Address& from, const Address& to, std::string_view what) {

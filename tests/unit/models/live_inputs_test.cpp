@@ -32,7 +32,7 @@ constexpr const char* kHotspot =
     "model = 'hotspot'\nseed = 7\nticks = 100000\nhotspot = { ember_rate = 600, ember_reach = 9 }";
 
 std::unique_ptr<Kernel> model_of(const char* scenario) {
-  return read_scenario("test", scenario, bundled(), [](const std::string&) { return kWeather; }).kernel->clone();
+  return grid::read_scenario("test", scenario, bundled(), [](const std::string&) { return kWeather; }).kernel->clone();
 }
 
 std::string repeated(int count, const std::function<std::string(int)>& item) {
@@ -77,7 +77,7 @@ TEST_F(LiveInputMemory, CopyingAModelAndAddingAnInputCostsLittleMoreInALongLog) 
       const std::size_t before = heap_bytes();
       for (; inputs > 0; --inputs) {
         const int n = int(models.size());
-        add_input(*models.emplace_back(models.back()->clone()), input(n), n);
+        grid::add_input(*models.emplace_back(models.back()->clone()), input(n), n);
       }
       return heap_bytes() - before;
     };
@@ -94,7 +94,7 @@ TEST_F(LiveInputMemory, ManyCopiesOfAModelTakeNoMoreThanIsSetAside) {
     const auto bytes_of_copies = [&](int inputs) {
       const std::size_t before = heap_bytes();
       std::array<std::unique_ptr<Kernel>, 24> copies{bare->clone()};
-      for (int tick = 0; tick < inputs; ++tick) add_input(*copies[0], json, tick);
+      for (int tick = 0; tick < inputs; ++tick) grid::add_input(*copies[0], json, tick);
       for (auto& copy : copies) copy = copies[0]->clone();
       return heap_bytes() - before;
     };
@@ -117,14 +117,14 @@ std::unique_ptr<Kernel> with_many_inputs(const char* scenario) {
   auto model = model_of(scenario);
   for (int n = 0; n < 60; ++n) {
     for (const Kind& kind : kKinds) {
-      if (kind.scenario == scenario) add_input(*model, kind.input(n), n * 7 % 30);
+      if (kind.scenario == scenario) grid::add_input(*model, kind.input(n), n * 7 % 30);
     }
   }
   return model;
 }
 
 u64 digest_after(Tick ticks, const Kernel& model) {
-  Reference reference(model);
+  grid::Reference reference(model);
   while (--ticks > 0) reference.step();
   return reference.step().digest;
 }
@@ -140,13 +140,13 @@ TEST(LiveInputs, CopiesOnSeveralThreadsGiveTheKnownDigests) {
   }
 }
 
-TEST(LiveInputs, AModelSaysWhenAndWhereAnInputIgnites) {
-  EXPECT_FALSE(add_input(*model_of(kWildfire), wind(1), 5));
-  EXPECT_FALSE(add_input(*model_of(kWildfire), stroke(1), 5));
-  const IgnitionSite lit = add_input(*model_of(kWildfire), point(1), 5).value();
+TEST(LiveInputs, AModelSaysWhenAndWhereAnInputActivatesCells) {
+  EXPECT_FALSE(grid::add_input(*model_of(kWildfire), wind(1), 5));
+  EXPECT_FALSE(grid::add_input(*model_of(kWildfire), stroke(1), 5));
+  const ActivationSite lit = grid::add_input(*model_of(kWildfire), point(1), 5).value();
   EXPECT_EQ(lit.tick, 5);
   EXPECT_TRUE(lit.bounds.overlaps({37, 91, 37, 91}) && !lit.bounds.overlaps({0, 0, 30, 30}));
-  EXPECT_EQ(add_input(*model_of(kHotspot), spot(3), 5).value().tick, 8);
+  EXPECT_EQ(grid::add_input(*model_of(kHotspot), spot(3), 5).value().tick, 8);
 }
 
 }  // namespace

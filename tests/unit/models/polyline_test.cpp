@@ -60,9 +60,10 @@ TEST(Shape, CoversWhatTestingEveryEdgeForEveryCellGives) {
     for (int r = 0; r < kTileSide; ++r) {
       for (int c = 0; c < kTileSide; ++c) {
         const bool held = is_held(r, c);
-        const bool rim = held && !(is_held(r - 1, c) && is_held(r + 1, c) && is_held(r, c - 1) && is_held(r, c + 1));
+        const bool on_edge =
+            held && !(is_held(r - 1, c) && is_held(r + 1, c) && is_held(r, c - 1) && is_held(r, c + 1));
         ASSERT_EQ(cover.all[r] >> c & 1, held) << "seed " << seed << ", row " << r << ", column " << c;
-        ASSERT_EQ(cover.rim[r] >> c & 1, rim) << "seed " << seed << ", row " << r << ", column " << c;
+        ASSERT_EQ(cover.edge[r] >> c & 1, on_edge) << "seed " << seed << ", row " << r << ", column " << c;
       }
     }
   }

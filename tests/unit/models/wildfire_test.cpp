@@ -13,7 +13,9 @@
 namespace tickgrid::models::fire {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 using testing::ThrowsMessage;
 
 constexpr ByClass kMoisture{4, 5, 6, 30, 60};
@@ -28,7 +30,7 @@ struct Plan {
   double wind_m_s = 0;
   double from_deg = 270;
   double tick_s = 10;
-  int slope_deg = 0;
+  double slope_deg = 0;
   int aspect_deg = 0;
   std::string more = "embers.per_hectare = 0\nsmoke.g_per_kg = 0";
   std::string weather_csv = {};
@@ -43,7 +45,8 @@ struct Plan {
         "landscape = {{ generate = 'uniform', side_m = 20000, fuel = {}, slope_deg = {}, aspect_deg = {} }}\n"
         "weather = {}\nignitions = [{{ {} }}]\n{}",
         tick_s, kChaparral, slope_deg, aspect_deg, weather, ignition, more);
-    return read_scenario("fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; });
+    return grid::read_scenario(
+        "fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; }, {}, grid::Warnings::collect);
   }
 
   Spread spread() const {
@@ -72,22 +75,22 @@ class Fire {
   explicit Fire(const Plan& plan) : scenario_(plan.scenario()), grid_(*scenario_.kernel) {}
 
   Fire& run(Tick ticks) {
-    for (; ticks > 0; --ticks, ++next_) tally_ = grid_.step();
+    for (; ticks > 0; --ticks, ++next_) summary_ = grid_.step();
     return *this;
   }
   void input(const std::string& json, Tick delay = 0) { grid_.add_input(json, next_ + delay); }
 
-  const Tally& tally() const { return tally_; }
+  const grid::TickSummary& summary() const { return summary_; }
   u64 total(std::string_view name) const {
     const auto& totals = scenario_.kernel->schema().totals;
-    return tally_.totals.at(std::ranges::find(totals, name, &Total::name) - totals.begin());
+    return summary_.totals.at(std::ranges::find(totals, name, &Total::name) - totals.begin());
   }
 
   std::vector<Cell> cells() const {
     const Bytes rows = grid_.capture({{0, 0, kMapSide, kMapSide}});
     std::vector<Cell> all;
     for (const std::byte* row = rows.data(); row != rows.data() + rows.size();
-         row += row_bytes(scenario_.kernel->schema())) {
+         row += grid::row_bytes(scenario_.kernel->schema())) {
       const auto point = read_value<Point>(row);
       all.push_back({Vector{double(point.x), double(point.y)} - kOrigin, read_value<u8>(row + 8),
                      read_value<float>(row + 9), read_value<float>(row + 13), read_value<std::uint16_t>(row + 19)});
@@ -103,9 +106,9 @@ class Fire {
 
  private:
   Scenario scenario_;
-  Reference grid_;
+  grid::Reference grid_;
   Tick next_ = 0;
-  Tally tally_;
+  grid::TickSummary summary_;
 };
 
 /// The head runs 300 cells along the ground.
@@ -198,14 +201,14 @@ TEST(Wildfire, SmokeTravelsWithTheWindAndTheCellsHoldItsMass) {
 TEST(Wildfire, AnEnclosedFireBurnsOutSleepsAndCannotBeLitAgain) {
   Fire fire({.wind_m_s = 4, .tick_s = 30, .more = "embers.per_hectare = 0"});
   fire.input(R"({"kind":"firebreak","width_m":0,"line":[[1000,970],[1030,1000],[1000,1030],[990,1000],[1000,970]]})");
-  const Tally before = fire.run(900).tally();
+  const grid::TickSummary before = fire.run(900).summary();
   EXPECT_LT(fire.extent({1, 0}), 30);
   EXPECT_GT(fire.total("burnt_cells"), 1000);
   EXPECT_EQ(fire.total("cells"), fire.total("burnt_cells"));
   EXPECT_EQ(before.sent.count, 0);
 
   fire.input(R"({"kind":"ignite","x":1005,"y":1000,"radius_m":30})");
-  EXPECT_EQ(fire.run(3).tally().digest, before.digest);
+  EXPECT_EQ(fire.run(3).summary().digest, before.digest);
 }
 
 TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
@@ -221,7 +224,7 @@ TEST(Wildfire, ATurnOfTheWindActsFromItsTickAndNoSooner) {
   Fire steady(plan);
   Fire turned(plan);
   turned.input(R"({"kind":"wind","speed_m_s":4,"from_deg":0})", 50);
-  EXPECT_EQ(turned.run(50).tally(), steady.run(50).tally());
+  EXPECT_EQ(turned.run(50).summary(), steady.run(50).summary());
   const double expected = turned.extent({0, 1}) + plan.head_cells_s() * 50 * plan.tick_s;
   EXPECT_NEAR(turned.run(50).extent({0, 1}), expected, 0.05 * expected);
 }
@@ -257,17 +260,17 @@ TEST(Wildfire, AFireThatHasStoodStillNeverReadsTheOldWindsAgain) {
   const auto model_with_day_wind = [&](double speed_m_s) {
     std::shared_ptr<Kernel> model = plan.scenario().kernel->clone();
     for (Tick tick = 0; tick < kDawn + 10; ++tick)
-      add_input(*model, wind_input(tick < kDusk ? speed_m_s : 3, double(260 + tick % 20)), tick);
+      grid::add_input(*model, wind_input(tick < kDusk ? speed_m_s : 3, double(260 + tick % 20)), tick);
     return model;
   };
   const std::shared_ptr<Kernel> truth = model_with_day_wind(3);
   const auto morning = [&](const std::shared_ptr<Kernel>& at_night) {
-    const auto shard = Shard::create(truth->schema(), 1);
-    const auto stepper = ShardStepper::create(shard);
+    const auto shard = grid::Shard::create(truth->schema(), 1);
+    const auto stepper = grid::ShardStepper::create(shard);
     u64 cells_at_dawn = 0;
     for (Tick tick = 0; tick < kDawn + 10; ++tick) {
       if (tick == kDawn) cells_at_dawn = shard->tiles().sum().cells;
-      step_and_wait(*stepper, {tick, tick <= kDusk + 100 ? truth : at_night});
+      grid::step_and_wait(*stepper, {tick, tick <= kDusk + 100 ? truth : at_night});
     }
     EXPECT_GT(shard->tiles().sum().cells, cells_at_dawn);
     return shard->tiles().sum();
@@ -298,6 +301,38 @@ TEST(Wildfire, MistakesAreNamed) {
   expect_refusal({.tick_s = 100, .more = "smoke.diffusivity_m2_s = 9000"}, "wildfire.tick_s: smoke would spread");
   EXPECT_THAT([] { Fire({}).input(R"({"kind":"wind","speed_m_s":40,"from_deg":0})"); },
               ThrowsMessage<UserError>(HasSubstr("speed_m_s: must be a number from 0 to 30")));
+}
+
+TEST(Wildfire, SmokeLimitsTheTickOnlyIfItIsOn) {
+  EXPECT_THROW(Plan({.tick_s = 800, .more = "smoke.diffusivity_m2_s = 900"}).scenario(), UserError);
+  Fire fire({.wind_m_s = 1, .tick_s = 800, .more = "smoke = { diffusivity_m2_s = 900, g_per_kg = 0 }"});
+  EXPECT_GT(fire.run(3).total("burnt_cells"), 10);
+}
+
+TEST(Wildfire, ASlopeIsRoundedToWholeDegrees) {
+  const auto digest = [](double slope_deg) { return Fire({.slope_deg = slope_deg}).run(30).summary().digest; };
+  EXPECT_EQ(digest(44.6), digest(45));
+  EXPECT_NE(digest(44.4), digest(45));
+}
+
+TEST(Wildfire, WarnsOfAnIgnitionAfterTheRunsEnd) {
+  EXPECT_THAT(Plan{.ignition = "x = 3, y = 5, time_s = 49999"}.scenario().warnings, IsEmpty());
+  EXPECT_THAT(
+      Plan{.ignition = "x = 3, y = 5, time_s = 50000"}.scenario().warnings,
+      ElementsAre(HasSubstr("fire.toml: wildfire.ignitions: ignition 1, around cell (3, 5), is due in tick 5000")));
+}
+
+TEST(Wildfire, WarnsOfAnIgnitionThatStartsNoFire) {
+  const auto expect_fire = [](const Plan& plan, bool starts) {
+    EXPECT_EQ(Fire(plan).run(3).total("burnt_cells") > 0, starts) << plan.ignition;
+    const std::vector<std::string> warnings = plan.scenario().warnings;
+    EXPECT_EQ(warnings.size(), starts ? 0 : 1) << plan.ignition;
+    EXPECT_THAT(warnings, testing::Each(HasSubstr("starts no fire")));
+  };
+  expect_fire({}, true);
+  expect_fire({.ignition = "line = [[-90, 10], [1, 10]]"}, true);
+  expect_fire({.ignition = "line = [[-90, 10], [-10, 10]]"}, false);
+  expect_fire({.weather_csv = std::string(kCsvHeadings) + "0,3,270,40,40,40,300,300"}, false);
 }
 
 }  // namespace

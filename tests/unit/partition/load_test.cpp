@@ -5,15 +5,15 @@
 
 #include "arbitrary.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 RC_GTEST_PROP(Summary, AddsUpAndKeepsToItsRangesAndItsLimit, ()) {
   const Table table = any_table(2, 12);
-  const Ranges ranges = table.ranges_of(WorkerId{0});
+  const Ranges ranges = table.ranges_of(ShardId{0});
   std::vector<RangeLoad> tiles;
   for (const TileKey key : any_keys(400)) {
-    if (contains(ranges, key)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
+    if (grid::contains(ranges, key)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
   }
   const std::size_t limit = any_up_to(40);
   const std::vector<RangeLoad> summary = summarise(tiles, ranges, limit);
@@ -35,7 +35,7 @@ RC_GTEST_PROP(Summary, AddsUpAndKeepsToItsRangesAndItsLimit, ()) {
 TEST(Summary, SinglesOutACostlyTile) {
   std::vector<RangeLoad> tiles;
   for (TileKey key = 0; key < 5000; ++key) tiles.push_back({{key, key + 1}, key == 1234 ? 1000u : 1u, 100});
-  const std::vector<RangeLoad> summary = summarise(tiles, std::array{kAllKeys}, kProfilePieces);
+  const std::vector<RangeLoad> summary = summarise(tiles, std::array{grid::kAllKeys}, kProfilePieces);
   EXPECT_EQ(std::ranges::count(summary, Range{1234, 1235}, &RangeLoad::range), 1);
 }
 
@@ -55,4 +55,4 @@ TEST(Confine, KeepsAllOfAPieceInTheKeysThatAreLeftToIt) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -5,7 +5,7 @@
 #include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using testing::ElementsAre;
@@ -54,12 +54,12 @@ struct EtcdDamageTest : testing::Test {
   }
 
   std::optional<StoredLog> take_over() {
-    const std::optional<std::string> seen = run({.expected_head = ""}).head;
-    Head head = head_in(seen).value();
+    const TransactionResult seen = run({.expected_head = kNoSuchHead, .read_all = true});
+    if (seen.outcome == Outcome::unknown) return std::nullopt;
+    Head head = head_in(seen.head).value();
     head.term = successor(head.term);
-    const TransactionResult result = run(claim(seen, head));
-    if (result.outcome == Outcome::unknown) return std::nullopt;
-    return StoredLog(now, head, result.contents);
+    if (run(claim(seen.head, head)).outcome == Outcome::unknown) return std::nullopt;
+    return StoredLog(now, head, seen.contents);
   }
 
   StoredLog::Progress append(std::optional<RunImage> new_base = std::nullopt) {
@@ -67,7 +67,7 @@ struct EtcdDamageTest : testing::Test {
     leader->append({.schedule = {Input{0, key, "{}"}}}, std::move(new_base));
     auto progress = StoredLog::Progress::confirmed;
     while (progress == StoredLog::Progress::confirmed)
-      progress = leader->handle(now, run(leader->next_transaction(Roll()).value()));
+      progress = leader->handle(now, run(leader->next_transaction(FailureDetector()).value()));
     return progress;
   }
 
@@ -214,4 +214,4 @@ TEST_F(EtcdDamageTest, AnOutvotedMemberWithTheLongestLogKeepsItsData) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

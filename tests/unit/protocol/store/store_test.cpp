@@ -32,7 +32,7 @@ class StoreTest : public testing::Test {
   Lines wait(Duration length) {
     Lines lines;
     for (const Instant end = now_ + length; now_ < end;) {
-      now_ += kBeatEvery;
+      now_ += kHeartbeatInterval;
       std::ranges::copy(advance(), std::back_inserter(lines));
       std::ranges::copy(work_disk(), std::back_inserter(lines));
     }
@@ -41,7 +41,7 @@ class StoreTest : public testing::Test {
 
   std::map<std::string, Bytes> files;
   std::string write_error;
-  std::optional<StoreBeat> beat;
+  std::optional<StoreHeartbeat> heartbeat;
 
  private:
   Lines advance() {
@@ -49,7 +49,7 @@ class StoreTest : public testing::Test {
     const Effects effects = store_->take_effects();
     std::ranges::copy(effects.disk_requests, std::back_inserter(requests_));
     for (const Send& send : effects.sends)
-      if (const auto* sent = std::get_if<StoreBeat>(&send.message)) beat = *sent;
+      if (const auto* sent = std::get_if<StoreHeartbeat>(&send.message)) heartbeat = *sent;
     return transcript(effects.sends);
   }
 
@@ -63,7 +63,7 @@ class StoreTest : public testing::Test {
   }
 
   Instant now_{1h};
-  std::unique_ptr<Machine> store_;
+  std::unique_ptr<StateMachine> store_;
   std::vector<DiskRequest> requests_;
 };
 
@@ -91,6 +91,19 @@ TEST_F(StoreTest, RefusesAGapAWrongHashAndTheRestOfAnAbandonedUpload) {
   EXPECT_TRUE(files.empty());
 }
 
+TEST_F(StoreTest, KeepsAnUploadThatItsSenderInterruptsForAnotherChunk) {
+  const Chunk first("0123456789");
+  Chunk second("abcdefghij");
+  second.ref.name.part = 1;
+  start();
+  receive("w", first.part(0, 4));
+  for (u64 sent = 0; sent < 4; ++sent) {
+    wait(kAbandonUploadAfter / 2);
+    receive("w", second.part(sent, sent + 1));
+  }
+  EXPECT_EQ(receive("w", first.part(4, 10)), Lines{"w: receiving 10"});
+}
+
 TEST_F(StoreTest, DoesNotVouchForAFileThatItMerelyFound) {
   const Chunk chunk("0123456789");
   files[chunk.file_name()] = chunk.file();  // perhaps only in the page cache
@@ -106,10 +119,10 @@ TEST_F(StoreTest, ReportsAFailedWriteUntilAProbeWorks) {
   receive("w", Chunk("0123456789").whole());
   EXPECT_EQ(work_disk(), Lines{"w: failed 10"});
   wait(3s);
-  EXPECT_EQ(beat->trouble, "no space left on device");
+  EXPECT_EQ(heartbeat->problem, "no space left on device");
   write_error.clear();
   wait(2s);
-  EXPECT_EQ(beat->trouble, "");
+  EXPECT_EQ(heartbeat->problem, "");
   EXPECT_TRUE(files.empty());
 }
 
@@ -136,8 +149,8 @@ TEST_F(StoreTest, PrunesOnlyDeadCheckpointsAndIgnoresAnOlderKeep) {
   const Chunk dead("a", 1), live("b", 2), under_way("c", 5), archive("d", 1, ChunkName::Kind::archive);
   for (const Chunk* chunk : {&dead, &live, &under_way, &archive}) files[chunk->file_name()] = chunk->file();
   start();
-  receive("leader", Keep{.version = LogIndex{9}, .dead_before = LogIndex{5}, .live = {LogIndex{2}}});
-  receive("deposed", Keep{.version = LogIndex{8}, .dead_before = LogIndex{8}});
+  receive("leader", ChunkAssignment{.version = LogIndex{9}, .dead_before = LogIndex{5}, .live = {LogIndex{2}}});
+  receive("deposed", ChunkAssignment{.version = LogIndex{8}, .dead_before = LogIndex{8}});
   wait(1s);
   EXPECT_THAT(files, testing::UnorderedElementsAre(testing::Key(live.file_name()), testing::Key(under_way.file_name()),
                                                    testing::Key(archive.file_name())));
@@ -147,31 +160,44 @@ TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
   Chunk chunk("0123456789");
   chunk.ref.stores.pop_back();
   start();
-  receive("leader", Keep{.version = LogIndex{9}, .chunks = {chunk.ref}, .stores = kStores});
+  receive("leader", ChunkAssignment{.version = LogIndex{9}, .chunks = {chunk.ref}, .stores = kStores});
   EXPECT_EQ(wait(1s), Lines{});
-  EXPECT_EQ(beat->missing_chunks, 1u);
+  EXPECT_EQ(heartbeat->missing_chunks, 1u);
   EXPECT_EQ(wait(1500ms), Lines{"s1: request 0+10"});
   receive("s1", chunk.whole());
   wait(1s);
-  EXPECT_EQ(beat->missing_chunks, 0u);
+  EXPECT_EQ(heartbeat->missing_chunks, 0u);
 
   files[chunk.file_name()] = chunk.file().slice(0, 55);
   EXPECT_THAT(wait(40s), testing::Contains("s1: request 0+10")) << "a scrub finds rot that nobody reads";
 }
 
+TEST_F(StoreTest, DoesNotFetchAChunkWhileOthersOfItsCheckpointAreStillArriving) {
+  Chunk listed("0123456789");
+  listed.ref.stores.pop_back();
+  start();
+  receive("leader", ChunkAssignment{.version = LogIndex{9}, .chunks = {listed.ref}, .stores = kStores});
+  for (Chunk other("abc"); other.ref.name.part < 5;) {
+    ++other.ref.name.part;
+    receive("worker", other.whole());
+    ASSERT_THAT(wait(1s), testing::Not(testing::Contains("s1: request 0+10")));
+  }
+  EXPECT_THAT(wait(2s), testing::Contains("s1: request 0+10"));
+}
+
 TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
   start();
-  EXPECT_FALSE(beat);
+  EXPECT_FALSE(heartbeat);
   work_disk();
-  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
+  EXPECT_EQ(heartbeat->witnessed, (LogPosition{LogIndex{5}, 55}));
 
   receive("leader", Witness{{LogIndex{7}, 77}, true});
   receive("deposed", Witness{{LogIndex{6}, 66}, true});
-  EXPECT_EQ(beat->witnessed.index, LogIndex{5});
+  EXPECT_EQ(heartbeat->witnessed.index, LogIndex{5});
   work_disk();
-  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{7}, 77}));
-  EXPECT_EQ(parse_witness_file(files.at(std::string(kWitnessFile)).span()), beat->witnessed);
+  EXPECT_EQ(heartbeat->witnessed, (LogPosition{LogIndex{7}, 77}));
+  EXPECT_EQ(parse_witness_file(files.at(std::string(kWitnessFile)).span()), heartbeat->witnessed);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr u64 kChunkBytes = 4'000'000;
 constexpr u32 kChunks = 10;
 
 /// Uploads one checkpoint, and meanwhile sends a small frame every 7 ms to see how long frames wait.
-class Writer final : public Machine {
+class Writer final : public StateMachine {
  public:
   Writer(const Timeline& timeline, u32 id, u32 sharers, const Copyset& stores)
       : timeline_(timeline), uploader_(sharers) {
@@ -34,7 +34,7 @@ class Writer final : public Machine {
       effects_.send("neighbour", Lane::tick, Frame{.tick = timeline_.now().count()});
       next_frame_ = now + 7ms;
     }
-    const Instant next = uploader_.advance(now, false, effects_);
+    const Instant next = uploader_.advance(now, TickPhase::idle, effects_);
     return uploader_.busy() ? std::min(next, next_frame_) : kNever;
   }
 
@@ -95,7 +95,7 @@ Outcome write_checkpoint(const Setting& setting) {
     world.timeline.run_until(60s, [&] { return std::ranges::all_of(writers, done); });
     return in_ms(world.timeline.now()) / 1000;
   };
-  Outcome outcome{seconds_until([](const Writer* writer) { return writer->uploader().all_count(); }),
+  Outcome outcome{seconds_until([](const Writer* writer) { return writer->uploader().all_durable(); }),
                   seconds_until([](const Writer* writer) { return !writer->uploader().busy(); })};
   std::ranges::sort(delays_ms);
   outcome.median_frame_ms = delays_ms[delays_ms.size() / 2];

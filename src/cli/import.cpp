@@ -1,0 +1,110 @@
+#include "cli/import.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <sstream>
+
+#include "base/hash.hpp"
+#include "cli/source_stamp.hpp"
+#include "runtime/process/python.hpp"
+
+namespace tickgrid::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+Path with_suffix(const Path& stem, std::string_view suffix) { return fmt::format("{}.{}", stem.string(), suffix); }
+
+/// Nothing for a user with no home.
+std::optional<Path> cache_folder() {
+  const char* cache = std::getenv("XDG_CACHE_HOME");
+  const char* home = std::getenv("HOME");
+  if (cache == nullptr && home == nullptr) return std::nullopt;
+  return (cache != nullptr ? Path(cache) : Path(home) / ".cache") / "tickgrid";
+}
+
+/// The name of the import's files in the cache, which keeps only the output for the latest version of the sources.
+std::string cache_name(const Import& import, const Path& folder) {
+  u64 key = hash_pair(hash_text(import.program), hash_text(folder.string()));
+  for (const std::string& argument : import.arguments) key = hash_pair(key, hash_text(argument));
+  return fmt::format("import-{:016x}", key);
+}
+
+/// `listed` is an import's first record.
+std::optional<SourceStamp> stamp_listed(const Path& folder, const std::string& listed) {
+  std::vector<Path> sources;
+  std::istringstream paths(listed);
+  for (std::string path; std::getline(paths, path, '\0');) sources.push_back(folder / path);
+  return stamp_sources(sources);
+}
+
+/// The contents of the `.sources` file: a hash of the output and of the state of its sources, and then their paths.
+std::string sources_file(const grid::ImportFiles& files, const SourceStamp& stamp, const std::string& listed) {
+  const u64 output_hash = hash_pair(hash_text(files.index), hash_text(files.printed));
+  return fmt::format("{:016x}\n{}", hash_pair(output_hash, stamp.hash), listed);
+}
+
+std::optional<grid::ImportFiles> find_in_cache(const Path& stem, const Path& folder) {
+  std::optional<grid::ImportFiles> files = find_import(stem);
+  const std::optional<std::string> recorded = runtime::read_file(with_suffix(stem, "sources"));
+  if (!files || !recorded) return std::nullopt;
+  if (const std::string damage = grid::find_damage(*files); !damage.empty()) {
+    fmt::print(stderr, "{}, so the import is run again\n", damage);
+    return std::nullopt;
+  }
+  files->printed = runtime::read_file(with_suffix(stem, "printed")).value_or("");
+  const std::string listed = recorded->substr(recorded->find('\n') + 1);
+  const std::optional<SourceStamp> stamp = stamp_listed(folder, listed);
+  return stamp && sources_file(*files, *stamp, listed) == recorded ? files : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<grid::ImportFiles> find_import(const Path& stem) {
+  std::optional<std::string> index = runtime::read_file(with_suffix(stem, "index"));
+  if (!index) return std::nullopt;
+  return grid::ImportFiles{stem, std::move(*index),
+                           runtime::map_file(runtime::open_to_read(with_suffix(stem, "pages")))};
+}
+
+void keep_import(const grid::ImportFiles& files, const Path& stem) {
+  if (const auto kept = find_import(stem); kept && kept->index == files.index && grid::find_damage(*kept).empty())
+    return;
+  if (const std::string damage = grid::find_damage(files); !damage.empty())
+    throw UserError(damage + "; name the scenario's own TOML file, so that its files are imported again");
+  runtime::replace_file(with_suffix(stem, "pages"), files.pages.text(), runtime::Durability::durable);
+  runtime::replace_file(with_suffix(stem, "index"), files.index, runtime::Durability::durable);
+}
+
+grid::ImportFiles run_import(const Import& import, const Path& folder, const std::string& table) {
+  const Path real_folder = fs::canonical(folder / ".");
+  const std::optional<Path> cache = cache_folder();
+  const Path stem = cache.value_or("") / cache_name(import, real_folder);
+  if (auto known = cache ? find_in_cache(stem, real_folder) : std::nullopt) return std::move(*known);
+
+  const auto began = std::chrono::system_clock::now();
+  const runtime::UniqueFd output(::memfd_create("import", MFD_CLOEXEC));
+  std::string printed = runtime::Python(import.program, import.arguments, folder, output.get()).finish(table + ".");
+  const Bytes written = runtime::map_file(output);
+  std::span<const std::byte> records = written.span();
+  const std::string listed = grid::take_source_list(records);
+  grid::ImportFiles files = grid::pack_import(stem, records);
+  files.printed = std::move(printed);
+
+  // The output is not cached if a source is not a local file, or if one changed while the program was reading it.
+  const std::optional<SourceStamp> stamp = stamp_listed(real_folder, listed);
+  if (!cache || !stamp || stamp->changed_at > began) return files;
+  try {
+    runtime::create_writable_folder(*cache);
+    keep_import(files, stem);
+    runtime::replace_file(with_suffix(stem, "printed"), files.printed, runtime::Durability::durable);
+    runtime::replace_file(with_suffix(stem, "sources"), sources_file(files, *stamp, listed),
+                          runtime::Durability::durable);
+  } catch (const UserError& error) {
+    fmt::print(stderr, "the import will be run again next time: {}\n", error.what());
+  }
+  return files;
+}
+
+}  // namespace tickgrid::cli

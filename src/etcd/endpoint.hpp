@@ -1,0 +1,41 @@
+// Requests to one member of etcd, through its JSON gateway.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "runtime/sockets.hpp"
+#include "runtime/tls_context.hpp"
+
+namespace tickgrid::etcd {
+
+struct EtcdAnswer {
+  std::string error;  ///< empty if `body` is etcd's answer
+  /// Whether the member answered with an error, as opposed to not answering.
+  bool refused = false;
+  boost::json::object body;
+};
+
+/// Keeps a few connections alive, and makes another when they are all busy. It must not be destroyed while its context
+/// can still run.
+class EtcdEndpoint {
+ public:
+  EtcdEndpoint(asio::io_context& context, Address address, runtime::TlsContext tls);
+  ~EtcdEndpoint();
+
+  /// Calls `done` later, and by the deadline unless a name takes longer than that to resolve.
+  void post(std::string_view path, std::string json, Instant deadline, std::function<void(EtcdAnswer)> done);
+
+ private:
+  struct Connection;
+  class Exchange;
+
+  asio::io_context& context_;
+  Address address_;
+  runtime::TlsContext tls_;
+  std::vector<std::unique_ptr<Connection>> idle_;
+};
+
+}  // namespace tickgrid::etcd

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "grid/keys.hpp"
+#include "tickgrid/detail/kernel.hpp"
+
+namespace tickgrid::grid {
+
+/// The bytes of messages that these tiles, in ascending order, would send in `tick` if it began with an empty grid.
+/// This steps the model. Beyond a few hundred tiles it steps a sample of them, so its cost is bounded.
+u64 estimate_sent_bytes(const Kernel& model, Tick tick, std::span<const TileKey> tiles);
+
+}  // namespace tickgrid::grid

@@ -1,0 +1,56 @@
+#include "runtime/admission.hpp"
+
+namespace tickgrid::runtime {
+namespace {
+
+constexpr std::size_t kMostHistories = 8192;
+/// Light users, and connections that are already admitted, may overdraw the shared budget by this much.
+constexpr Duration kOverdraft = 1s;
+/// About what it takes to accept a connection and close it.
+constexpr Duration kRefusalCost = 20us;
+
+}  // namespace
+
+std::optional<Admission::Ticket> Admission::admit(Instant now, const Source& source, std::function<void()> evict) {
+  History& history = history_of(source);
+  const Duration overdraft = now >= history.light_use.ready_at() ? kOverdraft : Duration{};
+  if (now < history.share.ready_at() || (!history.trusted && now + overdraft < all_sources_.ready_at())) {
+    refusals_.spend(now, kRefusalCost);
+    history.light_use.spend(now, kRefusalCost);
+    return std::nullopt;
+  }
+  return Ticket{source, connections_.add(source, std::move(evict), history.trusted)};
+}
+
+void Admission::charge(Ticket& ticket, Instant now, Duration spent) {
+  History& history = history_of(ticket.source);
+  history.share.spend(now, spent);
+  history.light_use.spend(now, spent);
+  all_sources_.spend(now, spent);
+  ticket.charged += spent;
+}
+
+void Admission::authenticate(Ticket ticket) {
+  History& history = history_of(ticket.source);
+  history.trusted = true;
+  history.share.refund(ticket.charged);
+  history.light_use.refund(ticket.charged);
+  all_sources_.refund(ticket.charged);
+}
+
+Instant Admission::serve_at(const Ticket& ticket) const {
+  const auto found = histories_.find(ticket.source);
+  const History history = found != histories_.end() ? found->second : History{};
+  return std::max(history.share.ready_at(), history.trusted ? Instant{} : all_sources_.ready_at()) - kOverdraft;
+}
+
+/// Sources that are forgotten start afresh, which the share of all sources together still bounds.
+Admission::History& Admission::history_of(const Source& source) {
+  if (histories_.size() >= kMostHistories && !histories_.contains(source)) {
+    std::erase_if(histories_, [](const auto& entry) { return !entry.second.trusted; });
+    if (histories_.size() > kMostHistories / 2) histories_.clear();
+  }
+  return histories_[source];
+}
+
+}  // namespace tickgrid::runtime

@@ -1,0 +1,55 @@
+// What links, etcd's client and the metrics server have in common.
+#pragma once
+
+// Boost 1.81's awaitable.hpp forgets to include <utility>.
+#include <utility>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <vector>
+
+#include "runtime/address.hpp"
+
+namespace tickgrid {
+namespace asio = boost::asio;
+}  // namespace tickgrid
+
+namespace tickgrid::runtime {
+
+using Tcp = asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+inline Instant clock_now() { return std::chrono::steady_clock::now(); }
+
+/// Calls `done` later, with IPv4 addresses first, or with none if there are none. A name is looked up on another
+/// thread.
+void resolve(asio::io_context& context, const Address& address, std::function<void(std::vector<Tcp::endpoint>)> done);
+
+/// Best effort, because older kernels lack some options.
+void set_option(Tcp::socket& socket, int level, int name, int value);
+
+class Listener {
+ public:
+  /// Throws a UserError if it cannot have the address.
+  Listener(asio::io_context& context, const Address& address);
+
+  /// With the host as it was given, and the port that it got.
+  const HostAndPort& bound() const { return bound_; }
+
+  /// Hands over each new connection, for as long as the listener lives. The handler returns how long to rest before
+  /// the next.
+  void accept(std::function<Duration(Tcp::socket)> on_connection);
+
+ private:
+  void accept_next();
+  void accept_after(Duration rest);
+
+  Tcp::acceptor acceptor_;
+  asio::steady_timer rest_;
+  HostAndPort bound_;
+  std::function<Duration(Tcp::socket)> on_connection_;
+};
+
+}  // namespace tickgrid::runtime
