@@ -37,7 +37,11 @@ void Launcher::start(const StoreArguments& store) {
   start({.role = "store", .data_dir = store.data}, store.role, {"--data=" + store.data.string()}, kStoreNiceness);
 }
 
-void Launcher::start(const GatewayArguments& gateway) { start({"gateway"}, gateway.role, {"--http=" + gateway.http}); }
+void Launcher::start(const GatewayArguments& gateway) {
+  std::vector<std::string> more{"--http=" + gateway.http};
+  if (gateway.owner_only) more.emplace_back("--owner-only");
+  start({"gateway"}, gateway.role, std::move(more));
+}
 
 void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness) {
   std::vector<std::string> words{listing.role, role.scenario, fmt::format("--id={}", role.id)};

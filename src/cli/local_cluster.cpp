@@ -79,14 +79,14 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   for (u32 id = 0; id < RunFolder::kStores; ++id) {
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
-  launcher_.start(GatewayArguments{role(0), http_});
+  launcher_.start(GatewayArguments{.role = role(0), .http = http_, .owner_only = true});
 }
 
 Address LocalCluster::reserve_http(const Address& wanted) {
   HostAndPort where = parse_address(wanted);
   if (!is_loopback(where.host) && !up_.insecure) {
     throw UserError(
-        fmt::format("--listen: {} is not on loopback, and `up` has neither TLS nor tokens; "
+        fmt::format("--listen: {} is not on loopback, and `up` has neither HTTPS nor tokens; "
                     "use `init` and `node`, or say --insecure",
                     wanted));
   }
@@ -106,6 +106,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
           .metrics = ports_.reserve_any(),
           .machine = std::move(machine),
           .coordinators = coordinators_,
+          .credentials = folder_.etcd_credentials(),
           .insecure = up_.insecure};
 }
 

@@ -17,6 +17,7 @@ struct RunFolder {
   Path path;
 
   Path etcd(u32 id) const { return path / "etcd" / std::to_string(id); }
+  /// The links use them too.
   Path etcd_credentials() const { return path / "etcd" / "credentials"; }
   Path store(u32 id) const { return path / "stores" / std::to_string(id); }
   /// Each store counts as a machine of its own, or no chunk could have three copies.

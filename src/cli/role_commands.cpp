@@ -74,6 +74,8 @@ void add_gateway(CommandLine& line) {
   add_follower(command, gateway.role);
   add_address(command, "--http", gateway.http, "For clients; HTTPS and tokens with --credentials")
       ->capture_default_str();
+  command.add_flag("--owner-only", gateway.owner_only,
+                   "Plain HTTP with no tokens; on loopback, only for this user and root");
 }
 
 }  // namespace

@@ -115,8 +115,8 @@ int run(const StoreArguments& store, Models models) {
 int run(const GatewayArguments& gateway, Models models) {
   const RoleArguments& role = gateway.role;
   const Scenario scenario = become("gateway", role, models);
-  HttpOptions http{.listen = gateway.http, .insecure = role.insecure};
-  if (!role.credentials.empty()) {
+  HttpOptions http{.listen = gateway.http, .owner_only = gateway.owner_only, .insecure = role.insecure};
+  if (!role.credentials.empty() && !gateway.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;
     http.key_file = secrets.tls().key;

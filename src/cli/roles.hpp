@@ -45,6 +45,8 @@ struct StoreArguments {
 struct GatewayArguments {
   RoleArguments role;
   Address http = "127.0.0.1:8700";
+  /// Clients need no token, and the credentials are only for the links.
+  bool owner_only = false;
 };
 
 int run(const WorkerArguments& worker, Models models);

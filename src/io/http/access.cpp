@@ -7,6 +7,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/authority_view.hpp>
 
+#include "io/http/local_user.hpp"
+
 namespace tickgrid::http {
 namespace {
 
@@ -38,7 +40,10 @@ bool is_beyond_rebinding(std::string_view host_header) {
 }  // namespace
 
 Access::Access(const HttpOptions& options, bool on_loopback)
-    : read_token_(options.read_token), operator_token_(options.operator_token), on_loopback_(on_loopback) {
+    : read_token_(options.read_token),
+      operator_token_(options.operator_token),
+      on_loopback_(on_loopback),
+      owner_only_(options.owner_only && on_loopback) {
   if (!on_loopback && !options.insecure && (options.certificate_file.empty() || operator_token_.empty())) {
     throw UserError(
         fmt::format("{} is beyond loopback, so the gateway needs a certificate and tokens there; "
@@ -47,7 +52,14 @@ Access::Access(const HttpOptions& options, bool on_loopback)
   }
 }
 
+bool Access::is_other_user(const Tcp::socket& socket) const {
+  if (!owner_only_) return false;
+  const std::optional<uid_t> user = local_user_of(socket);
+  return user != ::geteuid() && user != uid_t{0};
+}
+
 bool Access::authenticates(const Request& request) const {
+  if (request.from_other_user) return false;
   const std::string_view token = token_in(request);
   return !has_tokens() || is_token(token, operator_token_) || is_token(token, read_token_);
 }
@@ -62,8 +74,11 @@ void Access::check(const Request& request, Right needed) const {
   if (needed == Right::operate) throw Problem(403, "this needs the operator's token");
 }
 
-/// Being on this machine stands in for a token, and so a page in its browser must not be able to borrow that.
+/// Who connects stands in for a token, and so a page in that user's browser must not be able to borrow that.
 void Access::check_without_tokens(const Request& request, Right needed) const {
+  if (request.from_other_user && needed != Right::none) {
+    throw Problem(403, "a local run serves only the user who started it, and root");
+  }
   const std::string_view host = request.header("host");
   if (on_loopback_ && !host.empty() && !is_beyond_rebinding(host)) {
     throw Problem(403, "without tokens, the gateway answers only to `localhost` and to its IP address");

@@ -3,6 +3,7 @@
 
 #include "io/http/exchange.hpp"
 #include "io/http/server.hpp"
+#include "io/sockets.hpp"
 
 namespace tickgrid::http {
 
@@ -13,6 +14,8 @@ class Access {
   /// Throws a UserError if these options would leave the gateway open to the network without saying so.
   Access(const HttpOptions& options, bool on_loopback);
 
+  /// Whether only the owner is served, and this connection is not known to be the owner's or root's.
+  bool is_other_user(const Tcp::socket& socket) const;
   /// Whether the request has any valid token, or none is needed.
   bool authenticates(const Request& request) const;
   /// Throws a Problem unless the request has the right.
@@ -25,6 +28,7 @@ class Access {
   std::string read_token_;
   std::string operator_token_;
   bool on_loopback_;
+  bool owner_only_;
 };
 
 }  // namespace tickgrid::http

@@ -49,6 +49,8 @@ struct Request {
   std::string body;
   /// The client's address, by which limits are shared out.
   std::string source;
+  /// Whether only the owner is served, and the client is somebody else.
+  bool from_other_user = false;
   /// Whether the client has gone, so that nobody would read the response.
   std::function<bool()> is_abandoned;
 

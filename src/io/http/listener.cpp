@@ -75,7 +75,9 @@ Task<void> Listener::accept() {
 }
 
 void Listener::admit(Tcp::socket socket) {
-  const Source source = source_of(socket);
+  // Other users can dial from the owner's address, and must not use up its share.
+  const bool is_other_user = access_->is_other_user(socket);
+  const Source source = is_other_user ? "other users" : source_of(socket);
   const Instant now = clock_now();
   const std::scoped_lock lock(mutex_);
   if (stopping_) return;
@@ -89,6 +91,7 @@ void Listener::admit(Tcp::socket socket) {
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
   const asio::any_io_executor thread = socket.get_executor();
   client->source = source;
+  client->is_other_user = is_other_user;
   client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr);
   clients_.splice(clients_.end(), arrived);
   asio::co_spawn(thread, serve(client), asio::detached);
@@ -129,6 +132,7 @@ Task<void> Listener::serve_request(Client& client) {
   std::optional<Response> refusal;
   try {
     Request request = co_await connection.read_head();
+    request.from_other_user = client.is_other_user;
     if (authenticate(client, request)) request.body = co_await connection.read_body();
     request.source = client.source;
     request.is_abandoned = [&connection] { return connection.has_hung_up(); };

@@ -34,6 +34,7 @@ class Listener {
   struct Client {
     std::unique_ptr<Connection> connection;
     Source source;
+    bool is_other_user = false;
     /// It has the ticket until it authenticates, and the slot from then on.
     std::optional<Admission::Ticket> ticket;
     ConnectionTable::Slot slot;
