@@ -18,14 +18,18 @@ set -euo pipefail
 
 scenario=${1:?name a scenario} dir=${2:?name a folder that all nodes share}
 shift 2
-export TICKGRID=${TICKGRID:-tickgrid} TICKGRID_DISK=${TICKGRID_DISK:-/var/tmp/tickgrid-$UID}
+export TICKGRID=${TICKGRID:-tickgrid}
 
 addresses_of() { sinfo --noheader --Node --nodes="$1" --format=%o | sort --unique --version-sort | paste -sd,; }
 
 if [ ! -e "$dir/cluster.toml" ]; then
   "$TICKGRID" init "$scenario" --dir "$dir" --machines "$(addresses_of "$SLURM_JOB_NODELIST")" "$@"
   echo "$SLURM_JOB_NODELIST" >"$dir/slurm-nodes"
+  # Any user of the nodes could take a name in /var/tmp that can be foreseen, and `node` would then refuse it.
+  (umask 077 && mktemp --dry-run "/var/tmp/tickgrid-$UID-XXXXXXXXXXXX" >"$dir/slurm-disk")
 fi
+[ -O "$dir" ] || { echo "$dir belongs to another user; use a folder of your own." >&2 && exit 2; }
+export TICKGRID_DISK=${TICKGRID_DISK:-$(cat "$dir/slurm-disk" 2>/dev/null || echo "/var/tmp/tickgrid-$UID")}
 
 # The saved tick is on the nodes that the run began on, so a job that was given others goes back to wait for those.
 home=$(cat "$dir/slurm-nodes")

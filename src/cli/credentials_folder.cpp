@@ -8,8 +8,7 @@
 namespace tickgrid {
 
 void CredentialsFolder::create_tls(const std::string& cluster, const std::vector<std::string>& servers) const {
-  create_writable_folder(path);
-  std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  create_private_folder(path);
   const KeyPair authority = create_authority(cluster);
   const KeyPair member = issue_certificate(authority, "member", servers);
   replace_file(tls().authority, authority.certificate, Keeping::durable);

@@ -65,6 +65,7 @@ int run(const InitArguments& init, Models models) {
     throw UserError(fmt::format("{}: already there, and a run may depend on it; use another --dir", file.string()));
   }
 
+  create_writable_folder(init.dir);
   holds_scenario(init.dir, scenario);
   copy_scenario(scenario, init.dir);
   if (!cluster.insecure) {

@@ -60,7 +60,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
       name_(fmt::format("{}/{:016x}", identity_.name, random_word())),
       supervisor_(folder_.path, lock_, notify_) {
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
-  for (u32 id = 0; id < RunFolder::kStores; ++id) create_writable_folder(folder_.store(id));
+  for (u32 id = 0; id < RunFolder::kStores; ++id) create_private_folder(folder_.store(id));
   copy_scenario(scenario, folder_.path);
   std::filesystem::remove(folder_.scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
@@ -116,7 +116,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
                              DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
                              const Notify& notify) {
-  std::filesystem::permissions(create_writable_folder(run.path / "etcd"), std::filesystem::perms::owner_all);
+  create_private_folder(run.path / "etcd");
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
   std::vector<EtcdSeat> seats;

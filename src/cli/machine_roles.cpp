@@ -57,9 +57,11 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       data_{create_writable_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
+  require_own_folder(cluster.folder / ".");
   for (const Path& folder : {cluster.credentials(), cluster.etcd_credentials()}) {
     if (const auto tls = tls_from(folder)) {
       for (const Path& file : {tls->authority, tls->certificate, tls->key}) read_required_file(file);
+      require_own_folder(folder);
     }
   }
   reserve_ports();

@@ -15,7 +15,7 @@ constexpr std::string_view kProgram =
 }  // namespace
 
 RasterWriter::RasterWriter(std::string_view model, Tick tick, i64 step, const Path& folder) {
-  create_writable_folder(folder);
+  create_output_folder(folder);
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw std::system_error(errno, std::system_category(), "socketpair");

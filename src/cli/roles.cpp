@@ -101,7 +101,7 @@ int run(const StoreArguments& store, Models models) {
   HostOptions hosting = host_options(role, become("store", role, models));
   const FolderOwner owner = store_owner(role.id, RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
   check_store_folder(store.data, owner);
-  hosting.folder = store.data;
+  hosting.folder = create_private_folder(store.data);
   Host host(hosting);
   // Only now is the folder locked against other stores.
   claim_folder(store.data, owner,

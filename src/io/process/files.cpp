@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <system_error>
@@ -65,7 +66,7 @@ void replace_file(const Path& path, std::string_view contents, Keeping keeping) 
   const bool sync = keeping != Keeping::transient;
   ::unlink(draft.c_str());
   const UniqueFd file(
-      ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, keeping == Keeping::secret ? 0600 : 0666));
+      ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, keeping == Keeping::secret ? 0600 : 0644));
   if (!file || !write_all(file, contents) || (sync && ::fsync(file.get()) != 0) ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
     const int error = errno;
@@ -77,17 +78,12 @@ void replace_file(const Path& path, std::string_view contents, Keeping keeping) 
   if (::fsync(folder.get()) != 0) refuse(path, "sync its folder");
 }
 
-Path create_writable_folder(const Path& path) {
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) refuse(path, "create the folder", error.value());
-  if (::access(path.c_str(), W_OK | X_OK) != 0) refuse(path, "write in the folder");
-  return std::filesystem::canonical(path);
-}
-
 FolderLock::FolderLock(const Path& folder)
-    : file_(::open((folder / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)) {
+    : file_(::open((require_own_folder(folder) / "lock").c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600)) {
+  if (!file_ && errno == ELOOP) throw UserError(fmt::format("{}: is a link; remove it", (folder / "lock").string()));
   if (!file_) refuse(folder, "write in the folder");
+  // Whoever can read the file can lock it.
+  ::fchmod(file_.get(), 0600);
   const auto deadline = std::chrono::steady_clock::now() + 2s;
   while (::flock(file_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) refuse(folder, "lock the folder");
@@ -99,7 +95,8 @@ FolderLock::FolderLock(const Path& folder)
 }
 
 bool FolderLock::is_held(const Path& folder) {
-  const UniqueFd file = open_to_read(folder / "lock");
+  const UniqueFd file(::open((folder / "lock").c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file && errno == EACCES) throw UserError(fmt::format("{}: is another user's run", folder.string()));
   return file && ::flock(file.get(), LOCK_SH | LOCK_NB) != 0;
 }
 

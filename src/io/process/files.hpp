@@ -7,11 +7,10 @@
 #include <string_view>
 
 #include "base/bytes.hpp"
+#include "io/process/own_folder.hpp"
 #include "io/unique_fd.hpp"
 
 namespace tickgrid {
-
-using Path = std::filesystem::path;
 
 UniqueFd open_to_read(const Path& path);
 
@@ -31,13 +30,10 @@ enum class Keeping {
 /// A reader sees the old contents or the new, never a mixture.
 void replace_file(const Path& path, std::string_view contents, Keeping keeping);
 
-/// Returns its canonical path.
-Path create_writable_folder(const Path& path);
-
 /// Exclusive use of a folder. It lasts until this object, and every child that inherits descriptor(), is gone.
 class FolderLock {
  public:
-  /// Waits a moment, for the children of an owner that has just been killed.
+  /// Waits a moment, for the children of an owner that has just been killed. The folder must be this user's own.
   explicit FolderLock(const Path& folder);
 
   static bool is_held(const Path& folder);

@@ -45,6 +45,11 @@ std::string sources_file(const ImportFiles& files, const SourceStamp& stamp, con
 }
 
 std::optional<ImportFiles> find_in_cache(const Path& stem, const Path& folder) {
+  try {
+    require_own_folder(stem.parent_path());
+  } catch (const UserError&) {
+    return std::nullopt;  // Keeping the import there will fail too, and say why.
+  }
   std::optional<ImportFiles> files = find_import(stem);
   const std::optional<std::string> recorded = read_file(with_suffix(stem, "sources"));
   if (!files || !recorded) return std::nullopt;

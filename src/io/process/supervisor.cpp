@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
 
 #include <boost/json.hpp>
 #include <condition_variable>
@@ -30,13 +32,23 @@ class PlainJob final : public Service {
   Invocation invocation_;
 };
 
+/// Whatever is in its place and is not a plain file is removed, so that no link is ever followed.
+UniqueFd open_log(const Path& log, int flags) {
+  std::error_code ignored;
+  if (const auto found = fs::symlink_status(log, ignored); fs::exists(found) && !fs::is_regular_file(found))
+    fs::remove(log, ignored);
+  return UniqueFd(::open(log.c_str(), flags | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
+}
+
 /// The child appends to the file itself, so that it never waits for us. The price is that a line written between the
 /// copy and the cut is lost.
 void bound_log(const Path& log) {
-  std::error_code error;
-  if (fs::file_size(log, error) < kMaxLogBytes || error) return;
-  fs::copy_file(log, Path(log) += ".1", fs::copy_options::overwrite_existing, error);
-  fs::resize_file(log, 0, error);
+  struct stat status {};
+  if (::lstat(log.c_str(), &status) != 0 || u64(status.st_size) < kMaxLogBytes) return;
+  const UniqueFd full = open_log(log, O_RDWR);
+  const UniqueFd copy = open_log(Path(log) += ".1", O_WRONLY | O_TRUNC);
+  ::sendfile(copy.get(), full.get(), nullptr, status.st_size);
+  std::ignore = ::ftruncate(full.get(), 0);
 }
 
 }  // namespace
@@ -82,7 +94,7 @@ class Supervisor::Keeper {
   /// Returns whether to run it again.
   bool run(const Invocation& invocation) {
     bound_log(log_);
-    UniqueFd output(::open(log_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+    UniqueFd output = open_log(log_, O_WRONLY | O_APPEND);
     if (!output) output = UniqueFd(::open("/dev/null", O_WRONLY | O_CLOEXEC));  // a full disk must not stop a run
     const Child process(invocation, output.get(), supervisor_.lock_descriptor_);
     if (!list(&process)) process.signal(SIGKILL);
