@@ -64,8 +64,10 @@ void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std
   listing.address =
       role.advertise.empty() ? role.listen : join_address({role.advertise, parse_address(role.listen).port});
   listing.metrics = role.metrics;
-  supervisor_.start(std::move(listing),
-                    plain_job({.program = executable_, .arguments = std::move(words), .niceness = niceness}));
+  supervisor_.start(
+      std::move(listing),
+      plain_job(
+          {.program = executable_, .arguments = std::move(words), .niceness = niceness, .is_this_program = true}));
 }
 
 }  // namespace tickgrid

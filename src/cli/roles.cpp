@@ -1,6 +1,9 @@
 #include "cli/roles.hpp"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <cerrno>
 
 #include "cli/credentials_folder.hpp"
 #include "cli/store_folder.hpp"
@@ -20,6 +23,8 @@ namespace tickgrid {
 namespace {
 
 Scenario become(std::string_view name, const RoleArguments& role, Models models) {
+  // A Launcher's child would be called "exe" in lists of processes.
+  ::prctl(PR_SET_NAME, program_invocation_short_name);
   tune_allocator();
   name_process(name, role.id);
   Scenario scenario = load_scenario(role.scenario, models);

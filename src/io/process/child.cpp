@@ -56,7 +56,8 @@ Child::Child(const Invocation& invocation, int output, int inherited) {
   if (pid_ < 0) throw std::system_error(errno, std::system_category(), "fork");
   if (pid_ == 0) {
     if (prepare_child(invocation, parent, output, inherited)) {
-      ::execve(argv[0], argv.data(), invocation.environment ? envp.data() : environ);
+      ::execve(invocation.is_this_program ? "/proc/self/exe" : argv[0], argv.data(),
+               invocation.environment ? envp.data() : environ);
     }
     [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, complaint.data(), complaint.size());
     ::_exit(127);

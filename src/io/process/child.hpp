@@ -19,6 +19,8 @@ struct Invocation {
   /// If empty, ours.
   Path working_folder;
   int niceness = 0;
+  /// Runs the file that this process runs, even if `program` has since come to name another, or none.
+  bool is_this_program = false;
 };
 
 struct Exit {
