@@ -87,12 +87,6 @@ std::string panel_of(const RunStatus& status, const std::vector<double>& recent_
                      figure("epoch", std::to_string(status.epoch)), figure("saved tick", tick_text(status.saved_tick)));
 }
 
-/// Unlike fmt::print, it does not throw when the reader has gone.
-void put(std::FILE* stream, const std::string& text) {
-  std::fputs(text.c_str(), stream);
-  std::fflush(stream);
-}
-
 std::string summary_line(const RunStatus& status) {
   return fmt::format(
       "tick {} of {}  cells {}  workers {}  tick time {:.1f} ms  balance {:.2f}x  epoch {}  saved {}  {}",
@@ -123,6 +117,7 @@ bool is_terminal(std::FILE* stream) {
 
 void Display::show(const RunStatus& status) {
   const std::lock_guard guard(mutex_);
+  if (output_.is_behind()) return;
   const bool news = has_news(status);
   const bool new_tick = std::exchange(shown_tick_, status.tick) != status.tick;
   shown_state_ = state_text(status);
@@ -133,7 +128,7 @@ void Display::show(const RunStatus& status) {
     if (panel != panel_) draw(std::move(panel));
   } else if (style_ == Style::lines && news) {
     next_line_ = std::chrono::steady_clock::now() + line_every_;
-    put(stdout, summary_line(status) + "\n");
+    output_.print(STDOUT_FILENO, summary_line(status) + "\n");
   }
 }
 
@@ -149,9 +144,10 @@ bool Display::has_news(const RunStatus& status) const {
 
 void Display::notify(const std::string& text) {
   const std::lock_guard guard(mutex_);
+  if (output_.is_full()) return;
   const std::string panel = panel_;
   draw("");
-  put(stderr, "tickgrid: " + text + "\n");
+  output_.print(STDERR_FILENO, "tickgrid: " + text + "\n");
   draw(panel);
 }
 
@@ -161,7 +157,7 @@ void Display::draw(std::string panel) {
   const std::string erase = old_lines > 0 ? fmt::format("\x1b[{}F\x1b[J", old_lines) : "";
   panel_ = std::move(panel);
   // Wrapping is off meanwhile, or a narrow terminal would have more lines to erase than were counted.
-  put(stdout, fmt::format("{}\x1b[?7l{}\x1b[?7h", erase, panel_));
+  output_.print(STDOUT_FILENO, fmt::format("{}\x1b[?7l{}\x1b[?7h", erase, panel_));
 }
 
 }  // namespace tickgrid

@@ -5,6 +5,7 @@
 #include <deque>
 #include <mutex>
 
+#include "cli/output_queue.hpp"
 #include "cli/run_status.hpp"
 
 namespace tickgrid {
@@ -15,7 +16,7 @@ std::string status_table(const RunStatus& status);
 /// Whether a person is watching the stream, on a terminal that can move its cursor.
 bool is_terminal(std::FILE* stream);
 
-/// Progress on stdout, and notices on stderr. For any thread.
+/// Progress on stdout, and notices on stderr. For any thread, and it never waits for a reader.
 class Display {
  public:
   enum class Style {
@@ -43,6 +44,7 @@ class Display {
   Tick shown_tick_ = kNoTick;
   std::string shown_state_;
   Instant next_line_;
+  OutputQueue output_;
 };
 
 }  // namespace tickgrid

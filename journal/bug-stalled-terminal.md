@@ -1,0 +1,12 @@
+# A terminal that took no output stopped the supervisor
+
+**How it showed.** After Ctrl-S, `up` did not start a dead worker again, `scale` hung, and SIGTERM was ignored.
+
+**Cause.** The display wrote with blocking calls under one mutex, from the main loop and from the threads that keep the processes.
+
+**Fix.** The display of `up` and `node` hands its text to a thread with a bounded queue. Progress is skipped while that is behind, and notices
+are dropped once it is full. With `--json`, `up` still waits for its reader before it exits, but only after it has stopped the cluster.
+
+**Test.** `test_a_terminal_that_takes_no_output_holds_nothing_up` in `tests/cluster/test_surroundings.py`.
+
+**Cost.** Notices that the reader has not taken 5 s after the end are lost.
