@@ -95,6 +95,8 @@ Address LocalCluster::reserve_http(const Address& wanted) {
   } else {
     ports_.reserve(wanted);
   }
+  // Clients cannot tell who answers, so nobody else may listen there while the gateway is starting.
+  ports_.keep_for_this_user(join_address(where));
   return join_address(where);
 }
 

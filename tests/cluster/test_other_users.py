@@ -7,7 +7,7 @@ import subprocess
 from contextlib import suppress
 
 import pytest
-from cluster import PATIENCE_S, TINY
+from cluster import PATIENCE_S, TINY, eventually
 
 NOBODY = 65534
 # Sends its second argument to the address in its first, and prints the answer's status unless it is to hang up.
@@ -19,6 +19,19 @@ with socket.create_connection((host, int(port))) as link:
     if len(sys.argv) == 3:
         print(link.recv(512).split()[1].decode())
 """
+SQUATTER = """
+import socket, sys
+host, port = sys.argv[1].split(":")
+socket.create_server((host, int(port)), reuse_port=True)
+"""
+
+
+def states_of(pid):
+    states = set()
+    for thread in os.listdir(f"/proc/{pid}/task") if os.path.exists(f"/proc/{pid}") else []:
+        with suppress(OSError), open(f"/proc/{pid}/task/{thread}/stat") as stat:
+            states.add(stat.read().rpartition(")")[2].split()[0])
+    return states
 
 
 def ask(cluster, user, line, *more):
@@ -54,3 +67,21 @@ def test_the_gateway_serves_no_other_user(up):
     os.kill(gateway, signal.SIGCONT)
     assert ask(cluster, 0, "POST /v1/save") == "200"
     cluster.await_tick(cluster.await_tick(0)["tick"] + 2)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_no_other_user_can_listen_in_the_place_of_a_dead_gateway(up):
+    cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
+    cluster.await_state("finished")
+    gateway = cluster.processes("gateway")[0]["pid"]
+    cluster.up.send_signal(signal.SIGSTOP)
+    try:
+        eventually("up to be paused", lambda: states_of(cluster.up.pid) == {"T"})
+        os.kill(gateway, signal.SIGKILL)
+        eventually("the gateway to die", lambda: states_of(gateway) <= {"Z"})
+        command = ["/usr/bin/python3", "-c", SQUATTER, cluster.gateway.url.removeprefix("http://")]
+        squatter = subprocess.run(command, user=NOBODY, cwd="/", capture_output=True, text=True, timeout=PATIENCE_S)
+    finally:
+        cluster.up.send_signal(signal.SIGCONT)
+    assert "Address already in use" in squatter.stderr
+    cluster.await_state("finished")

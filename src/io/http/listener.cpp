@@ -35,10 +35,16 @@ asio::ssl::context load_certificate(const HttpOptions& options) try {
                               options.key_file, failure.code().message()));
 }
 
-Tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& executor) try {
+Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::any_io_executor& executor) try {
   const auto parts = boost::urls::parse_authority(address).value();
   const auto found = Tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
-  return {executor, found.begin()->endpoint()};
+  Tcp::acceptor acceptor(executor, found.begin()->endpoint().protocol());
+  acceptor.set_option(Tcp::acceptor::reuse_address(true));
+  const int shares = port_is_kept ? 1 : 0;
+  ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
+  acceptor.bind(found.begin()->endpoint());
+  acceptor.listen();
+  return acceptor;
 } catch (const boost::system::system_error& failure) {
   throw UserError(fmt::format("cannot listen on {}: {}; choose another HOST:PORT", address, failure.code().message()));
 }
@@ -47,7 +53,7 @@ Tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& exe
 
 Listener::Listener(const HttpOptions& options, std::size_t threads)
     : threads_(threads),
-      acceptor_(listen_on(options.listen, threads_.front().get_executor())),
+      acceptor_(listen_on(options.listen, options.owner_only, threads_.front().get_executor())),
       deadline_timer_(acceptor_.get_executor()),
       unauthenticated_(kMostUnauthenticated),
       authenticated_(kMostAuthenticated) {

@@ -18,7 +18,8 @@ struct HttpOptions {
   /// Bearer tokens. An operator may read too. With neither, whoever can connect may do anything.
   std::string read_token;
   std::string operator_token;
-  /// On loopback and without tokens, serve only the user who runs this process, and root.
+  /// On loopback and without tokens, serve only the user who runs this process, and root. The port may be one that
+  /// a PortBook keeps for that user.
   bool owner_only = false;
   /// Allows listening beyond loopback without both HTTPS and an operator's token.
   bool insecure = false;

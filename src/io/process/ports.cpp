@@ -84,6 +84,17 @@ Address PortBook::reserve_any() {
   throw UserError(fmt::format("no port from {} to {} is free", kFirstPort, kFirstPort + kPortCount - 1));
 }
 
+void PortBook::keep_for_this_user(const Address& address) {
+  UniqueFd socket = bind_socket(parse_address(address));
+  // Until something has listened on a port, Linux lets anybody with SO_REUSEADDR bind it without a second look.
+  if (!socket || ::listen(socket.get(), 0) != 0) refuse_to_listen(address, errno);
+  const int yes = 1, no = 0;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &no, sizeof no);
+  ::shutdown(socket.get(), SHUT_RDWR);
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEPORT, &yes, sizeof yes);
+  reservations_.push_back(std::move(socket));
+}
+
 int PortBook::try_to_reserve(const HostAndPort& where) {
   UniqueFd reservation = claim_name("tickgrid/" + join_address(where));
   if (!reservation || !bind_socket(where)) return errno;

@@ -27,6 +27,8 @@ class PortBook {
   /// A free port on loopback. It is below the range from which the kernel takes the ports of outgoing connections, so
   /// it stays free while its process is being started again.
   Address reserve_any();
+  /// Keeps a reserved address from other users too, even while nothing listens on it. Its listener needs SO_REUSEPORT.
+  void keep_for_this_user(const Address& address);
 
  private:
   /// Returns an errno, or 0.
