@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 
 #include "io/log.hpp"
+#include "io/resolver.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid {
@@ -28,11 +29,12 @@ void resolve(asio::io_context& context, const Address& address, std::function<vo
   const Tcp::endpoint numeric(asio::ip::make_address(parts->host, not_numeric), parts->port);
   if (!not_numeric) return asio::post(context, [numeric, done = std::move(done)] { done({numeric}); });
 
-  const auto resolver = std::make_shared<Tcp::resolver>(context);
-  resolver->async_resolve(parts->host, std::to_string(parts->port), Tcp::resolver::numeric_service,
-                          [resolver, done = std::move(done)](ErrorCode, const Tcp::resolver::results_type& results) {
-                            done(ipv4_first(results));
-                          });
+  asio::use_service<Resolver>(context).resolve(
+      parts->host, [port = parts->port, done = std::move(done)](const Resolver::Addresses& found) {
+        std::vector<Tcp::endpoint> endpoints;
+        for (const asio::ip::address& each : found) endpoints.emplace_back(each, port);
+        done(std::move(endpoints));
+      });
 }
 
 void set_option(Tcp::socket& socket, int level, int name, int value) {

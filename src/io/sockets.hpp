@@ -20,8 +20,8 @@ using ErrorCode = boost::system::error_code;
 
 inline Instant clock_now() { return std::chrono::steady_clock::now(); }
 
-/// Calls `done` later, with IPv4 addresses first, or with none if there are none. A name is looked up on another
-/// thread.
+/// Calls `done` later, with IPv4 addresses first, or with none if there are none. A name is looked up by the
+/// context's Resolver, so only the one thread that runs the context may call this.
 void resolve(asio::io_context& context, const Address& address, std::function<void(std::vector<Tcp::endpoint>)> done);
 
 /// Best effort, because older kernels lack some options.

@@ -1,0 +1,59 @@
+#include "io/resolver.hpp"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <future>
+
+namespace tickgrid {
+namespace {
+
+class ResolverTest : public testing::Test {
+ protected:
+  /// The name "lost" resolves until `is_silent` is set. From then on its lookups last as long as the test.
+  struct NameServer {
+    std::atomic<bool> is_silent = false;
+    std::atomic<int> silent_lookups = 0;
+    std::shared_future<void> test_over;
+  };
+
+  ResolverTest() {
+    server->test_over = test_over.get_future();
+    asio::use_service<Resolver>(context).look_up = [server = server](const std::string& host) -> Resolver::Addresses {
+      if (host != "lost" || !server->is_silent) return {asio::ip::make_address("192.0.2.1")};
+      ++server->silent_lookups;
+      server->test_over.wait();
+      return {};
+    };
+  }
+
+  std::vector<Tcp::endpoint> endpoints_of(const Address& address) {
+    std::optional<std::vector<Tcp::endpoint>> found;
+    resolve(context, address, [&](std::vector<Tcp::endpoint> endpoints) { found = std::move(endpoints); });
+    context.restart();
+    while (!found && context.run_one_for(std::chrono::minutes(1)) > 0) {
+    }
+    return found.value();
+  }
+
+  std::promise<void> test_over;
+  std::shared_ptr<NameServer> server = std::make_shared<NameServer>();
+  asio::io_context context;
+  const std::vector<Tcp::endpoint> expected{{asio::ip::make_address("192.0.2.1"), 80}};
+};
+
+TEST_F(ResolverTest, ANameThatDoesNotAnswerHoldsUpNoOther) {
+  server->is_silent = true;
+  for (int request = 0; request < 100; ++request) resolve(context, "lost:80", [](const auto&) {});
+  EXPECT_EQ(endpoints_of("well:80"), expected);
+  EXPECT_LE(server->silent_lookups, 1);
+}
+
+TEST_F(ResolverTest, TheLastAddressServesWhileALookupHangs) {
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  server->is_silent = true;
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+}
+
+}  // namespace
+}  // namespace tickgrid
