@@ -131,9 +131,12 @@ std::string Recovery::find_cause() const {
   if (outgrown_ || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
   const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest) return {};
-  const std::vector<WorkerCapacity> capacities = capacities_of(*schedule.newest().roster, context_.roll);
   const auto asks_to_leave = [](const WorkerCapacity& worker) { return worker.leaving && worker.capacity_bytes > 0; };
-  return std::ranges::any_of(capacities, asks_to_leave) && fits_without_leavers() ? "a worker is leaving" : "";
+  // One that is not in the next tick's roster is still needed for the tick on which the run rests.
+  const auto has_leaver = [&](const Roster* roster) {
+    return std::ranges::any_of(capacities_of(*roster, context_.roll), asks_to_leave);
+  };
+  return std::ranges::any_of(schedule.rosters(), has_leaver) && fits_without_leavers() ? "a worker is leaving" : "";
 }
 
 /// While ticks run, a worker that cannot save hands over its tiles. At rest they can only be computed again.
