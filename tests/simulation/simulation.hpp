@@ -17,6 +17,8 @@ class Simulation {
   const std::map<std::string_view, u64>& events() const { return events_; }
 
   const Storm& storm() const { return storm_; }
+  /// A change to it counts for the processes that start from then on.
+  Plan& plan() { return plan_; }
   World& world() { return world_; }
   Cluster& cluster() { return cluster_; }
   const Referee& referee() const { return referee_; }

@@ -76,6 +76,8 @@ void Publisher::adopt(Instant now, const Pace& pace) {
   if (!newer || pace.period != context_.options.period) return;
   metronome_.follow(now, pace);
   make_replay_due(now);
+  // Workers keep their pace through a spell of unpaced ticks, after which it would have the run wait for hours.
+  if (metronome_.due(tick_) > now + 2 * pace.period) set_pace(now);
 }
 
 void Publisher::set_pace(Instant now) {

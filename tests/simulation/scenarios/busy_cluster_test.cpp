@@ -13,6 +13,21 @@ TEST(BusyCluster, NoWorkerRunsAwayWhileFiresSpreadFast) {
   run.run_ticks(plan.run.ticks);
 }
 
+TEST(BusyCluster, ARunThatGotAheadUnpacedDoesNotWaitForItsOldPace) {
+  Plan plan = steady_plan(3, 4);
+  plan.slowest_step /= 10;
+  WatchedRun run(plan);
+  const auto restart_coordinators_with = [&](Duration period) {
+    run.plan().run.period = period;
+    for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) coordinator->process.kill(true);
+  };
+  run.run_ticks(10);
+  restart_coordinators_with(0ms);
+  run.run_ticks(500);
+  restart_coordinators_with(100ms);
+  EXPECT_LT(run.run_ticks(100), 5000);
+}
+
 /// A stall that is taken for work does the same to a small fire.
 TEST(BusyCluster, SparesThatJoinedForAPassingLoadLeaveAgain) {
   Plan plan = steady_plan(12, 10);

@@ -25,6 +25,7 @@ class WatchedRun {
     });
   }
 
+  Plan& plan() { return simulation_.plan(); }
   World& world() { return simulation_.world(); }
   Cluster& cluster() { return simulation_.cluster(); }
   Duration now() { return world().timeline.now(); }
