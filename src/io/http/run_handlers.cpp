@@ -31,7 +31,7 @@ Task<Response> command(Services& services, const Request& request, gateway::Requ
 Task<Response> get_status(Services& services, const Request& request) {
   const bool with_workers = request.choice("workers", {"true", "false"}) == "true";
   const gateway::Overview run = co_await overview(services);
-  co_return respond_with_json(status_json(run, with_workers));
+  co_return respond_with_json(status_json(run, services.run, with_workers));
 }
 
 Task<Response> get_model(Services& services, const Request&) {
