@@ -52,10 +52,15 @@ Ground read_uniform_ground(const Settings& table) {
 /// A made-up place is put in the sea south-east of 0 N 0 E, where web Mercator's metres are true ones.
 Georeference made_up_place(std::int64_t plots) {
   constexpr double kEarthRadius_m = 6378137;
-  const double radians = double(plots) * Valleys::kPlot_m / kEarthRadius_m;
-  const double east = radians * 180 / std::numbers::pi;
-  const double south = 90 - 2 * maths::atan2_degrees(maths::exp(radians), 1);
-  return {"EPSG:3857", 0, 0, Valleys::kPlot_m, plots, plots, {{0, 0}, {east, 0}, {0, south}, {east, south}}};
+  constexpr int kMeshGaps = 16;
+  const double gap_radians = double(plots) * Valleys::kPlot_m / kEarthRadius_m / kMeshGaps;
+  Georeference place{"EPSG:3857", 0, 0, Valleys::kPlot_m, plots, plots};
+  for (int row = 0; row <= kMeshGaps; ++row) {
+    const double latitude = 90 - 2 * maths::atan2_degrees(maths::exp(row * gap_radians), 1);
+    for (int column = 0; column <= kMeshGaps; ++column)
+      place.lon_lat.push_back({column * gap_radians * 180 / std::numbers::pi, latitude});
+  }
+  return place;
 }
 
 }  // namespace

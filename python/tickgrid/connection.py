@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import ssl
 import time
 import urllib.error
@@ -10,6 +11,8 @@ import urllib.request
 BROKEN = (OSError, http.client.HTTPException)
 # A gateway holds a query for at most two minutes, and sends something on a quiet stream far more often.
 SILENCE_S = 130
+# These refuse the request itself. The others, such as 401, are the word of one gateway alone.
+VERDICTS = (400, 409, 413)
 
 
 class Refused(Exception):
@@ -21,57 +24,119 @@ class Refused(Exception):
 
 
 class Unavailable(TimeoutError):
-    """No gateway could answer in time."""
+    """No gateway could answer in time. If the request was an input, `key` is the one with which to send it again."""
+
+    key = None
 
 
-def detail_of(error):
-    try:
-        return json.load(error)["detail"]
-    except (ValueError, LookupError, TypeError, *BROKEN):
-        return error.reason
+class Patience:
+    """Counts from the first of a series of failures, or from `began`."""
+
+    def __init__(self, seconds, began=None):
+        self.seconds, self.began, self.pause_s = seconds, began, 0.05
+
+    def renew(self):
+        self.began, self.pause_s = None, 0.05
+
+    def pause(self, obstacle):
+        self.began = self.began or time.monotonic()
+        if time.monotonic() + self.pause_s > self.began + self.seconds:
+            raise Unavailable(obstacle) from None
+        time.sleep(self.pause_s)
+        self.pause_s = min(2 * self.pause_s, 1)
+
+
+class NoRedirects(urllib.request.HTTPRedirectHandler):
+    """To follow one would hand the token to another server, and turn a POST into a GET."""
+
+    def redirect_request(self, *_):
+        return None
+
+
+def checked_token(token):
+    """Without the newline that ends its file. A message never repeats what may be a token."""
+    if not isinstance(token, str) or not re.fullmatch(r"[!-~]*", token.strip()):
+        raise ValueError("a token is one word of text; pass what read.token or operator.token holds")
+    return token.strip()
+
+
+def checked_url(url):
+    if not re.fullmatch(r"(?i)https?://[^\s@?#]+", url):
+        raise ValueError("a gateway's URL looks like https://head:8700; pass a token as token=")
+    return url.rstrip("/")
 
 
 class Connection:
     def __init__(self, urls, token, authority, patience_s):
-        self.urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
-        self.headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self.tls = ssl.create_default_context(cafile=authority)
+        self.urls = [checked_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
         self.patience_s = patience_s
+        self._token = checked_token(token or "")
+        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
+        self._opener = urllib.request.build_opener(tls, NoRedirects)
 
-    def request(self, path, body=None, headers=None):
+    def request(self, path, body=None, headers=None, patience=None):
         """The headers and the body of the answer. It is a POST if there is a `body`."""
-        return self._insist(path, body, headers or {}, lambda answer: (answer.headers, answer.read()))
+        patience = patience or Patience(self.patience_s, time.monotonic())
+        may_have_acted = False
+        while True:
+            try:
+                with self._open(path, body, headers) as answer:
+                    return answer.headers, answer.read()
+            except BROKEN as error:
+                obstacle = self._obstacle_in(error, may_have_acted)
+                if body and not isinstance(getattr(error, "reason", None), ConnectionRefusedError):
+                    may_have_acted = True
+            self.turn_to_next(patience, f"{path}: {obstacle}")
+
+    def glance(self, path):
+        """The JSON with which the present gateway answers one attempt, or None."""
+        try:
+            with self._open(path) as answer:
+                return json.load(answer)
+        except BROKEN:
+            return None
 
     def events(self, path):
-        """Yields the data of each server-sent event, until the stream ends or breaks."""
-        with self._insist(path, None, {}, lambda answer: answer) as stream:
-            try:
+        """Yields the data of each of the present gateway's events, and None whenever it says that it has none.
+
+        Ends when the stream does, or breaks, or cannot be had.
+        """
+        try:
+            with self._open(path) as stream:
                 for line in stream:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         yield json.loads(line[5:])
-            except BROKEN:
-                self._turn_to_next()
+                    elif line.startswith(b":"):
+                        yield None
+        except BROKEN as error:
+            self._obstacle_in(error)
 
-    def _turn_to_next(self):
-        self.urls.append(self.urls.pop(0))
+    def turn_to_next(self, patience=None, obstacle=""):
+        """After a pause, if there is `patience` to spend."""
+        left = self.urls[0]
+        self.urls = self.urls[1:] + [left]
+        if patience:
+            patience.pause(left + obstacle)
 
-    def _insist(self, path, body, headers, read):
-        deadline, pause_s = time.monotonic() + self.patience_s, 0.05
-        while True:
-            request = urllib.request.Request(self.urls[0] + path, body, self.headers | headers)
-            try:
-                timeout_s = min(SILENCE_S, self.patience_s / len(self.urls))
-                return read(urllib.request.urlopen(request, timeout=timeout_s, context=self.tls))
-            except urllib.error.HTTPError as error:
-                obstacle = detail_of(error)
-                if error.code < 500 and error.code != 429:
-                    raise Refused(error.code, obstacle) from None
-            except BROKEN as error:
-                if isinstance(getattr(error, "reason", None), ssl.SSLCertVerificationError):
-                    raise
-                obstacle = error
-            if time.monotonic() + pause_s > deadline:
-                raise Unavailable(f"{request.full_url}: {obstacle}")
-            self._turn_to_next()
-            time.sleep(pause_s)
-            pause_s = min(2 * pause_s, 1)
+    def _open(self, path, body=None, headers=None):
+        credentials = {"Authorization": f"Bearer {self._token}"} if self._token else {}
+        request = urllib.request.Request(self.urls[0] + path, body, credentials | (headers or {}))
+        return self._opener.open(request, timeout=min(SILENCE_S, self.patience_s / len(self.urls)))
+
+    def _obstacle_in(self, error, may_have_acted=False):
+        """What stands in the way for now. Raises what another attempt would not mend."""
+        if isinstance(getattr(error, "reason", None), ssl.SSLCertVerificationError):
+            raise error
+        if not isinstance(error, urllib.error.HTTPError):
+            return self._without_token(error)
+        try:
+            detail = self._without_token(json.load(error)["detail"])
+        except (ValueError, LookupError, TypeError, *BROKEN):
+            detail = self._without_token(error.reason)
+        if error.code >= 500 or error.code == 429 or (may_have_acted and error.code not in VERDICTS):
+            return detail
+        raise Refused(error.code, detail) from None
+
+    def _without_token(self, words):
+        """A proxy may quote the request."""
+        return str(words).replace(self._token, "<token>") if self._token else str(words)

@@ -1,13 +1,31 @@
-import functools
 import io
 import json
 import math
+import time
 import uuid
+from contextlib import closing
 from urllib.parse import urlencode
 
 import numpy as np
 
-from .connection import Connection
+from .connection import Connection, Patience, Refused, Unavailable
+from .place import cell_at_lon_lat
+
+BRIEF_STATUS = "/v1/status?workers=false"
+
+
+def last_tick_in(status):
+    """A run may be resumed with another last tick, so only a gateway that hears a leader knows it."""
+    return math.inf if status["leader"] is None else max(status["last_tick"], status["tick"] or 0)
+
+
+def why_no_tick(status, tick):
+    """None if `tick` is still to come from the gateway whose status this is, as when the run is paused."""
+    if status["leader"] is None or status["alarm"]:
+        return status["alarm"] or status["reason"]
+    if status["tick"] is not None and (tick is None or tick <= status["tick"]):
+        return f"tick {status['tick'] if tick is None else tick} is published, but does not arrive"
+    return None
 
 
 class Run:
@@ -29,23 +47,64 @@ class Run:
         self.min_tick = max(self.min_tick, tick)
         return tick
 
-    @functools.cached_property
+    @property
     def model(self):
         """Its fields, their units, and where its grid lies."""
         return self._get("/v1/model")
 
     def status(self):
-        return self._get("/v1/status")
+        """From a gateway that hears a leader, if there is one."""
+        return self._status("/v1/status", Patience(self._connection.patience_s, time.monotonic()))
+
+    def _status(self, path, patience):
+        status = json.loads(self._connection.request(path, patience=patience)[1])
+        if status["leader"] is not None:
+            return status
+        for _ in self._connection.urls[1:]:
+            self._connection.turn_to_next()
+            if (other := self._connection.glance(path)) and other["leader"] is not None:
+                return other
+        self._connection.turn_to_next()
+        return status
 
     def ticks(self, start=None):
-        """Yields each tick's record once and in order, from `start` or else the latest, until the run's last."""
-        tick = start if start is not None else max(self.min_tick, self.status()["tick"] or 0)
-        while tick < self.model["ticks"]:
-            for record in self._connection.events(f"/v1/ticks?from={tick}"):
-                tick = self._saw(record["tick"]) + 1
-                yield record
-                if tick >= self.model["ticks"]:
+        """Yields each tick's record once and in order, from `start` or else the latest, until the run's last.
+
+        It waits for as long as the run is paused or slow, but only for `patience_s` while no gateway can serve it.
+        """
+        tick, run, patience = start, None, Patience(self._connection.patience_s, time.monotonic())
+        while True:
+            status = self._status(BRIEF_STATUS, patience)
+            if status["run"] != (run := run or status["run"]):
+                raise Refused(409, "another run has taken this one's address; make a new Run to follow that")
+            if tick is None and status["leader"] is not None and status["tick"] is not None:
+                tick = max(self.min_tick, status["tick"])
+            if tick is not None and tick > last_tick_in(status):
+                return
+            if not why_no_tick(status, tick):
+                patience.renew()
+            # A gateway that hears no leader can give old ticks, but does not know the latest.
+            if tick is not None or status["leader"] is not None:
+                for record in self._stream(tick, patience):
+                    tick = self._saw(record["tick"]) + 1
+                    yield record
+                    if tick > last_tick_in(status):
+                        # A run that has finished may be gone by now.
+                        status = self._connection.glance(BRIEF_STATUS) or status
+                        if status["run"] != run or tick > last_tick_in(status):
+                            return
+            self._connection.turn_to_next(patience, f"/v1/ticks: {why_no_tick(status, tick) or 'the stream broke'}")
+
+    def _stream(self, tick, patience):
+        """The records from `tick`, or from the latest, for as long as the present gateway can give them."""
+        with closing(self._connection.events("/v1/ticks" + ("" if tick is None else f"?from={tick}"))) as events:
+            for record in events:
+                if record is None and (status := self._connection.glance(BRIEF_STATUS)) and why_no_tick(status, tick):
                     return
+                patience.renew()
+                if record and (tick is not None or record["tick"] >= self.min_tick):
+                    tick = record["tick"] + 1
+                    yield record
 
     def cells(self, x, y, width, height, step=1, min_tick=0):
         """The tick, and a numpy record array of the window's active cells in it."""
@@ -61,7 +120,8 @@ class Run:
         """
         import xarray  # Slow to load, and needed only here.
 
-        place = self.model["place"]
+        model = self.model
+        place = model["place"]
         if not place and None in (width, height):
             raise ValueError("this model's grid has no edge, so a window needs a width and a height")
         width, height = width or place["width"] - x, height or place["height"] - y
@@ -71,14 +131,14 @@ class Run:
         variables = {"active": (("y", "x"), np.zeros((len(rows), len(columns)), bool))}
         where = (cells["y"] - y) // step, (cells["x"] - x) // step
         variables["active"][1][where] = True
-        for field in self.model["fields"]:
+        for field in model["fields"]:
             values = np.zeros((len(rows), len(columns)), field["type"])
             values[where] = cells[field["name"]]
             variables[field["name"]] = (("y", "x"), values, {"units": field["unit"]} if field["unit"] else {})
-        return xarray.Dataset(variables, self._coordinates(columns, rows), self._attributes(tick))
+        return xarray.Dataset(variables, self._coordinates(place, columns, rows), self._attributes(model, tick))
 
-    def _coordinates(self, columns, rows):
-        place = self.model["place"]
+    @staticmethod
+    def _coordinates(place, columns, rows):
         if not place:
             return {"x": columns, "y": rows}
         return {
@@ -88,12 +148,13 @@ class Run:
             "row": ("y", rows),
         }
 
-    def _attributes(self, tick):
-        attributes = {"model": self.model["model"], "tick": tick}
-        if self.model["tick_s"]:
-            attributes["time_s"] = (tick + 1) * self.model["tick_s"]
-        if self.model["place"]:
-            attributes["crs"] = self.model["place"]["crs"]
+    @staticmethod
+    def _attributes(model, tick):
+        attributes = {"model": model["model"], "tick": tick}
+        if model["tick_s"]:
+            attributes["time_s"] = (tick + 1) * model["tick_s"]
+        if model["place"]:
+            attributes["crs"] = model["place"]["crs"]
         return attributes
 
     def cell_at(self, easting, northing):
@@ -103,28 +164,31 @@ class Run:
 
     def cell_at_lon_lat(self, longitude, latitude):
         """The x and y of a point that is given in degrees."""
-        place = self.model["place"]
-        side = math.isqrt(len(place["lon_lat"]))
-        cells = np.mgrid[: 1 : side * 1j, : 1 : side * 1j][::-1].reshape(2, -1).T * (place["width"], place["height"])
-        offsets = np.array(place["lon_lat"]) - (longitude, latitude)
-        # A plane through the nearest points of the model's mesh.
-        near = np.argsort(np.hypot(*offsets.T))[:9]
-        plane = np.linalg.lstsq(np.c_[np.ones(len(near)), offsets[near]], cells[near], rcond=None)[0]
-        return tuple(map(float, plane[0]))
+        return cell_at_lon_lat(self.model["place"], longitude, latitude)
 
     def send(self, document, key=None):
-        """Adds a live input exactly once, however often it has to be repeated, and returns its tick."""
-        headers = {"Content-Type": "application/json", "Idempotency-Key": key or str(uuid.uuid4())}
+        """Adds a live input exactly once, however often it has to be repeated, and returns its tick.
+
+        After any exception but Refused the input may still be added. Send it again with the exception's `key`.
+        """
+        key = str(key or uuid.uuid4())
+        headers = {"Content-Type": "application/json", "Idempotency-Key": key}
         body = json.dumps(document, default=lambda value: value.tolist()).encode()
-        return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
+        try:
+            return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
+        except BaseException as error:
+            error.key = key
+            if isinstance(error, Unavailable):
+                error.args = (f"{error}. The input may still be added, so send it again only with key={key!r}",)
+            raise
 
     # The wildfire model's inputs. Positions count cells.
 
-    def ignite(self, x, y, radius_m=0):
-        return self.send({"kind": "ignite", "x": x, "y": y, "radius_m": radius_m})
+    def ignite(self, x, y, radius_m=0, key=None):
+        return self.send({"kind": "ignite", "x": x, "y": y, "radius_m": radius_m}, key)
 
-    def firebreak(self, line, width_m=10):
-        return self.send({"kind": "firebreak", "line": line, "width_m": width_m})
+    def firebreak(self, line, width_m=10, key=None):
+        return self.send({"kind": "firebreak", "line": line, "width_m": width_m}, key)
 
-    def wind(self, speed_m_s, from_deg):
-        return self.send({"kind": "wind", "speed_m_s": speed_m_s, "from_deg": from_deg})
+    def wind(self, speed_m_s, from_deg, key=None):
+        return self.send({"kind": "wind", "speed_m_s": speed_m_s, "from_deg": from_deg}, key)
