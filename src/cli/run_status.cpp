@@ -28,6 +28,17 @@ std::optional<RunStatus> status_in(const HttpAnswer& answer) {
   return answer.status == 200 ? RunStatus::parse(answer.body) : std::nullopt;
 }
 
+constexpr Duration kGlancePatience = std::chrono::seconds(2);
+
+/// What an answer is worth, from the least to the most.
+enum class Service : u8 { silent, cannot_serve, served };
+
+Service service_in(const HttpAnswer& answer, bool is_status) {
+  if (answer.status == 0) return Service::silent;
+  const std::optional<RunStatus> status = is_status ? status_in(answer) : std::nullopt;
+  return answer.status == 503 || (status && !status->leader) ? Service::cannot_serve : Service::served;
+}
+
 }  // namespace
 
 std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
@@ -74,11 +85,13 @@ GatewayClient::GatewayClient(const std::vector<HttpServer>& gateways) {
 }
 
 HttpAnswer GatewayClient::get(const std::string& target, Duration patience) {
-  return ask([&](HttpClient& gateway) { return gateway.get(target, patience); });
+  return ask([&](HttpClient& gateway) { return gateway.get(target, patience); }, target.starts_with("/v1/status"));
 }
 
 HttpAnswer GatewayClient::post(const std::string& target, Duration patience) {
-  return ask([&](HttpClient& gateway) { return gateway.post(target, patience); });
+  // A gateway that hears no leader holds an order for up to a minute, so first find one that does.
+  if (gateways_.size() > 1) brief_status(kGlancePatience);
+  return ask([&](HttpClient& gateway) { return gateway.post(target, patience); }, false);
 }
 
 std::optional<RunStatus> GatewayClient::status(Duration patience) { return status_in(get("/v1/status", patience)); }
@@ -87,13 +100,19 @@ std::optional<RunStatus> GatewayClient::brief_status(Duration patience) {
   return status_in(get("/v1/status?workers=false", patience));
 }
 
-HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& request) {
-  HttpAnswer answer = request(gateways_[current_]);
-  for (std::size_t asked = 1; answer.status == 0 && asked < gateways_.size(); ++asked) {
-    current_ = (current_ + 1) % gateways_.size();
-    answer = request(gateways_[current_]);
+HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& request, bool is_status) {
+  HttpAnswer best = request(gateways_[current_]);
+  const std::size_t first = current_;
+  for (std::size_t step = 1; step < gateways_.size() && service_in(best, is_status) != Service::served; ++step) {
+    const std::size_t next = (first + step) % gateways_.size();
+    HttpAnswer answer = request(gateways_[next]);
+    // Of several 503s the last is kept, so that a caller who insists gets to hear each gateway's reason.
+    if (answer.status == 503 || service_in(answer, is_status) > service_in(best, is_status)) {
+      best = std::move(answer);
+      current_ = next;
+    }
   }
-  return answer;
+  return best;
 }
 
 }  // namespace tickgrid

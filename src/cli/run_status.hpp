@@ -58,7 +58,7 @@ struct RunStatus {
   double balance() const;
 };
 
-/// Asks one of a run's gateways, and turns to the next when that one does not answer.
+/// Asks one of a run's gateways, and turns to the next when that one does not answer, answers 503, or hears no leader.
 class GatewayClient {
  public:
   explicit GatewayClient(const std::vector<HttpServer>& gateways);
@@ -69,11 +69,11 @@ class GatewayClient {
   /// The status without its workers, which costs the gateway the same however many there are.
   std::optional<RunStatus> brief_status(Duration patience);
 
-  /// Of the gateway that was asked last.
+  /// Of the gateway whose answer was returned last.
   const std::string& url() const { return gateways_[current_].url(); }
 
  private:
-  HttpAnswer ask(const std::function<HttpAnswer(HttpClient&)>& request);
+  HttpAnswer ask(const std::function<HttpAnswer(HttpClient&)>& request, bool is_status);
 
   std::vector<HttpClient> gateways_;
   std::size_t current_ = 0;

@@ -1,0 +1,50 @@
+"""The commands turn from a gateway that cannot serve to one that can."""
+
+import json
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from cluster import TINY, tickgrid
+from machines import BASE_PORT, machine_name
+
+
+@contextmanager
+def scripted_gateway(number, leader):
+    """Gives the list of the orders that it gets."""
+    orders = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def answer(self, code, document):
+            body = json.dumps(document).encode()
+            self.send_response(code)
+            self.send_header("Content-Length", str(len(body)))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_GET(self):
+            self.answer(200, {"state": "halted" if leader is None else "running", "leader": leader, "workers": []})
+
+        def do_POST(self):
+            orders.append(self.path)
+            self.answer(503 if leader is None else 200, {"tick": 7, "detail": "no leader"})
+
+    with ThreadingHTTPServer((machine_name(number), BASE_PORT), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        try:
+            yield orders
+        finally:
+            server.shutdown()
+
+
+def test_the_commands_leave_a_gateway_that_hears_no_leader(tmp_path):
+    names, cluster = ",".join(map(machine_name, range(3))), tmp_path / "cluster"
+    options = ["--machines", names, "--gateways", names, "--base-port", BASE_PORT, "--insecure"]
+    assert tickgrid("init", TINY, "--dir", cluster, *options).returncode == 0
+    with scripted_gateway(0, leader=None) as cut_off:
+        assert json.loads(tickgrid("status", "--cluster", cluster, "--json").stdout)["state"] == "halted"
+        with scripted_gateway(2, leader=1) as well:
+            assert json.loads(tickgrid("status", "--cluster", cluster, "--json").stdout)["state"] == "running"
+            assert tickgrid("save", "--cluster", cluster).returncode == 0
+            assert (cut_off, well) == ([], ["/v1/save"])
