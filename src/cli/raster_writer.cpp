@@ -40,7 +40,10 @@ void RasterWriter::send(std::string_view record) {
     while (!rest.empty()) {
       const ssize_t sent = ::send(channel_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
       // It has exited, and will say why.
-      if (sent < 0) return python_->finish("");
+      if (sent < 0) {
+        python_->finish("");
+        return;
+      }
       rest.remove_prefix(sent);
     }
   }

@@ -16,12 +16,17 @@ namespace fs = std::filesystem;
 
 Path with_suffix(const Path& stem, std::string_view suffix) { return fmt::format("{}.{}", stem.string(), suffix); }
 
+/// A variable that is empty or relative counts as unset, as the XDG specification asks.
+std::optional<Path> folder_in(const char* variable) {
+  const char* value = std::getenv(variable);
+  return value != nullptr && Path(value).is_absolute() ? std::optional<Path>(value) : std::nullopt;
+}
+
 /// Nothing for a user with no home.
 std::optional<Path> cache_folder() {
-  const char* cache = std::getenv("XDG_CACHE_HOME");
-  const char* home = std::getenv("HOME");
-  if (cache == nullptr && home == nullptr) return std::nullopt;
-  return (cache != nullptr ? Path(cache) : Path(home) / ".cache") / "tickgrid";
+  if (const auto cache = folder_in("XDG_CACHE_HOME")) return *cache / "tickgrid";
+  if (const auto home = folder_in("HOME")) return *home / ".cache" / "tickgrid";
+  return std::nullopt;
 }
 
 /// The name of the import's files in the cache. It has one output at a time, for the sources as they last were.
@@ -39,9 +44,11 @@ std::optional<SourceStamp> stamp_listed(const Path& folder, const std::string& l
   return stamp_sources(sources);
 }
 
-/// The file `.sources`: a line that ties the output to the state of its sources, and then their list.
-std::string sources_file(const ImportFiles& files, const SourceStamp& stamp, const std::string& listed) {
-  return fmt::format("{:016x}\n{}", hash_pair(hash_text(files.index), stamp.hash), listed);
+/// The file `.sources`: a line that ties the output and its notes to the state of its sources, and then their list.
+std::string sources_file(const ImportFiles& files, const std::string& notes, const SourceStamp& stamp,
+                         const std::string& listed) {
+  const u64 output = hash_pair(hash_text(files.index), hash_text(notes));
+  return fmt::format("{:016x}\n{}", hash_pair(output, stamp.hash), listed);
 }
 
 std::optional<ImportFiles> find_in_cache(const Path& stem, const Path& folder) {
@@ -59,7 +66,10 @@ std::optional<ImportFiles> find_in_cache(const Path& stem, const Path& folder) {
   }
   const std::string listed = recorded->substr(recorded->find('\n') + 1);
   const std::optional<SourceStamp> stamp = stamp_listed(folder, listed);
-  return stamp && sources_file(*files, *stamp, listed) == recorded ? files : std::nullopt;
+  const std::string notes = read_file(with_suffix(stem, "notes")).value_or("");
+  if (!stamp || sources_file(*files, notes, *stamp, listed) != recorded) return std::nullopt;
+  fmt::print(stderr, "{}", notes);
+  return files;
 }
 
 }  // namespace
@@ -86,7 +96,7 @@ ImportFiles run_import(const Import& import, const Path& folder, const std::stri
 
   const auto began = std::chrono::system_clock::now();
   const UniqueFd output(::memfd_create("import", MFD_CLOEXEC));
-  Python(import.program, import.arguments, folder, output.get()).finish(table + ".");
+  const std::string notes = Python(import.program, import.arguments, folder, output.get()).finish(table + ".");
   const Bytes written = map_file(output);
   std::span<const std::byte> records = written.span();
   const std::string listed = take_source_list(records);
@@ -98,7 +108,8 @@ ImportFiles run_import(const Import& import, const Path& folder, const std::stri
   try {
     create_writable_folder(*cache);
     keep_import(files, stem);
-    replace_file(with_suffix(stem, "sources"), sources_file(files, *stamp, listed), Keeping::durable);
+    replace_file(with_suffix(stem, "notes"), notes, Keeping::durable);
+    replace_file(with_suffix(stem, "sources"), sources_file(files, notes, *stamp, listed), Keeping::durable);
   } catch (const UserError& error) {
     fmt::print(stderr, "the import will be run again next time: {}\n", error.what());
   }

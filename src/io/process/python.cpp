@@ -26,11 +26,14 @@ Python::Python(std::string_view program, std::vector<std::string> arguments, con
     : printed_(::memfd_create("printed", MFD_CLOEXEC)),
       child_(invocation_of(program, std::move(arguments), folder), printed_.get(), channel) {}
 
-void Python::finish(const std::string& prefix) {
+std::string Python::finish(const std::string& prefix) {
   std::optional<Exit> exit;
   while (!exit) exit = child_.wait(std::chrono::minutes(1));
   std::string printed(map_file(printed_).text());
-  if (exit->status == 0) return fmt::print(stderr, "{}", printed);
+  if (exit->status == 0) {
+    fmt::print(stderr, "{}", printed);
+    return printed;
+  }
   if (printed.ends_with('\n')) printed.pop_back();
   if (exit->status == 2) throw UserError(prefix + printed.substr(printed.rfind('\n') + 1));
   throw UserError(fmt::format("Python {}:\n{}", exit->description, printed));

@@ -13,8 +13,9 @@ class Python {
   /// Gives it a moment to end by itself.
   ~Python() { child_.wait(std::chrono::seconds(2)); }
 
-  /// Waits for it. If it fails, throws a UserError with its last line, after `prefix` if it exited with 2.
-  void finish(const std::string& prefix);
+  /// Waits for it, and returns what it has printed. If it fails, throws a UserError with its last line, after `prefix`
+  /// if it exited with 2.
+  std::string finish(const std::string& prefix);
 
  private:
   UniqueFd printed_;
