@@ -3,14 +3,17 @@
 The arguments are KEY=VALUE, with the keys of the scenario's [wildfire.landscape] table.
 """
 
+import functools
 import json
 import math
 import os
 import re
 import struct
 import sys
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
+from xml.etree import ElementTree
 
 
 def refuse(key, mend):
@@ -27,6 +30,7 @@ except ImportError:
 PAGE_SIDE = 64
 OVERVIEW_SIDE = 800
 CONTROL_POINTS = 17
+MOST_PLOTS_IN_A_PIXEL = 100
 EARTH_RADIUS_M = 6_371_000
 GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
 FUEL_CODES = [
@@ -43,9 +47,31 @@ BAND_NAMES = {
     "canopy_cover": "(?<![a-z])cc(?![a-z])|cover",
     "canopy_height": "(?<![a-z])ch(?![a-z])|canopy.?height",
 }
-METRES = {"m": 1, "dm": 0.1, "ft": 0.3048, "ft/10": 0.03048}
-UNIT_NAMES = {"meters x 10": "dm", "feet x 10": "ft/10"}
-UNIT_NAMES |= dict.fromkeys(["m", "meters", "metre"], "m") | dict.fromkeys(["ft", "feet", "foot"], "ft")
+METRES = {"m": 1, "dm": 0.1, "cm": 0.01, "ft": 0.3048, "ft/10": 0.03048}
+# A US survey foot is two millionths longer than a foot.
+UNIT_NAMES = {
+    "m": "m|met(er|re)s?",
+    "dm": "dm|decimet(er|re)s?|met(er|re)s ?[x*] ?10",
+    "cm": "cm|centimet(er|re)s?",
+    "ft": r"(us[ _-]?(survey )?|international )?(ft|foot|feet)(_?us)?",
+    "ft/10": "ft/10|feet ?[x*] ?10",
+    "degrees": "deg(rees?)?|°",
+    "percent": "per ?cent|pct|%",
+}
+# Of these formats it is known which files they read. An import of any other is not cached.
+CACHED_FORMATS = {"GTiff", "LCP", "VRT", "AAIGrid", "AIG", "EHdr", "ENVI", "GPKG", "HFA", "netCDF", "PNG", "Zarr"}
+NO_FILE = "/dev/null/unknown"
+GEOJSON_MEMBERS = {"type", "id", "bbox", "crs", "geometry", "properties", "coordinates", "geometries"}
+TIME_NAMES = re.compile(
+    r"time|date|(?<![a-z])(when|start(ed|s)?|begin|ignited|dtg|year|month|day|doy|hours?|minutes?|seconds|t)(?![a-z])"
+)
+MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
+# Dates and times of day, also without separators, and seconds or milliseconds since 1970.
+TIME_VALUES = re.compile(
+    r"\d{4}[-/.]\d\d?[-/.]\d|\d[-/.]\d\d?[-/.]\d\d|\d:\d\d|\d{4}z|\b\d\d? ?[ap]m\b"
+    rf"|\d[ -]?({MONTHS})|({MONTHS})\w*\W+\d"
+    r"|(?<![\d.])((19|20)\d\d[01]\d[0-3]\d(\d{4}|\d{6})?|[12]\d{9}(\d{3})?)(?!\d)"
+)
 
 
 def note(text):
@@ -92,14 +118,27 @@ class Grid:
 
     def plots(self, points, crs):
         placed = osr.CoordinateTransformation(crs, self.crs).TransformPoints([point[:2] for point in points])
-        return [[(x - self.west) / self.plot_m, (self.north - y) / self.plot_m] for x, y, _ in placed]
+        plots = [[(x - self.west) / self.plot_m, (self.north - y) / self.plot_m] for x, y, _ in placed]
+        # The last bits of a projection depend on the processor.
+        return plots if crs.IsSame(self.crs) else np.round(plots, 5).tolist()
 
     def is_true_to_scale(self):
-        """Whether a plot in the middle is as wide, as high and as square on the ground as the grid says."""
+        """Whether a plot in the middle is as wide, as high and as square on the ground as it says, and not mirrored."""
         x, y = self.columns / 2, self.rows / 2
-        corners = np.radians(self.lon_lat([(x, y), (x + 1, y), (x, y + 1)]))
-        sides = (corners[1:] - corners[0]) * [math.cos(corners[0, 1]), 1] * EARTH_RADIUS_M / self.plot_m
-        return np.allclose(np.linalg.svd(sides, compute_uv=False), 1, atol=0.03)
+        corners = np.array(self.lon_lat([(x, y), (x + 1, y), (x, y + 1)]))
+        sides = np.radians((corners[1:] - corners[0] + 180) % 360 - 180)
+        sides *= np.array([math.cos(math.radians(corners[0, 1])), 1]) * EARTH_RADIUS_M / self.plot_m
+        return np.allclose(np.linalg.svd(sides, compute_uv=False), 1, atol=0.03) and np.linalg.det(sides) < 0
+
+    def widened(self, plots):
+        west, north = self.west - plots * self.plot_m, self.north + plots * self.plot_m
+        return replace(self, west=west, north=north, columns=self.columns + 2 * plots, rows=self.rows + 2 * plots)
+
+    def raster(self, number_type):
+        raster = gdal.GetDriverByName("MEM").Create("", self.columns, self.rows, 1, number_type)
+        raster.SetSpatialRef(self.crs)
+        raster.SetGeoTransform(self.geotransform())
+        return raster
 
     def true_north_deg(self):
         [(lon, lat)] = self.lon_lat([(self.columns / 2, self.rows / 2)])
@@ -110,7 +149,7 @@ class Grid:
 class Layer:
     """One band of a raster."""
 
-    def __init__(self, key, path, dataset, band):
+    def __init__(self, key, path, dataset, band, alpha_band):
         self.key, self.path = f"landscape.{key}", path
         if band > dataset.RasterCount:
             self.refuse(f"has no band {band}, only {dataset.RasterCount}")
@@ -118,11 +157,20 @@ class Layer:
             self.refuse("does not say where it lies or how large its cells are; georeference it")
         if min(dataset.RasterXSize, dataset.RasterYSize) < 2:
             self.refuse("must be at least two cells wide and high")
-        self.metadata = dataset.GetRasterBand(band).GetMetadata()
-        self.unit = dataset.GetRasterBand(band).GetUnitType()
-        self.name = f"{os.path.basename(path)} {dataset.GetRasterBand(band).GetDescription()}".lower()
-        self.source = dataset  # The view reads through it.
+        values = dataset.GetRasterBand(band)
+        self.metadata, self.unit = values.GetMetadata(), values.GetUnitType() or values.GetMetadataItem("units") or ""
+        self.scale, self.offset = values.GetScale() or 1, values.GetOffset() or 0
+        self.name = f"{os.path.basename(path)} {values.GetDescription()}".lower()
+        self.source = dataset  # The views read through it.
         self.view = gdal.Translate("", dataset, format="VRT", bandList=[band])
+        self.view.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
+        self.alpha = gdal.Translate("", dataset, format="VRT", bandList=[alpha_band]) if alpha_band else None
+        self.vertical_unit = ""
+        if (crs := dataset.GetSpatialRef()) and crs.IsCompound():
+            # Left in place, it would have some versions of GDAL convert the values of any layer as heights.
+            self.vertical_unit, crs = crs.GetAttrValue("VERT_CS|UNIT") or "", crs.Clone()
+            crs.StripVertical()
+            self.view.SetSpatialRef(crs)
 
     def refuse(self, mend):
         refuse(self.key, f"{self.path} {mend}")
@@ -131,17 +179,66 @@ class Layer:
         sizes = [(layer.view.RasterXSize, layer.view.RasterYSize) for layer in (self, other)]
         return sizes[0] == sizes[1] and np.allclose(self.view.GetGeoTransform(), other.view.GetGeoTransform(), 1e-9)
 
-    def read(self, grid):
-        """Its nearest value at each plot, and NaN where it has none."""
-        target = gdal.GetDriverByName("MEM").Create("", grid.columns, grid.rows, 1, gdal.GDT_Float32)
-        target.SetSpatialRef(grid.crs)
-        target.SetGeoTransform(grid.geotransform())
-        target.GetRasterBand(1).Fill(math.nan)
-        gdal.Warp(target, self.view, resampleAlg="near", errorThreshold=0)
-        values = target.ReadAsArray()
+    def corners_on(self, grid, pixels):
+        """Where corners of its pixels lie, in the grid's plots."""
+        points = [gdal.ApplyGeoTransform(self.view.GetGeoTransform(), float(x), float(y)) for x, y in pixels]
+        return np.array(grid.plots(points, parse_crs(self.view.GetProjection(), self.key)))
+
+    def pixel_on(self, grid):
+        """A corner, and the two sides from it, of its pixel in the middle of the grid."""
+        x, y = grid.west + grid.columns / 2 * grid.plot_m, grid.north - grid.rows / 2 * grid.plot_m
+        to_own = osr.CoordinateTransformation(grid.crs, parse_crs(self.view.GetProjection(), self.key))
+        to_pixels = gdal.InvGeoTransform(self.view.GetGeoTransform())
+        x, y = np.floor(gdal.ApplyGeoTransform(to_pixels, *to_own.TransformPoint(x, y)[:2]))
+        corners = self.corners_on(grid, [(x, y), (x + 1, y), (x, y + 1)])
+        return corners[0], corners[1:] - corners[0]
+
+    def has_the_plots_of(self, grid):
+        corner, sides = self.pixel_on(grid)
+        return np.allclose(corner, np.rint(corner), 0, 0.01) and np.allclose(np.abs(sides), np.eye(2), 0, 1e-5)
+
+    def read(self, grid, resampling="near"):
+        """Its value at each plot, and NaN where it has none."""
+        values = warp(self.view, grid, resampling)
+        if self.alpha:
+            self.alpha.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
+            self.alpha.SetProjection(self.view.GetProjection())
+            values[warp(self.alpha, grid, "min" if resampling == "min" else "near") == 0] = math.nan
+        return self.unpack(values)
+
+    def read_own_pixels(self):
+        values = self.view.ReadAsArray(buf_type=gdal.GDT_Float32)
+        values[self.view.GetRasterBand(1).GetMaskBand().ReadAsArray() == 0] = math.nan
+        if self.alpha:
+            values[self.alpha.ReadAsArray() == 0] = math.nan
+        return self.unpack(values)
+
+    def unpack(self, stored):
+        values = stored * np.float32(self.scale) + np.float32(self.offset)
         # These mean no data even where the file forgets to say so.
-        values[(values <= -9999) | (values >= 32767)] = math.nan
+        values[np.isin(stored, [-32768, -9999, 32767]) | (values <= -9999) | (values >= 32767)] = math.nan
         return values
+
+    def stated_unit(self, header):
+        """As UNIT_NAMES has it, or else as the file does. Empty if the file says nothing."""
+        stated = self.metadata.get(header, self.unit).strip().lower()
+        if not stated and self.key == "landscape.elevation":
+            stated = self.vertical_unit.lower()
+        return next((unit for unit, names in UNIT_NAMES.items() if re.fullmatch(names, stated)), stated)
+
+
+def warp(view, grid, resampling):
+    target = grid.raster(gdal.GDT_Float32)
+    target.GetRasterBand(1).Fill(math.nan)
+    gdal.Warp(target, view, resampleAlg=resampling, errorThreshold=0)
+    return target.ReadAsArray()
+
+
+def alpha_band_of(dataset, bands_in_use=()):
+    """A GeoTIFF of four bands calls the last an alpha band, whatever it holds."""
+    last = dataset.RasterCount
+    is_alpha = last > 1 and dataset.GetRasterBand(last).GetColorInterpretation() == gdal.GCI_AlphaBand
+    return last if is_alpha and last not in bands_in_use else None
 
 
 def open_raster(key, path):
@@ -158,10 +255,11 @@ def guess_bands(dataset):
         matching = [n + 1 for n, name in enumerate(names) if re.search(pattern, name)]
         if matching:
             bands[key] = matching[0]
-    if "fuel" not in bands and dataset.RasterCount >= 5:
+    count = dataset.RasterCount - bool(alpha_band_of(dataset))
+    if "fuel" not in bands and count >= 5:
         note("the bands are not named, so they are taken in FARSITE's order: " + ", ".join(BAND_NAMES))
-        return dict(zip(BAND_NAMES, range(1, dataset.RasterCount + 1)))
-    if dataset.RasterCount == 1:
+        return dict(zip(BAND_NAMES, range(1, count + 1)))
+    if count == 1:
         return {"fuel": 1}
     note("by their names, the bands are: " + ", ".join(f"{key} = {band}" for key, band in bands.items()))
     return bands
@@ -172,13 +270,15 @@ def open_layers(options):
     numbered = {key: int(options[f"{key}_band"]) for key in BAND_NAMES if f"{key}_band" in options}
     if "file" in options:
         dataset = open_raster("file", options["file"])
-        for key, band in (numbered if "fuel" in numbered else guess_bands(dataset) | numbered).items():
-            layers[key] = Layer(key, options["file"], dataset, band)
+        bands = numbered if "fuel" in numbered else guess_bands(dataset) | numbered
+        for key, band in bands.items():
+            layers[key] = Layer(key, options["file"], dataset, band, alpha_band_of(dataset, bands.values()))
     elif numbered:
         refuse("landscape.file", "is missing; a layer that is given as a number is a band of that file")
     for key in BAND_NAMES:
         if key in options:
-            layers[key] = Layer(key, options[key], open_raster(key, options[key]), 1)
+            dataset = open_raster(key, options[key])
+            layers[key] = Layer(key, options[key], dataset, 1, alpha_band_of(dataset))
     if "fuel" not in layers:
         refuse("landscape.fuel", "is missing; name a raster of fuel models, or give the number of its band")
     return layers
@@ -194,27 +294,67 @@ def supply_missing_crs(layers, options):
         elif twins:
             layer.view.SetProjection(twins[0].view.GetProjection())
         else:
-            layer.refuse('has no coordinate system; add one to [wildfire.landscape], such as crs = "EPSG:5070"')
+            key = "file" if layer.path == options.get("file") else layer.key.removeprefix("landscape.")
+            table = f'{{ {key} = {json.dumps(layer.path, ensure_ascii=False)}, crs = "EPSG:5070" }}'
+            layer.refuse(f"has no coordinate system; add one to the landscape's table, as in landscape = {table}")
 
 
 def choose_grid(fuel):
-    """The fuel's own grid if distances on it are true metres, and otherwise one in the local UTM zone."""
+    """The fuel's own grid if distances on it are true metres, and otherwise a finer one in the local UTM zone."""
     view, crs = fuel.view, parse_crs(fuel.view.GetProjection(), fuel.key)
     if not crs.IsProjected() and not crs.IsGeographic():
         fuel.refuse("is not tied to the Earth; assign it a coordinate system with gdal_edit.py -a_srs")
     west, across, skew_x, north, skew_y, down = view.GetGeoTransform()
-    own = Grid(crs, west, north, across, view.RasterXSize, view.RasterYSize)
-    if skew_x == skew_y == 0 and math.isclose(across, -down, rel_tol=1e-6) and own.is_true_to_scale():
+    columns, rows = view.RasterXSize, view.RasterYSize
+    own = Grid(crs, min(west, west + across * columns), max(north, north + down * rows), abs(across), columns, rows)
+    if skew_x == skew_y == 0 and math.isclose(abs(across), abs(down), rel_tol=1e-6) and own.is_true_to_scale():
         return own
     middle = gdal.ApplyGeoTransform(view.GetGeoTransform(), view.RasterXSize / 2, view.RasterYSize / 2)
     lon, lat, _ = osr.CoordinateTransformation(crs, lon_lat_crs()).TransformPoint(*middle)
     if not abs(lat) <= 90:
         fuel.refuse(f"would lie at latitude {lat:.0f}, so its coordinate system is wrong")
     zone = f"EPSG:{(32600 if lat >= 0 else 32700) + int((lon + 180) // 6) % 60 + 1}"
-    view = gdal.Warp("", view, format="VRT", dstSRS=zone)
-    west, across, _, north, _, _ = view.GetGeoTransform()
-    note(f"{fuel.path} does not have square cells in true metres, so it is laid on {zone} at {across:.2f} m")
-    return Grid(parse_crs(zone, fuel.key), west, north, across, view.RasterXSize, view.RasterYSize)
+    in_metres = Grid(parse_crs(zone, fuel.key), 0, 0, 1, 0, 0)
+    shares = np.linspace(0, 1, CONTROL_POINTS)
+    points = fuel.corners_on(in_metres, [(x * columns, y * rows) for y in shares for x in shares])
+    (west, top), (east, bottom) = np.floor(points.min(axis=0)), np.ceil(points.max(axis=0))
+    # Plots half as wide as the fuel's narrowest leave none of those out, and keep those that share a side joined.
+    mesh = points.reshape(CONTROL_POINTS, CONTROL_POINTS, 2) * (CONTROL_POINTS - 1)
+    along, downwards = np.diff(mesh, axis=1)[1:] / columns, np.diff(mesh, axis=0)[:, 1:] / rows
+    areas = np.abs(along[..., 0] * downwards[..., 1] - along[..., 1] * downwards[..., 0])
+    narrowest_m = (areas / np.maximum(np.linalg.norm(along, axis=2), np.linalg.norm(downwards, axis=2))).min()
+    plot_m = float(f"{narrowest_m / 2:.3g}")
+    if not (plot_m > 0 and (east - west) * (bottom - top) < 2**31 * plot_m**2):
+        fuel.refuse(f"is too large to be laid on {zone}; cut out the part that the fire can reach")
+    note(f"{fuel.path} does not have square cells in true metres, so it is laid on {zone} at {plot_m} m")
+    return Grid(
+        in_metres.crs, west, -top, plot_m, math.ceil((east - west) / plot_m), math.ceil((bottom - top) / plot_m)
+    )
+
+
+def join_barriers(fuel, layer, grid):
+    """Fire does not pass between two plots of a road that touch at a corner. On another grid they may not touch.
+
+    So a line is drawn across each such corner.
+    """
+    width, height = layer.view.RasterXSize, layer.view.RasterYSize
+    codes = np.nan_to_num(layer.read_own_pixels()).round()
+    is_open = burnable(codes) & np.isin(codes, FUEL_CODES)
+    for east in (0, 1):
+        upper, lower = np.s_[:-1, east : width - 1 + east], np.s_[1:height, 1 - east : width - east]
+        beside_upper, beside_lower = np.s_[:-1, lower[1]], np.s_[1:, upper[1]]
+        rows, columns = np.nonzero(~is_open[upper] & ~is_open[lower] & is_open[beside_upper] & is_open[beside_lower])
+        if len(rows) == 0:
+            continue
+        start = layer.corners_on(grid, zip(columns + east + 0.5, rows + 0.5))
+        end = layer.corners_on(grid, zip(columns + 1.5 - east, rows + 1.5))
+        road = codes[upper][rows, columns]
+        road[~np.isin(road, FUEL_CODES)] = 0
+        steps = np.ceil(np.abs(end - start).max(axis=1, keepdims=True))
+        for step in range(int(steps.max()) + 1):
+            x, y = np.floor(start + (end - start) * np.minimum(step / steps, 1)).astype(int).T
+            x, y = np.clip(x, 0, grid.columns - 1), np.clip(y, 0, grid.rows - 1)
+            fuel[y, x] = np.where(burnable(fuel[y, x]), road, fuel[y, x])
 
 
 def read_fuel(layer, grid, options):
@@ -235,7 +375,10 @@ def read_fuel(layer, grid, options):
     codes[unknown] = 0
     if not burnable(codes).any():
         layer.refuse("has no fuel that burns")
-    return codes.astype("u1")
+    fuel = codes.astype("u1")
+    if not layer.has_the_plots_of(grid):
+        join_barriers(fuel, layer, grid)
+    return fuel
 
 
 def burnable(fuel):
@@ -251,33 +394,105 @@ def check_cover(layer, values, needed):
         note(f"{layer.path} has no values under {missing:.1%} of the fuel, which is taken as level or open there")
 
 
-def slope_and_aspect(elevation, plot_m):
-    southwards, eastwards = np.gradient(elevation, plot_m)
-    return np.degrees(np.arctan(np.hypot(eastwards, southwards))), np.degrees(np.arctan2(-eastwards, southwards)) % 360
+def arctan2_deg(y, x):
+    """By arithmetic and square roots alone, which unlike numpy's own give the same bits on every processor."""
+    larger = np.maximum(np.abs(y), np.abs(x))
+    tangent = np.minimum(np.abs(y), np.abs(x)) / np.where(larger == 0, 1, larger)
+    for _ in range(2):  # Each halves the angle.
+        tangent = tangent / (1 + np.sqrt(1 + tangent * tangent))
+    series = 0
+    for odd in range(11, 0, -2):
+        series = 1 / odd - tangent * tangent * series
+    angle = 720 / math.pi * tangent * series
+    angle = np.where(np.abs(y) > np.abs(x), 90 - angle, angle)
+    return np.copysign(np.where(x < 0, 180 - angle, angle), y)
+
+
+def grown(mask, plots):
+    """True within so many plots of where it was true, along both axes."""
+    for _ in range(2):
+        padded = np.pad(mask, [(plots, plots), (0, 0)])
+        mask = functools.reduce(np.logical_or, (padded[by : by + len(mask)] for by in range(2 * plots + 1))).T
+    return mask
+
+
+def filled(values, grid, plots):
+    """Gaps take their values from as far away as so many plots."""
+    raster = grid.raster(gdal.GDT_Float32)
+    band = raster.GetRasterBand(1)
+    band.SetNoDataValue(math.nan)
+    band.WriteArray(values)
+    gdal.FillNodata(band, None, plots, 0, options=["TEMP_FILE_DRIVER=MEM"])
+    return band.ReadAsArray()
+
+
+def rises_on_another_grid(layer, grid):
+    """Of interpolated heights, across a pixel of their own to either side. The nearest would make a staircase."""
+    reach = max(1, round(np.linalg.norm(layer.pixel_on(grid)[1], axis=1).max()))
+    if reach > MOST_PLOTS_IN_A_PIXEL:
+        layer.refuse(f"has cells as wide as {reach} of the fuel's; use a finer one, or interpolate it with gdalwarp")
+    margin = 2 * reach + 1
+    wide = grid.widened(margin)
+    heights = layer.read(wide, "bilinear")
+    # Next to an edge or a gap there is nothing to interpolate between.
+    gaps = np.isnan(sum(layer.read(wide, resampling) for resampling in ("near", "min", "max")))
+    heights[grown(gaps, reach)] = math.nan
+    padded, step = np.pad(heights, reach, constant_values=math.nan), 2 * reach
+    southwards = padded[step:, reach:-reach] - padded[:-step, reach:-reach]
+    eastwards = padded[reach:-reach, step:] - padded[reach:-reach, :-step]
+    for rise in (southwards, eastwards):
+        yield filled(rise / (step * grid.plot_m), wide, 2 * margin)[margin:-margin, margin:-margin]
+
+
+def read_elevation(layer, grid, fuel, options):
+    """The heights in metres, and the slope and the aspect that they make."""
+    heights = layer.read(grid)
+    check_cover(layer, heights, fuel)
+    metres = metres_in_unit(layer, heights, options, "ELEVATION_UNIT_NAME", "m")
+    if layer.has_the_plots_of(grid):
+        southwards, eastwards = np.gradient(heights * metres, grid.plot_m)
+    else:
+        southwards, eastwards = (rise * metres for rise in rises_on_another_grid(layer, grid))
+        if np.isnan(southwards + eastwards)[fuel & ~np.isnan(heights)].mean() > 0.05:
+            layer.refuse("has too few cells to give slopes; use a wider or a finer one")
+    slope = arctan2_deg(np.sqrt(eastwards * eastwards + southwards * southwards), 1)
+    return heights * metres, (slope, arctan2_deg(-eastwards, southwards) % 360)
 
 
 def unit_that_fits(slopes_deg, measured_deg):
-    """Of the slopes as read in each unit, the one that is about as steep as the elevations are, if any."""
+    """Of the slopes as read in each unit, the one that agrees with the elevations, if any.
+
+    Smooth elevations are less steep on the whole, much as degrees are when read as percent. So they must also agree
+    plot by plot, and most closely for percent.
+    """
     known = ~np.isnan(measured_deg + slopes_deg["degrees"])
-    if not known.any() or measured_deg[known].mean() < 1:
+    if not known.any() or (mean_deg := measured_deg[known].mean(dtype="f8")) < 1:
         return None
-    ratios = {unit: slope[known].mean() / measured_deg[known].mean() for unit, slope in slopes_deg.items()}
-    fitting = [unit for unit, ratio in ratios.items() if 0.8 < ratio < 1.25]
-    return fitting[0] if len(fitting) == 1 else None
+    for unit, tolerance in [("degrees", 0.3), ("percent", 0.15)]:
+        misses = (slopes_deg[unit] - measured_deg)[known] / mean_deg
+        if -0.2 < misses.mean(dtype="f8") < 0.25 and np.abs(misses).mean(dtype="f8") < tolerance:
+            return unit
+    return None
 
 
 def slope_in_degrees(layer, values, measured_deg, options):
-    """Unless told its unit, this believes the file's header, then the elevations, then the file's name."""
-    slopes_deg = {"degrees": values, "percent": np.degrees(np.arctan(values / 100))}
-    unit = choice(options, "slope_unit", slopes_deg, layer.metadata.get("SLOPE_UNIT_NAME", "").lower())
-    if not unit and (unit := unit_that_fits(slopes_deg, measured_deg)):
-        note(f"{layer.path} has slopes in {unit}, to judge by the elevations")
-    if not unit and (np.nanmax(values) > 90 or "slpp" in layer.name):
-        unit = "percent"
-    if not unit and (np.nanmax(values) <= 0 or "slpd" in layer.name):
-        unit = "degrees"
+    """Unless told its unit, this believes the file's header. Its name, its values and the elevations must agree."""
+    slopes_deg = {"degrees": values, "percent": arctan2_deg(values, 100)}
+    stated = layer.stated_unit("SLOPE_UNIT_NAME")
+    # A stack that has a vertical coordinate system gives its unit to every band.
+    unit = choice(options, "slope_unit", slopes_deg, "" if stated in METRES else stated)
     if not unit:
-        layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent"')
+        signs = {unit for unit, name in [("percent", "slpp"), ("degrees", "slpd")] if name in layer.name}
+        signs |= {"percent"} if np.nanmax(values) > 90 else set()
+        if fitting := unit_that_fits(slopes_deg, measured_deg):
+            signs.add(fitting)
+        if len(signs) != 1 and np.nanmax(values) > 0:
+            layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent"')
+        unit = min(signs, default="degrees")
+        if fitting:
+            note(f"{layer.path} has slopes in {unit}, to judge by the elevations")
+    if unit not in slopes_deg:
+        layer.refuse(f'has slopes in "{unit}"; convert them, and set slope_unit = "degrees" or "percent"')
     if unit == "degrees" and np.nanmax(values) > 90:
         layer.refuse(f'has slopes of {np.nanmax(values):.0f}, which cannot be degrees; set slope_unit = "percent"')
     return slopes_deg[unit]
@@ -287,6 +502,8 @@ def aspect_on_grid(layer, values, measured_slope, measured_aspect, grid):
     """A file's north may be the true one, its grid's, or that of a grid that it once had. The elevations tell."""
     if layer.metadata.get("ASPECT_UNIT", "2") != "2":
         layer.refuse("has GRASS's aspects; write them as degrees clockwise from north")
+    if layer.stated_unit("").startswith("rad"):
+        layer.refuse("has aspects in radians; write them as degrees clockwise from north")
     steep = (measured_slope > 3) & (values >= 0)
     if steep.sum() < 100:
         turn, reason = round(grid.true_north_deg()), "taking them to be from true north"
@@ -300,21 +517,23 @@ def aspect_on_grid(layer, values, measured_slope, measured_aspect, grid):
     return (values + turn) % 360
 
 
-def in_metres(layer, values, options, header, usual):
-    stated = UNIT_NAMES.get(layer.metadata.get(header, layer.unit).lower())
-    unit = choice(options, layer.key.removeprefix("landscape.") + "_unit", METRES, stated)
+def metres_in_unit(layer, values, options, header, usual):
+    setting = layer.key.removeprefix("landscape.") + "_unit"
+    unit = choice(options, setting, METRES, layer.stated_unit(header))
+    if unit and unit not in METRES:
+        layer.refuse(f'has heights in "{unit}", which is not known; set {setting} to one of: ' + ", ".join(METRES))
     if not unit and usual == "dm" and 0 < np.nanmax(values, initial=0) <= 60:
         layer.refuse('is too low for LANDFIRE\'s metres x 10; set canopy_height_unit = "m", or "dm" if it is so')
-    return values * METRES[unit or usual]
+    return METRES[unit or usual]
 
 
 def whole(values, most):
     return np.clip(np.floor(np.nan_to_num(values) + 0.5), 0, most)
 
 
-def lay_terrain(ground, layers, values, elevation, grid, options):
+def lay_terrain(ground, layers, values, measured, grid, options):
     """The elevations stand in wherever the slope or the aspect is missing."""
-    slope, aspect = measured = slope_and_aspect(elevation, grid.plot_m)
+    slope, aspect = measured
     fuel = burnable(ground["fuel"])
     if "slope" in layers:
         check_cover(layers["slope"], values["slope"], fuel & ~(slope < 1))
@@ -346,8 +565,8 @@ def lay_canopy(ground, layers, values, options):
         cover *= 100
     ground["cover"] = whole(cover, 100)
     if "canopy_height" in layers:
-        height_m = in_metres(layers["canopy_height"], values["canopy_height"], options, "CANOPY_HT_UNIT_NAME", "dm")
-        ground["height"] = whole(height_m, 150)
+        metres = metres_in_unit(layers["canopy_height"], values["canopy_height"], options, "CANOPY_HT_UNIT_NAME", "dm")
+        ground["height"] = whole(values["canopy_height"] * metres, 150)
     else:
         note("there is no canopy height, so trees are taken to be 15 m tall")
         ground["height"] = 15
@@ -359,14 +578,13 @@ def read_landscape(options):
     grid = choose_grid(layers["fuel"])
     ground = np.zeros((grid.rows, grid.columns), GROUND)
     ground["fuel"] = read_fuel(layers["fuel"], grid, options)
-    values = {key: layer.read(grid) for key, layer in layers.items() if key != "fuel"}
-    elevation = np.full(ground.shape, math.nan, "f4")
+    values = {key: layer.read(grid) for key, layer in layers.items() if key not in ("fuel", "elevation")}
+    elevation, measured = np.zeros(ground.shape), np.full((2, *ground.shape), math.nan, "f4")
     if "elevation" in layers:
-        check_cover(layers["elevation"], values["elevation"], burnable(ground["fuel"]))
-        elevation = in_metres(layers["elevation"], values["elevation"], options, "ELEVATION_UNIT_NAME", "m")
-    lay_terrain(ground, layers, values, elevation, grid, options)
+        elevation, measured = read_elevation(layers["elevation"], grid, burnable(ground["fuel"]), options)
+    lay_terrain(ground, layers, values, measured, grid, options)
     lay_canopy(ground, layers, values, options)
-    return grid, ground, elevation if "elevation" in layers else np.zeros(ground.shape)
+    return grid, ground, elevation
 
 
 def shapes_of(geometry, place):
@@ -388,8 +606,11 @@ def settings_of(path, feature):
     properties = {key.lower(): value for key, value in (feature.get("properties") or {}).items() if value is not None}
     settings = {key: properties[key] for key in ("time", "time_s", "radius_m") if key in properties}
     if not settings.keys() & {"time", "time_s"}:
-        for key in filter(re.compile("time|date").search, properties):
-            refuse("ignitions", f'{path} has a feature with "{key}"; rename that to "time", or add "time_s": 0')
+        members = {key: value for key, value in feature.items() if key not in GEOJSON_MEMBERS and value is not None}
+        for key, value in (members | properties).items():
+            if key not in settings and (TIME_NAMES.search(key) or TIME_VALUES.search(json.dumps(value).lower())):
+                mend = 'rename that to "time" among its properties, or add "time_s": 0 to them'
+                refuse("ignitions", f'{path} has a feature with "{key}"; {mend}')
     return settings
 
 
@@ -435,6 +656,7 @@ def warn_of_barren_ignitions(ignitions, fuel):
 def facts_of(grid):
     shares = np.linspace(0, 1, CONTROL_POINTS)
     authority, code = grid.crs.GetAuthorityName(None), grid.crs.GetAuthorityCode(None)
+    mesh = grid.lon_lat([(x * grid.columns, y * grid.rows) for y in shares for x in shares])
     return {
         "crs": f"{authority}:{code}" if authority == "EPSG" else grid.crs.ExportToWkt(),
         "west_m": grid.west,
@@ -443,7 +665,7 @@ def facts_of(grid):
         "columns": grid.columns,
         "rows": grid.rows,
         "true_north_deg": grid.true_north_deg(),
-        "lon_lat": grid.lon_lat([(x * grid.columns, y * grid.rows) for y in shares for x in shares]),
+        "lon_lat": np.round(mesh, 9).tolist(),
     }
 
 
@@ -470,20 +692,32 @@ def file_on_disk(name):
     return str(holders[0]) if holders else name
 
 
+def parts_of(dataset):
+    """GDAL's own list leaves out each source of a .vrt whose name is not a plain path, such as GPKG:file:table."""
+    parts, driver = dataset.GetFileList() or [], dataset.GetDriver().ShortName
+    if driver not in CACHED_FORMATS or (driver == "Zarr" and not os.path.isdir(dataset.GetDescription())):
+        return [NO_FILE]
+    if driver == "VRT":
+        for element in ElementTree.fromstring(dataset.GetMetadata("xml:VRT")[0]).iter():
+            if element.tag in ("SourceFilename", "SourceDataset"):
+                folder = os.path.dirname(dataset.GetDescription()) if element.get("relativeToVRT") == "1" else ""
+                parts.append(os.path.join(folder, element.text))
+            elif element.tag in ("GeoLocTransformer", "RPCTransformer"):
+                parts.append(NO_FILE)
+    return parts
+
+
 def files_of_rasters(names):
-    """With their sidecars, and the rasters under mosaics. GDAL lists only one level of those, so this opens each."""
-    files, seen, pending = set(), set(), list(names)
+    """With their sidecars, and the rasters under mosaics. A name that is no file's prevents caching."""
+    seen, pending = set(), list(names)
     while pending:
         if (name := pending.pop()) in seen:
             continue
         seen.add(name)
-        try:
-            listed = gdal.Open(name).GetFileList()
-        except RuntimeError:
-            listed = None  # It is a sidecar, or a part of a mosaic that is missing.
-        files.update(map(file_on_disk, listed or [name]))
-        pending += listed or []
-    return files
+        # It may be a sidecar, or a part of a mosaic that is missing.
+        with suppress(RuntimeError):
+            pending += parts_of(gdal.Open(name))
+    return set(map(file_on_disk, seen))
 
 
 def sources_of(options):
@@ -492,11 +726,23 @@ def sources_of(options):
         files.add(options["ignitions"])
     if os.path.isfile(options.get("crs", "")):
         files.add(options["crs"])
-    return b"".join(os.fsencode(path) + b"\0" for path in sorted(files))
+    return sorted(files)
+
+
+def versions_of(files):
+    return [(os.stat(file).st_ino, os.stat(file).st_mtime_ns) for file in files if os.path.isfile(file)]
 
 
 def records(options):
-    yield sources_of(options)
+    sources = sources_of(options)
+    versions = versions_of(sources)
+    yield b"".join(os.fsencode(path) + b"\0" for path in sources)
+    yield from contents(options)
+    if versions_of(sources) != versions:
+        refuse("landscape", "its files changed while they were being read; try again")
+
+
+def contents(options):
     if "made_up_plots" in options:
         plots = int(options["made_up_plots"])
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)

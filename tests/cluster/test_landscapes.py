@@ -65,8 +65,11 @@ def test_every_form_of_one_landscape_gives_the_same_fire(land):
 
 @pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:3857", "EPSG:2230", "EPSG:5070", "ESRI:54008"])
 def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
+    # The sinusoidal grid is so sheared here that its plots are laid on plots of 6.44 m.
+    cell_m = 6 if crs == "ESRI:54008" else 10
+
     def burnt(layers):
-        raster = exported(land.folder, "--scenario", land.scenario(layers, cell_m=10))["arrival_s"]
+        raster = exported(land.folder, "--scenario", land.scenario(layers, cell_m=cell_m))["arrival_s"]
         rows, columns = np.nonzero(raster.ReadAsArray())
         middle = gdal.ApplyGeoTransform(raster.GetGeoTransform(), columns.mean(), rows.mean())
         return len(rows), osr.CoordinateTransformation(raster.GetSpatialRef(), land.crs()).TransformPoint(*middle)

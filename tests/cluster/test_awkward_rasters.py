@@ -1,0 +1,230 @@
+"""Correct files in less usual forms give the right ground, or are refused."""
+
+import json
+import os
+import struct
+import subprocess
+import sys
+import tomllib
+
+import numpy as np
+import pytest
+from cluster import PATIENCE_S, tickgrid
+from fires import CALM, Landscape, exported, write_scenario
+from harness import golden
+from harness.local import ROOT
+from osgeo import gdal
+from test_imports import all_grass, assert_noticed
+from test_landscapes import last_record, refusal
+
+pytestmark = pytest.mark.usefixtures("own_cache")
+
+GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
+
+
+@pytest.fixture
+def land(tmp_path):
+    return Landscape(tmp_path)
+
+
+def edit(land, name):
+    return gdal.Open(str(land.folder / name), gdal.GA_Update)
+
+
+def imported_ground(land, layers, **environment):
+    """The plots, from the importer alone."""
+    output = land.folder / "records"
+    words = [sys.executable, ROOT / "models/wildfire/import_landscape.py", *map("=".join, layers.items())]
+    command = ["sh", "-c", f'"$@" 3>{output}', "sh", *words]
+    subprocess.run(command, cwd=land.folder, env=os.environ | environment, check=True, timeout=PATIENCE_S)
+    records = []
+    with output.open("rb") as file:
+        while length := file.read(4):
+            records.append(file.read(*struct.unpack("<I", length)))
+    facts = json.loads(records[1])
+    pages = np.frombuffer(b"".join(records[3:]), GROUND).reshape(-(-facts["rows"] // 64), -1, 64, 64)
+    return pages.swapaxes(1, 2).reshape(len(pages) * 64, -1)[: facts["rows"], : facts["columns"]]
+
+
+ROADS = {
+    "straight": lambda rows, columns: columns - 40,
+    "falling": lambda rows, columns: columns - rows,
+    "rising": lambda rows, columns: columns + rows - 79,
+    "steep": lambda rows, columns: columns - 25 - rows // 3,
+}
+
+
+@pytest.mark.parametrize("road", ROADS)
+@pytest.mark.parametrize(
+    "crs, geotransform",
+    [("EPSG:4326", (-119.5, 1 / 3600, 0, 43.7, 0, -1 / 3600)), ("EPSG:2230", (6_500_000, 100, 0, 2_200_000, 0, -100))],
+)
+def test_a_road_on_another_grid_has_the_gaps_that_it_had_and_no_others(land, crs, geotransform, road):
+    def burns_beyond(fuel):
+        edit(land, land.write("fuel.tif", fuel, crs=crs)).SetGeoTransform(geotransform)
+        point = {"type": "Point", "coordinates": gdal.ApplyGeoTransform(geotransform, 10.5, 40.5)}
+        (land.folder / "lit.geojson").write_text(json.dumps(point | {"crs": {"properties": {"name": crs}}}))
+        settings = dict(landscape="fuel.tif", ignitions="lit.geojson", weather=CALM, tick_s=3600)
+        without = dict(embers={"per_hectare": 0}, smoke={"g_per_kg": 0, "diffusivity_m2_s": 0})
+        fire = exported(land.folder, "--scenario", write_scenario(land.folder, 200, **settings | without))["fire"]
+        burnt = gdal.Translate("", str(land.folder / "fuel.tif"), format="MEM", scaleParams=[[0, 255, 0, 0]])
+        gdal.Warp(burnt, fire)
+        assert (burnt.ReadAsArray()[from_road < -1] > 0).mean() > 0.95
+        return burnt.ReadAsArray()[from_road > 1].any()
+
+    from_road = ROADS[road](*np.indices((80, 80)))
+    fuel = np.where(from_road == 0, 91, 102)
+    assert not burns_beyond(fuel)
+    fuel[40] = 102
+    assert burns_beyond(fuel)
+
+
+def hillside_m(plot_m):
+    """It rises by 20 degrees towards the east, and covers the landscape."""
+    return np.tile(100 + np.tan(np.radians(20)) * np.arange(plot_m / 2, 4500, plot_m), (4500 // plot_m, 1))
+
+
+def test_every_form_of_one_hillside_has_its_slope(land):
+    land.write("scaled.tif", np.rint(hillside_m(30) * 100 - 1e5))
+    raster = edit(land, "scaled.tif")
+    raster.GetRasterBand(1).SetScale(0.01)
+    raster.GetRasterBand(1).SetOffset(1000)
+    del raster
+    holed = hillside_m(90)
+    holed[20, 20] = -9999
+    forms = [
+        land.write("survey-feet.tif", hillside_m(30) * 3937 / 1200, crs="EPSG:32611+6360"),
+        land.write("coarser.tif", hillside_m(45), plot_m=45),
+        land.write("coarse.tif", hillside_m(300), plot_m=300),
+        land.write("finer.tif", hillside_m(4), plot_m=4),
+        land.write("holed.tif", holed, plot_m=90),
+        "scaled.tif",
+    ]
+    for name in forms:
+        ground = imported_ground(land, {"fuel": land.write("fuel.tif", all_grass(land)), "elevation": name})
+        assert (set(ground["slope"].flat), set(ground["aspect"].flat)) == ({20}, {270}), name
+
+
+def with_unit(land, name, values, unit):
+    raster = edit(land, land.write(name, values))
+    raster.GetRasterBand(1).SetUnitType(unit)
+    return name
+
+
+def test_a_stated_unit_is_believed_or_refused(land):
+    tall = with_unit(land, "tall.tif", np.full_like(land.values["fuel"], 70), "Metres")
+    assert set(imported_ground(land, land.layers() | {"canopy_height": tall})["height"].flat) == {70}
+    fathoms = with_unit(land, "fathoms.tif", land.values["elevation"], "fathom")
+    assert "set elevation_unit" in refusal(land.scenario({"fuel": "fuel.tif", "elevation": fathoms}))
+
+
+def test_smooth_elevations_do_not_make_degrees_percent(land):
+    smooth = land.write("smooth.tif", hillside_m(30))
+    rough = land.write("rough.tif", np.random.default_rng(1).uniform(10, 65, land.values["fuel"].shape))
+    layers = {"fuel": land.layers()["fuel"], "elevation": smooth, "slope": rough}
+    assert "could be in either unit" in refusal(land.scenario(layers))
+
+
+def test_an_import_is_the_same_on_any_processor(land):
+    """Every aspect is within a rounding error of half a degree."""
+    rows, columns = np.indices((256, 3 * 360))
+    angles = np.radians(columns // 3 + 0.5)
+    heights = 3 * ((columns % 3 - 1) * np.sin(angles) + (rows % 3 - 1) * np.cos(angles)) * (1 + rows // 3 / 7)
+    layers = {"fuel": land.write("f.tif", np.full(rows.shape, 102)), "elevation": land.write("e.tif", heights)}
+    features = np.core._multiarray_umath
+    newer = " ".join(name for name in features.__cpu_dispatch__ if features.__cpu_features__[name])
+    assert (imported_ground(land, layers) == imported_ground(land, layers, NPY_DISABLE_CPU_FEATURES=newer)).all()
+
+
+def test_a_raster_that_is_turned_by_180_degrees_gives_the_same_fire(land):
+    usual = last_record(land.scenario({"fuel": land.layers()["fuel"]}))
+    turned = land.write("turned.tif", land.values["fuel"][::-1, ::-1])
+    edit(land, turned).SetGeoTransform((land.WEST + 30 * 150, -30, 0, land.NORTH - 30 * 130, 0, 30))
+    assert last_record(land.scenario({"fuel": turned})) == usual
+
+
+def test_a_west_wind_drives_the_fire_east_in_a_mirrored_coordinate_system(land):
+    name = land.write("krovak.tif", all_grass(land), crs="EPSG:5513")
+    edit(land, name).SetGeoTransform((1_050_000, 30, 0, 740_000, 0, -30))
+    lit = gdal.Warp("", str(land.folder / name), format="VRT", dstSRS="EPSG:4326")
+    lon, lat = gdal.ApplyGeoTransform(lit.GetGeoTransform(), lit.RasterXSize / 2, lit.RasterYSize / 2)
+    fire = exported(land.folder, "--scenario", land.scenario({"fuel": name}, point=[lon, lat], ticks=30))["fire"]
+    fire = gdal.Warp("", fire, format="MEM", dstSRS="EPSG:4326")
+    rows, columns = np.nonzero(fire.ReadAsArray())
+    east, north = np.subtract(gdal.ApplyGeoTransform(fire.GetGeoTransform(), columns.mean(), rows.mean()), (lon, lat))
+    assert east > 2 * abs(north)
+
+
+@pytest.mark.parametrize("key", ["fuel", "file"])
+def test_what_an_alpha_band_hides_does_not_burn(land, key):
+    shown = land.values["fuel"] == 102
+    raster = edit(land, land.write("alpha.tif", np.array([all_grass(land), 255 * shown], "i2")))
+    raster.GetRasterBand(2).SetColorInterpretation(gdal.GCI_AlphaBand)
+    del raster
+    assert (imported_ground(land, {key: "alpha.tif"})["fuel"] == shown).all()
+
+
+def test_a_date_is_never_ignored_whatever_its_name(land):
+    scenario = land.scenario({"fuel": land.layers()["fuel"]}, ticks=1)
+    feature = json.loads((land.folder / "lit.geojson").read_text())
+    dated = [{"hour": 3}, {"seen": "2024-08-01T14:00"}, {"seen": "1 Aug 2024"}, {"seen": 1722520800000}]
+    for more in [*({"properties": one} for one in dated), {"when": {"instant": "2024-08-01"}}]:
+        (land.folder / "lit.geojson").write_text(json.dumps(feature | more))
+        assert 'rename that to "time"' in refusal(scenario), more
+    undated = {"name": "Holy Jim 2", "acres": 1234.5678, "objectid": 17}
+    (land.folder / "lit.geojson").write_text(json.dumps(feature | {"properties": undated}))
+    last_record(scenario)
+
+
+def test_the_advice_for_a_missing_coordinate_system_can_be_followed(land):
+    advice = refusal(land.scenario(land.write("bare.tif", all_grass(land), crs=None))).rpartition("as in ")[2]
+    last_record(land.scenario(tomllib.loads(advice)["landscape"] | {"crs": land.CRS}, ticks=1))
+
+
+@pytest.mark.parametrize("source", ["GPKG:{}/fuel.gpkg:fuel", 'NETCDF:"{}/fuel.nc":Band1', "vrt://{}/fuel.img"])
+def test_a_source_of_a_mosaic_that_is_no_plain_path_changes(land, source):
+    def write(values):
+        for name in ("fuel.gpkg", "fuel.nc", "fuel.img"):
+            (land.folder / name).unlink(missing_ok=True)
+            gdal.Translate(str(land.folder / name), str(land.folder / land.write("draft.tif", values.astype("i2"))))
+
+    write(land.values["fuel"])
+    gdal.BuildVRT(str(land.folder / "county.vrt"), [source.format(land.folder)]).FlushCache()
+    scenario = land.scenario("county.vrt", ticks=30)
+    before = golden.reference(scenario)
+    write(all_grass(land))
+    assert golden.reference(scenario) != before
+
+
+def test_a_file_deep_in_a_raster_that_is_a_folder_changes(land):
+    for name, values in {"fuel": land.values["fuel"], "grass": all_grass(land)}.items():
+        draft = str(land.folder / land.write("draft.tif", values, crs=None))
+        gdal.Translate(str(land.folder / f"{name}.zarr"), draft, format="Zarr", creationOptions=["ARRAY_NAME=codes"])
+    chunk, grass = (land.folder / f"{name}.zarr/codes/0.0" for name in ("fuel", "grass"))
+    assert_noticed(land, {"fuel": "fuel.zarr", "crs": land.CRS}, lambda: chunk.write_bytes(grass.read_bytes()))
+
+
+@pytest.mark.parametrize("switch", ["ln -sfn v2 current", "mv v1 old; mv v2 v1"])
+def test_a_folder_that_is_switched_during_an_import_leaves_nothing_stale(land, switch):
+    for version, values in {"v1": land.values["fuel"], "v2": all_grass(land)}.items():
+        (land.folder / version).mkdir()
+        land.write(f"{version}/fuel.tif", values)
+    (land.folder / "current").symlink_to("v1")
+    python = land.folder / "python"
+    python.write_text(f'#!/bin/sh\n{sys.executable} "$@" || exit\n{switch}\n')
+    python.chmod(0o700)
+    scenario = land.scenario("current/fuel.tif", ticks=30)
+    before = tickgrid("reference", scenario, env=os.environ | {"TICKGRID_PYTHON": str(python)})
+    assert before.returncode == 0 and golden.reference(scenario) != golden.parse_lines(before.stdout)
+
+
+def test_notes_are_shown_again_when_the_cache_is_used(land):
+    scenario = land.scenario({"fuel": land.layers()["fuel"]}, ticks=1)
+    assert "the land is level" in tickgrid("reference", scenario).stderr
+    assert "the land is level" in tickgrid("reference", scenario, env=os.environ | {"TICKGRID_PYTHON": "/none"}).stderr
+
+
+def test_an_empty_xdg_cache_home_counts_as_unset(land):
+    scenario = land.scenario({"fuel": land.layers()["fuel"]}, ticks=1)
+    tickgrid("reference", scenario, cwd=land.folder, env=os.environ | {"XDG_CACHE_HOME": "", "HOME": str(land.folder)})
+    assert list(land.folder.glob(".cache/tickgrid/*.index")) and not (land.folder / "tickgrid").exists()
