@@ -6,9 +6,11 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
 from PIL import Image
 
 from cluster import PATIENCE_S
+from fires import CALM, write_scenario
 from harness import golden
 from harness.local import ROOT, TICKGRID
 from hotspot import steady_fire
@@ -16,10 +18,10 @@ from hotspot import steady_fire
 WILDFIRE = ROOT / "examples/wildfire.toml"
 
 
-def visit(cluster):
+def visit(cluster, script="visit.cjs", *arguments):
     modules = Path(TICKGRID).parents[1] / "web/node_modules"
     cluster.await_state("running")
-    command = ["node", ROOT / "web/test/visit.cjs", cluster.gateway.url]
+    command = ["node", ROOT / "web/test" / script, cluster.gateway.url, *arguments]
     subprocess.run(command, env={**os.environ, "NODE_PATH": str(modules)}, check=True, timeout=2 * PATIENCE_S)
 
 
@@ -33,6 +35,16 @@ def test_the_page_sends_a_wildfire_its_inputs(up):
     inputs = [line["input"] for line in golden.parse_lines(cluster.gateway.get("/v1/inputs").body.decode())]
     assert [one["kind"] for one in inputs] == ["ignite", "firebreak", "wind"]
     assert (len(inputs[1]["line"]), inputs[2]["from_deg"]) == (3, 200)
+
+
+@pytest.mark.parametrize(
+    "case",
+    ["dense_screen", "double_click", "silent_gateway", "silent_queries", "another_run", "six_streams", "longitude_180"],
+)
+def test_the_page_shows_what_is_so(up, tmp_path, case):
+    landscape = dict(generate="uniform", fuel=102, side_m=30_000)
+    settings = dict(landscape=landscape, weather=CALM, ignitions=[dict(x=500, y=500)], tick_s=1)
+    visit(up(write_scenario(tmp_path, 1_000_000, **settings), 1), "truthful.cjs", case)
 
 
 def test_map_tiles_show_a_small_fire_where_it_is_at_any_zoom(up):

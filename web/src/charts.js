@@ -6,6 +6,7 @@ import { followTicks, repeat } from "./gateway.js";
 
 const TICKS_SHOWN = 600;
 const REDRAW_MS = 250;
+const STARVED_MS = 2000;
 const AXIS = {
   stroke: "#8b96a8",
   font: "11px Inter, sans-serif",
@@ -36,7 +37,7 @@ function createChart(id, height, lines, unit) {
   return (records) => chart.setData([({ tick }) => tick, ...lines.map(({ of }) => of)].map((of) => records.map(of)));
 }
 
-export function showCharts(model, latestTick) {
+export function showCharts(model, run) {
   const times = [
     { label: "busiest", stroke: "#ff8a3d", fill: "#ff8a3d1f", of: ({ busy_ms }) => busy_ms?.max ?? null },
     { label: "mean", stroke: "#6cb6ff", of: ({ busy_ms }) => busy_ms?.mean ?? null },
@@ -50,7 +51,9 @@ export function showCharts(model, latestTick) {
   const charts = [createChart("tick-time", 160, times, " ms"), createChart("unsaved", 100, [unsaved], "")];
 
   const records = [];
-  followTicks(Math.max(0, latestTick - TICKS_SHOWN), (record) => {
+  const isStarved = () => performance.now() - run.heardAt > STARVED_MS;
+  const firstWanted = () => run.tick - TICKS_SHOWN;
+  followTicks(firstWanted, isStarved, (record) => {
     if (records.push(record) > TICKS_SHOWN) records.shift();
   });
   repeat(REDRAW_MS, () => charts.forEach((show) => show(records)));

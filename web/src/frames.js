@@ -54,12 +54,19 @@ export function showFrames(map, model, layers, run, onFrame) {
 
   repeat(REST_MS, async () => {
     const window = windowFor(viewportOf(map.getView().getState(), map.getSize()), worldOf(model));
-    const isCurrent = frame?.tick >= run.tick && JSON.stringify(window) === JSON.stringify(frame.window);
-    if (document.hidden || !window || isCurrent) return;
-    const next = await fetchFrame(window);
+    if (document.hidden || !window) return;
+    // A frame may be ahead of the status, but not of a status that has come since.
+    const isLatest = frame?.tick === run.tick || (frame?.tick > run.tick && frame.tickWhenAsked === run.tick);
+    if (isLatest && JSON.stringify(window) === JSON.stringify(frame.window)) {
+      run.pictured.at = performance.now();
+      return;
+    }
+    const tickWhenAsked = run.tick;
+    const next = { ...(await fetchFrame(window)), tickWhenAsked };
     await onFrame(next);
     const began = performance.now();
     frame = next;
+    run.pictured = { tick: frame.tick, at: began };
     repaint();
     const scale =
       window.step > 1 ? `greatest of each ${whole(window.step)} × ${whole(window.step)} cells` : "every cell";

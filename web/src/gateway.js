@@ -4,6 +4,10 @@ import { parseNpy } from "./npy.js";
 
 const RETRY_MS = 1000;
 const POST_ATTEMPTS = 3;
+/** A gateway holds a request for at most two minutes. */
+const LONGEST_ANSWER_MS = 130_000;
+const STREAM_CHECK_MS = 500;
+const STREAM_REST_MS = 10_000;
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -20,17 +24,17 @@ export function askForToken() {
   if (!dialog.open) dialog.showModal();
 }
 
-export async function request(path, { headers, ...options } = {}) {
+export async function request(path, { headers, signal = AbortSignal.timeout(LONGEST_ANSWER_MS), ...options } = {}) {
   const token = sessionStorage.getItem("token");
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { ...options, headers: { ...headers, ...credentials } });
+  const response = await fetch(path, { ...options, signal, headers: { ...headers, ...credentials } });
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
   if (refusedToken && token === sessionStorage.getItem("token")) askForToken();
   throw new Problem(response.status, (await response.json()).detail);
 }
 
-export const getJson = async (path) => (await request(path)).json();
+export const getJson = async (path, options) => (await request(path, options)).json();
 
 export async function getCells(window) {
   const response = await request(`v1/cells?${new URLSearchParams({ ...window, reduce: "max", format: "npy" })}`);
@@ -45,14 +49,22 @@ export async function getInputs() {
 
 export const post = async (path, options) => (await request(path, { method: "POST", ...options })).json();
 
+/** The last input, for as long as its fate is unknown. If it is sent again, it goes with the same key. */
+let unsettled;
+
 /** Resolves to the tick that the input was bound to. */
 export async function addInput(input) {
-  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const body = JSON.stringify(input);
+  if (unsettled?.body !== body) unsettled = { body, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const { key } = unsettled;
   for (let attempt = 1; ; attempt++) {
     try {
-      return (await post("v1/inputs", { headers, body: JSON.stringify(input) })).tick;
+      const { tick } = await post("v1/inputs", { headers: { "Idempotency-Key": key }, body });
+      if (unsettled?.key === key) unsettled = undefined;
+      return tick;
     } catch (error) {
-      if (attempt === POST_ATTEMPTS || error.status < 500) throw error;
+      if (error.status < 500) throw error;
+      if (attempt === POST_ATTEMPTS) throw new Error(`The input may still take effect (${error.message})`);
       await sleep(RETRY_MS);
     }
   }
@@ -78,18 +90,35 @@ export async function repeat(restMs, attempt, onFailure) {
 }
 
 /** EventSource cannot send a token, so this reads the stream itself. */
-export function followTicks(from, onRecord) {
+async function readTicks(from, signal, onRecord) {
+  const { body } = await request(`v1/ticks?from=${from}`, { signal });
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  let unfinished = "";
+  for (let chunk; !(chunk = await reader.read()).done;) {
+    const lines = (unfinished + chunk.value).split("\n");
+    unfinished = lines.pop();
+    for (const line of lines.filter((one) => one.startsWith("data:"))) onRecord(JSON.parse(line.slice("data:".length)));
+  }
+}
+
+/**
+ * A browser has six connections to a gateway for all of its tabs, and a stream keeps one. So the stream gives way
+ * while the tab is hidden, and whenever `isStarved` says that other requests are waiting.
+ */
+export function followTicks(firstWanted, isStarved, onRecord) {
+  let next = 0;
   repeat(RETRY_MS, async () => {
-    const reader = (await request(`v1/ticks?from=${from}`)).body.pipeThrough(new TextDecoderStream()).getReader();
-    let unfinished = "";
-    for (let chunk; !(chunk = await reader.read()).done;) {
-      const lines = (unfinished + chunk.value).split("\n");
-      unfinished = lines.pop();
-      for (const line of lines.filter((one) => one.startsWith("data:"))) {
-        const record = JSON.parse(line.slice("data:".length));
-        from = record.tick + 1;
+    if (document.hidden) return;
+    const stream = new AbortController();
+    const watch = setInterval(() => (document.hidden || isStarved()) && stream.abort(), STREAM_CHECK_MS);
+    try {
+      await readTicks(Math.max(next, firstWanted()), stream.signal, (record) => {
+        next = record.tick + 1;
         onRecord(record);
-      }
+      });
+    } finally {
+      clearInterval(watch);
+      if (stream.signal.aborted && !document.hidden) await sleep(STREAM_REST_MS);
     }
   });
 }

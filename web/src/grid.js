@@ -19,12 +19,17 @@ export const worldOf = ({ place }) => ({
   height: place?.height ?? MAP_SIDE,
 });
 
+const wrapped = (degrees) => degrees - 360 * Math.round(degrees / 360);
+
 /** Interpolated in the place's square mesh of points. */
 export function lonLatOf({ lon_lat: mesh, width, height }, [x, y]) {
   const side = Math.sqrt(mesh.length);
   const [east, south] = [x / width, y / height].map((share) => share * (side - 1));
   const [column, row] = [east, south].map((at) => Math.min(Math.floor(at), side - 2));
-  const blend = (from, to, share) => from.map((value, axis) => value + (to[axis] - value) * share);
+  const blend = ([lon, lat], [toLon, toLat], share) => [
+    wrapped(lon + wrapped(toLon - lon) * share),
+    lat + (toLat - lat) * share,
+  ];
   const along = (line) => blend(mesh[line * side + column], mesh[line * side + column + 1], east - column);
   return blend(along(row), along(row + 1), south - row);
 }
@@ -67,8 +72,11 @@ export function canvasLayer(draw) {
       [canvas.width, canvas.height] = size.map((pixels) => pixels * pixelRatio);
       Object.assign(canvas.style, { position: "absolute", width: "100%", height: "100%" });
       const context = canvas.getContext("2d");
+      // OpenLayers may draw the next layer on this canvas, and expects to find it as new.
+      context.save();
       context.scale(pixelRatio, pixelRatio);
       draw(context, viewportOf(viewState, size));
+      context.restore();
       return canvas;
     },
   });

@@ -11,6 +11,7 @@ import { cellAt, coordinateOf } from "./grid.js";
 
 const KINDS = ["ignite", "firebreak", "wind"];
 const REFRESH_MS = 3000;
+const DOUBLE_CLICK = { ms: 600, pixels: 8 };
 const STYLE = [
   { "stroke-color": "#0d1117", "stroke-width": 6, "circle-radius": 6, "circle-fill-color": "#0d1117" },
   { "stroke-color": "#67e8f9", "stroke-width": 3, "circle-radius": 4, "circle-fill-color": "#67e8f9" },
@@ -22,6 +23,18 @@ const optionsOf = (kind) => byId(`${kind}-options`);
 function markOf({ kind, x, y, line }) {
   if (kind === "firebreak" && line) return [new Feature(new LineString(line.map(coordinateOf)))];
   return kind === "ignite" && x !== undefined ? [new Feature(new Point(coordinateOf([x, y])))] : [];
+}
+
+/** Returns a function that says whether the latest press repeats the one before, as in a double click. */
+function watchPresses() {
+  let last, repeats;
+  const onPress = ({ timeStamp, clientX: x, clientY: y }) => {
+    repeats = timeStamp - last?.timeStamp < DOUBLE_CLICK.ms && Math.hypot(x - last.x, y - last.y) < DOUBLE_CLICK.pixels;
+    last = { timeStamp, x, y };
+  };
+  document.addEventListener("pointerdown", onPress, { capture: true });
+  document.addEventListener("keydown", (key) => (repeats = key.repeat), { capture: true });
+  return () => repeats;
 }
 
 /** Returns a function that says whether clicks on the map belong to a tool. */
@@ -47,6 +60,7 @@ export function offerInputs(map, model) {
       pens[kind]?.setActive(kind === chosen);
     }
   };
+  const isRepeatedPress = watchPresses();
   const send = async (kind, where) => {
     const options = [...new FormData(optionsOf(kind))].map(([name, value]) => [name, Number(value)]);
     try {
@@ -62,13 +76,13 @@ export function offerInputs(map, model) {
     Object.assign(byId(kind), { hidden: false, onclick: () => choose(isPressed(byId(kind)) ? null : kind) });
     optionsOf(kind).onsubmit = (event) => {
       event.preventDefault();
-      if (!pens[kind]) send(kind);
+      if (!pens[kind] && !isRepeatedPress()) send(kind);
     };
     if (pens[kind]) map.addInteraction(pens[kind]);
   }
   pens.ignite.on("drawend", ({ feature }) => {
     const [x, y] = rounded(feature.getGeometry().getCoordinates());
-    send("ignite", { x, y });
+    if (!isRepeatedPress()) send("ignite", { x, y });
   });
   pens.firebreak.on("drawend", ({ feature }) =>
     send("firebreak", { line: feature.getGeometry().getCoordinates().map(rounded) }),

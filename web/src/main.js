@@ -26,10 +26,13 @@ async function showBackdrop(map, { cells_per_pixel: step }) {
   map.getLayers().insertAt(0, layer);
 }
 
+// The status comes first, so that the model cannot be that of an earlier run.
+const status = await insist(() => getJson("v1/status"), showUnreachable);
 const model = await insist(() => getJson("v1/model"), showUnreachable);
-const run = { tick: (await insist(() => getJson("v1/status"), showUnreachable)).tick ?? 0, moves: [] };
+/** `heardAt` is when the last status came. `pictured` is the tick on the screen, and when it was last the latest. */
+const run = { id: status.run, tick: status.tick ?? 0, moves: [], heardAt: performance.now(), pictured: null };
 showPanel(model, run);
-showCharts(model, run.tick);
+showCharts(model, run);
 
 const map = createMap(model);
 if (model.backdrop) showBackdrop(map, model.backdrop);

@@ -4,6 +4,10 @@ import { askForToken, getJson, post, repeat } from "./gateway.js";
 import { colourOf } from "./owners.js";
 
 const POLL_MS = 400;
+const OLD_STATUS_MS = 5000;
+const OLD_PICTURE_MS = 10_000;
+/** A query is bound to the next tick, so the picture of a slow run is always a little behind. */
+const USUAL_LAG_TICKS = 2;
 const POLLS_AVERAGED = 10;
 const MOVES_LISTED = 12;
 const MOST_NAMED_WORKERS = 16;
@@ -98,6 +102,9 @@ function operate(command, describe) {
   );
 }
 
+const isPictureOld = ({ tick, pictured }) =>
+  pictured && Math.abs(tick - pictured.tick) > USUAL_LAG_TICKS && performance.now() - pictured.at > OLD_PICTURE_MS;
+
 /** Keeps `run` current too. */
 export function showPanel(model, run) {
   let isPaused = false;
@@ -109,17 +116,29 @@ export function showPanel(model, run) {
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning");
   byId("sign-in").onclick = askForToken;
   const poll = async () => {
-    const [status, { moves }] = await Promise.all([getJson("v1/status"), getJson("v1/moves")]);
-    Object.assign(run, { tick: status.tick ?? 0, moves });
+    const signal = AbortSignal.timeout(2 * OLD_STATUS_MS);
+    const [status, { moves }] = await Promise.all([getJson("v1/status", { signal }), getJson("v1/moves", { signal })]);
+    if (status.run !== run.id) return location.reload();
+    Object.assign(run, { tick: status.tick ?? 0, moves, heardAt: performance.now() });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
-    showState(status.state, status.reason);
+    if (["running", "finished"].includes(status.state) && isPictureOld(run)) {
+      showState("stale", `the picture is still that of tick ${whole(run.pictured.tick)}`);
+    } else {
+      showState(status.state, status.reason);
+    }
     showFigures(model, status);
     if (statuses.push(status) > POLLS_AVERAGED) statuses.shift();
     showLoad(averaged(statuses), status.slow_machines);
     showMoves(moves);
   };
-  repeat(POLL_MS, poll, showUnreachable);
+  let failure = {};
+  repeat(
+    POLL_MS,
+    () => poll().then(() => (failure = {})),
+    (error) => showUnreachable((failure = error)),
+  );
+  setInterval(() => performance.now() - run.heardAt > OLD_STATUS_MS && showUnreachable(failure), POLL_MS);
 }
 
 export const showUnreachable = (error) =>

@@ -50,6 +50,9 @@ Pair mercator(Pair lon_lat) {
   return {lon_lat[0] / 360 + 0.5, 0.5 - std::asinh(std::tan(lon_lat[1] * pi / 180)) / (2 * pi)};
 }
 
+/// The same meridian, within half a turn of `near`.
+double nearest_turn(double lon, double near) { return lon + 360 * std::round((near - lon) / 360); }
+
 std::array<double, 4> bounds_of(std::span<const Pair> points) {
   const auto [west, east] = std::ranges::minmax(points, {}, [](Pair point) { return point[0]; });
   const auto [north, south] = std::ranges::minmax(points, {}, [](Pair point) { return point[1]; });
@@ -60,9 +63,12 @@ std::array<double, 4> bounds_of(std::span<const Pair> points) {
 
 MapTile::MapTile(const Georeference& place, i64 zoom, i64 x, i64 y) {
   if (place.lon_lat.size() < 4) return;
+  // Longitudes run on past 180, on the side of the world's seam that is nearer to the tile.
+  const double tile_lon = std::ldexp(double(x) + 0.5, -int(zoom)) * 360 - 180;
+  const double middle_lon = nearest_turn(place.lon_lat[place.lon_lat.size() / 2][0], tile_lon);
   std::vector<Pair> pixels;
-  for (const Pair& lon_lat : place.lon_lat) {
-    const Pair world = mercator(lon_lat);
+  for (const auto& [lon, lat] : place.lon_lat) {
+    const Pair world = mercator({nearest_turn(lon, middle_lon), lat});
     pixels.push_back({(std::ldexp(world[0], int(zoom)) - double(x)) * kMapTilePixels,
                       (std::ldexp(world[1], int(zoom)) - double(y)) * kMapTilePixels});
   }

@@ -104,6 +104,18 @@ TEST(MapTile, ShowsACellWhereItIsOnTheEarthAtEveryZoom) {
   }
 }
 
+TEST(MapTile, ShowsBothSidesOfLongitude180) {
+  const Georeference place{
+      .width = 2000, .height = 1000, .lon_lat = {{179.9, 0.1}, {-179.9, 0.1}, {179.9, 0}, {-179.9, 0}}};
+  const Box west = MapTile(place, 8, 255, 127).window().value().box;
+  const Box east = MapTile(place, 8, 0, 127).window().value().box;
+  EXPECT_EQ(west.x, 0);
+  EXPECT_NEAR(west.width, 1000, 60);
+  EXPECT_NEAR(east.x, 1000, 60);
+  EXPECT_EQ(east.x + east.width, 2000);
+  EXPECT_FALSE(MapTile(place, 8, 128, 127).window());
+}
+
 TEST(MapTile, ElsewhereAsksForNothing) { EXPECT_FALSE(MapTile(turned_grid(), 8, 200, 100).window()); }
 
 }  // namespace

@@ -1,0 +1,119 @@
+// Checks that the map page shows what is so: node truthful.cjs URL CASE. tests/cluster/test_map.py runs it.
+const assert = require("node:assert/strict");
+const { chromium } = require("playwright-core");
+
+const [url, name] = process.argv.slice(2);
+const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
+const VIEWPORT = { width: 1000, height: 700 };
+
+const shows = (page, selector, hasText) => page.locator(selector, { hasText }).waitFor();
+const never = () => {};
+
+async function open(context, prepare = never) {
+  const page = await context.newPage();
+  page.setDefaultTimeout(PATIENCE_MS);
+  await prepare(page);
+  await page.goto(url);
+  await shows(page, "#frame", "tick");
+  return page;
+}
+
+/** Changes the JSON that the page gets from a route. */
+const alter = (page, route, change) =>
+  page.route(route, async (request) => request.fulfill({ json: change(await (await request.fetch()).json()) }));
+
+/** Whether a pixel at this place on the page has the colour of the marks. */
+function isMarked([x, y]) {
+  return [...document.querySelectorAll("#map canvas")].some((canvas) => {
+    const { left, top, width } = canvas.getBoundingClientRect();
+    const [column, row] = [x - left, y - top].map((pixels) => (pixels * canvas.width) / width);
+    return canvas.getContext("2d").getImageData(column, row, 1, 1).data.join() === "103,232,249,255";
+  });
+}
+
+/** The page would move the map to the fire. Its search begins with all of the landscape, at 128 patches across. */
+const holdStill = (page) =>
+  page.route(({ pathname, searchParams: query }) => {
+    const across = query.get("width") / query.get("step");
+    return pathname.endsWith("v1/cells") && across <= 128;
+  }, never);
+
+const CASES = {
+  async dense_screen(context) {
+    const page = await open(context, holdStill);
+    await page.click("#ignite");
+    await page.mouse.click(400, 300);
+    await shows(page, "#toast", "Ignite: takes effect");
+    await page.keyboard.press("Escape");
+    await page.locator("#ignite-options").waitFor({ state: "hidden" });
+    await page.evaluate(() => new Promise((drawn) => requestAnimationFrame(() => requestAnimationFrame(drawn))));
+    await page.waitForFunction(isMarked, [400, 300], { polling: 200 });
+  },
+
+  async double_click(context) {
+    const page = await open(context);
+    const sent = [];
+    page.on("request", (request) => request.method() === "POST" && sent.push(request.postDataJSON().kind));
+    await page.click("#ignite");
+    await page.mouse.dblclick(400, 300);
+    await shows(page, "#toast", "Ignite: takes effect");
+    await page.click("#wind");
+    await page.dblclick("text=Turn the wind");
+    await shows(page, "#toast", "Wind: takes effect");
+    assert.deepEqual(sent, ["ignite", "wind"]);
+  },
+
+  async silent_gateway(context) {
+    const page = await open(context);
+    await shows(page, "#state", "running");
+    await page.route("**/v1/**", never);
+    await shows(page, "#state", "offline");
+  },
+
+  async silent_queries(context) {
+    const page = await open(context);
+    await page.route("**/v1/cells*", never);
+    await shows(page, "#banner", "the picture is still that of tick");
+  },
+
+  async another_run(context) {
+    const page = await open(context);
+    const reloaded = page.waitForEvent("load");
+    const status = await (await page.request.get(`${url}/v1/status`)).json();
+    await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, run: "another" } }));
+    await reloaded;
+  },
+
+  async six_streams(context) {
+    const page = await open(context);
+    // As five more tabs would.
+    await page.evaluate(async () => {
+      window.others = await Promise.all([1, 2, 3, 4, 5].map((n) => fetch(`v1/ticks?from=${n}`)));
+    });
+    for (let frames = 0; frames < 5; frames++) {
+      const shown = await page.textContent("#frame");
+      await page.locator("#frame", { hasNotText: shown }).waitFor();
+    }
+  },
+
+  async longitude_180(context) {
+    const lon_lat = [179.9, -179.9, 179.9, -179.9].map((lon) => [lon, 50]);
+    const across = (model) => ({ ...model, place: { ...model.place, lon_lat } });
+    const page = await open(context, (fresh) => alter(fresh, "**/v1/model", across));
+    await page.mouse.click(400, 300);
+    await shows(page, "#probe", "° N");
+    assert.match(await page.textContent("#probe"), /N, (179\.9\d+|180\.0000)° [EW]/);
+  },
+};
+
+async function main() {
+  const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
+  try {
+    const deviceScaleFactor = name === "dense_screen" ? 2 : 1;
+    await CASES[name](await browser.newContext({ viewport: VIEWPORT, deviceScaleFactor }));
+  } finally {
+    await browser.close();
+  }
+}
+
+main();
