@@ -1,7 +1,8 @@
-"""Writes one tick's cells as a GeoTIFF for each layer and a GeoJSON perimeter. See raster_writer.hpp."""
+"""Writes one tick's cells as a GeoTIFF for each field and a GeoJSON perimeter. See raster_writer.hpp."""
 
 import json
 import os
+import re
 import struct
 import sys
 import tempfile
@@ -42,12 +43,12 @@ class Export:
         side, back = place["cell_m"] * step, place["cell_m"] * (step - 1) / 2
         self.geotransform = (place["west_m"] - back, side, 0, place["north_m"] + back, 0, -side)
         self.moment = {"tick": tick} | ({"time_s": (tick + 1) * model["tick_s"]} if model["tick_s"] else {})
-        self.rasters = {layer["field"]: self.create_raster(layer) for layer in model["layers"]}
+        titles = {layer["field"]: layer["title"] for layer in model["layers"]}
+        self.rasters = {name: self.create_raster(field, titles.get(name, name)) for name, field in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
 
-    def create_raster(self, layer):
-        field = self.fields[layer["field"]]
+    def create_raster(self, field, title):
         number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
         path = os.path.join(self.folder, field["name"] + ".tif")
         raster = gdal.GetDriverByName("GTiff").Create(path, self.width, self.height, 1, number, OPTIONS)
@@ -56,7 +57,7 @@ class Export:
         raster.SetMetadata({key: str(value) for key, value in self.moment.items()})
         band = raster.GetRasterBand(1)
         band.SetNoDataValue(0)
-        band.SetDescription(layer["title"])
+        band.SetDescription(title)
         band.SetUnitType(field["unit"])
         return raster
 
@@ -125,6 +126,14 @@ class Export:
         self.rasters.clear()
 
 
+def remove_sidecars(name):
+    """A GIS keeps overviews, masks and statistics beside a raster, and would show them in place of the new one's."""
+    stem = re.escape(os.path.splitext(name)[0])
+    sidecar = re.compile(rf"{re.escape(name)}(\.(ovr|msk|aux|aux\.xml))+|{stem}\.(aux|rrd)", re.IGNORECASE)
+    for found in filter(sidecar.fullmatch, os.listdir()):
+        os.remove(found)
+
+
 def main(tick, step):
     with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as drafts:
         export = Export(json.loads(read_record(channel)), int(tick), int(step), drafts)
@@ -132,6 +141,7 @@ def main(tick, step):
             export.add(record)
         export.finish()
         for name in os.listdir(drafts):
+            remove_sidecars(name)
             os.replace(os.path.join(drafts, name), name)
 
 

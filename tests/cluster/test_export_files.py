@@ -1,0 +1,38 @@
+"""An export's folder holds every field, and nothing of an older tick."""
+
+import json
+import struct
+import subprocess
+import sys
+
+import numpy as np
+from cluster import PATIENCE_S, tickgrid
+from fires import CALM, write_scenario
+from harness.local import ROOT
+from osgeo import gdal
+
+
+def test_exporting_again_leaves_no_overviews_or_statistics_of_the_older_tick(tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=3000)
+    scenario = write_scenario(tmp_path, 60, landscape=landscape, weather=CALM, ignitions=[dict(x=50, y=50)], tick_s=60)
+    out = tmp_path / "out"
+    assert tickgrid("export", "--scenario", scenario, "--ticks", 5, "--out", out).returncode == 0
+    (out / "fire.qml").touch()
+    files = set(out.iterdir())
+    raster = gdal.Open(str(out / "fire.tif"))
+    raster.BuildOverviews("NEAREST", [2])
+    raster.GetRasterBand(1).ComputeStatistics(False)
+    del raster
+    assert len(set(out.iterdir()) - files) == 2
+    assert tickgrid("export", "--scenario", scenario, "--out", out).returncode == 0
+    assert set(out.iterdir()) == files
+
+
+def test_a_field_that_has_no_layer_is_exported(tmp_path):
+    place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
+    model = dict(place=place, fields=[dict(name="depth", type="uint32", unit="m")], layers=[], tick_s=None)
+    records = [json.dumps(model).encode(), np.array([1, 2, 77], "<u4").tobytes(), b""]
+    command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, ROOT / "src/cli/write_rasters.py", "0", "1"]
+    framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
+    subprocess.run(command, input=framed, cwd=tmp_path, check=True, timeout=PATIENCE_S)
+    assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
