@@ -23,6 +23,17 @@ groups:
         annotations:
           summary: The run has been starting or recovering for minutes. `tickgrid status` says what it waits for.
 
+      # Whatever the gateways say of its state, and whether or not they agree.
+      - alert: TickgridStanding
+        expr: >
+          max(tickgrid_run_tick) <= max(max_over_time(tickgrid_run_tick[1m] offset 30s))
+          unless max(tickgrid_run_state{state="finished"}) == 1
+          unless (max(tickgrid_run_period_seconds) > 120 and max(changes(tickgrid_run_tick[2h])) > 0)
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The tick has not risen for minutes. `tickgrid status` says why.
+
       - alert: TickgridFallingBehind
         expr: max(tickgrid_run_lateness_seconds) > 5 and max(tickgrid_run_state{state="running"}) == 1
         for: 1m

@@ -28,3 +28,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Ticks go on but none is saved, so a crash would cost minutes."}
+
+  - name: a tick that stands while the gateways disagree, until the run has finished
+    interval: 10s
+    input_series:
+      - {series: 'tickgrid_run_tick{instance="a"}', values: 0+100x30 3000x60}
+      - {series: 'tickgrid_run_tick{instance="restarted"}', values: 0+100x30 -1x60}
+      - {series: 'tickgrid_run_state{state="finished",instance="a"}', values: 0x70 1x20}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: TickgridStanding}
+      - eval_time: 9m
+        alertname: TickgridStanding
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: The tick has not risen for minutes. `tickgrid status` says why.}
+      - {eval_time: 13m, alertname: TickgridStanding}
