@@ -15,7 +15,7 @@ constexpr std::string_view kProgram =
 }  // namespace
 
 RasterWriter::RasterWriter(std::string_view model, Tick tick, i64 step, const Path& folder) {
-  create_writable_folder(folder);
+  create_output_folder(folder);
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw std::system_error(errno, std::system_category(), "socketpair");
@@ -40,7 +40,10 @@ void RasterWriter::send(std::string_view record) {
     while (!rest.empty()) {
       const ssize_t sent = ::send(channel_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
       // It has exited, and will say why.
-      if (sent < 0) return python_->finish("");
+      if (sent < 0) {
+        python_->finish("");
+        return;
+      }
       rest.remove_prefix(sent);
     }
   }
