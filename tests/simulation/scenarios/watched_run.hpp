@@ -26,6 +26,7 @@ class WatchedRun {
   }
 
   Plan& plan() { return simulation_.plan(); }
+  Referee& referee() { return simulation_.referee(); }
   World& world() { return simulation_.world(); }
   Cluster& cluster() { return simulation_.cluster(); }
   Duration now() { return world().timeline.now(); }

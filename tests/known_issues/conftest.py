@@ -1,0 +1,23 @@
+"""Each test here shows a bug that is still open, and is marked as expected to fail. The README describes them.
+
+The marks are not strict, because many of the bugs depend on timing. Once a bug is fixed, move its test to the others.
+"""
+
+from contextlib import ExitStack
+
+import pytest
+from cluster import Cluster
+
+
+@pytest.fixture
+def start(tmp_path):
+    """start(scenario's text, workers, ...) starts a Cluster. A second call resumes it."""
+    with ExitStack() as stack:
+
+        def start_cluster(text, workers, **options):
+            (tmp_path / "scenario.toml").write_text(text)
+            cluster = Cluster(tmp_path / "scenario.toml", workers, tmp_path / "cluster", **options)
+            stack.callback(cluster.crash)
+            return cluster
+
+        yield start_cluster

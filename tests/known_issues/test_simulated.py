@@ -1,0 +1,33 @@
+"""Bugs that the simulator shows."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness.local import TICKGRID
+
+SLOW_MACHINE_SCENARIOS = [
+    "GapsStayShortLongAfterALinkIsCappedWithFewTiles",
+    "HalfAProcessorAndSomeLossAreNamedAndRelieved",
+    "UnequalMachinesWithStallsAndForcedMovesAreLeftAlone",
+]
+
+
+def assert_passes(program, test, seed=1):
+    command = [Path(TICKGRID).with_name(program), f"--gtest_filter=*.{test}"]
+    result = subprocess.run(command, env=os.environ | {"TICKGRID_SEED": str(seed)}, capture_output=True, text=True)
+    assert result.returncode == 0, f"with seed {seed}: {result.stdout}"
+
+
+@pytest.mark.xfail(strict=False, reason="a hand-over has no deadline, and an overdue checkpoint no share of the link")
+@pytest.mark.parametrize("scenario", ["OneFarTooSlowLinkStopsTheSaving", "FullLinksStarveTheSaving"])
+def test_slow_links_do_not_stop_the_saving(scenario):
+    assert_passes("known_issue_scenarios", scenario)
+
+
+@pytest.mark.xfail(strict=False, reason="the targets are met with little margin")
+@pytest.mark.parametrize("scenario", SLOW_MACHINE_SCENARIOS)
+def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
+    for seed in range(2, 42):
+        assert_passes("slow_machine_tests", scenario, seed)
