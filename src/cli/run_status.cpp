@@ -37,6 +37,7 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .tick = member(root, "current_tick", kNoTick),
                    .saved_tick = member(root, "saved_tick", kNoTick),
                    .last_tick = member(root, "last_tick", kNoTick),
+                   .ticks_needed = member<Tick>(root, "ticks_needed"),
                    .epoch = member<u64>(root, "epoch"),
                    .generation = member<u64>(root, "generation"),
                    .at_rest = member<bool>(root, "at_rest"),

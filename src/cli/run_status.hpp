@@ -34,6 +34,8 @@ struct RunStatus {
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
   Tick last_tick = kNoTick;  ///< unknown until there is a leader
+  /// If not 0, the run has been told to end before a tick that it may have published.
+  Tick ticks_needed = 0;
   u64 epoch = 0;
   u64 generation = 0;
   std::optional<u32> leader;
@@ -46,7 +48,7 @@ struct RunStatus {
   /// Nothing if the text is not a status.
   static std::optional<RunStatus> parse(std::string_view text);
 
-  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick && !upgrade; }
+  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick && !upgrade && ticks_needed == 0; }
   /// Whether an operator's `stop` has brought it to rest, and saved it there.
   bool stopped() const { return intent == "stop" && at_rest && saved_tick >= tick && state == "halted"; }
   bool alarmed() const { return !alarm.empty() && reason == alarm; }

@@ -51,6 +51,7 @@ class Up {
       if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);
       cluster_.serve_scale_request();
       refresh();
+      if (status_.ticks_needed > 0) throw UserError(status_.reason);
       attend_to_upgrade();
       if (const auto exit_status = ending()) return *exit_status;
     }

@@ -346,6 +346,8 @@ struct Status {
   /// The workers have stopped on `tick` (paused, halted or finished), and no later one is sealed for them to run.
   bool at_rest = false;
   Tick last_tick = 0;
+  /// If not 0, the run cannot end on `last_tick`, since this many ticks may have been published already.
+  Tick ticks_needed = 0;
   Duration period{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;

@@ -131,6 +131,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
        {"generation", raw(run.generation)},
        {"current_tick", json_tick(run.status.tick)},
        {"last_tick", run.term == Term{} ? json::value() : json::value(run.status.last_tick)},
+       {"ticks_needed", run.status.ticks_needed > 0 ? json::value(run.status.ticks_needed) : json::value()},
        {"at_rest", run.status.at_rest},
        {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
        {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},

@@ -17,7 +17,7 @@ struct LeaderContext {
   Effects& effects;
   StoredLog log;
   /// The ceiling that this leader found, until it starts a generation. Lost entries may have sealed that far.
-  Tick inherited_ceiling = std::min(books().ceiling, options.ticks);
+  Tick inherited_ceiling = books().ceiling;
   Quarantine quarantine{effects};
 
   const RunState& state() const { return log.state(); }
@@ -27,6 +27,8 @@ struct LeaderContext {
   /// Whether another build is in charge of the run. Its model may differ, so this one must not compute any tick.
   bool awaits_upgrade() const { return !books().builds.empty() && books().builds.back().id != options.build; }
   Tick last_tick() const { return options.ticks - 1; }
+  /// Whether this launch is to end before a tick that a client may have seen. It could then answer no query.
+  bool ends_too_soon() const { return must_reach() > last_tick(); }
   /// The last tick that the workers may run, on which they rest unless more is sealed.
   Tick rest_tick() const { return schedule().horizon() - 1; }
 
@@ -34,6 +36,10 @@ struct LeaderContext {
   bool saved_is_witnessed() const { return books().witnessed.saved_tick == state().saved_tick(); }
   /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.
   Tick must_reach() const { return std::max(books().replay_through, inherited_ceiling - 1); }
+
+  /// Whether clients may have ticks of which the log has no record, as after a crash. Nothing can be compared with
+  /// them.
+  bool lacks_records() const { return must_reach() > books().highest_recorded; }
 
   /// The member's last beat, if it is about this generation.
   const WorkerBeat* current_beat(const Member& member) const {

@@ -205,7 +205,7 @@ void Leader::draft(Instant now, Entry& entry) {
   }
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
     entry.books.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
-  const bool may_compute = !context_.awaits_upgrade();
+  const bool may_compute = !context_.awaits_upgrade() && !context_.ends_too_soon();
   rollback_limit_.count(now, entry);
   const bool halted = alarmed() || rollback_limit_.halts(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.

@@ -20,10 +20,10 @@ Status Leader::status(Instant now) const {
   Status status{.phase = phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
-                .caught_up = !doubt_ && notary_.has_witnesses() &&
-                             publisher_.tick() >= std::min(context_.must_reach(), context_.last_tick()),
+                .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
                 .at_rest = !recovery_.may_be_cold() && publisher_.tick() == context_.rest_tick() && held,
                 .last_tick = context_.last_tick(),
+                .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .slow_machines = context_.quarantine.list(),
@@ -67,6 +67,11 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) {
     return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
                                 raw(doubt_->position.index))};
+  }
+  if (context_.ends_too_soon()) {
+    return {halted, fmt::format("the run may have published tick {0} already, so it cannot end sooner; start it with "
+                                "--ticks {1} or more",
+                                context_.must_reach(), context_.must_reach() + 1)};
   }
   if (context_.awaits_upgrade()) {
     return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; "
