@@ -92,8 +92,11 @@ void upgrade_if_same(const std::vector<HttpServer>& gateways, const PendingUpgra
     }
   }
   // A record does not show the contents of the messages in flight, so the leader compares those.
-  send_order(gateway, fmt::format("/v1/upgrade?build={}&ticks={}&fingerprint={:016x}", upgrade.to,
-                                  upgrade.through_tick + 1, fingerprint(tally)));
+  const std::string evidence = fmt::format("/v1/upgrade?build={}&ticks={}&fingerprint={:016x}", upgrade.to,
+                                           upgrade.through_tick + 1, fingerprint(tally));
+  const HttpAnswer verdict = insist(gateway, [&] { return gateway.post(evidence, kRequestTimeout); });
+  if (verdict.status == 409) throw UserError(json::value_to<std::string>(json::parse(verdict.body).at("detail")));
+  require_success(gateway, verdict);
   notify("every tick is the same, so the run goes on with this build");
 }
 
@@ -125,6 +128,7 @@ int run(const UpgradeArguments& upgrade, Models models) {
   } else if (upgrade.force) {
     force_upgrade(gateways, *status, notify);
   } else {
+    notify(status->reason);
     const Path folder = where.dir.empty() ? ClusterFile::load(where.cluster).folder : where.dir;
     upgrade_if_same(gateways, *status->upgrade, load_scenario(scenario_copy_in(folder), models), notify, {});
   }

@@ -147,7 +147,7 @@ struct Books {
   std::optional<Manifest> previous;
   /// The tally of the schedule's recorded tick, against which the next tick's ledger must balance.
   Tally last_tally;
-  /// The highest tick with a record, in any generation.
+  /// The highest tick with a record, in any generation. A tick is published first, so clients may have later ones.
   Tick highest_recorded = kNoTick;
   /// The highest tick that an earlier generation may have published.
   Tick replay_through = kNoTick;

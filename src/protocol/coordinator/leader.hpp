@@ -71,6 +71,7 @@ class Leader {
   Status status(Instant now) const;
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
   std::string describe_health() const;
+  std::string describe_unrecorded_ticks() const;
 
   LeaderContext context_;
   Publisher publisher_;

@@ -86,6 +86,7 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
   const auto refuse = [](std::string why) {
     return CommandReply{.outcome = Outcome::conflict, .detail = std::move(why)};
   };
+  if (!asked.force && context_.lacks_records()) return refuse(describe_unrecorded_ticks());
   if (!asked.force && asked.ticks != last + 1)
     return refuse(fmt::format("the run has published {} ticks, and {} were compared", last + 1, asked.ticks));
   if (!asked.force && last != kNoTick && context_.state().original(last) != asked.fingerprint)

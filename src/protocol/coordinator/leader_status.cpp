@@ -57,6 +57,13 @@ std::string Leader::describe_health() const {
   return slow.size() == 1 ? worst : fmt::format("{}; {} more are in quarantine", worst, slow.size() - 1);
 }
 
+std::string Leader::describe_unrecorded_ticks() const {
+  return fmt::format(
+      "the run was not stopped, so ticks {} to {} may have been published without a record to compare with; start it "
+      "with build {} and stop it first, or use `tickgrid upgrade --force` or `up --force-upgrade`",
+      context_.books().highest_recorded + 1, context_.must_reach(), context_.books().builds.back().id);
+}
+
 std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   using enum RunPhase;
   const Schedule& schedule = context_.schedule();
@@ -74,9 +81,10 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
                                 context_.must_reach(), context_.must_reach() + 1)};
   }
   if (context_.awaits_upgrade()) {
-    return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; "
-                                "run `tickgrid upgrade`, or go back to that build",
-                                context_.books().builds.back().id, context_.options.build)};
+    const std::string mend =
+        context_.lacks_records() ? describe_unrecorded_ticks() : "run `tickgrid upgrade`, or go back to that build";
+    return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; {}",
+                                context_.books().builds.back().id, context_.options.build, mend)};
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
   if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
