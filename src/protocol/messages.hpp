@@ -420,6 +420,7 @@ struct CommandReply {
   enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable };
 
   u64 request = 0;
+  Term term{};
   Outcome outcome = Outcome::done;
   /// An input's tick; the tick that was saved; the tick on which a pause or a stop will come to rest.
   Tick tick = kNoTick;

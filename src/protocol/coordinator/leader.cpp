@@ -193,7 +193,8 @@ void Leader::write(Instant now) {
       return log.append(std::move(entry), std::move(new_base));
     }
   }
-  if (now - log.confirmed_at() >= kTouchEvery || herald_.needs_write()) log.touch();
+  const bool is_awaited = herald_.needs_write() || awaited_write_ > log.writes_begun();
+  if (now - log.confirmed_at() >= kTouchEvery || is_awaited) log.touch();
 }
 
 void Leader::draft(Instant now, Entry& entry) {

@@ -32,8 +32,12 @@ class Leader {
   struct Request {
     Command::Action action;
     Instant asked_at;
-    /// The tick that was published when it was first heard.
+    /// No later tick had been published when it was first heard, by this leader or an earlier one.
     Tick tick = kNoTick;
+    /// Where the log ended then.
+    LogIndex log_end{};
+    /// The answer waits for this write, which shows that there was no later leader either.
+    u64 after_write = 0;
     std::optional<CommandReply> reply;
   };
 
@@ -106,6 +110,10 @@ class Leader {
   Instant reviewed_at_;
   Instant next_review_;
   std::map<std::pair<Address, u64>, Request> requests_;
+  /// The write that the newest request waits for.
+  u64 awaited_write_ = 0;
+  /// The highest tick that an earlier leader may have published.
+  const Tick published_before_ = std::max(context_.must_reach(), context_.books().highest_recorded);
 };
 
 }  // namespace tickgrid

@@ -23,8 +23,9 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   }
   if (requests_.size() >= kMostRequests) return;
   // Before any tick is published, a save waits for the first.
-  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, Tick{0}});
-  requests_.emplace(key, Request{command.action, now, published});
+  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, published_before_, Tick{0}});
+  awaited_write_ = context_.log.writes_begun() + 1;
+  requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
   std::visit(Overloaded{
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },
                  [&](const Command::Save&) { checkpoints_.request(published); },
@@ -42,9 +43,11 @@ void Leader::serve_requests(Instant now) {
   std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
   for (auto& [key, request] : requests_) {
     if (request.reply) continue;
-    request.reply = serve(request);
-    if (!request.reply) continue;
+    std::optional<CommandReply> reply = serve(request);
+    if (!reply || context_.log.writes_confirmed() < request.after_write) continue;
+    request.reply = std::move(reply);
     request.reply->request = key.second;
+    request.reply->term = context_.log.term();
     context_.effects.send(key.first, Lane::control, *request.reply);
   }
   inputs_.forget_refusals();
@@ -56,6 +59,11 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
   const auto repartition = [&](const Command::Repartition&) -> Reply {
     if (context_.rest_tick() < context_.last_tick()) return CommandReply{};
     return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
+  };
+  const auto save = [&](const Command::Save&) -> Reply {
+    // A log that has gone back does not know what was published.
+    if (saved < request.tick || doubt_ || !notary_.trusts_log()) return std::nullopt;
+    return CommandReply{.tick = saved};
   };
   const auto intend = [&](Intent intent) -> Reply {
     if (intent != intent_)
@@ -69,10 +77,10 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
       Overloaded{
           [&](const Command::AddInput& input) { return inputs_.submit(input); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
-          [&](const Command::Save&) { return saved >= request.tick ? Reply({.tick = saved}) : std::nullopt; },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           repartition,
+          save,
           intend,
       },
       request.action);

@@ -36,7 +36,7 @@ void Commands::ask(Instant now, RequestId request, Command::Action action, Answe
 
 void Commands::raise(Instant now, Alarm alarm) { pending_[next_number_++] = {{}, std::move(alarm), now, kNever}; }
 
-void Commands::handle(const CommandReply& reply, Answers& answers) {
+void Commands::handle(const CommandReply& reply, Term term, Answers& answers) {
   const auto found = pending_.find(reply.request);
   if (found == pending_.end() || found->second.done) return;
   Pending& pending = found->second;
@@ -44,7 +44,7 @@ void Commands::handle(const CommandReply& reply, Answers& answers) {
     pending.done = Done{reply.tick};
   } else if (reply.outcome == CommandReply::Outcome::unavailable) {
     pending.obstacle = reply.detail;
-  } else {
+  } else if (reply.term >= term) {
     if (pending.request) answers.push_back({{*pending.request}, Refusal{kind_of(reply.outcome), reply.detail}});
     pending_.erase(found);
   }

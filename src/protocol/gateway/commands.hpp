@@ -17,7 +17,8 @@ class Commands {
   /// Has no client to answer, and no time limit.
   void raise(Instant now, Alarm alarm);
 
-  void handle(const CommandReply& reply, Answers& answers);
+  /// A refusal from before `term` is ignored, since the leader of that term is asked too, and may accept.
+  void handle(const CommandReply& reply, Term term, Answers& answers);
   /// The leader has changed, or the link to it has broken.
   void send_again(Instant when);
 

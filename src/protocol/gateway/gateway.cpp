@@ -33,7 +33,7 @@ void Gateway::handle(Instant now, Event event) {
                    [&](Published& published) { receive(now, published); },
                    [&](QueryPart& part) { queries_.handle(now, part, answers_); },
                    [&](CannotLead& obstacle) { obstacle_.emplace(std::move(obstacle), now); },
-                   [&](CommandReply& reply) { commands_.handle(reply, answers_); },
+                   [&](CommandReply& reply) { commands_.handle(reply, term_, answers_); },
                    [&](ChunkPart& part) { archives_.fetcher().handle(now, part); },
                    [&](ChunkMissing& missing) { archives_.fetcher().handle(now, missing); },
                    [](auto&) {},
