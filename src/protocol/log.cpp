@@ -11,6 +11,8 @@ namespace {
 
 /// Bounds the books of a run that never saves. A replay of an older tick is checked through the ticks after it.
 constexpr std::size_t kMostOriginals = 32'768;
+constexpr std::size_t kMostRefusals = 16'384;
+constexpr std::size_t kMostReasons = 512;
 
 void for_each_chunk(Books& books, auto&& visit) {
   for (auto* manifest : {&books.saved, &books.previous}) {
@@ -80,6 +82,7 @@ void RunState::apply(const BookChange& change) {
                  [&](const SlowMachines& slow) { books_.slow_machines = slow.machines; },
                  [&](const Build& build) { books_.builds.push_back(build); },
                  [&](Reservation reservation) { books_.reservations.push_back(reservation); },
+                 [&](const RefusedInput& refused) { remember(refused); },
                  [&](const FailedAttempts& failures) { books_.failures = failures; },
              },
              change);
@@ -103,6 +106,13 @@ void RunState::save(const Manifest& manifest) {
   const Tick oldest_needed = books_.previous ? books_.previous->tick : kNoTick;
   const Tick needed = std::min<Tick>(books_.highest_recorded - oldest_needed, std::ssize(books_.originals));
   books_.originals.erase(books_.originals.begin(), books_.originals.end() - needed);
+}
+
+void RunState::remember(const RefusedInput& refused) {
+  std::vector<RefusedInput>& all = books_.refused_inputs;
+  all.push_back(refused);
+  if (all.size() > kMostReasons) all.rbegin()[kMostReasons].reason = std::string();
+  if (all.size() > 2 * kMostRefusals) all.erase(all.begin(), all.end() - kMostRefusals);
 }
 
 void RunState::rehome(const Rehome& rehome) {

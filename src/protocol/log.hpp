@@ -98,6 +98,16 @@ struct Reservation {
   u64 bytes = 0;
 };
 
+/// An input that was refused. It keeps that answer, since an earlier attempt with its key may still be on its way.
+struct RefusedInput {
+  u64 hash = 0;  ///< of its key and its JSON
+  LogIndex entry{};
+  /// Otherwise it is in conflict with the state of the run.
+  bool is_invalid = false;
+  /// The books keep this only for the latest few.
+  std::string reason;
+};
+
 /// How many generations in a row have lost a worker on their way to this tick, which none has published.
 struct FailedAttempts {
   Tick tick = kNoTick;
@@ -129,8 +139,9 @@ struct SlowMachines {
 };
 
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                Alarm, Ceiling, Replay, Witnessed, Build, Reservation, FailedAttempts, SlowMachines>;
+using BookChange =
+    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Alarm, Ceiling,
+                 Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines>;
 
 struct Entry {
   LogIndex index{};
@@ -163,6 +174,8 @@ struct Books {
   std::vector<Build> builds;
   /// Those for ticks after the saved one.
   std::vector<Reservation> reservations;
+  /// The latest, oldest first.
+  std::vector<RefusedInput> refused_inputs;
   FailedAttempts failures;
   std::vector<SlowMachine> slow_machines;
 };
@@ -209,6 +222,7 @@ class RunState {
   void apply(const BookChange& change);
   void record(const TickRecord& record);
   void save(const Manifest& manifest);
+  void remember(const RefusedInput& refused);
   void rehome(const Rehome& rehome);
   void retire(StoreId store);
   void note_restart();

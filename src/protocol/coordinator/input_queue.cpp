@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "base/hash.hpp"
+#include "base/utf8.hpp"
 #include "protocol/memory/inputs.hpp"
 
 namespace tickgrid {
@@ -14,15 +16,18 @@ using Outcome = CommandReply::Outcome;
 constexpr std::size_t kMostWaiting = 256;
 /// A batch goes into one entry of the log, and the next seal waits until etcd has that.
 constexpr u64 kEnoughBatchBytes = 256 * KiB;
+constexpr std::size_t kMostReasonBytes = 600;
+
+u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
 
 }  // namespace
 
-InputQueue::InputQueue(const LeaderContext& context, LeaderModel& model)
-    : context_(context), model_(model), job_(context.effects) {
+InputQueue::InputQueue(const LeaderContext& context, const Notary& notary, LeaderModel& model)
+    : context_(context), notary_(notary), model_(model), job_(context.effects) {
   for (const Input& input : context.schedule().inputs()) logged_.emplace(input.key, logged_.size());
 }
 
-std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input) {
+std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, LogIndex log_end) {
   if (const auto logged = logged_.find(input.key); logged != logged_.end()) {
     // The stores' witness is what shows it up, should etcd ever lose the entry.
     if (logged->second >= context_.books().witnessed.inputs) return std::nullopt;
@@ -31,15 +36,14 @@ std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input) {
       return CommandReply{.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
     return CommandReply{.tick = first.tick};
   }
-  if (!refused_.empty()) {
-    if (const auto refused = refused_.find({input.key, input.json}); refused != refused_.end()) return refused->second;
-  }
   if (!is_waiting(input.key)) {
+    if (const RefusedInput* refused = find_refusal(input)) return tell(*refused, log_end);
     if (waiting_.size() >= kMostWaiting)
       return CommandReply{.outcome = Outcome::unavailable, .detail = "too many inputs are waiting"};
     waiting_.push_back(input);
   }
-  // A finished run may never draft another entry. It takes no input, but still tells a bad one from a late one.
+  // A finished run may have no workers whose room could be weighed. It takes no input, but still tells a bad one from a
+  // late one.
   if (context_.state().saved_tick() >= context_.last_tick()) start_job(context_.last_tick() + 1, {});
   return std::nullopt;
 }
@@ -47,6 +51,31 @@ std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input) {
 bool InputQueue::is_waiting(const std::string& key) const {
   return std::ranges::count(waiting_, key, &Command::AddInput::key) > 0 ||
          (batch_ && std::ranges::count(batch_->inputs, key, &Input::key) > 0);
+}
+
+const RefusedInput* InputQueue::find_refusal(const Command::AddInput& input) const {
+  const u64 hash = hash_of(input.key, input.json);
+  for (const auto* refusals : {&context_.books().refused_inputs, &refusing_}) {
+    const auto found = std::ranges::find(*refusals, hash, &RefusedInput::hash);
+    if (found != refusals->end()) return &*found;
+  }
+  return nullptr;
+}
+
+std::optional<CommandReply> InputQueue::tell(const RefusedInput& refused, LogIndex log_end) const {
+  if (refused.entry == LogIndex{} || !notary_.is_witnessed(refused.entry)) return std::nullopt;
+  CommandReply reply{.outcome = refused.is_invalid ? Outcome::invalid : Outcome::conflict,
+                     .detail = refused.reason.empty() ? "the input is refused" : refused.reason};
+  if (refused.entry <= log_end) reply.detail += "; this Idempotency-Key keeps that answer, so try again with another";
+  return reply;
+}
+
+void InputQueue::propose_refusals(Entry& entry) {
+  std::erase_if(refusing_, [](const RefusedInput& refused) { return refused.entry != LogIndex{}; });
+  for (RefusedInput& refused : refusing_) {
+    refused.entry = successor(context_.state().position().index);
+    entry.books.emplace_back(refused);
+  }
 }
 
 /// After a rollback the horizon is lower than ticks that have been published, and those must stay as they were.
@@ -85,7 +114,9 @@ void InputQueue::handle(JobOutput& output) {
     Input& input = batch_->inputs[n];
     if (const std::optional<CommandReply>& refusal = vetted->refusals.at(n)) {
       context_.effects.info("input_refused", refusal->detail);
-      refused_[{std::move(input.key), std::move(input.json)}] = *refusal;
+      refusing_.push_back({.hash = hash_of(input.key, input.json),
+                           .is_invalid = refusal->outcome == Outcome::invalid,
+                           .reason = shortened(refusal->detail, kMostReasonBytes)});
     } else {
       accepted.push_back(std::move(input));
     }

@@ -20,7 +20,7 @@ Leader::Leader(LeaderContext context, Instant now)
       notary_(context_),
       custodian_(context_),
       model_(context_),
-      inputs_(context_, model_),
+      inputs_(context_, notary_, model_),
       sealer_(context_, publisher_, model_, now),
       recovery_(context_, model_, cutter_),
       rollback_limit_(context_, now),
@@ -217,6 +217,7 @@ void Leader::draft(Instant now, Entry& entry) {
     custodian_.propose(entry);
     if (may_compute && context_.begun()) draft_ticks(now, entry);
   }
+  inputs_.propose_refusals(entry);
   notary_.propose(entry);
   rollback_limit_.propose(entry);
   context_.quarantine.propose(context_.books(), entry);

@@ -50,7 +50,6 @@ void Leader::serve_requests(Instant now) {
     request.reply->term = context_.log.term();
     context_.effects.send(key.first, Lane::control, *request.reply);
   }
-  inputs_.forget_refusals();
 }
 
 std::optional<CommandReply> Leader::serve(const Request& request) {
@@ -75,7 +74,7 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
   };
   return std::visit(
       Overloaded{
-          [&](const Command::AddInput& input) { return inputs_.submit(input); },
+          [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
