@@ -60,7 +60,7 @@ class Vetting {
     InputRoom left = room_;
     if (auto refusal = take_room_for_input(input, left)) return refusal;
 
-    if (site && site->tick <= last_tick_) {
+    if (site && site->tick <= room_.needed_through) {
       if (auto refusal = take_room_for_ignition(*trial, *site, left)) return refusal;
     }
     model_ = std::move(trial);
@@ -144,7 +144,8 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
   InputRoom room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
                  .input_memory_bytes = schedule.input_memory_bytes(),
                  .most_input_memory_bytes = UINT64_MAX,
-                 .message_share = context.roll.message_share().value_or(kUsualMessageShare)};
+                 .message_share = context.roll.message_share().value_or(kUsualMessageShare),
+                 .needed_through = context.scenario.ticks - 1};
   u64 taken_bytes = 0;
   std::vector<WorkerCapacity> workers;
   for (const auto& [id, heard] : context.roll.workers()) {

@@ -19,6 +19,8 @@ struct InputRoom {
   u64 workers = 0;
   /// The MemoryBudget::message_share() for which that capacity allows.
   double message_share = kUsualMessageShare;
+  /// The scenario's last tick. A later launch may go that far, so every ignition until then needs room.
+  Tick needed_through = std::numeric_limits<Tick>::max();
 };
 
 /// According to the log and the workers' heartbeats. Nothing until every worker has said what it holds.

@@ -39,7 +39,8 @@ InputRoom room_for_tiles(u64 tiles) {
           .most_input_memory_bytes = kAmpleBytes,
           .capacity_bytes = kAmpleBytes,
           .free_bytes = bytes,
-          .workers = 2};
+          .workers = 2,
+          .needed_through = kLastTick};
 }
 
 std::vector<Outcome> outcomes(const VettedBatch& batch) {
@@ -66,6 +67,11 @@ constexpr u32 kEveryCell = 65536;
 
 Input disc(u32 radius) {
   return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[0,64000,64000,{},0]]}}}})", radius)};
+}
+
+TEST(Vetting, AnIgnitionBeyondTheEndOfThisLaunchNeedsRoomToo) {
+  const std::array inputs{four_tiles(0, 500), four_tiles(1, 500)};
+  EXPECT_THAT(outcomes(vet(*hotspot(), inputs, room_for_tiles(5), 100)), ElementsAre(Outcome::done, Outcome::invalid));
 }
 
 TEST(Vetting, AnIgnitionNeedsRoomForTheMessagesThatItSendsAtOnce) {
