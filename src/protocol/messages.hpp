@@ -232,6 +232,8 @@ struct PartStored {
 struct Leave {
   Incarnation incarnation{};
   bool now = false;
+  /// A worker that follows a later term does not begin to drain, since that leader may count on it to stay.
+  Term term{};
 };
 
 /// From the leader to an evicted worker, which sends it back. It tests the worker's link without risking a tick.

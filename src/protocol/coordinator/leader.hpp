@@ -69,6 +69,8 @@ class Leader {
   void serve_requests(Instant now);
   std::optional<CommandReply> serve(const Request& request);
   std::optional<CommandReply> drain(WorkerId worker);
+  /// Whether the worker says so, or has been asked to and may not have heard yet.
+  bool is_leaving(const WorkerBeat& beat) const;
   std::optional<CommandReply> upgrade(const Command::Upgrade& asked);
 
   // leader_status.cpp
@@ -110,6 +112,7 @@ class Leader {
   Instant reviewed_at_;
   Instant next_review_;
   std::map<std::pair<Address, u64>, Request> requests_;
+  std::map<WorkerId, Incarnation> asked_to_leave_;
   /// The write that the newest request waits for.
   u64 awaited_write_ = 0;
   /// The highest tick that an earlier leader may have published.

@@ -110,12 +110,23 @@ std::optional<CommandReply> Leader::drain(WorkerId worker) {
     return CommandReply{.outcome = Outcome::not_found, .detail = fmt::format("there is no worker {}", raw(worker))};
   const WorkerBeat& beat = heard->second.beat;
   if (beat.leaving) return CommandReply{};
-  if (std::ranges::count_if(workers, [](const auto& other) { return !other.second.beat.leaving; }) == 1) {
+  const auto stays = [&](const auto& other) { return other.first != worker && !is_leaving(other.second.beat); };
+  if (!is_leaving(beat) && std::ranges::none_of(workers, stays)) {
     return CommandReply{.outcome = Outcome::conflict,
                         .detail = "it is the last worker; add another first, or stop the run"};
   }
-  context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation});
+  // Until a worker has heard of this term, it may still obey an earlier leader that has asked it to leave.
+  const Term term = context_.log.term();
+  const auto surely_stays = [&](const auto& other) { return stays(other) && other.second.beat.term == term; };
+  if (!is_leaving(beat) && std::ranges::none_of(workers, surely_stays)) return std::nullopt;
+  asked_to_leave_[worker] = beat.member.incarnation;
+  context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, false, term});
   return std::nullopt;
+}
+
+bool Leader::is_leaving(const WorkerBeat& beat) const {
+  const auto asked = asked_to_leave_.find(beat.member.id);
+  return beat.leaving || (asked != asked_to_leave_.end() && asked->second == beat.member.incarnation);
 }
 
 }  // namespace tickgrid

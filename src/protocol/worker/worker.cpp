@@ -130,6 +130,7 @@ class Worker final : public Machine {
 
   void obey(const Leave& leave) {
     if (leave.incarnation != context_.options.self.incarnation) return;
+    if (!leave.now && leave.term < context_.term) return;
     if (leave.now) effects_.info("dismissed", "all its ranges are handed over");
     effects_.exit |= leave.now;
     news_ |= !std::exchange(leaving_, true);
