@@ -105,7 +105,7 @@ Tick export_saved(const ExportArguments& arguments, Models models) {
   return log.saved_tick();
 }
 
-/// Holds a live run on one tick, and lets it go on afterwards unless somebody else had stopped it.
+/// Holds a live run on one tick, and lets it go on afterwards unless somebody else has paused or stopped it.
 class Hold {
  public:
   explicit Hold(GatewayClient& gateway) : gateway_(gateway) {
@@ -113,15 +113,15 @@ class Hold {
     if (!status) throw std::runtime_error(fmt::format("no answer from {}", gateway.url()));
     tick_ = status->tick;
     if (status->at_rest) return;
-    resume_ = status->intent == "run";
-    if (resume_)
+    holder_ = 1 + (random_word() >> 2);
+    if (status->intent == "run")
       fmt::print(stderr, "tickgrid: pausing the run, as one query cannot hold the grid; --step N avoids that\n");
-    tick_ = json::parse(send_order(gateway, status->intent == "stop" ? "/v1/stop" : "/v1/pause")).at("tick").as_int64();
+    tick_ = json::parse(send_order(gateway, fmt::format("/v1/pause?holder={}", holder_))).at("tick").as_int64();
   }
   Hold(const Hold&) = delete;
   ~Hold() {
     try {
-      if (resume_) send_order(gateway_, "/v1/resume");
+      if (holder_ != 0) send_order(gateway_, fmt::format("/v1/resume?holder={}", holder_));
     } catch (const std::exception& error) {
       fmt::print(stderr, "tickgrid: {}; the run is still paused, until `tickgrid resume`\n", error.what());
     }
@@ -131,7 +131,7 @@ class Hold {
 
  private:
   GatewayClient& gateway_;
-  bool resume_ = false;
+  u64 holder_ = 0;
   Tick tick_ = 0;
 };
 

@@ -75,6 +75,7 @@ void RunState::apply(const BookChange& change) {
                  [&](const Rehome& move) { rehome(move); },
                  [&](const Retirement& gone) { retire(gone.store); },
                  [&](Intent intent) { books_.intent = intent; },
+                 [&](const Commanded& commanded) { books_.commanded = commanded; },
                  [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
                  [&](Ceiling ceiling) { books_.ceiling = ceiling.tick; },
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },

@@ -50,6 +50,20 @@ enum class Previous : u8 {
 /// What the operator has asked for.
 enum class Intent : u8 { run, pause, stop };
 
+/// The commands that have set the intent.
+struct Commanded {
+  /// The numbers of the latest, oldest first. A gateway repeats a command to each leader, and only one may obey it.
+  std::vector<u64> requests;
+  /// The entry that has the last of them.
+  LogIndex entry{};
+  /// If not 0, the run is paused for this Command::Hold, and for nobody else.
+  u64 holder = 0;
+  /// If the last was a stop during a start from cold: the processes that were there. That start does not lift it.
+  std::vector<Incarnation> launch;
+
+  friend bool operator==(const Commanded&, const Commanded&) = default;
+};
+
 /// A promise was about to be broken. The run stays halted until all its processes are started again.
 struct Alarm {
   std::string reason;
@@ -140,8 +154,8 @@ struct SlowMachines {
 
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using BookChange =
-    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Alarm, Ceiling,
-                 Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines>;
+    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
+                 Ceiling, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines>;
 
 struct Entry {
   LogIndex index{};
@@ -167,6 +181,7 @@ struct Books {
   std::vector<ArchiveRef> archives;
   std::vector<StoreLocation> stores;
   Intent intent = Intent::run;
+  Commanded commanded;
   std::string alarm;
   Tick ceiling = kNoTick;
   Witnessed witnessed;

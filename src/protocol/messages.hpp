@@ -402,6 +402,11 @@ struct Command {
     WorkerId worker{};
   };
   struct Save {};
+  /// Pauses a run that is running. With `lifts`, it resumes the run, unless somebody has given another order since.
+  struct Hold {
+    u64 holder = 0;  ///< never 0
+    bool lifts = false;
+  };
   /// Lets the cluster's build take over a run that another has computed.
   struct Upgrade {
     bool force = false;
@@ -410,10 +415,12 @@ struct Command {
     u64 fingerprint = 0;
   };
   /// An Alarm says that the gateway saw a tick published twice with different tallies.
-  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Alarm, Upgrade>;
+  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;
+  /// How far the gateway had the log when it sent this.
+  LogIndex log_end{};
 };
 
 inline constexpr std::size_t kMaxInputBytes = 64 * KiB;

@@ -26,6 +26,12 @@ Task<Response> command(Services& services, const Request& request, gateway::Requ
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(reply->get<gateway::Done>().tick)}}));
 }
 
+Task<Response> set_intent(Services& services, const Request& request, Intent intent) {
+  const auto holder = request.find_integer("holder", 1, std::numeric_limits<i64>::max());
+  if (!holder) return command(services, request, intent);
+  return command(services, request, Command::Hold{u64(*holder), intent == Intent::run});
+}
+
 }  // namespace
 
 Task<Response> get_status(Services& services, const Request& request) {
@@ -120,10 +126,10 @@ Task<Response> post_repartition(Services& services, const Request& request) {
   return command(services, request, Command::Repartition{});
 }
 Task<Response> post_pause(Services& services, const Request& request) {
-  return command(services, request, Intent::pause);
+  return set_intent(services, request, Intent::pause);
 }
 Task<Response> post_resume(Services& services, const Request& request) {
-  return command(services, request, Intent::run);
+  return set_intent(services, request, Intent::run);
 }
 Task<Response> post_save(Services& services, const Request& request) {
   return command(services, request, Command::Save{});

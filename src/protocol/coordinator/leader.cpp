@@ -27,9 +27,7 @@ Leader::Leader(LeaderContext context, Instant now)
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
       herald_(context_, publisher_, sealer_),
-      intent_(context_.books().intent),
       alarm_(context_.books().alarm),
-      intent_entry_(context_.state().position().index),
       next_draft_(now),
       reviewed_at_(now),
       next_review_(now) {
@@ -206,7 +204,7 @@ void Leader::draft(Instant now, Entry& entry) {
   }
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
     entry.books.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
-  const bool may_compute = !context_.awaits_upgrade() && !context_.ends_too_soon();
+  const bool may_compute = !context_.awaits_upgrade() && !context_.ends_too_soon() && !is_stopped_at_start();
   rollback_limit_.count(now, entry);
   const bool halted = alarmed() || rollback_limit_.halts(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
@@ -221,7 +219,7 @@ void Leader::draft(Instant now, Entry& entry) {
   notary_.propose(entry);
   rollback_limit_.propose(entry);
   context_.quarantine.propose(context_.books(), entry);
-  if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);
+  intents_.propose(entry, recovery_.may_be_cold());
   if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
 }
 
@@ -231,7 +229,7 @@ void Leader::close_generation() {
   if (!started_cold_) return;
   alarm_.clear();
   rollback_limit_.reset();
-  if (intent_ == Intent::stop) intent_ = Intent::run;
+  intents_.begin_launch();
 }
 
 void Leader::draft_ticks(Instant now, Entry& entry) {
@@ -256,11 +254,16 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
 
 bool Leader::stores_have_quorum() const { return !choose_copysets(context_, 0).empty(); }
 
+bool Leader::is_stopped_at_start() const {
+  return intents_.stops_this_launch() && recovery_.may_be_cold() &&
+         context_.books().witnessed.saved_tick >= std::max(context_.must_reach(), context_.rest_tick());
+}
+
 Tick Leader::seal_limit() const {
   const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));
   if (!stores_have_quorum()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
-  return intent_ == Intent::run ? end : std::min(end, context_.must_reach() + 1);
+  return intents_.intent() == Intent::run ? end : std::min(end, context_.must_reach() + 1);
 }
 
 void Leader::committed(Instant now, const Entry& entry) {
@@ -278,7 +281,6 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   // A pause is not a delay to be caught up with.
   const auto* intent = find_change<Intent>(entry.books);
-  if (intent != nullptr) intent_entry_ = entry.index;
   if (intent != nullptr && *intent == Intent::run && publisher_.metronome().running()) publisher_.set_pace(now);
   if (const auto* build = find_change<Build>(entry.books); build != nullptr && build->basis != Build::Basis::first) {
     effects.warn("upgraded",

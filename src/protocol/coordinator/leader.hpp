@@ -5,6 +5,7 @@
 #include "protocol/coordinator/custodian.hpp"
 #include "protocol/coordinator/herald.hpp"
 #include "protocol/coordinator/input_queue.hpp"
+#include "protocol/coordinator/intent_keeper.hpp"
 #include "protocol/coordinator/notary.hpp"
 #include "protocol/coordinator/recovery.hpp"
 #include "protocol/coordinator/rollback_limit.hpp"
@@ -61,13 +62,17 @@ class Leader {
 
   bool alarmed() const { return !alarm_.empty(); }
   bool stores_have_quorum() const;
+  /// Whether the run was stopped while it was starting, and has nothing to replay or to save.
+  bool is_stopped_at_start() const;
   /// The furthest that may be sealed as things stand.
   Tick seal_limit() const;
 
   // leader_commands.cpp
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
-  std::optional<CommandReply> serve(const Request& request);
+  std::optional<CommandReply> serve(u64 number, const Request& request);
+  /// Whether the intent, as it is now, can no longer be lost.
+  bool is_intent_witnessed() const;
   std::optional<CommandReply> drain(WorkerId worker);
   /// Whether the worker says so, or has been asked to and may not have heard yet.
   bool is_leaving(const WorkerBeat& beat) const;
@@ -96,14 +101,12 @@ class Leader {
   /// In the last window.
   ClusterHealth health_;
 
-  /// As they will be in the log.
-  Intent intent_;
+  IntentKeeper intents_{context_};
+  /// As it will be in the log.
   std::string alarm_;
   /// Why this build may take charge of the run, from when that is known until it is drafted.
   std::optional<Build::Basis> takes_charge_;
 
-  /// The intent is in this entry or an earlier one.
-  LogIndex intent_entry_;
   std::optional<Doubt> doubt_;
   /// Whether this generation began with the whole cluster, rather than after a fault.
   bool started_cold_ = false;

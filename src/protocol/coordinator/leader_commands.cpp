@@ -21,7 +21,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     if (known->second.reply) context_.effects.send(gateway, Lane::control, *known->second.reply);
     return;
   }
-  if (requests_.size() >= kMostRequests) return;
+  if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
   // Before any tick is published, a save waits for the first.
   const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, published_before_, Tick{0}});
   awaited_write_ = context_.log.writes_begun() + 1;
@@ -30,9 +30,10 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },
                  [&](const Command::Save&) { checkpoints_.request(published); },
                  [&](Intent intent) {
-                   intent_ = intent;
-                   if (intent == Intent::run) rollback_limit_.reset();
+                   const bool is_new = intents_.obey(command.request, intent, recovery_.may_be_cold());
+                   if (is_new && intent == Intent::run) rollback_limit_.reset();
                  },
+                 [&](const Command::Hold& hold) { intents_.obey(command.request, hold); },
                  [&](const Alarm& alarm) { raise(alarm.reason); },
                  [](const auto&) {},
              },
@@ -43,7 +44,7 @@ void Leader::serve_requests(Instant now) {
   std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
   for (auto& [key, request] : requests_) {
     if (request.reply) continue;
-    std::optional<CommandReply> reply = serve(request);
+    std::optional<CommandReply> reply = serve(key.second, request);
     if (!reply || context_.log.writes_confirmed() < request.after_write) continue;
     request.reply = std::move(reply);
     request.reply->request = key.second;
@@ -52,7 +53,7 @@ void Leader::serve_requests(Instant now) {
   }
 }
 
-std::optional<CommandReply> Leader::serve(const Request& request) {
+std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
   using Reply = std::optional<CommandReply>;
   const Tick saved = context_.books().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
@@ -64,12 +65,11 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
     if (saved < request.tick || doubt_ || !notary_.trusts_log()) return std::nullopt;
     return CommandReply{.tick = saved};
   };
-  const auto intend = [&](Intent intent) -> Reply {
-    if (intent != intent_)
+  const auto settle = [&](bool is_overruled) -> Reply {
+    if (!intents_.has_logged(number)) return std::nullopt;
+    if (is_overruled)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
-    if (context_.books().intent != intent || context_.log.appending() || doubt_ || !notary_.is_witnessed(intent_entry_))
-      return std::nullopt;
-    if (!rollback_limit_.is_logged()) return std::nullopt;
+    if (!is_intent_witnessed() || !rollback_limit_.is_logged()) return std::nullopt;
     return CommandReply{.tick = std::max(context_.rest_tick(), context_.must_reach())};
   };
   return std::visit(
@@ -80,9 +80,15 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           repartition,
           save,
-          intend,
+          [&](Intent intent) { return settle(intent != intents_.intent()); },
+          [&](const Command::Hold& hold) { return settle(!hold.lifts && intents_.intent() == Intent::run); },
       },
       request.action);
+}
+
+bool Leader::is_intent_witnessed() const {
+  return intents_.is_logged() && !context_.log.appending() && !doubt_ &&
+         notary_.is_witnessed(context_.books().commanded.entry);
 }
 
 std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {

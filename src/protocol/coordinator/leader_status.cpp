@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kEtcdSilence = 1500ms;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
+constexpr const char* kStopped = "stopped by the operator";
 
 }  // namespace
 
@@ -21,7 +22,8 @@ Status Leader::status(Instant now) const {
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
                 .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
-                .at_rest = !recovery_.may_be_cold() && publisher_.tick() == context_.rest_tick() && held,
+                .at_rest = recovery_.may_be_cold() ? is_stopped_at_start() && is_intent_witnessed()
+                                                   : publisher_.tick() == context_.rest_tick() && held,
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
@@ -75,6 +77,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
                                 raw(doubt_->position.index))};
   }
+  if (is_stopped_at_start()) return {halted, kStopped};
   if (context_.ends_too_soon()) {
     return {halted, fmt::format("the run may have published tick {0} already, so it cannot end sooner; start it with "
                                 "--ticks {1} or more",
@@ -102,8 +105,8 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (saved == context_.rest_tick()) {
     if (sealer_.workers_needed() > 0)
       return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};
-    if (intent_ != Intent::run && schedule.horizon() >= seal_limit())
-      return {halted, intent_ == Intent::pause ? "paused by the operator" : "stopped by the operator"};
+    if (intents_.intent() != Intent::run && schedule.horizon() >= seal_limit())
+      return {halted, intents_.intent() == Intent::pause ? "paused by the operator" : kStopped};
   }
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
   if (stall && stall->is_blocked) return {halted, stall->reason};

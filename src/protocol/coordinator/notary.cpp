@@ -67,7 +67,7 @@ void Notary::hear(const StoreBeat& beat) {
 void Notary::committed(const Entry& entry) {
   note_claims();
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
-  if (is_news || find_change<Intent>(entry.books) != nullptr || find_change<RefusedInput>(entry.books) != nullptr)
+  if (is_news || find_change<Commanded>(entry.books) != nullptr || find_change<RefusedInput>(entry.books) != nullptr)
     call_witnesses();
 }
 

@@ -73,7 +73,8 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
       continue;
     }
     if (now >= pending.next_send) {
-      if (!leader.empty() && !pending.done) effects.send(leader, Lane::control, Command{number, pending.action});
+      if (!leader.empty() && !pending.done)
+        effects.send(leader, Lane::control, Command{number, pending.action, log.position().index});
       pending.next_send = now + kSendEvery;
     }
     next = std::min({next, pending.next_send, pending.deadline});

@@ -1,0 +1,69 @@
+#include "protocol/coordinator/intent_keeper.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Far more than an operator gives in the few seconds for which a gateway repeats one.
+constexpr std::size_t kMostRemembered = 256;
+
+bool has(const Commanded& commanded, u64 request) { return std::ranges::count(commanded.requests, request) > 0; }
+
+}  // namespace
+
+bool IntentKeeper::is_outrun(const Command& command) const {
+  const bool sets_intent =
+      std::holds_alternative<Intent>(command.action) || std::holds_alternative<Command::Hold>(command.action);
+  return sets_intent && command.log_end < context_.books().commanded.entry && !has(commanded_, command.request);
+}
+
+bool IntentKeeper::note(u64 request) {
+  if (has(commanded_, request)) return false;
+  if (commanded_.requests.size() == kMostRemembered) commanded_.requests.erase(commanded_.requests.begin());
+  commanded_.requests.push_back(request);
+  return true;
+}
+
+bool IntentKeeper::obey(u64 request, Intent intent, bool may_be_cold) {
+  if (!note(request)) return false;
+  intent_ = intent;
+  commanded_.holder = 0;
+  commanded_.launch.clear();
+  if (intent == Intent::stop && may_be_cold) commanded_.launch.push_back(context_.options.incarnation);
+  return true;
+}
+
+void IntentKeeper::obey(u64 request, Command::Hold hold) {
+  if (!note(request) || (hold.lifts ? commanded_.holder != hold.holder : intent_ != Intent::run)) return;
+  intent_ = hold.lifts ? Intent::run : Intent::pause;
+  commanded_.holder = hold.lifts ? 0 : hold.holder;
+}
+
+bool IntentKeeper::has_logged(u64 request) const { return has(context_.books().commanded, request); }
+
+bool IntentKeeper::stops_this_launch() const {
+  const auto was_there = [&](Incarnation process) { return std::ranges::count(commanded_.launch, process) > 0; };
+  const auto store_was_there = [&](const auto& store) { return was_there(store.second.beat.incarnation); };
+  return was_there(context_.options.incarnation) || std::ranges::any_of(context_.roll.stores(), store_was_there);
+}
+
+void IntentKeeper::begin_launch() {
+  if (intent_ == Intent::stop && !stops_this_launch()) intent_ = Intent::run;
+  commanded_.launch.clear();
+}
+
+void IntentKeeper::propose(Entry& entry, bool may_be_cold) {
+  const Books& books = context_.books();
+  if (!may_be_cold) commanded_.launch.clear();
+  if (commanded_.requests != books.commanded.requests) {
+    commanded_.entry = successor(context_.state().position().index);
+    // The stores outlive this leader, but not the launch.
+    if (stops_this_launch()) {
+      commanded_.launch = {context_.options.incarnation};
+      for (const auto& [id, heard] : context_.roll.stores()) commanded_.launch.push_back(heard.beat.incarnation);
+    }
+  }
+  if (intent_ != books.intent) entry.books.emplace_back(intent_);
+  if (commanded_ != books.commanded) entry.books.emplace_back(commanded_);
+}
+
+}  // namespace tickgrid

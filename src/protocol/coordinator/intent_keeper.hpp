@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+
+namespace tickgrid {
+
+/// Whether the run is to go on, pause or stop. Each command to that effect is obeyed once, by whichever leader.
+class IntentKeeper {
+ public:
+  explicit IntentKeeper(const LeaderContext& context)
+      : context_(context), intent_(context.books().intent), commanded_(context.books().commanded) {}
+
+  /// As it will be in the log.
+  Intent intent() const { return intent_; }
+
+  /// Whether it was sent before its gateway knew of the last such command. It may have been held up for any time, so it
+  /// is ignored. If its client is still waiting, the gateway sends it again.
+  bool is_outrun(const Command& command) const;
+  /// Returns false if it has been obeyed before. `may_be_cold` is that of Recovery.
+  bool obey(u64 request, Intent intent, bool may_be_cold);
+  void obey(u64 request, Command::Hold hold);
+  bool has_logged(u64 request) const;
+  /// Whether the log has every command that has been obeyed.
+  bool is_logged() const { return context_.books().intent == intent_ && context_.books().commanded == commanded_; }
+
+  /// Whether the run was told to stop while this very launch was starting.
+  bool stops_this_launch() const;
+  /// A start from cold lifts the stop that ended the launch before.
+  void begin_launch();
+
+  void propose(Entry& entry, bool may_be_cold);
+
+ private:
+  bool note(u64 request);
+
+  const LeaderContext& context_;
+  Intent intent_;
+  Commanded commanded_;
+};
+
+}  // namespace tickgrid
