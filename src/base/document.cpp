@@ -7,7 +7,9 @@
 #include <set>
 #include <sstream>
 
+#include "base/strict_json.hpp"
 #include "base/toml.hpp"
+#include "base/utf8.hpp"
 
 namespace tickgrid {
 
@@ -67,8 +69,7 @@ Settings view(Node node) { return Settings(std::make_shared<Node>(std::move(node
 
 [[noreturn]] void refuse_kind(const Node& node, std::string_view wanted) {
   constexpr std::size_t kShown = 40;
-  std::string found = json::serialize(*node.value);
-  if (found.size() > kShown) found = found.substr(0, kShown) + "...";
+  const std::string found = shortened(json::serialize(*node.value), kShown);
   refuse_at(node, fmt::format("must be {}, not {}", wanted, found));
 }
 
@@ -101,11 +102,13 @@ Document Document::from_toml(std::string source, std::string_view text) {
   }
 }
 
-Document Document::from_json(std::string source, std::string_view text) {
-  json::error_code error;
-  json::value root = json::parse(text, error);
-  if (error) throw UserError(fmt::format("{}: not valid JSON: {}", source, error.message()));
-  return Document(std::make_shared<Tree>(Tree{std::move(source), std::move(root)}));
+Document Document::from_json(const std::string& source, std::string_view text, std::size_t wrappers) {
+  try {
+    json::value root = parse_strictly(text, kMostJsonDepth + wrappers);
+    return Document(std::make_shared<Tree>(Tree{source, std::move(root)}));
+  } catch (const UserError& error) {
+    throw UserError(fmt::format("{}: {}", source, error.what()));
+  }
 }
 
 Settings Document::root() const { return view({tree_, &tree_->root, ""}); }

@@ -12,7 +12,8 @@ namespace tickgrid {
 class Document {
  public:
   static Document from_toml(std::string source, std::string_view text);
-  static Document from_json(std::string source, std::string_view text);
+  /// `wrappers` is for a text that holds another, which may itself nest as deep as any: how many levels it adds.
+  static Document from_json(const std::string& source, std::string_view text, std::size_t wrappers = 0);
 
   Settings root() const;
 

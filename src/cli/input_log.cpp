@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/document.hpp"
+#include "base/strict_json.hpp"
 
 namespace tickgrid {
 
@@ -19,11 +20,19 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
   for (std::string line; std::getline(lines, line);) {
     ++number;
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    const Document document = Document::from_json(fmt::format("{}:{}", source, number), line);
+    const std::string place = fmt::format("{}:{}", source, number);
+    const Document document = Document::from_json(place, line, 1);
     const Settings root = document.root();
-    model->add_input(root["input"], root["tick"].integer(0, std::numeric_limits<std::int32_t>::max()));
+    const Tick tick = root["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
+    root["input"].ignore();
     if (const auto key = root.find("key")) key->ignore();
     document.refuse_unread_keys();
+    // The input is read from its own text, by the function that the workers use.
+    try {
+      add_input(*model, text_of_member(line, "input"), tick);
+    } catch (const UserError& error) {
+      throw UserError(fmt::format("{}: {}", place, error.what()));
+    }
   }
   return model;
 }

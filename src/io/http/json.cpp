@@ -5,6 +5,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "base/utf8.hpp"
 #include "io/http/exchange.hpp"
 
 namespace tickgrid::http {
@@ -29,6 +30,11 @@ void append_all(std::string& text, char open, const auto& elements, char close) 
 void append(std::string& text, const json::value& value) {
   if (const auto* object = value.if_object()) return append_all(text, '{', *object, '}');
   if (const auto* array = value.if_array()) return append_all(text, '[', *array, ']');
+  if (const auto* string = value.if_string()) {
+    // An error may quote any bytes that a client has sent.
+    text += json::serialize(json::string_view(as_valid_utf8(*string)));
+    return;
+  }
   const double* number = value.if_double();
   text += !number ? json::serialize(value) : std::isfinite(*number) ? fmt::to_string(*number) : "null";
 }
