@@ -103,6 +103,7 @@ void Audit::check_checkpoint(const Manifest& manifest, bool needed, const Kernel
 std::optional<Bytes> Audit::check_chunk(const ChunkRef& chunk, bool needed, AuditReport& report) const {
   std::optional<Bytes> found;
   std::size_t left = chunk.stores.size();
+  const std::size_t unseen = left - copies_.at(chunk.name).size();
   for (const Copy& copy : copies_.at(chunk.name)) {
     if (!copy.file && needed) report.lines.push_back(fmt::format("missing: {}", copy.path.string()));
     if (auto bytes = copy.file ? sound_chunk(key_of(chunk), copy.path, copy.file, report) : std::nullopt) {
@@ -113,7 +114,10 @@ std::optional<Bytes> Audit::check_chunk(const ChunkRef& chunk, bool needed, Audi
   }
   if (needed && left < kQuorum) {
     report.fail(fmt::format("{}: {}", left == 0 ? "lost" : "only one copy left", chunk_file_name(key_of(chunk))));
+  } else if (needed && left < chunk.stores.size() && left - unseen < kQuorum) {
+    report.doubt(fmt::format("unknown: whether other machines have two copies of {}", chunk_file_name(key_of(chunk))));
   }
+  if (unseen > 0) report.complete = false;
   return found;
 }
 
@@ -121,7 +125,8 @@ AuditReport audit_files(const StoreFolders& folders) {
   AuditReport report;
   for (const auto& [machine, folder] : folders) {
     std::size_t files = 0;
-    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    std::error_code absent;
+    for (const auto& entry : std::filesystem::directory_iterator(folder, absent)) {
       const auto key = parse_chunk_file_name(entry.path().filename().string());
       const UniqueFd file = open_to_read(entry);
       if (key && file && sound_chunk(*key, entry, file, report)) ++files;

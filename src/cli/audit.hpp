@@ -16,17 +16,25 @@ using StoreFolders = std::map<std::string, Path>;
 struct AuditReport {
   std::vector<std::string> lines;
   bool sound = true;
+  /// Whether it is known to be sound, if nothing has failed.
+  bool decided = true;
+  /// Whether everything that the run keeps was in sight.
+  bool complete = true;
 
   void fail(std::string line) {
     lines.push_back(std::move(line));
     sound = false;
+  }
+  void doubt(std::string line) {
+    lines.push_back(std::move(line));
+    decided = false;
   }
 };
 
 class Audit {
  public:
   /// Opens every file at once, because a live run soon deletes a checkpoint. Stores that are not among `folders` are
-  /// out of sight, and given the benefit of the doubt.
+  /// out of sight, and the report is then not complete.
   Audit(const RunState& log, const StoreFolders& folders);
 
   AuditReport report(const Kernel& model) const;

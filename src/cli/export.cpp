@@ -89,7 +89,7 @@ Tick export_saved(const ExportArguments& arguments, Models models) {
   const RunStorage storage(arguments.where.dir, models);
   const std::string model = model_of(storage.scenario());
   const Window whole = whole_grid(model, arguments.step);
-  const RunState log = read_log(storage.etcd());
+  const RunState log = read_log(storage.etcd(), storage.folders());
   if (!log.books().saved) throw UserError(fmt::format("{}: no tick is saved yet", arguments.where.dir.string()));
   if (!arguments.force) require_build_of_saved_tick(log);
 

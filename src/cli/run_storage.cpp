@@ -5,11 +5,17 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "io/process/etcd_disk.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/coordinator/stored_log.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kNoEtcd = "too few of etcd's members have data to start from, so the run cannot resume";
 
 /// Long enough for members that have only just been started.
 constexpr Duration kEtcdPatience = 10s;
@@ -42,9 +48,19 @@ RunFolder existing_run(const Path& dir) {
 
 }  // namespace
 
-LogReading inspect_log(const EtcdOptions& etcd) {
-  const auto members = sample_members(etcd);
+LogReading inspect_log(const EtcdOptions& etcd, const StoreFolders& stores) {
   LogReading reading;
+  // These are read first, since the stores of a live run go on to witness later entries.
+  std::map<Path, LogPosition> witnessed;
+  for (const auto& [machine, folder] : stores) {
+    const std::string file = read_file(folder / kWitnessFile).value_or("");
+    if (const auto position = parse_witness_file(std::as_bytes(std::span(file)))) {
+      witnessed[folder] = *position;
+    } else {
+      reading.unread_witnesses.push_back(folder / kWitnessFile);
+    }
+  }
+  const auto members = sample_members(etcd);
   for (std::size_t member = 0; member < members.size(); ++member) {
     if (!members[member]) {
       reading.silent.push_back(etcd.endpoints[member]);
@@ -56,15 +72,35 @@ LogReading inspect_log(const EtcdOptions& etcd) {
   }
   if (members.size() - reading.silent.size() < members_needed(members.size()))
     throw EtcdError(fmt::format("no answer from {}", fmt::join(reading.silent, ", ")));
-  if (const auto readable = readable_log(members))
-    reading.log = StoredLog({}, readable->first, readable->second).state();
+  const auto readable = readable_log(members);
+  if (!readable) return reading;
+  const StoredLog log({}, readable->first, readable->second);
+  reading.log = log.state();
+  for (const auto& [folder, position] : witnessed) {
+    if (!log.contradicts(position)) continue;
+    reading.forgotten.push_back(fmt::format(
+        "etcd has lost or changed entry {} of the log, which {} has witnessed; restore it from its newest disk",
+        raw(position.index), folder.string()));
+  }
   return reading;
 }
 
-RunState read_log(const EtcdOptions& etcd) {
-  LogReading reading = inspect_log(etcd);
+RunState read_log(const EtcdOptions& etcd, const StoreFolders& stores) {
+  LogReading reading = inspect_log(etcd, stores);
+  if (!reading.forgotten.empty()) throw EtcdError(reading.forgotten.front());
   if (!reading.log) throw EtcdError(fmt::format("the log cannot be read: {}", fmt::join(reading.damage, "; ")));
   return *std::move(reading.log);
+}
+
+ScratchFolder::ScratchFolder() {
+  std::string name = fs::temp_directory_path() / "tickgrid-XXXXXX";
+  if (::mkdtemp(name.data()) == nullptr) throw UserError(fmt::format("{}: cannot create it; set TMPDIR", name));
+  path_ = name;
+}
+
+ScratchFolder::~ScratchFolder() {
+  std::error_code ignored;
+  fs::remove_all(path_, ignored);
 }
 
 RunStorage::RunStorage(const Path& dir, Models models)
@@ -73,10 +109,55 @@ RunStorage::RunStorage(const Path& dir, Models models)
     etcd_ = {.endpoints = running_etcd(run_), .credentials = tls_from(run_.etcd_credentials())};
     return;
   }
-  const Notify notify = [](const std::string& text) { fmt::print(stderr, "tickgrid: {}\n", text); };
-  supervisor_.emplace(run_.path, lock_.emplace(run_.path), notify);
-  etcd_ = start_local_etcd(run_, run_.identify(scenario_), find_etcd(), DamagedMember::is_left_alone, ports_,
-                           *supervisor_, notify);
+  const RunIdentity identity = run_.identify(scenario_);
+  const RunFolder copy{fs::canonical(scratch_.emplace().path())};
+  u32 usable = 0;
+  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) usable += copy_member(id, copy) ? 1 : 0;
+  require_undisturbed();
+  // Members that are all empty would found a new cluster, whose log says that nothing was ever saved.
+  if (2 * usable <= RunFolder::kEtcdMembers) {
+    etcd_disks_.fail(kNoEtcd);
+    return;
+  }
+  // What happens to the copies is of no concern to the operator.
+  const Notify ignore = [](const std::string& /*text*/) {};
+  supervisor_.emplace(copy.path, lock_.emplace(copy.path), ignore);
+  etcd_ = start_local_etcd(copy, identity, find_etcd(), DamagedMember::is_left_alone, ports_, *supervisor_, ignore);
+}
+
+bool RunStorage::copy_member(u32 id, const RunFolder& copy) try {
+  const Path from = run_.etcd(id);
+  const Path to = create_writable_folder(copy.etcd(id));
+  if (!EtcdDisk(from).has_data()) {
+    etcd_disks_.lines.push_back(fmt::format("missing: the data of etcd member {}, in {}", id, from.string()));
+    return false;
+  }
+  for (auto entry = fs::recursive_directory_iterator(from); entry != fs::end(entry); ++entry) {
+    const Path name = entry->path().lexically_relative(from);
+    if (name.string().starts_with("set-aside-")) {
+      entry.disable_recursion_pending();
+    } else if (entry->is_directory()) {
+      fs::create_directory(to / name);
+    } else if (entry->is_regular_file() && name.extension() != ".tmp") {
+      fs::copy_file(entry->path(), to / name);
+    }
+  }
+  const std::string damage = EtcdDisk(to).read_log().damage;
+  if (!damage.empty())
+    etcd_disks_.fail(fmt::format("damaged: the write-ahead log in {}, at {}", from.string(), damage));
+  return damage.empty();
+} catch (const fs::filesystem_error& error) {
+  throw UserError(fmt::format("cannot copy etcd's data to read it; is there room in TMPDIR? ({})", error.what()));
+}
+
+const EtcdOptions& RunStorage::etcd() const {
+  if (!has_etcd()) throw EtcdError(kNoEtcd);
+  return etcd_;
+}
+
+void RunStorage::require_undisturbed() const {
+  if (!scratch_ || !FolderLock::is_held(run_.path)) return;
+  throw UserError(fmt::format("{}: the run was started while it was being read; try again", run_.path.string()));
 }
 
 StoreFolders RunStorage::folders() const {

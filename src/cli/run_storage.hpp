@@ -14,25 +14,54 @@ struct LogReading {
   std::vector<std::string> damage;
   std::vector<Address> silent;
   std::vector<Address> sound;
+  /// A sentence for each store that has witnessed an entry which the log lacks.
+  std::vector<std::string> forgotten;
+  /// The stores' witness files that are missing or damaged, and so could not be compared with it.
+  std::vector<Path> unread_witnesses;
 };
 
-/// Reads and checks every member's copy. Throws an EtcdError if too few members answer.
-LogReading inspect_log(const EtcdOptions& etcd);
-/// The same, but it also throws if the log cannot be read.
-RunState read_log(const EtcdOptions& etcd);
+/// Reads and checks every member's copy, and compares the log with what these stores have witnessed. Throws an
+/// EtcdError if too few members answer.
+LogReading inspect_log(const EtcdOptions& etcd, const StoreFolders& stores);
+/// The same, but it also throws if the log cannot be read, or has gone back.
+RunState read_log(const EtcdOptions& etcd, const StoreFolders& stores);
+
+/// A folder that only its owner can enter, among the temporary files. It goes with this object.
+class ScratchFolder {
+ public:
+  ScratchFolder();
+  ScratchFolder(const ScratchFolder&) = delete;
+  ~ScratchFolder();
+
+  const Path& path() const { return path_; }
+
+ private:
+  Path path_;
+};
 
 class RunStorage {
  public:
-  /// If the run is down, its etcd is started for as long as this lives. A store is not: it would change its folder.
+  /// If the run is down, a copy of its etcd runs for as long as this lives. Nothing in the run's folder changes.
   RunStorage(const Path& dir, Models models);
 
   const Scenario& scenario() const { return scenario_; }
-  const EtcdOptions& etcd() const { return etcd_; }
+  /// Whether enough members have data to start from. If not, etcd() throws an EtcdError.
+  bool has_etcd() const { return !etcd_.endpoints.empty(); }
+  const EtcdOptions& etcd() const;
   StoreFolders folders() const;
+  /// What is wrong with the disks of etcd's members, if the run is down.
+  const AuditReport& etcd_disks() const { return etcd_disks_; }
+  /// Throws a UserError if the run was down and has been started, so that what was read of it may not fit together.
+  void require_undisturbed() const;
 
  private:
+  /// Returns whether the member can start from the copy.
+  bool copy_member(u32 id, const RunFolder& copy);
+
   RunFolder run_;
   Scenario scenario_;
+  AuditReport etcd_disks_;
+  std::optional<ScratchFolder> scratch_;
   std::optional<FolderLock> lock_;
   PortBook ports_;
   std::optional<Supervisor> supervisor_;

@@ -10,48 +10,81 @@ namespace {
 
 /// If the same tick is still the saved one after the files are open, then no store had a reason to delete any.
 AuditReport audit_saved(const EtcdOptions& etcd, const StoreFolders& folders, const Scenario& scenario) {
-  for (RunState log = read_log(etcd);;) {
+  for (RunState log = read_log(etcd, {});;) {
     const Audit opened(log, folders);
     const Tick saved = log.saved_tick();
-    log = read_log(etcd);
+    log = read_log(etcd, {});
     if (log.saved_tick() == saved) return opened.report(*scenario.kernel);
   }
 }
 
+void report_witnesses(const LogReading& reading, const StoreFolders& folders, AuditReport& report) {
+  for (const std::string& forgotten : reading.forgotten) report.fail(forgotten);
+  for (const Path& file : reading.unread_witnesses) {
+    report.complete = false;
+    if (std::filesystem::exists(file)) {
+      report.fail(fmt::format("damaged: {}", file.string()));
+    } else {
+      report.lines.push_back(fmt::format("missing: {}", file.string()));
+    }
+  }
+  if (!folders.empty() && reading.unread_witnesses.size() == folders.size())
+    report.doubt("unknown: whether etcd has gone back, as no store here has witnessed its log");
+}
+
 AuditReport audit(EtcdOptions etcd, const StoreFolders& folders, const Scenario& scenario) try {
-  const LogReading reading = inspect_log(etcd);
+  const LogReading reading = inspect_log(etcd, folders);
   // Reading one member is quicker, and the log must be read twice before a live run saves again.
   if (!reading.sound.empty()) etcd.endpoints = {reading.sound.front()};
   AuditReport report = reading.log ? audit_saved(etcd, folders, scenario) : audit_files(folders);
   for (const Address& member : reading.silent) report.lines.push_back(fmt::format("not checked: etcd at {}", member));
+  if (!reading.silent.empty() || folders.empty()) report.complete = false;
+  report_witnesses(reading, folders, report);
   for (const std::string& damage : reading.damage) report.fail("damaged: " + damage);
   if (!reading.log) report.fail("etcd has no sound copy of the log, so whether any chunk is missing is unknown");
   return report;
 } catch (const EtcdError& error) {
   AuditReport report = audit_files(folders);
-  report.fail(fmt::format("etcd does not answer ({}), so whether any chunk is missing is unknown", error.what()));
+  report.doubt(fmt::format("etcd does not answer ({}), so whether any chunk is missing is unknown", error.what()));
   return report;
 }
 
 /// A machine that runs no coordinator may have the index alone.
-AuditReport with_imported_pages(AuditReport report, const Scenario& scenario) {
+AuditReport with_imported_pages(AuditReport report, const Scenario& scenario, bool coordinates) {
   const auto& imported = scenario.kernel->imported;
-  if (!imported || imported->lacks_pages()) return report;
+  if (!imported || (imported->lacks_pages() && !coordinates)) return report;
   if (const std::string damage = find_damage(imported->files()); !damage.empty()) report.fail("damaged: " + damage);
   return report;
 }
 
 AuditReport audit_local_run(const Path& dir, Models models) {
   const RunStorage run(dir, models);
-  return with_imported_pages(audit(run.etcd(), run.folders(), run.scenario()), run.scenario());
+  AuditReport report = run.has_etcd() ? audit(run.etcd(), run.folders(), run.scenario()) : audit_files(run.folders());
+  run.require_undisturbed();
+  const AuditReport& disks = run.etcd_disks();
+  report.lines.insert(report.lines.end(), disks.lines.begin(), disks.lines.end());
+  report.sound &= disks.sound;
+  return with_imported_pages(std::move(report), run.scenario(), true);
 }
 
 AuditReport audit_machines(const VerifyArguments& verify, Models models) {
   const ClusterFile cluster = ClusterFile::load(verify.cluster);
   StoreFolders folders;
-  for (const Path& data : verify.data) folders[DataFolder{data}.machine()] = DataFolder{data}.store();
+  bool coordinates = false;
+  for (const Path& data : verify.data) {
+    const std::string machine = DataFolder{data}.machine();
+    if (!place_of(machine, cluster.no_store)) folders[machine] = DataFolder{data}.store();
+    coordinates |= place_of(machine, cluster.coordinators).has_value();
+  }
   const Scenario scenario = load_scenario(scenario_copy_in(cluster.folder), models);
-  return with_imported_pages(audit(cluster.etcd_options(), folders, scenario), scenario);
+  return with_imported_pages(audit(cluster.etcd_options(), folders, scenario), scenario, coordinates);
+}
+
+/// The last line, and the exit status.
+std::pair<std::string_view, int> verdict_on(const AuditReport& report) {
+  if (!report.sound) return {"NOT SOUND", 1};
+  if (!report.decided) return {"UNKNOWN", 3};
+  return {report.complete ? "sound" : "sound as far as it was read; the rest is out of sight", 0};
 }
 
 }  // namespace
@@ -59,8 +92,9 @@ AuditReport audit_machines(const VerifyArguments& verify, Models models) {
 int run(const VerifyArguments& verify, Models models) {
   raise_descriptor_limit();
   const AuditReport report = verify.dir.empty() ? audit_machines(verify, models) : audit_local_run(verify.dir, models);
-  fmt::print("{}\n{}\n", fmt::join(report.lines, "\n"), report.sound ? "sound" : "NOT SOUND");
-  return report.sound ? 0 : 1;
+  const auto [verdict, exit_status] = verdict_on(report);
+  fmt::print("{}\n{}\n", fmt::join(report.lines, "\n"), verdict);
+  return exit_status;
 }
 
 }  // namespace tickgrid
