@@ -132,6 +132,11 @@ def test_a_damaged_copy_never_replaces_a_sound_one_and_is_itself_replaced(up, la
     records += up(damaged, 1, tick_ms=0, ticks=20).finish()
     assert (copy / "imported.pages").read_bytes() == sound
 
+    (copy / "imported.pages").unlink()
+    verdict = tickgrid("verify", "--dir", first.run_dir)
+    assert verdict.returncode == 1 and "imported.pages is missing" in verdict.stdout
+    (copy / "imported.pages").write_bytes(sound)
+
     flip_a_bit(copy / "imported.pages")
     verdict = tickgrid("verify", "--dir", first.run_dir)
     assert verdict.returncode == 1 and "imported.pages is damaged" in verdict.stdout

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, TINY, assert_complete, assert_published, tickgrid
+from cluster import PATIENCE_S, TINY, assert_complete, assert_published, eventually, tickgrid
 from harness import golden
 from harness.local import TICKGRID
 from hotspot import Hotspot, spot, steady_fire
@@ -56,6 +56,12 @@ def assert_refused(cluster, tick):
     assert not cluster.records() and not cluster.survivors()
 
 
+def stop(cluster):
+    cluster.await_tick(0)
+    assert tickgrid("stop", "--dir", cluster.run_dir).returncode == 0
+    cluster.finish()
+
+
 def fire_from(tick, ticks):
     return Hotspot([spot((tick, 5000, 5000, 20, 0), (ticks, 5000, 5000, 30, 0))], ticks)
 
@@ -77,10 +83,26 @@ def test_a_difference_that_shows_only_after_a_live_input_is_found(up, tmp_path, 
     lit = cluster.gateway.request("POST", "/v1/inputs", body).json()["tick"]
     cluster.await_tick(lit + 10)
     cluster.crash()
+    # The log may lack the record of that tick, and then the build is refused for that reason.
+    refused = up(scenario, 2, tick_ms=10, program=other_model.path)
+    assert refused.up.wait(PATIENCE_S) == 2 and not refused.records() and not refused.survivors()
+    assert re.search(f"computes tick {lit} differently|without a record", refused.complaints())
+
+    stop(up(scenario, 2, tick_ms=10))
     assert_refused(up(scenario, 2, tick_ms=10, program=other_model.path), lit)
 
     cluster = up(scenario, 2, tick_ms=10, program=same_model.path)
     assert cluster.await_state("running")["builds"][-1]["basis"] == "verified"
+
+
+def test_no_build_is_verified_while_published_ticks_may_lack_their_records(up, tmp_path, same_model):
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=10)
+    cluster.await_tick(20)
+    cluster.crash()
+    refused = up(scenario, 2, tick_ms=10, program=same_model.path)
+    eventually("a verdict", lambda: refused.up.poll() is not None or refused.records())
+    assert refused.up.poll() == 2 and "and stop it first" in refused.complaints() and not refused.records()
 
 
 def test_a_rule_that_has_not_acted_yet_passes_and_the_whole_run_is_the_new_builds(up, tmp_path, other_model):
@@ -136,6 +158,9 @@ def test_nodes_of_another_build_halt_until_it_is_checked(machines, tmp_path, sam
     cluster = machines(scenario, 3, tick_ms=10, checkpoint_every=0.2)
     cluster.start(0, 1, 2)
     cluster.await_tick(20, "saved_tick")
+    # A pause leaves no tick without its record, so that only the comparison can refuse a build.
+    rest = cluster.gateway.post("/v1/pause").json()["tick"]
+    cluster.await_tick(rest, "saved_tick")
 
     halted = restart_with(other_model)
     ticks = halted["pending_upgrade"]["through_tick"] + 1
@@ -148,6 +173,7 @@ def test_nodes_of_another_build_halt_until_it_is_checked(machines, tmp_path, sam
     assert restart_with(same_model)["generation"] == halted["generation"]
     result = same_model("upgrade", "--cluster", cluster.cluster)
     assert result.returncode == 0, result.stderr
+    cluster.order("resume")
     records = cluster.stream(ticks + 20)
     assert_published(records, golden.reference(scenario, "--ticks", len(records)))
     assert [(build["id"], build["basis"]) for build in cluster.gateway.status()["builds"][1:]] == [

@@ -245,6 +245,8 @@ bool Story::obey_client(std::string_view verb, std::string_view rest) {
     cluster().ask(gateway::AskCells{{box}});
   } else if (verb == "input")
     cluster().ask(Command::AddInput{fmt::format("input{}", ++inputs_), std::string(rest)});
+  else if (verb == "retry")
+    cluster().ask(Command::AddInput{fmt::format("input{}", inputs_), std::string(rest)});
   else if (verb == "drain" && rest.starts_with("worker"))
     cluster().ask(Command::Drain{WorkerId(parse_number(rest.substr(std::strlen("worker"))))});
   else if (verb == "save")
@@ -255,6 +257,8 @@ bool Story::obey_client(std::string_view verb, std::string_view rest) {
     cluster().ask(Intent::pause);
   else if (verb == "resume")
     cluster().ask(Intent::run);
+  else if (verb == "stop")
+    cluster().ask(Intent::stop);
   else if (verb == "status")
     cluster().read_status();
   else

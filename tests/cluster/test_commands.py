@@ -1,0 +1,94 @@
+"""A command that is acknowledged takes effect, and one that cannot is refused."""
+
+import json
+import signal
+import subprocess
+
+from cluster import PATIENCE_S, TINY, eventually, tickgrid
+from fires import CALM, write_scenario
+from harness.local import TICKGRID
+from hotspot import steady_fire
+from machines import machine_name
+
+ENDLESS = 500_000
+
+
+def test_a_run_cannot_end_before_a_tick_that_it_has_published(up):
+    up(TINY, 1, tick_ms=0, ticks=60).finish()
+    refused = up(TINY, 1, tick_ms=0, ticks=59)
+    assert refused.up.wait(PATIENCE_S) == 2 and "--ticks 60 or more" in refused.complaints()
+    assert [record["tick"] for record in up(TINY, 1, tick_ms=0, ticks=62).finish()] == [60, 61]
+
+
+def test_a_stop_before_any_worker_has_come_ends_the_launch_and_no_later_one(machines, tmp_path):
+    heads = ",".join(map(machine_name, range(3)))
+    cluster = machines(steady_fire(ENDLESS, radius=30).write(tmp_path), 4, no_workers=heads, tick_ms=20)
+    cluster.start(0, 1, 2)
+    cluster.await_status("the wait for workers", lambda status: "workers are here" in status["reason"])
+    cluster.order("stop")
+    assert cluster.gateway.status()["reason"] == "stopped by the operator"
+    cluster.await_exit()
+    cluster.start(0, 1, 2, 3)
+    cluster.await_tick(3)
+
+
+def test_a_holder_lifts_only_a_pause_that_is_its_own(up, tmp_path):
+    def intent_after(*commands):
+        for command in commands:
+            assert cluster.gateway.insist("POST", "/v1/" + command).status == 200
+        return cluster.gateway.status()["intent"]
+
+    cluster = up(steady_fire(ENDLESS, radius=30).write(tmp_path), 1, tick_ms=20)
+    cluster.await_tick(0)
+    assert intent_after("pause?holder=7", "resume?holder=8") == "pause"
+    assert intent_after("resume?holder=7") == "run"
+    assert intent_after("pause?holder=7", "pause", "resume?holder=7") == "pause"
+    assert intent_after("pause?holder=7", "resume?holder=7") == "pause"
+
+
+def test_an_export_does_not_undo_the_operators_pause(up, tmp_path):
+    scar = {"perimeter": [[[100, 100], [2300, 100], [2300, 2300], [100, 2300]]]}
+    landscape = dict(generate="uniform", fuel=2, side_m=24_000)
+    scenario = write_scenario(
+        tmp_path, ENDLESS, landscape=landscape, weather=CALM, ignitions=[scar], cell_m=10, tick_s=5
+    )
+    cluster = up(scenario, 2)
+    cluster.await_tick(0)
+    with subprocess.Popen([TICKGRID, "export", "--dir", cluster.run_dir, "--out", tmp_path / "out"]) as export:
+        try:
+            eventually("its pause", lambda: cluster.gateway.status()["intent"] == "pause" or export.poll() is not None)
+            export.send_signal(signal.SIGSTOP)
+            assert tickgrid("pause", "--dir", cluster.run_dir).returncode == 0
+            export.send_signal(signal.SIGCONT)
+            assert export.wait(PATIENCE_S) == 0
+        finally:
+            export.kill()
+    assert cluster.gateway.status()["intent"] == "pause"
+
+
+def test_a_refusal_is_valid_json_whatever_it_quotes(up, tmp_path):
+    cluster = up(steady_fire(ENDLESS, radius=30).write(tmp_path), 1, tick_ms=20)
+    cluster.await_tick(0)
+    spot = '{"rounds": 1, "keys": [[0, 900, 900, 9, 0]]}'
+    for method, target, body in [
+        ("POST", "/v1/inputs", '{"spot": "%s"}' % ("a" * 38 + "\u20ac\u20ac")),
+        ("POST", "/v1/inputs", '{"spot": 1, "spot": %s}' % spot),
+        ("GET", "/v1/status?%ff%fe=1", ""),
+    ]:
+        reply = cluster.gateway.request(method, target, body.encode())
+        assert reply.status == 400 and json.loads(reply.body.decode())["detail"]
+
+
+def test_an_input_means_the_same_wherever_it_stands_in_its_line(tmp_path, reference):
+    landscape = dict(generate="uniform", fuel=2, side_m=2000)
+    scenario = write_scenario(tmp_path, 5, landscape=landscape, weather=CALM, ignitions=[], cell_m=1, tick_s=5)
+    ignition = '{"kind":"ignite","x":799.999999999999930,"y":800.500}'
+    records = []
+    for name, line in [
+        ("exact", '{"tick":1,"input":{"kind":"ignite","x":799.9999999999999,"y":800.5}}'),
+        ("last", '{"tick":1,"input":%s}' % ignition),
+        ("first", '{"input":%s,"tick":1}' % ignition),
+    ]:
+        (tmp_path / name).write_text(line)
+        records.append(reference(scenario, "--inputs", tmp_path / name))
+    assert records[0] == records[1] == records[2]

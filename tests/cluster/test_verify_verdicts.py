@@ -1,0 +1,73 @@
+"""`tickgrid verify` vouches only for what it has checked, and changes nothing."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import TINY, eventually, tickgrid
+from fires import CALM, write_scenario
+from hotspot import steady_fire
+
+
+def verdict(*where):
+    result = tickgrid("verify", *where)
+    return result.returncode, (result.stdout.splitlines() or [result.stderr])[-1]
+
+
+def files_in(folder):
+    return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in folder.rglob("*")}
+
+
+@pytest.fixture
+def run(up):
+    cluster = up(TINY, 1, tick_ms=0, ticks=20)
+    cluster.finish()
+    return cluster.run_dir
+
+
+def test_a_stopped_run_is_left_as_it_was_and_can_be_read_twice_at_once(run):
+    before = files_in(run)
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(lambda _: verdict("--dir", run), range(2))) == [(0, "sound")] * 2
+    assert files_in(run) == before
+
+
+def test_a_run_without_etcd_is_not_sound_and_gets_no_new_one(run):
+    shutil.rmtree(run / "etcd")
+    assert verdict("--dir", run) == (1, "NOT SOUND")
+    assert not (run / "etcd").exists()
+
+
+def test_an_etcd_that_has_gone_back_is_noticed(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=2, side_m=1000)
+    fire = [{"x": 50, "y": 50}]
+    scenario = write_scenario(tmp_path, 100, landscape=landscape, weather=CALM, ignitions=fire, cell_m=10, tick_s=5)
+    first = up(scenario, 1, tick_ms=0, ticks=20)
+    first.finish()
+    run = first.run_dir
+    shutil.copytree(run / "etcd", tmp_path / "old", ignore=shutil.ignore_patterns("peer-*", "*.tmp"))
+    up(scenario, 1, tick_ms=0, ticks=40).finish()
+    shutil.rmtree(run / "etcd")
+    (tmp_path / "old").rename(run / "etcd")
+    for words in [["verify"], ["export", "--out", tmp_path / "out"]]:
+        result = tickgrid(*words, "--dir", run)
+        assert result.returncode == 1 and "etcd has lost or changed entry" in result.stdout + result.stderr
+
+
+def test_one_machine_vouches_for_its_own_copies_alone(machines, tmp_path):
+    cluster = machines(steady_fire(1_000_000, radius=30).write(tmp_path), 3, tick_ms=20, checkpoint_every=0)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(3)
+    cluster.await_tick(cluster.gateway.post("/v1/pause").json()["tick"], "saved_tick")
+    on = ["--cluster", cluster.cluster, "--data"]
+    eventually("all the copies", lambda: "missing" not in tickgrid("verify", *on, *map(cluster.data, range(3))).stdout)
+    status, words = verdict(*on, cluster.data(0))
+    assert status == 0 and words.startswith("sound as far as it was read")
+
+    # A running store would fetch its chunks again, so they are taken from a copy of its folder.
+    copy = tmp_path / "copy"
+    shutil.copytree(cluster.data(0), copy, ignore=shutil.ignore_patterns("etcd", "logs", "*.chunk", "*.*"))
+    assert verdict(*on, copy) == (3, "UNKNOWN")
+
+    cluster.crash()
+    assert verdict(*on, *map(cluster.data, range(3))) == (3, "UNKNOWN")
