@@ -185,7 +185,24 @@ Manifest Checkpoints::assemble() const {
   return manifest;
 }
 
+bool Checkpoints::is_waited_for() const {
+  const auto waits_to_exit = [&](const auto& worker) {
+    const WorkerBeat& beat = worker.second.beat;
+    return beat.leaving && !context_.is_needed(beat.member) && awaits(worker.first);
+  };
+  return requested_ > context_.state().saved_tick() || std::ranges::any_of(context_.roll.workers(), waits_to_exit);
+}
+
+void Checkpoints::hurry_if_waited_for(Entry& entry) {
+  if (!current_ || current_->is_hurried || current_->order.spread == Duration{} || !is_waited_for()) return;
+  current_->is_hurried = true;
+  CheckpointOrder at_once = current_->order;
+  at_once.spread = {};
+  entry.schedule.emplace_back(std::move(at_once));
+}
+
 void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry) {
+  hurry_if_waited_for(entry);
   // No worker can have left this tick yet.
   const Tick tick = rest_tick.value_or(context_.rest_tick());
   const Tick saved = context_.state().saved_tick();

@@ -45,9 +45,14 @@ class Checkpoints {
     std::map<WorkerId, PartStored> parts;
     /// The most chunks that the writers have been known to have stored.
     u64 stored_chunks = 0;
+    bool is_hurried = false;
   };
 
   void note_published(const Tally& tally);
+  /// Whether a save, or a worker that could otherwise exit, is waiting for the checkpoint under way.
+  bool is_waited_for() const;
+  /// Gives the same order again, with no time to be spread over.
+  void hurry_if_waited_for(Entry& entry);
   void note_progress(Instant now);
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers() const;

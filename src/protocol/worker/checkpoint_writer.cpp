@@ -119,7 +119,7 @@ Instant CheckpointWriter::release_chunks(Instant now) {
     // Workers take turns, rather than all sending their first chunk at once.
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
   }
-  const bool hurry = is_awaited();
+  const bool hurry = is_awaited() || spread_ == Duration{};
   for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
     uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_);
     *next_release_ += time_for(queued_.front());
@@ -133,6 +133,12 @@ void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
 }
 
 Instant CheckpointWriter::advance(Instant now, bool may_send) {
+  // The leader gives an order again, without its spread, once somebody is waiting for it.
+  const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
+  if (order && order->id == part_.order && order->spread < spread_) {
+    spread_ = order->spread;
+    deadline_ = std::min(deadline_, now + spread_);
+  }
   const Instant next_release = release_chunks(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
   // proportion to the threads, as the bytes to be saved and those of the ticks are.
