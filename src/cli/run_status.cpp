@@ -36,6 +36,7 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .reason = member<std::string>(root, "reason"),
                    .tick = member(root, "current_tick", kNoTick),
                    .saved_tick = member(root, "saved_tick", kNoTick),
+                   .save_pending = member<bool>(root, "save_pending"),
                    .last_tick = member(root, "last_tick", kNoTick),
                    .ticks_needed = member<Tick>(root, "ticks_needed"),
                    .epoch = member<u64>(root, "epoch"),

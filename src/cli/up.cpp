@@ -41,7 +41,8 @@ class Up {
     display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
                                 up_.scenario.string(), up_.dir.string(), cluster_.url()));
     // To tell what this launch publishes from what was published before, see the run once before any worker does.
-    while (up_.json && cluster_.resumes() && !(refresh() && status_.leader)) {
+    // A tick that was about to be saved will not be published again, so that must be settled too.
+    while (up_.json && cluster_.resumes() && !(refresh() && status_.leader && !status_.save_pending)) {
       if (const auto signal = signals_.wait(20ms)) return 128 + *signal;
     }
     if (up_.json) printer_.emplace(HttpServer{cluster_.url()}, status_);

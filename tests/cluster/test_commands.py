@@ -20,6 +20,15 @@ def test_a_run_cannot_end_before_a_tick_that_it_has_published(up):
     assert [record["tick"] for record in up(TINY, 1, tick_ms=0, ticks=62).finish()] == [60, 61]
 
 
+def test_up_exits_if_the_last_tick_was_about_to_be_saved(up):
+    first = up(TINY, 1, tick_ms=0, ticks=20, checkpoint_every=0, environment={"TICKGRID_STRIKE": "saved:stop"})
+    logs = first.run_dir / "logs"
+    eventually("the manifest", lambda: any('"strike"' in log.read_text() for log in logs.glob("coordinator-*.log")))
+    first.crash()
+    eventually("the processes to end", lambda: not first.survivors())
+    up(TINY, 1, tick_ms=0, ticks=20, checkpoint_every=0).finish()
+
+
 def test_a_stop_before_any_worker_has_come_ends_the_launch_and_no_later_one(machines, tmp_path):
     heads = ",".join(map(machine_name, range(3)))
     cluster = machines(steady_fire(ENDLESS, radius=30).write(tmp_path), 4, no_workers=heads, tick_ms=20)

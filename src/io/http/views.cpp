@@ -126,6 +126,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
        {"reason", run.status.reason},
        {"tick", json_tick(run.tick)},
        {"saved_tick", json_tick(run.saved_tick)},
+       {"save_pending", run.save_pending},
        {"epoch", raw(run.epoch)},
        {"leader", run.leader ? json::value(raw(*run.leader)) : json::value()},
        {"generation", raw(run.generation)},

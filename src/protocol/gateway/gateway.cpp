@@ -229,6 +229,7 @@ Overview Gateway::overview() const {
                     .epoch = current_epoch(),
                     .tick = caught_up_ ? std::max(ticks_.highest(), announced_) : kNoTick,
                     .saved_tick = state_.books().witnessed.saved_tick,
+                    .save_pending = state_.saved_tick() > state_.books().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
                     .highest_recorded = state_.books().highest_recorded,
                     .builds = leader_ ? state_.books().builds : std::vector<Build>{},

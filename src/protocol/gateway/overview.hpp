@@ -17,6 +17,8 @@ struct Overview {
   /// The highest tick of any generation, so it never goes back. None while that is not known.
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
+  /// The log has a later one, which the stores have yet to witness.
+  bool save_pending = false;
   Tick horizon = kNoTick;
   Tick highest_recorded = kNoTick;
   /// Those that have been in charge of the run. Empty until a leader has been heard.
