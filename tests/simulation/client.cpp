@@ -128,6 +128,8 @@ void Client::look_at_run() {
   referee_.see_called_saved(overview.saved_tick);
   demand(overview.tick == kNoTick || overview.tick >= highest_seen_, "in-order", "the status has tick {} after {}",
          overview.tick, highest_seen_);
+  for (const Input& input : referee_.state().schedule().inputs())
+    demand(!refused_.contains(input.key), "inputs", "input {} was refused, and is in the log", input.key);
   const auto listed = post_.gateway->inputs();
   if (const auto* inputs = std::get_if<std::span<const Input>>(&listed); inputs != nullptr && !inputs->empty())
     referee_.truth().claim_input(inputs->back());
@@ -161,6 +163,7 @@ void Client::send_input(const Command::AddInput& input) {
       const Refusal& refusal = std::get<Refusal>(result);
       demand(refusal.kind != Refusal::Kind::invalid || plan_.scarce_memory_bytes > 0, "inputs",
              "a good input is refused: {}", refusal.detail);
+      refused_.insert(sent.key);
     }
     inputs_.erase(sent.key);
   });
@@ -184,9 +187,11 @@ void Client::operate() {
   } else if (random.one_in(2)) {
     ask(Command::Repartition{}, ignore);
   } else {
-    ask(Command::Save{}, [this](const Result& result) {
+    ask(Command::Save{}, [this, floor = highest_seen_](const Result& result) {
       const auto* done = std::get_if<Done>(&result);
-      if (done != nullptr) referee_.see_called_saved(done->tick);
+      if (done == nullptr) return;
+      demand(done->tick >= floor, "in-order", "a save names tick {}, after {}", done->tick, floor);
+      referee_.see_called_saved(done->tick);
     });
   }
 }

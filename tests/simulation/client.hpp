@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "checkers/referee.hpp"
 
 namespace tickgrid::sim {
@@ -49,6 +51,7 @@ class Client {
   Tick highest_answered_ = kNoTick;
   /// By key. Each is sent again until it is acknowledged or refused for good.
   std::map<std::string, std::string> inputs_;
+  std::set<std::string> refused_;
   u64 inputs_drawn_ = 0;
 };
 
