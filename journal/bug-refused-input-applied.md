@@ -1,0 +1,17 @@
+# An input that was refused could be applied
+
+**How it showed.** A leader refused an ignition for lack of room, its answer was held up, and it died. A worker joined, the next
+leader accepted the same command, and the client was told 400.
+
+**Cause.** Only the leader that gave a refusal knew of it, and only for a moment. Any other attempt with that key was weighed
+afresh.
+
+**Fix.** A refusal is an entry in the log, and is told once the stores have witnessed it. Every later attempt with that key and
+body gets the same answer. A term in the reply would have mended only the case above: an attempt that is held up before it reaches
+a gateway looks just like a deliberate retry.
+
+**Test.** Transcript `51-refused-input`. The simulator's clients check that no refused key is in the log.
+
+**Cost.** The log has a new entry, `RefusedInput`. After adding workers, an input must be sent with a new key. Without etcd or a
+majority of the stores, a bad input gets 503 instead of 400. The log keeps at least the latest 16,384 refusals, so an attempt that
+is held up for longer than that many is weighed afresh.
