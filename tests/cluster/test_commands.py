@@ -91,7 +91,7 @@ def test_a_refusal_is_valid_json_whatever_it_quotes(up, tmp_path):
 def test_an_input_means_the_same_wherever_it_stands_in_its_line(tmp_path, reference):
     landscape = dict(generate="uniform", fuel=2, side_m=2000)
     scenario = write_scenario(tmp_path, 5, landscape=landscape, weather=CALM, ignitions=[], cell_m=1, tick_s=5)
-    ignition = '{"kind":"ignite","x":799.999999999999930,"y":800.500}'
+    ignition = '{"kind":"ignite","x":799.999999999999930,"y":800.50}'
     records = []
     for name, line in [
         ("exact", '{"tick":1,"input":{"kind":"ignite","x":799.9999999999999,"y":800.5}}'),

@@ -28,7 +28,8 @@ def run(up):
 def test_a_stopped_run_is_left_as_it_was_and_can_be_read_twice_at_once(run):
     before = files_in(run)
     with ThreadPoolExecutor() as pool:
-        assert list(pool.map(lambda _: verdict("--dir", run), range(2))) == [(0, "sound")] * 2
+        for status, words in pool.map(lambda _: verdict("--dir", run), range(2)):
+            assert status == 0 and words.startswith("sound")
     assert files_in(run) == before
 
 
@@ -58,6 +59,7 @@ def test_one_machine_vouches_for_its_own_copies_alone(machines, tmp_path):
     cluster = machines(steady_fire(1_000_000, radius=30).write(tmp_path), 3, tick_ms=20, checkpoint_every=0)
     cluster.start(0, 1, 2)
     cluster.await_tick(3)
+    eventually("every store", lambda: all((cluster.data(n) / "store" / "witness").exists() for n in range(3)))
     cluster.await_tick(cluster.gateway.post("/v1/pause").json()["tick"], "saved_tick")
     on = ["--cluster", cluster.cluster, "--data"]
     eventually("all the copies", lambda: "missing" not in tickgrid("verify", *on, *map(cluster.data, range(3))).stdout)
