@@ -10,7 +10,7 @@ knew of the last is ignored until it is sent again. A stop during a start lists 
 lives; with nothing to replay, the run is at rest at once. An export pauses as a named holder, and any other order takes the pause
 from it.
 
-**Test.** Transcripts `52-repeated-pause` and `53-stop-during-start`; `tests/cluster/test_commands.py`.
+**Test.** Transcripts `72-repeated-pause` and `73-stop-during-start`; `tests/cluster/test_commands.py`.
 
 **Cost.** A new entry, a new command (`Hold`), and a log position in every `Command`. Each of these commands now needs the stores'
 witness, even if it changes nothing.

@@ -7,6 +7,6 @@
 **Fix.** It remembers whom it has asked. The request carries its term, a worker ignores one from an earlier term, and a leader
 counts on a worker to stay only once that follows its own.
 
-**Test.** Transcript `54-two-drains`.
+**Test.** Transcript `74-two-drains`.
 
 **Cost.** `Leave` has a term.

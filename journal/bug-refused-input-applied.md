@@ -10,7 +10,7 @@ afresh.
 body gets the same answer. A term in the reply would have mended only the case above: an attempt that is held up before it reaches
 a gateway looks just like a deliberate retry.
 
-**Test.** Transcript `51-refused-input`. The simulator's clients check that no refused key is in the log.
+**Test.** Transcript `71-refused-input`. The simulator's clients check that no refused key is in the log.
 
 **Cost.** The log has a new entry, `RefusedInput`. After adding workers, an input must be sent with a new key. Without etcd or a
 majority of the stores, a bad input gets 503 instead of 400. The log keeps at least the latest 16,384 refusals, so an attempt that

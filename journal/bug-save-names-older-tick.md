@@ -8,7 +8,7 @@ same way, since it knew nothing of its successor.
 **Fix.** A save waits for every tick that an earlier leader may have published. No command is answered until a write to etcd that
 began after it came has been confirmed.
 
-**Test.** Transcript `50-save-after-takeover`. The simulator's clients now check every save against what they have seen.
+**Test.** Transcript `70-save-after-takeover`. The simulator's clients now check every save against what they have seen.
 
 **Cost.** Just after a takeover a save waits for the old ceiling, which is up to about 4 s of ticks. Every answer waits for a
 write to etcd, so none is given without etcd. `CommandReply` has a term.

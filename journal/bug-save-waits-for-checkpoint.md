@@ -7,6 +7,6 @@
 **Fix.** When a save, or a worker that could otherwise exit, is waiting for it, the leader gives the same order again with no
 spread.
 
-**Test.** Transcript `55-save-hurries-checkpoint`.
+**Test.** Transcript `75-save-hurries-checkpoint`.
 
 **Cost.** The rest of that checkpoint then crowds the ticks as an urgent one does.
