@@ -35,10 +35,16 @@ asio::ssl::context load_certificate(const HttpOptions& options) try {
                               options.key_file, failure.code().message()));
 }
 
-Tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& executor) try {
+Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::any_io_executor& executor) try {
   const auto parts = boost::urls::parse_authority(address).value();
   const auto found = Tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
-  return {executor, found.begin()->endpoint()};
+  Tcp::acceptor acceptor(executor, found.begin()->endpoint().protocol());
+  acceptor.set_option(Tcp::acceptor::reuse_address(true));
+  const int shares = port_is_kept ? 1 : 0;
+  ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
+  acceptor.bind(found.begin()->endpoint());
+  acceptor.listen();
+  return acceptor;
 } catch (const boost::system::system_error& failure) {
   throw UserError(fmt::format("cannot listen on {}: {}; choose another HOST:PORT", address, failure.code().message()));
 }
@@ -47,7 +53,7 @@ Tcp::acceptor listen_on(const Address& address, const asio::any_io_executor& exe
 
 Listener::Listener(const HttpOptions& options, std::size_t threads)
     : threads_(threads),
-      acceptor_(listen_on(options.listen, threads_.front().get_executor())),
+      acceptor_(listen_on(options.listen, options.owner_only, threads_.front().get_executor())),
       deadline_timer_(acceptor_.get_executor()),
       unauthenticated_(kMostUnauthenticated),
       authenticated_(kMostAuthenticated) {
@@ -75,7 +81,9 @@ Task<void> Listener::accept() {
 }
 
 void Listener::admit(Tcp::socket socket) {
-  const Source source = source_of(socket);
+  // Other users can dial from the owner's address, and must not use up its share.
+  const bool is_other_user = access_->is_other_user(socket);
+  const Source source = is_other_user ? "other users" : source_of(socket);
   const Instant now = clock_now();
   const std::scoped_lock lock(mutex_);
   if (stopping_) return;
@@ -89,6 +97,7 @@ void Listener::admit(Tcp::socket socket) {
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
   const asio::any_io_executor thread = socket.get_executor();
   client->source = source;
+  client->is_other_user = is_other_user;
   client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr);
   clients_.splice(clients_.end(), arrived);
   asio::co_spawn(thread, serve(client), asio::detached);
@@ -129,6 +138,7 @@ Task<void> Listener::serve_request(Client& client) {
   std::optional<Response> refusal;
   try {
     Request request = co_await connection.read_head();
+    request.from_other_user = client.is_other_user;
     if (authenticate(client, request)) request.body = co_await connection.read_body();
     request.source = client.source;
     request.is_abandoned = [&connection] { return connection.has_hung_up(); };
