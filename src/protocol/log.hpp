@@ -50,6 +50,20 @@ enum class Previous : u8 {
 /// What the operator has asked for.
 enum class Intent : u8 { run, pause, stop };
 
+/// The commands that have set the intent.
+struct Commanded {
+  /// The numbers of the latest, oldest first. A gateway repeats a command to each leader, and only one may obey it.
+  std::vector<u64> requests;
+  /// The entry that has the last of them.
+  LogIndex entry{};
+  /// If not 0, the run is paused for this Command::Hold, and for nobody else.
+  u64 holder = 0;
+  /// If the last was a stop during a start from cold: the processes that were there. That start does not lift it.
+  std::vector<Incarnation> launch;
+
+  friend bool operator==(const Commanded&, const Commanded&) = default;
+};
+
 /// A promise was about to be broken. The run stays halted until all its processes are started again.
 struct Alarm {
   std::string reason;
@@ -98,6 +112,16 @@ struct Reservation {
   u64 bytes = 0;
 };
 
+/// An input that was refused. It keeps that answer, since an earlier attempt with its key may still be on its way.
+struct RefusedInput {
+  u64 hash = 0;  ///< of its key and its JSON
+  LogIndex entry{};
+  /// Otherwise it is in conflict with the state of the run.
+  bool is_invalid = false;
+  /// The books keep this only for the latest few.
+  std::string reason;
+};
+
 /// How many generations in a row have lost a worker on their way to this tick, which none has published.
 struct FailedAttempts {
   Tick tick = kNoTick;
@@ -129,8 +153,9 @@ struct SlowMachines {
 };
 
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                Alarm, Ceiling, Replay, Witnessed, Build, Reservation, FailedAttempts, SlowMachines>;
+using BookChange =
+    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
+                 Ceiling, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines>;
 
 struct Entry {
   LogIndex index{};
@@ -147,7 +172,7 @@ struct Books {
   std::optional<Manifest> previous;
   /// The tally of the schedule's recorded tick, against which the next tick's ledger must balance.
   Tally last_tally;
-  /// The highest tick with a record, in any generation.
+  /// The highest tick with a record, in any generation. A tick is published first, so clients may have later ones.
   Tick highest_recorded = kNoTick;
   /// The highest tick that an earlier generation may have published.
   Tick replay_through = kNoTick;
@@ -156,6 +181,7 @@ struct Books {
   std::vector<ArchiveRef> archives;
   std::vector<StoreLocation> stores;
   Intent intent = Intent::run;
+  Commanded commanded;
   std::string alarm;
   Tick ceiling = kNoTick;
   Witnessed witnessed;
@@ -163,6 +189,8 @@ struct Books {
   std::vector<Build> builds;
   /// Those for ticks after the saved one.
   std::vector<Reservation> reservations;
+  /// The latest, oldest first.
+  std::vector<RefusedInput> refused_inputs;
   FailedAttempts failures;
   std::vector<SlowMachine> slow_machines;
 };
@@ -209,6 +237,7 @@ class RunState {
   void apply(const BookChange& change);
   void record(const TickRecord& record);
   void save(const Manifest& manifest);
+  void remember(const RefusedInput& refused);
   void rehome(const Rehome& rehome);
   void retire(StoreId store);
   void note_restart();
