@@ -2,11 +2,12 @@
 
 **How it showed.** The stores' disks stalled for 8 s. Every worker in use was evicted, and a finished run was rolled back to tick 0.
 
-**Cause.** The leader blamed the stuck writers unless they were most of all the workers, and it counted the spares among those.
+**Cause.** The leader blamed the stuck writers unless they were most of all the workers, spares included. It did not look at the stores.
 
-**Fix.** Only writers count. And no writer is blamed unless each copyset has had a quorum of stores without a backlog for 5 s. A first version had
-no such delay, and still evicted the one worker whose answers came last after the stall.
+**Fix.** No writer is blamed unless each copyset has had a quorum of stores without a backlog for 5 s. A first version had
+no such delay, and still evicted the one worker whose answers came last after the stall. Another stopped counting the spares, and the simulator
+showed that a sole writer which really was cut from the stores was then never evicted.
 
 **Test.** Transcript 45 fails without the fix.
 
-**Cost.** If most of the writers really are cut from the stores, they now stay in use although there are spares. The status names one of them.
+**Cost.** A worker that is cut from the stores is evicted later if their disks are slow at the same time.

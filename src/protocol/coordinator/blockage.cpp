@@ -61,8 +61,8 @@ std::optional<Blockage::Verdict> Blockage::judge_loaders() const {
   for (const TimedWait& timed : waits_ | std::views::values) {
     if (timed.wait.for_stores && timed.length >= kDeadline / 2) stuck.push_back(timed.worker);
   }
-  // If most of the workers get no answer, the fault is more likely the stores'.
-  if (stuck.empty() || 2 * stuck.size() > context_.schedule().newest().roster->size()) return std::nullopt;
+  // If most of all the workers get no answer, spares included, the fault is more likely the stores'.
+  if (stuck.empty() || 2 * stuck.size() > context_.roll.workers().size()) return std::nullopt;
   return Verdict{SlowCause::stores_unreachable, {std::move(stuck)}};
 }
 

@@ -134,8 +134,8 @@ Roster Checkpoints::stuck_writers(Instant now) const {
 void Checkpoints::blame(Instant now, const Roster& stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most of the writers cannot, the fault is more likely the stores'.
-  if (2 * stuck.size() > current_->writers->size()) return;
+  // If most of all the workers cannot, spares included, the fault is more likely the stores'.
+  if (2 * stuck.size() > context_.roll.workers().size()) return;
   for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
 
