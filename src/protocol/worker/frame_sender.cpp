@@ -56,7 +56,7 @@ void FrameSender::resend_to(const Address& peer) {
   for (const auto& [key, sent] : kept_) {
     if (sent.to != peer) continue;
     effects_.debug("frames_resent", peer);
-    for (const Frame& frame : sent.frames) effects_.send(peer, Lane::tick, frame);
+    for (const Frame& frame : std::span(sent.frames).first(sent.released)) effects_.send(peer, Lane::tick, frame);
   }
 }
 

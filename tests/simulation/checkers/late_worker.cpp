@@ -29,7 +29,8 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
 
 void LateWorkerChecker::see_link_trouble(const Address& from, const Address& to) {
   Worker& sender = workers_[from];
-  sender.links[to].troubled_after = sender.finished.value_or(Moment{Generation{}, kNoTick});
+  Link& link = sender.links[to];
+  link.troubled_after = std::max(sender.finished.value_or(link.furthest.first), link.furthest.first);
 }
 
 void LateWorkerChecker::see_frame(const Address& from, const Address& to, const Frame& frame, bool relayed) {

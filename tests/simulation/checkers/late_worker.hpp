@@ -25,7 +25,7 @@ class LateWorkerChecker {
   struct Link {
     /// The furthest frame that has been sent, and its sequence number.
     std::pair<Moment, u32> furthest{{Generation{}, kNoTick}, 0};
-    /// Trouble that no frame has followed yet, and the last tick that the sender had finished by then.
+    /// Trouble that no frame has followed yet, and the last tick that the sender had reached by then.
     std::optional<Moment> troubled_after;
     bool control_stalled = false;
     std::optional<Moment> reports_excused_through;
