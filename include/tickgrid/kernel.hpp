@@ -38,6 +38,8 @@ struct Schema {
   Neighbourhood neighbourhood = Neighbourhood::four;
   std::size_t far_words = 0;  ///< 32-bit words in a far message; 0 if the model has none
   std::uint32_t reach = 0;    ///< how far one flies, in cells along each axis
+  /// The optional functions that the model does not have.
+  std::vector<std::string_view> absent_hooks = {};
 };
 
 /// Where a neighbouring tile lies. Opposite directions differ in their lowest bit.
@@ -50,6 +52,9 @@ struct Strip {
   /// For each near field in turn, its values. Never null: zeros where nothing was sent.
   const std::byte* values = nullptr;
 };
+
+/// What a model finds if it reads further than the rim of a near field. Only `tickgrid check` spends time on that.
+enum class BeyondRim : std::uint8_t { anything, zeros, noise };
 
 /// All that goes into and comes out of one step of one tile.
 struct TileStep {
@@ -71,6 +76,7 @@ struct TileStep {
   /// The cells of the tile that will be stepped next, or of this one.
   const std::byte* next_cells = nullptr;
   const Pages* pages = nullptr;
+  BeyondRim beyond_rim = BeyondRim::anything;
 };
 
 /// When and where a live input makes cells appear.

@@ -22,6 +22,9 @@
 //   std::vector<PageNumber> pages(Square) const;   the imported pages that step() may read for tiles in the square
 //   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
+// One of these that cannot be called as shown is a compile error. A misspelt one is, to the compiler, just another
+// member, so `tickgrid check` lists those that it did not find.
+//
 // Each thread has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
 // The model is copied for every live input, so share what is large between the copies, and never change what is shared:
@@ -36,6 +39,7 @@
 #include <type_traits>
 
 #include "tickgrid/kernel.hpp"
+#include "tickgrid/model_checks.hpp"
 #include "tickgrid/simd.hpp"
 #include "tickgrid/tile.hpp"
 
@@ -71,12 +75,10 @@ Schema schema_of(const M& model) {
       .totals = {M::totals.begin(), M::totals.end()},
       .cells_bytes = sizeof(typename M::Cells),
       .neighbourhood = M::neighbourhood,
+      .absent_hooks = absent_hooks<M>(),
   };
-  if constexpr (requires { typename M::Far; }) {
-    using Far = typename M::Far;
-    static_assert(std::is_trivially_copyable_v<Far> && sizeof(Far) % 4 == 0 && sizeof(Far) <= kMaxFarBytes,
-                  "a far message is 4, 8, 12 or 16 plain bytes, without padding");
-    schema.far_words = sizeof(Far) / 4;
+  if constexpr (HasFar<M>) {
+    schema.far_words = sizeof(typename M::Far) / 4;
     schema.reach = model.reach();
   }
   return schema;
@@ -92,7 +94,7 @@ class KernelOf final : public Kernel {
   bool ignites(Square square, Tick tick) override { return model_.ignites(square, tick); }
 
   Description describe() const override {
-    if constexpr (requires { model_.describe(); }) {
+    if constexpr (HasDescribe<M>) {
       return model_.describe();
     } else {
       return {};
@@ -100,7 +102,7 @@ class KernelOf final : public Kernel {
   }
 
   std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
-    if constexpr (!requires { model_.add_input(input, tick); }) {
+    if constexpr (!HasAddInput<M>) {
       input.refuse("this model takes no live inputs");
     } else if constexpr (std::is_void_v<decltype(model_.add_input(input, tick))>) {
       model_.add_input(input, tick);
@@ -111,7 +113,7 @@ class KernelOf final : public Kernel {
   }
 
   bool habitable(Square square, Tick tick) override {
-    if constexpr (requires { model_.habitable(square, tick); }) {
+    if constexpr (HasHabitable<M>) {
       return model_.habitable(square, tick);
     } else {
       return true;
@@ -119,7 +121,7 @@ class KernelOf final : public Kernel {
   }
 
   std::vector<PageNumber> pages(Square square) const override {
-    if constexpr (requires { model_.pages(square); }) {
+    if constexpr (HasPages<M>) {
       return model_.pages(square);
     } else {
       return {};
@@ -162,6 +164,7 @@ class KernelOf final : public Kernel {
 /// Offers a model to tickgrid::main().
 template <Model M>
 ModelEntry model() {
+  detail::check_declarations<M>();
   return {M::name,
           [](const Setup& setup) -> std::unique_ptr<Kernel> { return std::make_unique<detail::KernelOf<M>>(setup); }};
 }

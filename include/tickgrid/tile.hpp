@@ -9,6 +9,7 @@
 #include <type_traits>
 
 #include "tickgrid/kernel.hpp"
+#include "tickgrid/random.hpp"
 
 namespace tickgrid {
 
@@ -26,15 +27,18 @@ class Arrival {
 };
 
 /// A near field as it was at the end of the tick before, with the rim of the tiles around it. Rows and columns run
-/// from -1 to 64. A rim cell that sent nothing reads as zero.
+/// from -1 to 64, and the four corners need Neighbourhood::eight. A rim cell that sent nothing reads as zero.
 template <class T>
 class Before {
  public:
-  Before(const Plane<T>& plane, const std::array<Strip, kDirections>& strips, std::size_t bytes_before) {
+  Before(const Plane<T>& plane, const TileStep& step, Neighbourhood neighbourhood, std::size_t bytes_before) {
+    if (step.beyond_rim != BeyondRim::anything) [[unlikely]]
+      fill(step);
+    const std::array<Strip, kDirections>& strips = step.strips;
     const auto side = [&](Direction from) { return strips[std::size_t(from)].values + bytes_before * kTileSide; };
     const auto corner = [&](Direction from) { return strips[std::size_t(from)].values + bytes_before; };
     const auto copy = [&](int r, int c, const void* from, int n) {
-      std::memcpy(&rows_[r + 1][kPad + c], from, n * sizeof(T));
+      std::memcpy(&rows_[kRowsAbove + r][kPad + c], from, n * sizeof(T));
     };
     copy(-1, 0, side(Direction::north), kTileSide);
     copy(kTileSide, 0, side(Direction::south), kTileSide);
@@ -43,6 +47,7 @@ class Before {
       copy(r, 0, plane[r].data(), kTileSide);
       copy(r, kTileSide, side(Direction::east) + r * sizeof(T), 1);
     }
+    if (neighbourhood == Neighbourhood::four && step.beyond_rim == BeyondRim::noise) return;
     copy(-1, -1, corner(Direction::north_west), 1);
     copy(-1, kTileSide, corner(Direction::north_east), 1);
     copy(kTileSide, -1, corner(Direction::south_west), 1);
@@ -50,11 +55,26 @@ class Before {
   }
 
   /// before[row][column]. Column 0 of each row is aligned for any vector.
-  const T* operator[](int row) const { return &rows_[row + 1][kPad]; }
+  const T* operator[](int row) const { return &rows_[kRowsAbove + row][kPad]; }
 
  private:
+  /// The rim's row, and spare rows that only `tickgrid check` writes. There are as many below the tile.
+  static constexpr int kRowsAbove = 8;
   static constexpr int kPad = 64 / sizeof(T);
-  alignas(64) T rows_[kTileSide + 2][kPad + kTileSide + kPad];
+
+  /// The noise has values of every magnitude, so that it changes the result of a comparison as well as that of a sum.
+  [[gnu::noinline]] void fill(const TileStep& step) {
+    constexpr int kBits = sizeof(T) == 1 ? 8 : 16;
+    Random random(0, step.origin, step.tick);
+    for (auto& row : rows_) {
+      for (T& value : row) {
+        const std::uint64_t bits = step.beyond_rim == BeyondRim::noise ? random.bits() : 0;
+        value = T(bits >> (64 - kBits) >> bits % kBits);
+      }
+    }
+  }
+
+  alignas(64) T rows_[kRowsAbove + kTileSide + kRowsAbove][kPad + kTileSide + kPad];
 };
 
 /// One tile in one tick. The model turns the last tick's cells into this tick's, in place, and leaves zero in every
@@ -89,7 +109,7 @@ class Tile {
   /// A copy of a near field and its rim. Take it before changing the field.
   template <class T>
   Before<T> before(Plane<T> Cells::*plane) {
-    return {cells().*plane, step_.strips, near_bytes_before(plane)};
+    return {cells().*plane, step_, Model::neighbourhood, near_bytes_before(plane)};
   }
 
   /// The cells with a neighbour that sent a near message. Take it before changing active().

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/commands.hpp"
 #include "cli/input_log.hpp"
 #include "io/process/build.hpp"
@@ -18,6 +20,11 @@ int run(const CheckArguments& check, Models models) {
   std::vector<Check::Twin> twins;
   for (const u32 threads : {2, 7})
     twins.push_back({fmt::format("on {} threads", threads), model, blocking_pool(threads)});
+  if (!check.inputs.empty()) {
+    Scenario learning = scenario;
+    learning.kernel = Check::learning_at_each_tick(scenario.kernel);
+    twins.push_back({"when it learns of each input only at its tick", model_with_inputs(learning, check.inputs)});
+  }
   const simd::Level best = simd::level();
   for (const auto& [level, name] : {std::pair(simd::Level::avx2, "avx2"), std::pair(simd::Level::sse2, "sse2")}) {
     if (level >= best) continue;
@@ -38,6 +45,14 @@ int run(const CheckArguments& check, Models models) {
       "{} passes. For {} ticks it kept to its reach, left zero in inactive cells, and gave the same cells,\n"
       "messages and totals on one worker as\n  {}\n",
       scenario.model, ticks, fmt::join(ways.ways(), "\n  "));
+  const std::vector<std::string_view>& absent = model->schema().absent_hooks;
+  if (!absent.empty()) {
+    fmt::print("It has none of these optional functions; if you wrote one, check its spelling: {}\n",
+               fmt::join(absent, ", "));
+  }
+  if (check.inputs.empty() && std::ranges::count(absent, "add_input") == 0) {
+    fmt::print("Its live inputs were not checked; give some with --inputs.\n");
+  }
   return 0;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <mutex>
 #include <ranges>
 #include <set>
@@ -51,25 +52,99 @@ std::string value_text(std::span<const std::byte> value, const FieldLayout& fiel
                                                 : fmt::to_string(bits);
 }
 
+bool is_nan(std::span<const std::byte> value) {
+  return value.size() == sizeof(float) ? std::isnan(read_value<float>(value.data()))
+                                       : std::isnan(read_value<double>(value.data()));
+}
+
+/// The pages that a worker is sure to have while it steps a tile: those that the model names for the tile's block.
+class NamedPages final : public Pages {
+ public:
+  NamedPages(const Kernel& model, const TileStep& step)
+      : all_(step.pages), named_(model.pages(square_of(whole_block(block_of(key_of(step.origin)))))) {}
+
+  std::span<const std::byte> page(PageNumber number) const override {
+    if (std::ranges::find(named_, number) == named_.end()) {
+      throw Violation(fmt::format("the model read page {}, which its pages() did not name", number));
+    }
+    return all_->page(number);
+  }
+
+ private:
+  const Pages* all_;
+  std::vector<PageNumber> named_;
+};
+
+/// A model that answers for each tick as it would have before it was given the inputs of later ticks.
+class Learning final : public Kernel {
+ public:
+  explicit Learning(const std::shared_ptr<const Kernel>& model) : Learning(Stages{{0, model}}) {}
+
+  const Schema& schema() const override { return latest().schema(); }
+  Description describe() const override { return latest().describe(); }
+  std::unique_ptr<Kernel> clone() const override { return std::unique_ptr<Kernel>(new Learning(stages_)); }
+  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
+    std::unique_ptr<Kernel> next = latest().clone();
+    const std::optional<IgnitionSite> site = next->add_input(input, tick);
+    // Inputs are learnt in the order of the log, so one that is out of turn brings forward those before it.
+    stages_.erase(stages_.lower_bound(tick), stages_.end());
+    stages_[tick] = std::move(next);
+    copied_from_ = nullptr;
+    return site;
+  }
+  bool ignites(Square square, Tick tick) override { return in(tick).ignites(square, tick); }
+  bool habitable(Square square, Tick tick) override { return in(tick).habitable(square, tick); }
+  std::vector<PageNumber> pages(Square square) const override { return latest().pages(square); }
+  void step(TileStep& step) override { in(step.tick).step(step); }
+
+ private:
+  using Stages = std::map<Tick, std::shared_ptr<const Kernel>>;  ///< by their first ticks
+
+  explicit Learning(Stages stages) : stages_(std::move(stages)) { imported = latest().imported; }
+
+  const Kernel& latest() const { return *stages_.rbegin()->second; }
+  Kernel& in(Tick tick) {
+    const Kernel* stage = std::prev(stages_.upper_bound(tick))->second.get();
+    if (std::exchange(copied_from_, stage) != stage) copy_ = stage->clone();
+    return *copy_;
+  }
+
+  Stages stages_;
+  const Kernel* copied_from_ = nullptr;
+  std::unique_ptr<Kernel> copy_;
+};
+
 /// A model that is looked at after each step.
 class Watched final : public Kernel {
  public:
-  Watched(std::unique_ptr<Kernel> model, Outputs& outputs) : model_(std::move(model)), outputs_(outputs) {
+  Watched(std::unique_ptr<Kernel> model, Outputs& outputs, BeyondRim beyond_rim)
+      : model_(std::move(model)), outputs_(outputs), beyond_rim_(beyond_rim) {
     imported = model_->imported;
   }
 
   const Schema& schema() const override { return model_->schema(); }
   Description describe() const override { return model_->describe(); }
-  std::unique_ptr<Kernel> clone() const override { return std::make_unique<Watched>(model_->clone(), outputs_); }
+  std::unique_ptr<Kernel> clone() const override {
+    return std::make_unique<Watched>(model_->clone(), outputs_, beyond_rim_);
+  }
   std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
     return model_->add_input(input, tick);
   }
   bool ignites(Square square, Tick tick) override { return model_->ignites(square, tick); }
-  bool habitable(Square square, Tick tick) override { return model_->habitable(square, tick); }
+  bool habitable(Square square, Tick tick) override {
+    if (model_->habitable(square, tick)) return true;
+    if (square.side > kTileSide) refuse_habitable_tiles(square, tick);
+    return false;
+  }
   std::vector<PageNumber> pages(Square square) const override { return model_->pages(square); }
 
   void step(TileStep& step) override {
+    const NamedPages named(*model_, step);
+    const Pages* all = std::exchange(step.pages, &named);
+    step.beyond_rim = beyond_rim_;
     model_->step(step);
+    step.pages = all;
+    refuse_nans(step);
     refuse_leftovers(step);
     refuse_false_blanks(step);
     Output output{.totals = step.totals, .sleeps = step.sleeps};
@@ -82,6 +157,29 @@ class Watched final : public Kernel {
   }
 
  private:
+  /// A worker asks about a whole block only if it owns all of it, so the answer must be that for each of its tiles.
+  void refuse_habitable_tiles(Square barren, Tick tick) {
+    for (i64 y = barren.y; y < barren.y + barren.side; y += kTileSide) {
+      for (i64 x = barren.x; x < barren.x + barren.side; x += kTileSide) {
+        if (!model_->habitable({x, y, kTileSide}, tick)) continue;
+        throw Violation(
+            fmt::format("habitable() is true of the tile at cell ({}, {}), but not of a square around it", x, y));
+      }
+    }
+  }
+
+  /// The bits of a NaN depend on the order of operands, which may differ between instruction sets.
+  void refuse_nans(const TileStep& step) const {
+    for (const FieldLayout& field : schema().fields) {
+      if (field.number != Number::floating) continue;
+      for (int cell = 0; cell < kTileCells; ++cell) {
+        if (!is_nan(value_at(step.cells, field, cell))) continue;
+        throw Violation(fmt::format("{} has `{}` = NaN; look for 0 / 0 or the square root of a negative number",
+                                    name_cell(step.origin, cell), field.name));
+      }
+    }
+  }
+
   void refuse_leftovers(const TileStep& step) const {
     const auto inspect = [&](int cell) {
       for (const FieldLayout& field : schema().fields) {
@@ -102,6 +200,7 @@ class Watched final : public Kernel {
 
   std::unique_ptr<Kernel> model_;
   Outputs& outputs_;
+  BeyondRim beyond_rim_;
 };
 
 /// Deals runs of tiles out to the shards in turn.
@@ -173,8 +272,10 @@ class Check::Way {
  public:
   enum class Memory : u8 { kept, lost };
 
-  Way(Twin twin, u32 shards, Memory memory)
-      : twin_(std::move(twin)), memory_(memory), model_(std::make_shared<Watched>(twin_.model->clone(), outputs_)) {
+  Way(Twin twin, u32 shards, Memory memory, BeyondRim beyond_rim)
+      : twin_(std::move(twin)),
+        memory_(memory),
+        model_(std::make_shared<Watched>(twin_.model->clone(), outputs_, beyond_rim)) {
     const Deal first({}, shards, 0);
     for (u32 i = 0; i < shards; ++i) workers_.push_back(new_worker(first.ranges_of(i)));
   }
@@ -214,12 +315,14 @@ class Check::Way {
     for (const TileKey key : stepped) {
       const TileRecord* ours = value_or_default(tiles_, key);
       const TileRecord* theirs = value_or_default(other.tiles_, key);
-      const bool alike = ours != nullptr && theirs != nullptr && ours->digest == theirs->digest;
+      const bool alike = ours != nullptr && theirs != nullptr ? ours->digest == theirs->digest : ours == theirs;
       auto difference = alike ? std::nullopt : compare_cells(twin_.model->schema(), origin_of(key), ours, theirs);
       if (!difference) {
         difference = compare_outputs(origin_of(key), value_or_default(outputs_.by_tile, key),
                                      value_or_default(other.outputs_.by_tile, key));
       }
+      if (!difference && !alike)
+        difference = fmt::format("the tile at {} has another digest", name_cell(origin_of(key), 0));
       if (difference) return fmt::format("{} {}", *difference, other.how());
     }
     return std::nullopt;
@@ -252,16 +355,21 @@ class Check::Way {
 };
 
 Check::Check(const std::shared_ptr<const Kernel>& model, const std::vector<Twin>& twins) {
-  const auto add = [&](Twin twin, u32 shards, Way::Memory memory) {
-    ways_.push_back(std::make_unique<Way>(std::move(twin), shards, memory));
+  const auto add = [&](Twin twin, u32 shards, Way::Memory memory, BeyondRim beyond_rim = BeyondRim::zeros) {
+    ways_.push_back(std::make_unique<Way>(std::move(twin), shards, memory, beyond_rim));
   };
   add({"on one worker", model}, 1, Way::Memory::kept);
   add({"on 5 workers that trade tiles in every tick", model}, 5, Way::Memory::kept);
   add({"on a new worker for every tick, as after a crash", model}, 1, Way::Memory::lost);
   for (const Twin& twin : twins) add(twin, 1, Way::Memory::kept);
+  add({"with noise beyond the rim of before()", model}, 1, Way::Memory::kept, BeyondRim::noise);
 }
 
 Check::~Check() = default;
+
+std::unique_ptr<Kernel> Check::learning_at_each_tick(const std::shared_ptr<const Kernel>& model) {
+  return std::make_unique<Learning>(model);
+}
 
 std::vector<std::string> Check::ways() const {
   std::vector<std::string> names;

@@ -24,6 +24,10 @@ class Check {
   Check(const std::shared_ptr<const Kernel>& model, const std::vector<Twin>& twins);
   ~Check();
 
+  /// For a twin: the model, but kept ignorant of each input that is added to it until that input's tick, as a worker
+  /// may be.
+  static std::unique_ptr<Kernel> learning_at_each_tick(const std::shared_ptr<const Kernel>& model);
+
   /// The ways that are compared with the plain one, in words.
   std::vector<std::string> ways() const;
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "grid/keys.hpp"
 #include "grid/scenario.hpp"
 #include "tickgrid/model.hpp"
 
@@ -20,7 +21,13 @@ enum class Flaw {
   litters,
   lies,
   miscounts,
-  is_another
+  is_another,
+  acts_early,
+  reads_unnamed_page,
+  reads_beyond_rim,
+  reads_corner,
+  divides_by_zero,
+  disowns_block
 };
 
 /// One cell in each of four tiles, which does the same in every tick until its flaw shows in tick 5.
@@ -30,16 +37,22 @@ class Flawed {
   static constexpr std::string_view name = "flawed";
   struct Cells {
     Plane<std::int16_t> heat;
+    Plane<float> share;
   };
-  static constexpr std::tuple fields{Field{"heat", &Cells::heat}};
+  static constexpr std::tuple fields{Field{"heat", &Cells::heat, Visibility::near}, Field{"share", &Cells::share}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"sum"}};
   using Far = std::uint32_t;
-  std::uint32_t reach() const { return 10; }
+  std::uint32_t reach() const { return kFlaw == Flaw::disowns_block ? kBlockSide : 10; }
 
   explicit Flawed(const Setup&) {}
 
   bool ignites(Square square, Tick tick) const { return tick == 0 && square.x < 128 && square.y < 128; }
+
+  bool habitable(Square square, Tick tick) const {
+    return kFlaw != Flaw::disowns_block || tick < 5 || square.side == kTileSide;
+  }
+  void add_input(const Settings&, Tick tick) { warm_from_ = kFlaw == Flaw::acts_early ? tick - 1 : tick; }
 
   void step(Tile<Flawed>& tile) {
     static std::uint32_t all_steps = 0;
@@ -51,6 +64,12 @@ class Flawed {
     std::int16_t& heat = tile.cells().heat[2][3] = shows(Flaw::is_another) ? -2 : -1;
     if (shows(Flaw::remembers) && own_steps_ <= 4) heat = 7;
     if (shows(Flaw::depends_on_order) && first_of_tick) heat = 7;
+    if (tile.tick() >= warm_from_) heat = 20;
+    if (shows(Flaw::reads_unnamed_page)) tile.pages().page(3);
+    if (shows(Flaw::reads_beyond_rim)) heat = tile.before(&Cells::heat)[-2][5];
+    if (shows(Flaw::reads_corner)) heat = tile.before(&Cells::heat)[-1][-1];
+    if (shows(Flaw::divides_by_zero)) tile.cells().share[2][3] = std::numeric_limits<float>::quiet_NaN();
+    if (shows(Flaw::disowns_block)) tile.send({kBlockSide, 0}, Far{});
     if (shows(Flaw::litters)) tile.cells().heat[9][8] = 4;
     if (shows(Flaw::lies)) tile.leave_blank_from(&Cells::heat);
     tile.active()[2] = 1 << 3;
@@ -61,6 +80,7 @@ class Flawed {
 
  private:
   Tick last_tick_ = -1;
+  Tick warm_from_ = 1000;
   int own_steps_ = 0;
 };
 
@@ -70,13 +90,16 @@ std::shared_ptr<const Kernel> flawed() {
   return read_scenario("test", "model = 'flawed'\nseed = 0\nticks = 9\n[flawed]", models, {}).kernel;
 }
 
-template <Flaw kFlaw>
-std::string verdict(const std::vector<Check::Twin>& twins = {}) {
-  Check check(flawed<kFlaw>(), twins);
+std::string verdict_of(Check check) {
   for (Tick tick = 0; tick < 20; ++tick) {
     if (const auto fault = check.step()) return *fault;
   }
   return "passes";
+}
+
+template <Flaw kFlaw>
+std::string verdict(const std::vector<Check::Twin>& twins = {}) {
+  return verdict_of(Check(flawed<kFlaw>(), twins));
 }
 
 TEST(Check, PassesASoundModel) { EXPECT_EQ(verdict<Flaw::none>({{"as a twin", flawed<Flaw::none>()}}), "passes"); }
@@ -104,6 +127,36 @@ TEST(Check, FindsAValueInAnInactiveCell) {
 
 TEST(Check, FindsAValueInAPlaneThatIsSaidToBeBlank) {
   EXPECT_THAT(verdict<Flaw::lies>(), AllOf(HasSubstr("tick 5"), HasSubstr("calls planes blank")));
+}
+
+TEST(Check, FindsANaN) {
+  EXPECT_THAT(verdict<Flaw::divides_by_zero>(), AllOf(HasSubstr("tick 5"), HasSubstr("`share` = NaN")));
+}
+
+TEST(Check, FindsAPageThatWasNotNamed) {
+  EXPECT_THAT(verdict<Flaw::reads_unnamed_page>(), HasSubstr("read page 3, which its pages() did not name"));
+}
+
+TEST(Check, FindsAReadBeyondTheRim) {
+  EXPECT_THAT(verdict<Flaw::reads_beyond_rim>(), HasSubstr("with noise beyond the rim"));
+  EXPECT_THAT(verdict<Flaw::reads_corner>(), HasSubstr("with noise beyond the rim"));
+}
+
+TEST(Check, FindsAHabitableTileInABarrenSquare) {
+  EXPECT_THAT(verdict<Flaw::disowns_block>(), HasSubstr("but not of a square around it"));
+}
+
+template <Flaw kFlaw>
+std::string verdict_with_inputs() {
+  const std::shared_ptr<Kernel> knowing = flawed<kFlaw>()->clone();
+  const std::shared_ptr<Kernel> learning = Check::learning_at_each_tick(flawed<kFlaw>());
+  for (const auto& model : {knowing, learning}) add_input(*model, "{}", 6);
+  return verdict_of(Check(knowing, {{"when it learns", learning}}));
+}
+
+TEST(Check, FindsAnInputThatActsBeforeItsTick) {
+  EXPECT_EQ(verdict_with_inputs<Flaw::none>(), "passes");
+  EXPECT_EQ(verdict_with_inputs<Flaw::acts_early>(), "tick 5: cell (3, 2) has `heat` = 20, but -1 when it learns");
 }
 
 TEST(Check, NamesTheFirstCellInWhichATwinDiffers) {

@@ -1,0 +1,23 @@
+# `check` passed unsound models
+
+| what passed | what catches it now |
+| --- | --- |
+| a plane that is missing from `fields`, or listed twice | a compile error; and `check` fails on any digest that differs |
+| a field or a total that is named twice, or a field with a name that clients use | a compile error |
+| padding in a far message | a compile error |
+| `pages`, `describe`, `habitable` or `add_input` without `const`, private, or with other arguments | a compile error, if a member of that name exists but cannot be called |
+| an input that acts before its tick | with `--inputs`, one more way, which learns of each input only at its tick |
+| reading a page that `pages()` did not name | `check` offers only the named ones |
+| a read beyond the rim of `before()` | one more way, with noise there. It misses a read that changes nothing, or is over seven rows out |
+| a NaN in a cell | `check` looks after each step |
+| a `habitable()` that is true of a tile but not of its block | `check` asks about each tile of a barren block |
+
+**The cause.** `check` compared only named fields, and gave every way all the inputs and all the pages. The optional functions were called if the
+call compiled, and ignored otherwise.
+
+**The tests.** `check_test.cpp` and `tests/api/test_compile_errors.py`.
+
+**The cost.** A model with one of these mistakes no longer compiles, and `check` holds up to two more copies of the grid.
+
+**What is left.** C++20 cannot list a class's members, so a misspelt optional function still compiles. `check` prints which it did not find.
+The only complete cure is to require all four, which every model that leaves one out would have to follow.
