@@ -52,6 +52,7 @@ class Settings {
 
 struct Import;
 struct Imported;
+class Pages;
 
 /// What a model is constructed from.
 struct Setup {
@@ -64,6 +65,11 @@ struct Setup {
   std::function<std::string(const Settings& path)> read_file;
   /// For files that are too large for that, or need other software: see pages.hpp. Callable once, during construction.
   std::function<Imported(const Import&)> import;
+  /// Tells the user of something in the scenario that is valid, but probably not meant. It is empty where no user is
+  /// listening, as on a worker. Callable only during construction.
+  std::function<void(const std::string& text)> warn = {};
+  /// Given with `warn`, and only to find what to warn of: all the imported pages, once import() has returned.
+  const Pages* pages_for_warnings = nullptr;
 };
 
 }  // namespace tickgrid

@@ -27,7 +27,8 @@ Scenario read_original_or_copy(const Path& path, Models models) {
     return read_scenario(
         path, read_required_file(path), models,
         [&](const std::string& named) { return read_file(path.parent_path() / named); },
-        [&](const Import& import, const std::string& table) { return run_import(import, path.parent_path(), table); });
+        [&](const Import& import, const std::string& table) { return run_import(import, path.parent_path(), table); },
+        [&](const std::string& text) { fmt::print(stderr, "{}: {}\n", path.string(), text); });
   }
   const auto copied_import = [&](const Import& /*import*/, const std::string& /*table*/) {
     if (auto files = find_import(path / kImported)) return std::move(*files);

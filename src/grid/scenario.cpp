@@ -6,6 +6,7 @@
 
 #include "base/document.hpp"
 #include "base/hash.hpp"
+#include "grid/page_cache.hpp"
 
 namespace tickgrid {
 namespace {
@@ -29,7 +30,7 @@ u64 fingerprint_of(const Scenario& scenario) {
 }  // namespace
 
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file, const Importer& importer) {
+                       const FileReader& read_file, const Importer& importer, const Warner& warn) {
   const Document document = Document::from_toml(source, text);
   const Settings root = document.root();
   const ModelEntry& model = find_model(root["model"], models);
@@ -42,16 +43,20 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
     return scenario.files[path.text()] = *contents;
   };
   std::shared_ptr<const PagedFile> imported;
+  PageReader pages;
   const auto import_and_keep = [&](const Import& import) {
     ensure(importer && !imported, "a model imports twice, or where that is not offered");
     imported = std::make_shared<PagedFile>(importer(import, fmt::format("{}: {}", source, model.name)));
+    pages.use(imported, nullptr);
     return Imported{Document::from_json(source, imported->facts()).root(), std::string(imported->attachment())};
   };
   std::unique_ptr<Kernel> kernel = model.create({.seed = u32(root["seed"].integer(0, std::numeric_limits<u32>::max())),
                                                  .ticks = scenario.ticks,
                                                  .settings = root[model.name],
                                                  .read_file = read_and_keep,
-                                                 .import = import_and_keep});
+                                                 .import = import_and_keep,
+                                                 .warn = warn,
+                                                 .pages_for_warnings = warn ? &pages : nullptr});
   kernel->imported = imported;
   scenario.kernel = std::move(kernel);
   document.refuse_unread_keys();

@@ -31,9 +31,12 @@ using FileReader = std::function<std::optional<std::string>(const std::string& p
 /// The output of an import, however it comes by it. `table` names the model's settings in a UserError.
 using Importer = std::function<ImportFiles(const Import&, const std::string& table)>;
 
+/// Shows the user a model's warning.
+using Warner = std::function<void(const std::string& text)>;
+
 /// Throws a UserError that names `source`, the key and the mend.
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file, const Importer& importer = {});
+                       const FileReader& read_file, const Importer& importer = {}, const Warner& warn = {});
 
 /// Gives a model a live input. After a UserError the model may hold part of it, so try a doubtful input on a clone.
 std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick);
