@@ -70,11 +70,22 @@ Front::Front(const Options& options, Behaviour& behaviour, const Events& events,
 void Front::receive(Point cell, Path path) {
   if (has_burnt(cell)) return;
   const bool is_ember = path.from_x == 0 && path.from_y == 0;
+  if (is_ember && goes_out(cell, path.due_ms)) return;
   if (conditions_changed_ && !is_ember) {
     time_again({cell, path});
   } else {
     route({cell, path});
   }
+}
+
+/// Whether an ember lands in this tick, on fuel that is too wet or on none. All other fire waits for its fuel to dry.
+bool Front::goes_out(Point cell, Milliseconds lands_ms) {
+  return lands_ms < options_.start_of(tick_ + 1) && behaviour_.intensity_kw_m(centre_of(cell), {}, lands_ms) == 0;
+}
+
+bool Front::can_ever_burn(Point cell) {
+  const Vector centre = centre_of(cell);
+  return find_fuel_model(behaviour_.ground(centre).fuel) != nullptr && !firebreaks_.block({centre, centre});
 }
 
 /// The fire of a perimeter is at its rim. What lies within has burnt already.
@@ -83,7 +94,7 @@ void Front::light(const Ignition& ignition) {
   for (int r = 0; r < kTileSide; ++r) {
     for_each_column(cover.all[r], [&](int c) {
       const Point cell{origin_.x + c, origin_.y + r};
-      if (has_burnt(cell) || find_fuel_model(behaviour_.ground(centre_of(cell)).fuel) == nullptr) return;
+      if (has_burnt(cell) || !can_ever_burn(cell)) return;
       if ((cover.rim[r] >> c & 1) != 0) {
         route({cell, {.left_ms = ignition.at_ms, .due_ms = ignition.at_ms}});
       } else {
@@ -97,7 +108,7 @@ void Front::advance() {
   while (!due_.empty()) {
     const Letter letter = due_.top();
     due_.pop();
-    if (!has_burnt(letter.to)) catch_fire(letter);
+    if (!has_burnt(letter.to) && can_ever_burn(letter.to)) catch_fire(letter);
   }
   if (!letters_.empty()) drop_losers();
 }
@@ -161,10 +172,9 @@ void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity
 void Front::catch_fire(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   const Vector run = centre - start_of(letter);
-  const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, letter.path.due_ms);
-  // Embers and ignitions come by no line that was checked.
-  if (intensity_kw_m == 0 || firebreaks_.block({centre, centre})) return;
-  record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
+  // A path that is due just as the weather changes has run in the weather before.
+  const Milliseconds burns_ms = run == Vector{} ? letter.path.due_ms : std::max(letter.path.due_ms, 1U) - 1;
+  record(letter.to, kFlaming, letter.path.due_ms, behaviour_.intensity_kw_m(centre, run, burns_ms));
   caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);
   throw_embers(letter.to, letter.path.due_ms);

@@ -63,6 +63,8 @@ class Front {
   bool has_burnt(Point cell) const {
     return is_mine(cell) && cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
   }
+  bool goes_out(Point cell, Milliseconds lands_ms);
+  bool can_ever_burn(Point cell);
   void offer(Point cell, Vector from, Milliseconds left_ms);
   void time_again(Letter letter);
   void route(const Letter& letter);

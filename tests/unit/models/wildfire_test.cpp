@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <ctime>
 #include <map>
 
 #include "bundled.hpp"
@@ -33,17 +34,20 @@ struct Plan {
   std::string more = "embers.per_hectare = 0\nsmoke.g_per_kg = 0";
   std::string weather_csv = {};
   std::string ignition = "x = 1000, y = 1000";
+  Tick ticks = 5000;
+  int fuel = kChaparral;
 
-  Scenario scenario() const {
+  Scenario scenario(const Warner& warn = {}) const {
     const std::string weather = weather_csv.empty() ? fmt::format("{{ wind_m_s = {}, wind_from_deg = {}, {} }}",
                                                                   wind_m_s, from_deg, kMoistureKeys)
                                                     : "'weather.csv'";
     const std::string text = fmt::format(
-        "model = 'wildfire'\nseed = 1\nticks = 5000\n[wildfire]\ncell_m = 10\ntick_s = {}\nwind_height = 'midflame'\n"
+        "model = 'wildfire'\nseed = 1\nticks = {}\n[wildfire]\ncell_m = 10\ntick_s = {}\nwind_height = 'midflame'\n"
         "landscape = {{ generate = 'uniform', side_m = 20000, fuel = {}, slope_deg = {}, aspect_deg = {} }}\n"
         "weather = {}\nignitions = [{{ {} }}]\n{}",
-        tick_s, kChaparral, slope_deg, aspect_deg, weather, ignition, more);
-    return read_scenario("fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; });
+        ticks, tick_s, fuel, slope_deg, aspect_deg, weather, ignition, more);
+    return read_scenario(
+        "fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; }, {}, warn);
   }
 
   Spread spread() const {
@@ -216,6 +220,14 @@ TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
   }
 }
 
+TEST(Wildfire, AnIgnitionBurnsNothingWithinAFirebreak) {
+  Fire fire({.ignition = "x = 1000, y = 1000, radius_m = 200"});
+  fire.input(R"({"kind":"firebreak","width_m":50,"line":[[1000.5,0],[1000.5,1999]]})");
+  const std::vector<Cell> cells = fire.run(1).cells();
+  EXPECT_GT(cells.size(), 1000);
+  EXPECT_EQ(std::ranges::count_if(cells, [](const Cell& cell) { return std::abs(cell.at.x) <= 2; }), 0);
+}
+
 TEST(Wildfire, ATurnOfTheWindActsFromItsTickAndNoSooner) {
   const Plan plan{4, 270};
   Fire steady(plan);
@@ -233,6 +245,24 @@ TEST(Wildfire, AFireWaitsOutWetFuel) {
   EXPECT_NEAR(Fire(plan).run(108).extent({1, 0}), plan.head_cells_s() * 720, 1);
 }
 
+TEST(Wildfire, AFireThatIsLitInWetFuelWaitsUntilItDries) {
+  for (const char* ignition : {"x = 1000, y = 1000", "x = 995, y = 1000, radius_m = 50"}) {
+    Plan plan{.wind_m_s = 3, .ignition = ignition};
+    plan.weather_csv = kCsvHeadings + std::string("0,3,270,60,60,60,200,200\n0.1,3,270,4,5,6,30,60\n");
+    EXPECT_NEAR(Fire(plan).run(108).extent({1, 0}), plan.head_cells_s() * 720, 1) << ignition;
+  }
+}
+
+TEST(Wildfire, ACellThatIsReachedJustAsTheFuelGetsWetCatches) {
+  Plan plan{3, 270};
+  const std::vector<Cell> steady = Fire(plan).run(10).cells();
+  plan.tick_s = std::round(std::ranges::find(steady, Vector{1, 0}, &Cell::at)->arrival_s * 1000.0) / 1000;
+  plan.weather_csv = kCsvHeadings + fmt::format("0,3,270,4,5,6,30,60\n{},3,270,60,60,60,200,200\n", plan.tick_s / 3600);
+  const std::vector<Cell> cells = Fire(plan).run(3).cells();
+  ASSERT_EQ(cells.size(), 2);
+  EXPECT_GT(cells[1].flame_m, 1);
+}
+
 TEST(Wildfire, TheHeadRunsAsFarAsEachReadingOfAFeedAllows) {
   const Plan calm{1, 270, 0.5};
   const Plan gusty{3, 270, 0.5};
@@ -248,7 +278,7 @@ TEST(Wildfire, TheHeadRunsAsFarAsEachReadingOfAFeedAllows) {
 
 /// If a step read all the readings since a path set out, each tick would be slower than the last. To show that it does
 /// not, we go on in the night with a model whose winds of the day are false.
-TEST(Wildfire, AFireThatHasStoodStillNeverReadsTheOldWindsAgain) {
+TEST(Wildfire, AFireThatStandsStillNeverReadsTheOldWindsAgain) {
   constexpr Tick kDusk = 36;
   constexpr Tick kDawn = 4320;
   Plan plan{3, 270};
@@ -267,7 +297,7 @@ TEST(Wildfire, AFireThatHasStoodStillNeverReadsTheOldWindsAgain) {
     u64 cells_at_dawn = 0;
     for (Tick tick = 0; tick < kDawn + 10; ++tick) {
       if (tick == kDawn) cells_at_dawn = shard->tiles().sum().cells;
-      step_and_wait(*stepper, {tick, tick <= kDusk + 100 ? truth : at_night});
+      step_and_wait(*stepper, {tick, tick <= kDusk + 100 || tick >= kDawn ? truth : at_night});
     }
     EXPECT_GT(shard->tiles().sum().cells, cells_at_dawn);
     return shard->tiles().sum();
