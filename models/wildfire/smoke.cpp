@@ -1,7 +1,5 @@
 #include "wildfire/smoke.hpp"
 
-#include <utility>
-
 namespace tickgrid::models::fire {
 namespace {
 
@@ -12,6 +10,10 @@ constexpr int kMostStreakPuffs = 8;
 /// Plumes have no detail finer than this, so nodes are spaced more widely, up to the usual, until they reach it.
 constexpr double kFinestNode_m = 50;
 constexpr int kUsualSpacing = 16;
+/// Smoke that is too thin to show may yet build up, so it is kept. Only what is far thinner fades, so that a plume has
+/// an end. It fades at a rate, because what one tick brings to a node shrinks with the tick. Both are in thresholds.
+constexpr double kFaint = 0.1;
+constexpr double kFadingInSecond = 0.01 / 60;
 
 /// How a node's smoke is shared between four in a line, by moving it and then diffusing it.
 class Split {
@@ -68,6 +70,8 @@ Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& b
   settling_ = 1 - maths::pow(0.5, options.tick_s() / options.smoke.half_life_s);
   volume_m3_ = node_m() * node_m() * options.smoke.mixing_height_m;
   least_ug_ = std::uint64_t(options.smoke.threshold_ug_m3 * volume_m3_);
+  faint_ug_ = std::uint64_t(double(least_ug_) * kFaint);
+  fading_ug_ = std::uint64_t(std::ceil(double(least_ug_) * kFadingInSecond * options.tick_s()));
 }
 
 void Smoke::begin(Point origin) {
@@ -84,7 +88,9 @@ void Smoke::blow(Vector wind_m_s) {
       std::uint64_t& mass_ug = mass_ug_[row][column];
       const bool is_copy = row == nodes() - 1 || column == nodes() - 1;
       if (is_copy) mass_ug = 0;
-      if (mass_ug < least_ug_) account_.dropped_ug += std::exchange(mass_ug, 0);
+      const std::uint64_t faded_ug = mass_ug < faint_ug_ ? std::min(mass_ug, fading_ug_) : 0;
+      account_.dropped_ug += faded_ug;
+      mass_ug -= faded_ug;
       const auto settled_ug = std::uint64_t(double(mass_ug) * settling_);
       account_.settled_ug += settled_ug;
       mass_ug -= settled_ug;

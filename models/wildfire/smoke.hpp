@@ -19,7 +19,7 @@ struct SmokeAccount {
   std::uint64_t emitted_ug = 0;
   std::uint64_t airborne_ug = 0;
   std::uint64_t settled_ug = 0;
-  std::uint64_t dropped_ug = 0;  ///< too thin, or blown off the landscape
+  std::uint64_t dropped_ug = 0;  ///< faded, or blown off the landscape
 
   friend bool operator==(const SmokeAccount&, const SmokeAccount&) = default;
 };
@@ -44,7 +44,7 @@ class Smoke {
     fresh_ug_[(row + spacing_ / 2) / spacing_][(column + spacing_ / 2) / spacing_] += mass_ug;
     account_.emitted_ug += mass_ug;
   }
-  /// Drops what is too thin, and sends the rest on its way.
+  /// Takes away what fades or settles, and sends the rest on its way.
   void blow(Vector wind_m_s);
 
   const std::vector<Sent>& puffs() const { return puffs_; }
@@ -78,7 +78,9 @@ class Smoke {
   double variance_;  ///< that diffusion adds in a tick, in nodes squared
   double settling_;  ///< the share that settles in a tick
   double volume_m3_;
-  std::uint64_t least_ug_;
+  std::uint64_t least_ug_;  ///< that a node must hold to be shown
+  std::uint64_t faint_ug_;
+  std::uint64_t fading_ug_;  ///< what a node with less than faint_ug_ loses in a tick
   std::int64_t width_;
   std::int64_t height_;
 

@@ -199,6 +199,27 @@ TEST(Wildfire, SmokeTravelsWithTheWindAndTheCellsHoldItsMass) {
   EXPECT_NEAR(farthest, 600, 150);
 }
 
+TEST(Wildfire, FireAndSmokeConvergeAsTheTickShrinks) {
+  struct Result {
+    double burnt_cells, smoky_cells, airborne_ug, peak_ug_m3;
+  };
+  const auto after_two_minutes = [](double tick_s) {
+    Fire fire({.wind_m_s = 3, .from_deg = 250, .tick_s = tick_s, .more = "embers.per_hectare = 0"});
+    const double burnt_cells = double(fire.run(std::lround(120 / tick_s)).total("burnt_cells"));
+    return Result{burnt_cells, double(fire.total("cells")) - burnt_cells, double(fire.total("smoke_airborne_ug")),
+                  double(std::ranges::max(fire.cells(), {}, &Cell::pm25).pm25)};
+  };
+  const Result finest = after_two_minutes(0.025);
+  EXPECT_GT(finest.smoky_cells, 1000);
+  for (const auto& [tick_s, tolerance] : {std::pair{10.0, 0.3}, {1.0, 0.06}, {0.1, 0.02}}) {
+    const Result result = after_two_minutes(tick_s);
+    EXPECT_EQ(result.burnt_cells, finest.burnt_cells) << tick_s;
+    EXPECT_NEAR(result.smoky_cells / finest.smoky_cells, 1, tolerance) << tick_s;
+    EXPECT_NEAR(result.airborne_ug / finest.airborne_ug, 1, tolerance) << tick_s;
+    EXPECT_NEAR(result.peak_ug_m3 / finest.peak_ug_m3, 1, tolerance) << tick_s;
+  }
+}
+
 TEST(Wildfire, AnEnclosedFireBurnsOutSleepsAndCannotBeLitAgain) {
   Fire fire({.wind_m_s = 4, .tick_s = 30, .more = "embers.per_hectare = 0"});
   fire.input(R"({"kind":"firebreak","width_m":0,"line":[[1000,970],[1030,1000],[1000,1030],[990,1000],[1000,970]]})");
