@@ -86,20 +86,28 @@ std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms, d
 Timing Behaviour::cross(Ground ground, Vector run, double left_ms) {
   double time_ms = left_ms;
   double share_left = 1;
-  const auto arrives_in = [&](const Period& period, double end_ms) {
+  bool arrives = false;
+  const auto stops_in = [&](const Period& period, double end_ms) {
     const double needed_ms = ellipse(ground, period).crossing_ms(run);
+    // No wind moves a fire in wet fuel, so the readings of a whole night can be passed over.
+    if (needed_ms == HUGE_VAL && period.moisture_ends_ms > end_ms) {
+      time_ms = std::min(period.moisture_ends_ms, present_.start_ms);
+      return true;
+    }
     if (time_ms + needed_ms <= end_ms) {
       time_ms += needed_ms;
-      return true;
+      return arrives = true;
     }
     const double rest = 1 - (end_ms - time_ms) / needed_ms;
     run = run * rest;
     share_left *= rest;
     time_ms = end_ms;
-    return run == Vector{};
+    return arrives = run == Vector{};
   };
-  if (left_ms < present_.start_ms && weather_->any_past_period(Milliseconds(left_ms), present_.start_ms, arrives_in))
-    return {time_ms, 1};
+  while (!arrives && time_ms < present_.start_ms) {
+    weather_->any_past_period(Milliseconds(time_ms), present_.start_ms, stops_in);
+  }
+  if (arrives) return {time_ms, 1};
   return {time_ms + ellipse(ground, present_).crossing_ms(run), 1 - share_left};
 }
 
@@ -123,7 +131,7 @@ const Ellipse& Behaviour::ellipse(Ground ground, const Period& period) {
 Ellipse Behaviour::work_out(Ground ground, const Period& period) {
   const FuelModel& fuel = *find_fuel_model(ground.fuel);
   if (fuel_beds_.size() > kMostFuelBeds) fuel_beds_.clear();
-  const std::uint64_t bed_key = std::uint64_t{period.start_ms} << 8 | ground.fuel;
+  const std::uint64_t bed_key = std::uint64_t{period.moisture_ends_ms} << 8 | ground.fuel;
   const FuelBed& bed = fuel_beds_.try_emplace(bed_key, fuel, period.moisture_pct).first->second;
 
   const double shelter = options_.wind_is_midflame

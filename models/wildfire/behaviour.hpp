@@ -50,7 +50,7 @@ class Behaviour {
   Ground ground(Vector at) { return landscape_.at(plot_of(at.x), plot_of(at.y)); }
 
   /// Times fire that has run the share `progress` of a line at `at_ms`. Nothing if some fuel on the line can never
-  /// burn. This takes time for each change of weather between then and the arrival.
+  /// burn. This takes time for each change of weather between then and the arrival, but for those in wet fuel.
   std::optional<Timing> time_along(const Segment& line, double at_ms, double progress = 0);
 
   /// Byram's intensity where a fire runs in this direction, or at its head if that is zero. Zero if it cannot burn.

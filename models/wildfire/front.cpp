@@ -110,22 +110,8 @@ void Front::advance() {
     due_.pop();
     if (!has_burnt(letter.to) && can_ever_burn(letter.to)) catch_fire(letter);
   }
-  if (!letters_.empty()) drop_losers();
-}
-
-/// A path that another will beat is kept only if it is a single step, which a turn of the wind may yet favour.
-void Front::drop_losers() {
-  Plane<Milliseconds> soonest_ms;
-  const auto soonest = [&](Point cell) -> Milliseconds& { return soonest_ms[cell.y % kTileSide][cell.x % kTileSide]; };
-  for (const auto& [cell, path] : letters_) soonest(cell) = kNeverMs;
-  for (const auto& [cell, path] : letters_) {
-    if (is_mine(cell)) soonest(cell) = std::min(soonest(cell), path.due_ms);
-  }
-  std::erase_if(letters_, [&](const Letter& letter) {
-    const bool is_step = std::max(std::abs(letter.path.from_x), std::abs(letter.path.from_y)) <= Path::kStepsInCell;
-    const bool loses = letter.path.due_ms > soonest(letter.to) || letter.path.due_ms == kNeverMs;
-    return is_mine(letter.to) && (has_burnt(letter.to) || (loses && !is_step));
-  });
+  // A path that another will beat is kept, as the weather may yet change in its favour.
+  std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
 }
 
 void Front::offer(Point cell, Vector from, Milliseconds left_ms) {
@@ -184,8 +170,7 @@ std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   const Vector start = start_of(letter);
   const Milliseconds left_ms = letter.path.left_ms;
-  if (start == centre || weather_.changes_between(left_ms, present_.start_ms) > kMostChangesOnTrail)
-    return std::nullopt;
+  if (start == centre) return std::nullopt;
   const Vector back = start - centre;
   if (length(back) <= kTrail) return Trail{start, left_ms};
   const Vector exact = centre + back * (kTrail / length(back));

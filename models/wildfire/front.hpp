@@ -31,9 +31,6 @@ class Front {
   /// A waiting path is timed again from its start until it has seen so many changes of weather. After that it is timed
   /// on from its progress, which is rounded but takes constant time.
   static constexpr int kMostChangesFromStart = 64;
-  /// A path from the trail is timed through every change of weather since the fire was there. A cell that was reached
-  /// through more changes than this has no trail, and those after it grow a new one.
-  static constexpr int kMostChangesOnTrail = 4096;
   /// It reads the ground no further than this from its tile.
   static constexpr int kMargin = kTrail + kLongestLeap + 2;
 
@@ -68,7 +65,6 @@ class Front {
   void offer(Point cell, Vector from, Milliseconds left_ms);
   void time_again(Letter letter);
   void route(const Letter& letter);
-  void drop_losers();
   void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
   void catch_fire(const Letter& letter);
   std::optional<Trail> trail_of(const Letter& letter);

@@ -66,6 +66,11 @@ Weather::Weather(const Setup& setup, const Options& options, double true_north_d
     strongest_wind_m_s_ = std::max(strongest_wind_m_s_, row.wind.speed_m_s);
     forecast.push_back({start_ms, on_map(row.wind), row.moisture_pct});
   }
+  for (std::size_t n = forecast.size() - 1; n > 0; --n) {
+    const Period& next = forecast[n];
+    Period& period = forecast[n - 1];
+    period.moisture_ends_ms = next.moisture_pct == period.moisture_pct ? next.moisture_ends_ms : next.start_ms;
+  }
   forecast_ = std::make_shared<const Forecast>(std::move(forecast));
 }
 
@@ -116,8 +121,7 @@ std::int64_t Weather::changes_between(Milliseconds from_ms, Milliseconds until_m
 Period Weather::at(Milliseconds time_ms) const {
   const Period& forecast = *std::prev(forecast_after(time_ms));
   const LiveWind* live = live_winds_.latest_by(time_ms);
-  if (live == nullptr) return forecast;
-  return {std::max(forecast.start_ms, live->start_ms), live->wind_m_s, forecast.moisture_pct};
+  return live != nullptr ? forecast.with_wind(live->wind_m_s, live->start_ms) : forecast;
 }
 
 }  // namespace tickgrid::models::fire

@@ -23,6 +23,12 @@ struct Period {
   Milliseconds start_ms = 0;
   Vector wind_m_s;  ///< where it blows to, on the map
   ByClass moisture_pct = {};
+  /// When the forecast next changes the moisture, which no live input can.
+  Milliseconds moisture_ends_ms = kNeverMs;
+
+  Period with_wind(Vector other_m_s, Milliseconds from_ms) const {
+    return {std::max(start_ms, from_ms), other_m_s, moisture_pct, moisture_ends_ms};
+  }
 };
 
 /// Seconds since 1970 of a time such as 2024-08-01T14:00-07:00. One without a zone is taken as UTC.
@@ -89,15 +95,14 @@ bool Weather::any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& 
   bool wind_is_live = live_winds_.latest_by(from_ms) != nullptr;
   const auto follow_forecast = [&](Milliseconds until_ms) {
     for (; row != forecast_->end() && row->start_ms <= until_ms; ++row) {
-      const auto& [start_ms, wind_m_s, moisture_pct] = *row;
-      if (change_to({start_ms, wind_is_live ? period.wind_m_s : wind_m_s, moisture_pct})) return true;
+      if (change_to(wind_is_live ? row->with_wind(period.wind_m_s, row->start_ms) : *row)) return true;
     }
     return false;
   };
   const auto follow_wind = [&](const LiveWind& live) {
     if (follow_forecast(live.start_ms)) return true;
     wind_is_live = true;
-    return change_to({live.start_ms, live.wind_m_s, period.moisture_pct});
+    return change_to(period.with_wind(live.wind_m_s, live.start_ms));
   };
   return live_winds_.any_of({.first = Tick{from_ms} + 1, .last = now_ms}, follow_wind) || follow_forecast(now_ms);
 }

@@ -284,6 +284,47 @@ TEST(Wildfire, ACellThatIsReachedJustAsTheFuelGetsWetCatches) {
   EXPECT_GT(cells[1].flame_m, 1);
 }
 
+/// The longest ellipse, between two of the grid's directions, after its head has run 30 cells in `ticks` ticks of dry
+/// weather. line(tick) is the forecast for each tick, after its time.
+double cells_of_long_fire(Tick ticks, Tick all_ticks, const std::function<std::string(Tick)>& line) {
+  Plan plan{10, 247};
+  plan.tick_s = std::round(30 / plan.head_cells_s() / double(ticks) * 1000) / 1000;
+  plan.weather_csv = kCsvHeadings;
+  for (Tick tick = 0; tick < all_ticks; ++tick) {
+    if (tick > 0 && line(tick) == line(tick - 1)) continue;
+    plan.weather_csv += fmt::format("{},{}\n", double(tick) * plan.tick_s / 3600, line(tick));
+  }
+  return double(Fire(plan).run(all_ticks).total("burnt_cells"));
+}
+
+TEST(Wildfire, SpellsOfWetFuelOnlyDelayAFire) {
+  const auto dry = [](Tick) { return "10,247,4,5,6,30,60"; };
+  const auto showers = [&](Tick tick) { return tick % 2 == 0 ? dry(tick) : "10,247,60,60,60,200,200"; };
+  EXPECT_NEAR(cells_of_long_fire(30, 60, showers) / cells_of_long_fire(30, 30, dry), 1, 0.03);
+}
+
+TEST(Wildfire, LullsDoNotShrinkAFire) {
+  const auto windy = [](Tick) { return "10,247,4,5,6,30,60"; };
+  const auto lulls = [&](Tick tick) { return tick % 2 == 0 ? windy(tick) : "0,247,4,5,6,30,60"; };
+  EXPECT_GE(cells_of_long_fire(30, 60, lulls), cells_of_long_fire(30, 30, windy));
+}
+
+TEST(Wildfire, ThousandsOfReadingsForEachCellDoNotShrinkAFire) {
+  // In fuel this slow the head needs some 700 readings for a cell.
+  Plan plan{.tick_s = 0.25, .ticks = 20'000, .fuel = 181};
+  const auto cells = [&](Tick every) {
+    plan.weather_csv = kCsvHeadings;
+    for (Tick tick = 0; tick < plan.ticks; tick += every) {
+      plan.weather_csv +=
+          fmt::format("{},{},247,6,7,8,60,90\n", double(tick) * plan.tick_s / 3600, 12 + tick % 2 * 0.001);
+    }
+    return double(Fire(plan).run(plan.ticks).total("burnt_cells"));
+  };
+  const double steady = cells(plan.ticks);
+  EXPECT_GT(steady, 20);
+  EXPECT_NEAR(cells(1) / steady, 1, 0.03);
+}
+
 TEST(Wildfire, TheHeadRunsAsFarAsEachReadingOfAFeedAllows) {
   const Plan calm{1, 270, 0.5};
   const Plan gusty{3, 270, 0.5};
@@ -324,6 +365,24 @@ TEST(Wildfire, AFireThatStandsStillNeverReadsTheOldWindsAgain) {
     return shard->tiles().sum();
   };
   EXPECT_EQ(morning(model_with_day_wind(0)), morning(truth));
+}
+
+/// In the morning, trails reach back to the day before. If they read each wind of the night, it takes 100 times as
+/// long.
+TEST(Wildfire, TheWindsOfAWetNightCostNothingInTheMorning) {
+  constexpr Tick kDawn = 4320;
+  Plan plan{3, 270};
+  plan.weather_csv =
+      kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n12,3,270,4,5,6,30,60\n");
+  const auto processor_s = [&](Tick readings) {
+    Fire fire(plan);
+    for (Tick n = 1; n <= readings; ++n) fire.input(wind_input(3, double(260 + n % 20)), kDawn - n);
+    fire.run(kDawn);
+    const std::clock_t began = std::clock();
+    fire.run(40);
+    return double(std::clock() - began) / CLOCKS_PER_SEC;
+  };
+  EXPECT_LT(processor_s(4000), 10 * processor_s(1) + 0.2);
 }
 
 TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
