@@ -26,7 +26,7 @@ class Firebreaks {
 
     /// Whether one was cut in this very tick.
     bool any_is_new() const;
-    /// Whether a path along the line would cross one, or end within one.
+    /// Whether a path along the line would touch the ground that one has cleared.
     bool block(const Segment& line) const { return any_ && search_for_block(line); }
 
    private:

@@ -17,7 +17,17 @@ bool Segment::crosses(const Segment& other) const {
     const Vector along = line.to - line.from;
     return (cross(along, ends.from - line.from) > 0) != (cross(along, ends.to - line.from) > 0);
   };
-  return parts(*this, other) && parts(other, *this);
+  // Rounding can put the ends of a segment on both sides of a distant one that is on the same straight line.
+  const auto overlap = [&](double Vector::*axis) {
+    return std::min(from.*axis, to.*axis) <= std::max(other.from.*axis, other.to.*axis) &&
+           std::min(other.from.*axis, other.to.*axis) <= std::max(from.*axis, to.*axis);
+  };
+  return overlap(&Vector::x) && overlap(&Vector::y) && parts(*this, other) && parts(other, *this);
+}
+
+bool Segment::comes_within(double distance, const Segment& other) const {
+  return distance_to(other.to) <= distance || distance_to(other.from) <= distance ||
+         other.distance_to(from) <= distance || other.distance_to(to) <= distance || crosses(other);
 }
 
 /// A capsule is convex, so its chord is the hull of those of its two ends and of where its two sides cross the line.
@@ -38,12 +48,6 @@ Capsule::Chord Capsule::chord(double y) const {
     if (share >= 0 && share <= 1) include(start.x + share * along.x, 0);
   }
   return chord;
-}
-
-bool Capsule::may_meet(const Segment& line) const {
-  const Capsule around_line{line, radius};
-  return axis.crosses(line) || may_come_within(0, line.from) || may_come_within(0, line.to) ||
-         around_line.may_come_within(0, axis.from) || around_line.may_come_within(0, axis.to);
 }
 
 Bounds Capsule::bounds() const {
@@ -85,11 +89,7 @@ void Polyline::build(std::size_t node, std::uint32_t first, std::uint32_t last) 
 
   double radius = 0;
   for (const Vector point : points) radius = std::max(radius, Segment{points_[from], points_[to]}.distance_to(point));
-  double shortest = double(kMapSide);
-  for (std::uint32_t end = first + 1; end <= last; ++end) {
-    if (!starts_chain_[end]) shortest = std::min(shortest, length(points_[end] - points_[end - 1]));
-  }
-  nodes_[node] = {from, to, std::nextafter(float(radius), HUGE_VALF), std::nextafter(float(shortest), 0.0F)};
+  nodes_[node] = {from, to, std::nextafter(float(radius), HUGE_VALF)};
 
   if (last - first <= kLeafEdges) return;
   build(2 * node, first, (first + last) / 2);

@@ -13,6 +13,7 @@ struct Segment {
 
   double distance_to(Vector point) const;
   bool crosses(const Segment& other) const;
+  bool comes_within(double distance, const Segment& other) const;
 };
 
 /// In cells, and far more than any rounding error. Searches look this much further than they need to, and leave the
@@ -34,7 +35,9 @@ struct Capsule {
   bool may_come_within(double distance, Vector point) const {
     return axis.distance_to(point) <= radius + distance + kSlack;
   }
-  bool may_meet(const Segment& line) const;
+  bool may_pass_within(double distance, const Segment& line) const {
+    return axis.comes_within(radius + distance + kSlack, line);
+  }
   /// The cells that it may touch.
   Bounds bounds() const;
 };
@@ -48,7 +51,6 @@ class Polyline {
 
   struct Run {
     Capsule hull;
-    double shortest_edge = 0;
     /// Its first and last points.
     std::uint32_t first = 0;
     std::uint32_t last = 0;
@@ -79,13 +81,12 @@ class Polyline {
     std::uint32_t from = 0;
     std::uint32_t to = 0;
     float radius = 0;
-    float shortest_edge = 0;
   };
 
   void build(std::size_t node, std::uint32_t first, std::uint32_t last);
   Run run(std::size_t node, std::uint32_t first, std::uint32_t last) const {
     const Node& at = nodes_[node];
-    return {{{points_[at.from], points_[at.to]}, at.radius}, at.shortest_edge, first, last};
+    return {{{points_[at.from], points_[at.to]}, at.radius}, first, last};
   }
 
   bool search(std::size_t node, const Run& here, auto& enter, auto& holds) const {

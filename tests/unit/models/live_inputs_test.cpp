@@ -129,10 +129,11 @@ u64 digest_after(Tick ticks, const Kernel& model) {
   return reference.step().digest;
 }
 
-/// The digests are from commit 063af41, whose models kept their inputs in plain lists.
+/// Hotspot's digest is from commit 063af41, whose models kept their inputs in plain lists. Wildfire's is from the last
+/// change to its rules.
 TEST(LiveInputs, CopiesOnSeveralThreadsGiveTheKnownDigests) {
   for (const auto& [scenario, digest] :
-       {std::pair{kWildfire, u64{0x133d26e20ba7ddd7}}, std::pair{kHotspot, u64{0x79e12c7525047527}}}) {
+       {std::pair{kWildfire, u64{0x427e24a741e330ec}}, std::pair{kHotspot, u64{0x79e12c7525047527}}}) {
     const std::unique_ptr<const Kernel> model = with_many_inputs(scenario);
     std::vector<std::jthread> threads;
     for (int thread = 0; thread < 3; ++thread)

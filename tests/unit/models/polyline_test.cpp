@@ -71,11 +71,18 @@ TEST(Shape, CoversWhatTestingEveryEdgeForEveryCellGives) {
 /// Compares with testing every edge. Returns whether the line is blocked.
 bool check_block(const Chains& chains, const Firebreaks& firebreaks, const Segment& line) {
   constexpr Square kTile{64, 64, kTileSide};
-  const bool expected = std::ranges::any_of(edges_of(chains), [&](const Segment& edge) {
-    return may_come_within(edge, 1 + 92, kTile) && (edge.distance_to(line.to) <= 1 || edge.crosses(line));
-  });
+  const bool expected =
+      std::ranges::any_of(edges_of(chains), [&](const Segment& edge) { return edge.comes_within(1, line); });
   EXPECT_EQ(Firebreaks::Nearby(firebreaks, kTile, 92, 5).block(line), expected);
   return expected;
+}
+
+TEST(Firebreaks, BlockAPathThatGrazesAnEnd) {
+  Firebreaks firebreaks;
+  firebreaks.add(Polyline({{{100, 0}, {100, 100}}}), 3, 0);
+  const Firebreaks::Nearby nearby(firebreaks, {64, 64, kTileSide}, 92, 0);
+  EXPECT_TRUE(nearby.block({{90, 102.9}, {110, 102.9}}));
+  EXPECT_FALSE(nearby.block({{90, 103.1}, {110, 103.1}}));
 }
 
 TEST(Firebreaks, BlockWhatTestingEveryEdgeGives) {
@@ -84,7 +91,8 @@ TEST(Firebreaks, BlockWhatTestingEveryEdgeGives) {
     Random random(seed, {}, 0);
     Chains chains(1 + random.bits() % 12);
     Firebreaks firebreaks;
-    for (std::vector<Vector>& chain : chains) firebreaks.add(Polyline({chain = draw_chain(random)}), 1, 5);
+    for (std::vector<Vector>& chain : chains)
+      firebreaks.add(Polyline({chain = draw_chain(random)}), 1, 5);
     firebreaks.add(Polyline({draw_chain(random)}), 1, 6);
     for (int n = 0; n < 200; ++n) {
       const auto below = [&](int end) { return double(random.bits() % end); };
@@ -95,17 +103,15 @@ TEST(Firebreaks, BlockWhatTestingEveryEdgeGives) {
   EXPECT_GT(blocked, 1000);
 }
 
-TEST(Firebreaks, KeepTheRoundingOfAPathThatIsInLineWithOne) {
-  int blocked_from_afar = 0;
+TEST(Firebreaks, DoNotBlockADistantPathThatIsInLineWithOne) {
   for (int tenths = 0; tenths < 2000; ++tenths) {
     const auto on_line = [](double x) { return Vector{x, (x - 0.5) / 3 + 60.5}; };
     const Chains chains{{on_line(0.1 * (tenths % 100)), on_line(20 + 0.1 * (tenths / 7))}};
     Firebreaks firebreaks;
     firebreaks.add(Polyline(chains), 1, 0);
     for (int x = 66; x < 100; x += 3)
-      blocked_from_afar += check_block(chains, firebreaks, {on_line(x + 0.5), on_line(x + 27.5)}) ? 1 : 0;
+      ASSERT_FALSE(check_block(chains, firebreaks, {on_line(x + 0.5), on_line(x + 27.5)}));
   }
-  EXPECT_GT(blocked_from_afar, 0);
 }
 
 TEST(Polyline, ASearchBesideALongDiagonalBundleTestsNoEdge) {

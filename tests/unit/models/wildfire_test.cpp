@@ -241,6 +241,17 @@ TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
   }
 }
 
+TEST(Wildfire, FirebreaksThatOverlapLeaveNoGap) {
+  for (const double from_deg : {250, 270, 290}) {
+    for (const int joint : {993, 997, 1000, 1004, 1009}) {
+      Fire fire({5, from_deg});
+      fire.input(fmt::format(R"({{"kind":"firebreak","width_m":60,"line":[[1030,0],[1030,{}]]}})", joint));
+      fire.input(fmt::format(R"({{"kind":"firebreak","width_m":60,"line":[[1030,{}],[1030,1999]]}})", joint + 1));
+      EXPECT_NEAR(fire.run(50).extent({1, 0}), 27, 1) << from_deg << ", " << joint;
+    }
+  }
+}
+
 TEST(Wildfire, AnIgnitionBurnsNothingWithinAFirebreak) {
   Fire fire({.ignition = "x = 1000, y = 1000, radius_m = 200"});
   fire.input(R"({"kind":"firebreak","width_m":50,"line":[[1000.5,0],[1000.5,1999]]})");
