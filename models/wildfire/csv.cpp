@@ -40,11 +40,21 @@ Csv::Csv(std::string_view text) {
   for (std::string line; std::getline(stream, line); ++number) {
     if (!trimmed(line).empty() && line[0] != '#') lines_.push_back({number, split(line)});
   }
+  for (const Line& line : lines_) {
+    const std::size_t headings = lines_.front().values.size();
+    if (line.values.size() == headings) continue;
+    throw UserError("line " + std::to_string(line.number) + ": has " + std::to_string(line.values.size()) +
+                    " values, but there are " + std::to_string(headings) +
+                    " headings; put commas between columns, and write decimals with a point");
+  }
 }
 
 std::optional<std::size_t> Csv::column(std::string_view heading) const {
   if (lines_.empty()) return std::nullopt;
   const auto& headings = lines_.front().values;
+  if (std::ranges::count(headings, heading) > 1) {
+    throw UserError("there are two columns " + std::string(heading) + "; remove one");
+  }
   const auto found = std::ranges::find(headings, heading);
   return found == headings.end() ? std::nullopt : std::optional<std::size_t>(found - headings.begin());
 }
@@ -52,9 +62,7 @@ std::optional<std::size_t> Csv::column(std::string_view heading) const {
 const std::string& Csv::text(std::size_t row, std::string_view heading) const {
   const auto at = column(heading);
   if (!at) throw UserError("there is no column " + std::string(heading) + "; add it");
-  const auto& values = lines_.at(row + 1).values;
-  if (*at >= values.size()) refuse(row, heading, "is missing");
-  return values[*at];
+  return lines_.at(row + 1).values[*at];
 }
 
 double Csv::number(std::size_t row, std::string_view heading, double least, double most) const {

@@ -10,6 +10,7 @@ namespace tickgrid::models::fire {
 /// A table with a line of headings. Blank lines and those that start with # are skipped.
 class Csv {
  public:
+  /// Throws a UserError unless each line has one value for each heading.
   explicit Csv(std::string_view text);
 
   std::size_t rows() const { return lines_.empty() ? 0 : lines_.size() - 1; }

@@ -41,10 +41,19 @@ Import plan_import(const Settings& wildfire) {
   return import;
 }
 
+/// 45.0 is as whole as 45.
+int read_whole(const Settings& value, int least, int most) {
+  const double number = value.number(least, most);
+  if (number != std::floor(number)) value.refuse("must be a whole number; round it");
+  return int(number);
+}
+
 Ground read_uniform_ground(const Settings& table) {
-  const auto fuel = std::uint8_t(table["fuel"].integer(1, 255));
+  const auto fuel = std::uint8_t(read_whole(table["fuel"], 1, 255));
   if (find_fuel_model(fuel) == nullptr) table["fuel"].refuse("must be an Anderson or a Scott and Burgan fuel model");
-  const auto whole = [&](std::string_view key, int most) { return table.find(key) ? table[key].integer(0, most) : 0; };
+  const auto whole = [&](std::string_view key, int most) {
+    return table.find(key) ? read_whole(table[key], 0, most) : 0;
+  };
   return {fuel, std::uint8_t(whole("slope_deg", 80)), std::uint16_t(whole("aspect_deg", 360)),
           std::uint8_t(whole("canopy_cover_pct", 100)), std::uint8_t(whole("canopy_height_m", 150))};
 }

@@ -56,7 +56,7 @@ class Split {
 
 Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& blamed)
     : width_(grid.width), height_(grid.height) {
-  const double variance_m2 = 2 * options.smoke.diffusivity_m2_s * options.tick_s();
+  const double variance_m2 = options.smoke.g_per_kg > 0 ? 2 * options.smoke.diffusivity_m2_s * options.tick_s() : 0;
   const auto node_m = [&] { return spacing_ * options.cell_m; };
   while (node_m() < kFinestNode_m && spacing_ < kUsualSpacing) spacing_ *= 2;
   while (variance_m2 > kMostVariance * node_m() * node_m()) spacing_ *= 2;

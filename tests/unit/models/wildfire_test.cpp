@@ -220,6 +220,11 @@ TEST(Wildfire, FireAndSmokeConvergeAsTheTickShrinks) {
   }
 }
 
+TEST(Wildfire, WithoutSmokeATickMayBeAsLongAsItLikes) {
+  EXPECT_GT(Fire({.tick_s = 600, .more = "smoke = { g_per_kg = 0, diffusivity_m2_s = 9000 }"}).run(1).total("cells"),
+            1);
+}
+
 TEST(Wildfire, AnEnclosedFireBurnsOutSleepsAndCannotBeLitAgain) {
   Fire fire({.wind_m_s = 4, .tick_s = 30, .more = "embers.per_hectare = 0"});
   fire.input(R"({"kind":"firebreak","width_m":0,"line":[[1000,970],[1030,1000],[1000,1030],[990,1000],[1000,970]]})");
@@ -403,6 +408,30 @@ TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
   EXPECT_EQ(fire.run(5).total("cells"), 0);
   EXPECT_EQ(fire.run(1).total("burnt_cells"), 200 * 200);
   EXPECT_EQ(fire.total("burning_cells"), 4 * 199);
+}
+
+TEST(Wildfire, AWholeNumberOfDegreesMayHaveADecimalPoint) {
+  const auto digest = [](const char* slope_deg) {
+    const std::string text = fmt::format(
+        "model = 'wildfire'\nseed = 1\nticks = 1\n[wildfire]\ntick_s = 60\nignitions = [{{ x = 9, y = 9 }}]\n"
+        "landscape = {{ generate = 'uniform', fuel = 4, slope_deg = {} }}\n"
+        "weather = {{ wind_m_s = 0, wind_from_deg = 0, {} }}",
+        slope_deg, kMoistureKeys);
+    return Reference(*read_scenario("fire.toml", text, bundled(), {}).kernel).step().digest;
+  };
+  EXPECT_EQ(digest("45.0"), digest("45"));
+  EXPECT_THAT([&] { digest("45.5"); }, ThrowsMessage<UserError>(HasSubstr("slope_deg: must be a whole number")));
+}
+
+TEST(Wildfire, ALineOfWeatherThatDoesNotFitItsHeadingsIsRefused) {
+  const auto expect_refusal = [](const std::string& csv, const char* words) {
+    EXPECT_THAT([&] { Plan{.weather_csv = csv}.scenario(); }, ThrowsMessage<UserError>(HasSubstr(words)));
+  };
+  const std::string headings = kCsvHeadings;
+  expect_refusal(headings + "0,4,5,270,4,5,6,30,60", "line 2: has 9 values, but there are 8 headings");
+  expect_refusal(headings.substr(0, headings.size() - 1) + ",note\n0,4,5,270,4,5,6,30,60\n1,4,270,4,5,6,30,60",
+                 "line 3: has 8 values, but there are 9 headings");
+  expect_refusal("wind_m_s," + headings + "9,0,4,270,4,5,6,30,60", "there are two columns wind_m_s");
 }
 
 TEST(Wildfire, MistakesAreNamed) {
