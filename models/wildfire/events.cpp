@@ -96,7 +96,8 @@ std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
 
 void Events::cut_firebreak(const Settings& input, Tick tick) {
   const double half_width = number_or(input, "width_m", kUsualFirebreak_m, 0, kWidest_m) / grid_.cell_m / 2;
-  firebreaks_.add(Polyline({read_points(input["line"], 1)}), std::max(half_width, kThinnestHalfWidth), tick);
+  firebreaks_.add(Polyline::grouped_by_place(read_points(input["line"], 1)), std::max(half_width, kThinnestHalfWidth),
+                  tick);
 }
 
 }  // namespace tickgrid::models::fire

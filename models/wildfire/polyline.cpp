@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <span>
 
 namespace tickgrid::models::fire {
@@ -57,7 +58,16 @@ Bounds Capsule::bounds() const {
   return {low(from.x, to.x), low(from.y, to.y), high(from.x, to.x), high(from.y, to.y)};
 }
 
-Polyline::Polyline(const std::vector<std::vector<Vector>>& chains) {
+Polyline::Polyline(const std::vector<std::vector<Vector>>& chains) : Polyline(chains, {}) {}
+
+Polyline Polyline::grouped_by_place(const std::vector<Vector>& chain) {
+  std::vector<std::uint32_t> edge_ends(chain.size() - 1);
+  std::iota(edge_ends.begin(), edge_ends.end(), 1);
+  return {{chain}, std::move(edge_ends)};
+}
+
+Polyline::Polyline(const std::vector<std::vector<Vector>>& chains, std::vector<std::uint32_t> edge_ends)
+    : edge_ends_(std::move(edge_ends)) {
   for (const std::vector<Vector>& chain : chains) {
     chain_starts_.push_back(std::uint32_t(points_.size()));
     points_.insert(points_.end(), chain.begin(), chain.end());
@@ -76,22 +86,45 @@ Bounds Polyline::bounds(double distance) const {
   return Capsule{{{west.x, north.y}, {east.x, south.y}}, distance}.bounds();
 }
 
+/// An edge has four coordinates, two at each end. The run is halved by the one that varies most.
+void Polyline::split_by_place(std::uint32_t first, std::uint32_t last) {
+  const auto ends = std::span(edge_ends_).subspan(first, last - first);
+  const auto coordinate = [&](int which) {
+    return [this, which](std::uint32_t end) {
+      const Vector point = points_[end - which / 2];
+      return which % 2 == 0 ? point.x : point.y;
+    };
+  };
+  const auto spread = [&](int which) {
+    const auto [least, most] = std::ranges::minmax(ends, {}, coordinate(which));
+    return coordinate(which)(most) - coordinate(which)(least);
+  };
+  const int widest = std::ranges::max({0, 1, 2, 3}, {}, spread);
+  std::ranges::nth_element(ends, ends.begin() + (last - first) / 2, {}, coordinate(widest));
+}
+
 /// The axis joins two points that are about as far apart as any.
 void Polyline::build(std::size_t node, std::uint32_t first, std::uint32_t last) {
-  const auto points = std::span(points_).subspan(first, last - first + 1);
+  std::vector<std::uint32_t> points{end_of(first + 1) - 1};
+  for (std::uint32_t n = first + 1; n <= last; ++n) {
+    if (points.back() != end_of(n) - 1) points.push_back(end_of(n) - 1);
+    points.push_back(end_of(n));
+  }
   const auto farthest_from = [&](Vector origin) {
-    const auto squared_distance = [&](Vector point) { return dot(point - origin, point - origin); };
-    return first + std::uint32_t(std::ranges::max_element(points, {}, squared_distance) - points.begin());
+    const auto squared_distance = [&](std::uint32_t n) { return dot(points_[n] - origin, points_[n] - origin); };
+    return *std::ranges::max_element(points, {}, squared_distance);
   };
-  const std::uint32_t from = farthest_from(points_[first]);
+  const std::uint32_t from = farthest_from(points_[points[0]]);
   std::uint32_t to = farthest_from(points_[from]);
   if (length(points_[to] - points_[from]) < kSlack) to = from;
 
   double radius = 0;
-  for (const Vector point : points) radius = std::max(radius, Segment{points_[from], points_[to]}.distance_to(point));
+  const Segment axis{points_[from], points_[to]};
+  for (const std::uint32_t n : points) radius = std::max(radius, axis.distance_to(points_[n]));
   nodes_[node] = {from, to, std::nextafter(float(radius), HUGE_VALF)};
 
   if (last - first <= kLeafEdges) return;
+  if (!edge_ends_.empty()) split_by_place(first, last);
   build(2 * node, first, (first + last) / 2);
   build(2 * node + 1, (first + last) / 2, last);
 }

@@ -48,10 +48,13 @@ class Polyline {
  public:
   /// Each chain has at least two points.
   explicit Polyline(const std::vector<std::vector<Vector>>& chains);
+  /// One chain, whose runs are of edges that lie close together, in whatever order. A search then stays short even if
+  /// the chain winds around the same place many times. crosses_oddly() must not be asked of it.
+  static Polyline grouped_by_place(const std::vector<Vector>& chain);
 
   struct Run {
     Capsule hull;
-    /// Its first and last points.
+    /// Its first and last points, unless the edges are grouped by place.
     std::uint32_t first = 0;
     std::uint32_t last = 0;
   };
@@ -83,6 +86,11 @@ class Polyline {
     float radius = 0;
   };
 
+  Polyline(const std::vector<std::vector<Vector>>& chains, std::vector<std::uint32_t> edge_ends);
+
+  /// The point at which the nth edge of the tree ends, counting from 1.
+  std::uint32_t end_of(std::uint32_t n) const { return edge_ends_.empty() ? n : edge_ends_[n - 1]; }
+  void split_by_place(std::uint32_t first, std::uint32_t last);
   void build(std::size_t node, std::uint32_t first, std::uint32_t last);
   Run run(std::size_t node, std::uint32_t first, std::uint32_t last) const {
     const Node& at = nodes_[node];
@@ -96,7 +104,8 @@ class Polyline {
       return search(2 * node, run(2 * node, here.first, middle), enter, holds) ||
              search(2 * node + 1, run(2 * node + 1, middle, here.last), enter, holds);
     }
-    for (std::uint32_t end = here.first + 1; end <= here.last; ++end) {
+    for (std::uint32_t n = here.first + 1; n <= here.last; ++n) {
+      const std::uint32_t end = end_of(n);
       if (!starts_chain_[end] && holds(Segment{points_[end - 1], points_[end]})) return true;
     }
     return false;
@@ -105,7 +114,8 @@ class Polyline {
   std::vector<Vector> points_;
   std::vector<bool> starts_chain_;
   std::vector<std::uint32_t> chain_starts_;
-  std::vector<Node> nodes_;  ///< the children of node n are 2n and 2n + 1
+  std::vector<std::uint32_t> edge_ends_;  ///< empty if the edges are in their own order
+  std::vector<Node> nodes_;               ///< the children of node n are 2n and 2n + 1
 };
 
 }  // namespace tickgrid::models::fire

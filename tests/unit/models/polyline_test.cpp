@@ -92,7 +92,7 @@ TEST(Firebreaks, BlockWhatTestingEveryEdgeGives) {
     Chains chains(1 + random.bits() % 12);
     Firebreaks firebreaks;
     for (std::vector<Vector>& chain : chains)
-      firebreaks.add(Polyline({chain = draw_chain(random)}), 1, 5);
+      firebreaks.add(Polyline::grouped_by_place(chain = draw_chain(random)), 1, 5);
     firebreaks.add(Polyline({draw_chain(random)}), 1, 6);
     for (int n = 0; n < 200; ++n) {
       const auto below = [&](int end) { return double(random.bits() % end); };
@@ -111,6 +111,20 @@ TEST(Firebreaks, DoNotBlockADistantPathThatIsInLineWithOne) {
     firebreaks.add(Polyline(chains), 1, 0);
     for (int x = 66; x < 100; x += 3)
       ASSERT_FALSE(check_block(chains, firebreaks, {on_line(x + 0.5), on_line(x + 27.5)}));
+  }
+}
+
+TEST(Polyline, ASearchWithinManyLoopsThatAreGroupedByPlaceEntersFewRuns) {
+  for (const double turn_deg : {17.0, 90.0, 114.6}) {
+    std::vector<Vector> chain;
+    for (int n = 0; n < 6400; ++n) chain.push_back(Vector{600, 600} + heading(n * turn_deg) * 80);
+    int entered = 0;
+    Polyline::grouped_by_place(chain).for_each_edge(
+        [&](const Polyline::Run& run) {
+          return ++entered > 0 && run.hull.may_come_within(1, {610, 600});
+        },
+        [](const Segment&) {});
+    EXPECT_LT(entered, 50) << turn_deg;
   }
 }
 
