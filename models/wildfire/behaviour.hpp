@@ -44,6 +44,8 @@ class Behaviour {
 
   /// Must be called in each step before what follows.
   void begin_step(const Pages& pages, const Weather& weather, const Period& present);
+  /// Enough for ground(), outside a step.
+  void use_pages(const Pages& pages) { landscape_.begin_step(pages); }
   /// Must be called when a period is added or changed.
   void forget();
 

@@ -56,7 +56,7 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   return {Polyline({std::vector{centre, centre}}), false, radius};
 }
 
-void Events::schedule_ignition(const Settings& table, double cells_per_unit) {
+Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit) {
   constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
   double at_s = number_or(table, "time_s", 0, 0, kLatest_s);
   if (const auto time = table.find("time")) {
@@ -67,7 +67,9 @@ void Events::schedule_ignition(const Settings& table, double cells_per_unit) {
     at_s = std::min(double(*parsed - *start_time_), kLatest_s);
   }
   const auto at_ms = Milliseconds(at_s * 1000);
-  add_ignition(read_shape(table, cells_per_unit), at_ms / tick_ms_, at_ms);
+  Ignition ignition{read_shape(table, cells_per_unit), at_ms, ignitions_added_};
+  add_ignition(ignition.shape, at_ms / tick_ms_, at_ms);
+  return ignition;
 }
 
 IgnitionSite Events::ignite(const Settings& input, Tick tick) {

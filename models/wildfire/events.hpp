@@ -21,7 +21,7 @@ class Events {
   Events(Georeference grid, Milliseconds tick_ms, std::optional<std::int64_t> start_time);
 
   /// One of the scenario's, whose positions are in units of `cells_per_unit` cells.
-  void schedule_ignition(const Settings& table, double cells_per_unit);
+  Ignition schedule_ignition(const Settings& table, double cells_per_unit);
   IgnitionSite ignite(const Settings& input, Tick tick);
   void cut_firebreak(const Settings& input, Tick tick);
 

@@ -84,6 +84,15 @@ bool Shape::may_touch(Square square) const {
          enclosed(middle_of(square), 1)[0];
 }
 
+bool Shape::rim_may_touch(Square square) const {
+  const auto is_nearby = [&](const auto& part) { return may_come_within(part, radius_ + 2, square); };
+  const auto holds_all = [&](const Segment& edge) {
+    return edge.distance_to(middle_of(square)) + half_diagonal(square) + 2 < radius_;
+  };
+  const auto has_nearby = [&](const Polyline::Run& run) { return is_nearby(run.hull); };
+  return edges_.any_edge(has_nearby, is_nearby) && !edges_.any_edge(has_nearby, holds_all);
+}
+
 Shape::Cover Shape::cover(Point origin) const {
   const Square square{origin.x, origin.y, kTileSide};
   const Vector corner = centre_of(origin) - Vector{1, 1};

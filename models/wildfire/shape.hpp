@@ -16,6 +16,8 @@ class Shape {
   Bounds bounds() const;
   /// May be true of a square that it only comes close to.
   bool may_touch(Square square) const;
+  /// The same for its rim alone.
+  bool rim_may_touch(Square square) const;
 
   /// The cells of a tile whose centres it holds, and those of them that touch a cell outside it.
   struct Cover {

@@ -131,8 +131,44 @@ class Wildfire {
     if (!ignitions) return;
     const double cells_per_unit = ignitions->is_text() ? site.landscape.place().cell_m / options_.cell_m : 1;
     for (const Settings& ignition : (ignitions->is_text() ? site.ignitions.value() : *ignitions).list()) {
-      events_.schedule_ignition(ignition, cells_per_unit);
+      const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit);
+      if (setup.warn) warn_if_idle(scheduled, setup);
     }
+  }
+
+  void warn_if_idle(const Ignition& ignition, const Setup& setup) const {
+    const Bounds bounds = ignition.shape.bounds();
+    const std::string which = "ignition " + std::to_string(ignition.number + 1) + ", around cell (" +
+                              std::to_string((bounds.west + bounds.east) / 2) + ", " +
+                              std::to_string((bounds.north + bounds.south) / 2) + "), ";
+    if (const Tick tick = ignition.at_ms / options_.tick_ms; tick >= ticks_) {
+      setup.warn(which + "is due in tick " + std::to_string(tick) + ", but the run ends with tick " +
+                 std::to_string(ticks_ - 1) + "; light it earlier, or raise ticks");
+      return;
+    }
+    Behaviour behaviour = behaviour_;  // The model's own must not keep these pages.
+    behaviour.use_pages(*setup.pages_for_warnings);
+    if (!has_fuel_at_rim(ignition.shape, {0, 0, kMapSide}, behaviour)) {
+      setup.warn(which + "starts no fire, because the ground there does not burn");
+    }
+  }
+
+  bool has_fuel_at_rim(const Shape& shape, Square square, Behaviour& behaviour) const {
+    if (!habitable(square, 0) || !shape.rim_may_touch(square)) return false;
+    if (const std::int64_t half = square.side / 2; half >= kTileSide) {
+      return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int quarter) {
+        return has_fuel_at_rim(shape, {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, behaviour);
+      });
+    }
+    const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
+    const Mask rim = shape.cover(origin).rim;
+    bool has_fuel = false;
+    for (int r = 0; r < kTileSide; ++r) {
+      for_each_column(rim[r], [&](int c) {
+        has_fuel |= find_fuel_model(behaviour.ground(centre_of({origin.x + c, origin.y + r})).fuel) != nullptr;
+      });
+    }
+    return has_fuel;
   }
 
   /// Returns whether anything else has arrived.

@@ -401,6 +401,19 @@ TEST(Wildfire, TheWindsOfAWetNightCostNothingInTheMorning) {
   EXPECT_LT(processor_s(4000), 10 * processor_s(1) + 0.2);
 }
 
+TEST(Wildfire, AnIgnitionThatCanStartNoFireIsPointedOut) {
+  const auto warnings = [](const char* ignition) {
+    std::string all;
+    Plan{.ignition = ignition}.scenario([&](const std::string& text) { all += text; });
+    return all;
+  };
+  EXPECT_EQ(warnings("x = 5, y = 5, time_s = 49999"), "");
+  EXPECT_EQ(warnings("x = 5, y = 5, radius_m = 9000"), "");
+  EXPECT_THAT(warnings("x = 5, y = 5, time_s = 50000"), HasSubstr("is due in tick 5000, but the run ends"));
+  EXPECT_THAT(warnings("line = [[-90, 5], [-10, 5]]"), HasSubstr("ignition 1, around cell (-50, 4), starts no fire"));
+  EXPECT_THAT(warnings("x = 1000, y = 1000, radius_m = 20000"), HasSubstr("starts no fire"));
+}
+
 TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
   Fire fire(
       {.tick_s = 1,
