@@ -392,7 +392,7 @@ TEST(Wildfire, TheWindsOfAWetNightCostNothingInTheMorning) {
       kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n12,3,270,4,5,6,30,60\n");
   const auto processor_s = [&](Tick readings) {
     Fire fire(plan);
-    for (Tick n = 1; n <= readings; ++n) fire.input(wind_input(3, double(260 + n % 20)), kDawn - n);
+    for (Tick n = readings; n > 0; --n) fire.input(wind_input(3, double(260 + n % 20)), kDawn - n);
     fire.run(kDawn);
     const std::clock_t began = std::clock();
     fire.run(40);
