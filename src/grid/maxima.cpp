@@ -1,6 +1,8 @@
 #include "grid/maxima.hpp"
 
+#include <cmath>
 #include <limits>
+#include <numeric>
 
 #include "grid/field_type.hpp"
 #include "grid/tiles_in_box.hpp"
@@ -80,19 +82,35 @@ class BlockPatches {
   Span down_;
 };
 
-/// NaN is never greater than anything, and so never shows.
+/// NaN counts as less than every other value, and so shows only where there is no other.
+template <class T>
+constexpr T kLeast =
+    std::is_floating_point_v<T> ? std::numeric_limits<T>::quiet_NaN() : std::numeric_limits<T>::lowest();
+
+/// No NaN replaces another, so the bits of the result do not depend on the order of the cells.
+template <class T>
+T raised(T most, T value) {
+  if constexpr (std::is_floating_point_v<T>) {
+    const T number = std::isnan(most) ? -std::numeric_limits<T>::infinity() : most;
+    return value >= number ? value : most;
+  } else {
+    return std::max(most, value);
+  }
+}
+
 template <class T>
 void raise_value(std::byte* place, T value) {
-  if (value > read_value<T>(place)) std::memcpy(place, &value, sizeof value);
+  const T most = raised(read_value<T>(place), value);
+  std::memcpy(place, &most, sizeof most);
 }
 
 /// The greatest active value in each column of a band of rows.
 template <class T>
 std::array<T, kTileSide> column_maxima(const Plane<T>& plane, const Mask& active, Run band) {
   std::array<T, kTileSide> most;
-  most.fill(std::numeric_limits<T>::lowest());
+  most.fill(kLeast<T>);
   for (int r = band.from; r < band.end; ++r) {
-    const auto raise = [&](int c) { most[c] = plane[r][c] > most[c] ? plane[r][c] : most[c]; };
+    const auto raise = [&](int c) { most[c] = raised(most[c], plane[r][c]); };
     if (active[r] == ~u64{0}) {
       for (int c = 0; c < kTileSide; ++c) raise(c);
     } else {
@@ -108,7 +126,7 @@ class Maxima {
   Maxima(TileKey block, const Schema& schema, const Window& window, std::byte* rows)
       : schema_(schema), window_(window), rows_(rows), patches_(block, window), offsets_(patches_.size(), kNoRow) {
     for (const FieldLayout& field : schema.fields) {
-      visit_type(field, [&]<class T>(T) { lowest_.append_value(std::numeric_limits<T>::lowest()); });
+      visit_type(field, [&]<class T>(T) { lowest_.append_value(kLeast<T>); });
     }
   }
 
@@ -125,7 +143,9 @@ class Maxima {
         const auto most =
             column_maxima(*reinterpret_cast<const Plane<T>*>(tile.cells() + field.offset), tile.active, band);
         for (const auto& [run, row_offset] : targets_) {
-          raise_value(rows_ + row_offset + field_offset, *std::max_element(&most[run.from], most.data() + run.end));
+          raise_value(rows_ + row_offset + field_offset,
+                      std::accumulate(&most[run.from], most.data() + run.end, kLeast<T>,
+                                      [](T a, T b) { return raised(a, b); }));
         }
       });
       field_offset += field.value_bytes;
