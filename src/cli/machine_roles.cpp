@@ -76,6 +76,7 @@ void MachineRoles::reserve_ports() {
     ports_.reserve(listen(Port::etcd_peer));
     ports_.reserve(listen(Port::etcd_beacon));
     for (const Port port : {Port::local_etcd_client, Port::local_etcd_peer}) ports_.reserve(on_loopback(port));
+    if (cluster_.open_metrics) ports_.reserve(on_loopback(Port::local_etcd_client, kMetricsOffset));
   }
   if (place_of(name_, cluster_.gateways)) {
     reserve_role(Port::gateway);
@@ -177,6 +178,10 @@ void MachineRoles::start_etcd(u32 seat) {
     options.listen_peer_url = scheme + on_loopback(Port::local_etcd_peer);
     etcd_client_proxy_.emplace(listen(Port::etcd_client), options.listen_client, *options.credentials);
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), on_loopback(Port::local_etcd_peer), *options.credentials);
+  }
+  if (cluster_.open_metrics) {
+    options.listen_metrics = on_loopback(Port::local_etcd_client, kMetricsOffset);
+    etcd_metrics_relay_.emplace(metrics(Port::etcd_client), options.listen_metrics);
   }
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),

@@ -6,6 +6,7 @@
 #include "cli/worker_layout.hpp"
 #include "io/process/folder_owner.hpp"
 #include "io/process/member_proxy.hpp"
+#include "io/process/metrics_relay.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -54,6 +55,7 @@ class MachineRoles {
   PortBook ports_;
   std::optional<MemberProxy> etcd_client_proxy_;
   std::optional<MemberProxy> etcd_peer_proxy_;
+  std::optional<MetricsRelay> etcd_metrics_relay_;
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;

@@ -1,5 +1,7 @@
 #include "io/admission.hpp"
 
+#include <ctime>
+
 namespace tickgrid {
 namespace {
 
@@ -10,6 +12,12 @@ constexpr Duration kOverdraft = 1s;
 constexpr Duration kRefusalCost = 20us;
 
 }  // namespace
+
+Duration thread_time() {
+  timespec had{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &had);
+  return std::chrono::duration_cast<Duration>(had.tv_sec * 1s + had.tv_nsec * 1ns);
+}
 
 std::optional<Admission::Ticket> Admission::admit(Instant now, const Source& source, std::function<void()> evict) {
   History& history = history_of(source);
@@ -39,9 +47,18 @@ void Admission::authenticate(Ticket ticket) {
 }
 
 Instant Admission::serve_at(const Ticket& ticket) const {
-  const auto found = histories_.find(ticket.source);
-  const History history = found != histories_.end() ? found->second : History{};
+  const History history = known_history(ticket.source);
   return std::max(history.share.ready_at(), history.trusted ? Instant{} : all_sources_.ready_at()) - kOverdraft;
+}
+
+bool Admission::must_drop(const Ticket& ticket, Instant now) const {
+  const bool is_light = now >= known_history(ticket.source).light_use.ready_at();
+  return now + (is_light ? kOverdraft : Duration{}) < serve_at(ticket);
+}
+
+Admission::History Admission::known_history(const Source& source) const {
+  const auto found = histories_.find(source);
+  return found != histories_.end() ? found->second : History{};
 }
 
 /// Sources that are forgotten start afresh, which the share of all sources together still bounds.

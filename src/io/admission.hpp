@@ -12,6 +12,11 @@ namespace tickgrid {
 /// many idle connections run up a long debt all at once.
 inline constexpr Duration kPlainConnectionCost = 250us;
 inline constexpr Duration kTlsConnectionCost = 1ms;
+/// What it takes to wake for a connection and read from it, before any work that can be timed.
+inline constexpr Duration kWakingCost = 20us;
+
+/// The processor time that the calling thread has had.
+Duration thread_time();
 
 /// Bounds what a listener's unauthenticated connections cost, in number and in processor time, so that a flood of them
 /// takes neither the process nor the place of a real client. Every port that we listen on has one. For one thread at a
@@ -38,6 +43,10 @@ class Admission {
 
   /// Until then no more work should be done for this connection.
   Instant serve_at(const Ticket& ticket) const;
+  /// For a connection that cannot be made to wait until then. A light user's is the last to go.
+  bool must_drop(const Ticket& ticket, Instant now) const;
+  /// Whether a connection from there has authenticated.
+  bool trusts(const Source& source) const { return known_history(source).trusted; }
   /// Refusing takes time too. A listener that shares its thread with a role should not accept again until then.
   Instant accept_at() const { return refusals_.ready_at(); }
 
@@ -50,6 +59,7 @@ class Admission {
   };
 
   History& history_of(const Source& source);
+  History known_history(const Source& source) const;
 
   ConnectionTable connections_;
   std::unordered_map<Source, History> histories_;

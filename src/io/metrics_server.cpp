@@ -1,32 +1,41 @@
 #include "io/metrics_server.hpp"
 
-#include <boost/beast/core.hpp>
-#include <boost/beast/http.hpp>
+#include <fmt/format.h>
 
-#include "protocol/machine.hpp"
+#include <boost/asio/post.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+
+#include "io/toll.hpp"
 
 namespace tickgrid {
 namespace {
 
-namespace beast = boost::beast;
-namespace http = beast::http;
-
 constexpr std::size_t kMostScrapes = 64;
+constexpr std::size_t kMostRequestBytes = 8 * KiB;
 constexpr Duration kScrapeTimeout = 5s;
 constexpr Duration kPageLifetime = 250ms;
+
+std::string response_of(std::string_view status, std::string_view body) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
+      status, body.size(), body);
+}
 
 }  // namespace
 
 struct MetricsServer::Scrape {
-  Scrape(Tcp::socket socket, std::shared_ptr<Admission> issuer)
-      : stream(std::move(socket)), admission(std::move(issuer)) {}
+  void close() {
+    ErrorCode ignored;
+    if (stream) stream->next_layer().close(ignored);
+  }
 
-  beast::tcp_stream stream;
   std::shared_ptr<Admission> admission;
+  asio::steady_timer deadline;
   std::optional<Admission::Ticket> ticket;
-  beast::flat_buffer buffer{8 * KiB};
-  http::request_parser<http::empty_body> request;
-  http::response<http::string_body> response{http::status::not_found, 11};
+  std::optional<TolledSocket> stream;
+  std::string request;
+  std::shared_ptr<const std::string> response;
 };
 
 MetricsServer::MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page)
@@ -42,33 +51,34 @@ MetricsServer::MetricsServer(asio::io_context& context, const Address& address, 
 void MetricsServer::accept(Tcp::socket socket) {
   const Instant now = clock_now();
   const Source source = source_of(socket);
-  const auto scrape = std::make_shared<Scrape>(std::move(socket), admission_);
-  scrape->ticket = admission_->admit(now, source, [&stream = scrape->stream] { stream.close(); });
+  const auto scrape =
+      std::make_shared<Scrape>(Scrape{admission_, asio::steady_timer(socket.get_executor(), kScrapeTimeout)});
+  scrape->ticket = admission_->admit(now, source, [&evicted = *scrape] { evicted.close(); });
   if (!scrape->ticket) return;
-  admission_->charge(*scrape->ticket, now, kPlainConnectionCost);
-  scrape->stream.expires_after(kScrapeTimeout);
-  http::async_read_header(scrape->stream, scrape->buffer, scrape->request,
-                          [this, scrape](ErrorCode error, std::size_t) {
-                            if (!error) answer(scrape);
-                          });
+  scrape->stream.emplace(std::move(socket), std::make_shared<Toll>(*admission_, source, kPlainConnectionCost));
+  scrape->deadline.async_wait([weak = std::weak_ptr(scrape)](ErrorCode /*cancelled*/) {
+    if (const auto late = weak.lock()) late->close();
+  });
+  asio::async_read_until(*scrape->stream, asio::dynamic_buffer(scrape->request, kMostRequestBytes), "\r\n\r\n",
+                         [this, scrape](ErrorCode error, std::size_t) {
+                           // Making the page is bounded by its lifetime, and so is not charged to whoever asks first.
+                           if (!error) asio::post(scrape->stream->get_executor(), [this, scrape] { answer(scrape); });
+                         });
 }
 
+/// Nothing but the start of the request matters, so the rest is never parsed.
 void MetricsServer::answer(const std::shared_ptr<Scrape>& scrape) {
-  auto& response = scrape->response;
-  if (scrape->request.get().method() == http::verb::get && scrape->request.get().target() == "/metrics") {
-    response.result(http::status::ok);
-    response.set(http::field::content_type, "text/plain; version=0.0.4");
-    response.body() = page();
-  }
-  response.keep_alive(false);
-  response.prepare_payload();
-  http::async_write(scrape->stream, response, [scrape](ErrorCode, std::size_t) {});
+  scrape->response = scrape->request.starts_with("GET /metrics HTTP/1.")
+                         ? page()
+                         : std::make_shared<const std::string>(response_of("404 Not Found", ""));
+  asio::async_write(*scrape->stream, asio::buffer(*scrape->response), [scrape](ErrorCode, std::size_t) {});
 }
 
-const std::string& MetricsServer::page() {
-  if (const Instant now = clock_now(); now >= page_expires_) {
-    page_ = make_page_();
-    page_expires_ = now + kPageLifetime;
+std::shared_ptr<const std::string> MetricsServer::page() {
+  if (clock_now() >= page_expires_) {
+    const std::string text = make_page_();
+    page_ = std::make_shared<const std::string>(response_of(text.empty() ? "503 Service Unavailable" : "200 OK", text));
+    page_expires_ = clock_now() + kPageLifetime;
   }
   return page_;
 }

@@ -11,6 +11,8 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 
+#include "io/toll.hpp"
+
 namespace tickgrid::http {
 namespace {
 
@@ -18,11 +20,14 @@ namespace beast = boost::beast;
 using namespace std::chrono_literals;
 using asio::use_awaitable;
 constexpr auto kWithError = asio::as_tuple(use_awaitable);
-using Socket = asio::ip::tcp::socket;
 using Parser = beast::http::request_parser<beast::http::string_body>;
 
 constexpr u32 kMaxHeaderBytes = 16 * KiB;
+/// Each takes 80 bytes or more to keep, however short it is.
+constexpr std::ptrdiff_t kMaxHeaders = 128;
 constexpr u64 kMaxBodyBytes = 256 * KiB;
+/// With the sizes, extensions and trailer of a body that comes in chunks.
+constexpr u64 kMaxFramedBodyBytes = 8 * kMaxBodyBytes;
 /// How much of a request that was not read is discarded, so that its sender gets to read the refusal.
 constexpr u64 kMaxDiscardedBytes = 2 * MiB;
 
@@ -47,7 +52,8 @@ void check_read(const beast::error_code& error) {
   using enum beast::http::error;
   if (!error) return;
   if (error == body_limit) throw Problem(413, fmt::format("a body may hold {} bytes", kMaxBodyBytes));
-  if (error == header_limit) throw Problem(431, fmt::format("the headers may hold {} bytes", kMaxHeaderBytes));
+  if (error == header_limit)
+    throw Problem(431, fmt::format("there may be {} headers, of {} bytes in all", kMaxHeaders, kMaxHeaderBytes));
   if (error.category() == make_error_code(bad_method).category() && error != end_of_stream) {
     throw Problem(400, "this is not HTTP/1.1: " + error.message());
   }
@@ -82,8 +88,7 @@ class ConnectionOver final : public Connection {
     if constexpr (kUsesTls) {
       if (is_first) co_await stream_.async_handshake(asio::ssl::stream_base::server, use_awaitable);
     }
-    const auto [error, bytes] = co_await beast::http::async_read_header(stream_, buffer_, *parser_, kWithError);
-    check_read(error);
+    check_read(co_await parse(Part::head));
     chunked_ = parser_->get().version() >= 11;
     wants_body_ = parser_->get().method() != beast::http::verb::head;
     co_return head_of_request(parser_->get());
@@ -95,8 +100,7 @@ class ConnectionOver final : public Connection {
         co_await send(kTimeForRequest, "HTTP/1.1 100 Continue\r\n\r\n", "");
       }
       const TimeLimit limit(deadline_, kTimeForRequest);
-      const auto [error, bytes] = co_await beast::http::async_read(stream_, buffer_, *parser_, kWithError);
-      check_read(error);
+      check_read(co_await parse(Part::body));
     }
     reusable_ = parser_->get().keep_alive() && chunked_;
     co_return std::move(parser_->release().body());
@@ -117,8 +121,9 @@ class ConnectionOver final : public Connection {
     // Closing with bytes unread would reset the connection, and could take the response with it.
     socket().shutdown(asio::socket_base::shutdown_send);
     buffer_.clear();
+    if (Toll* toll = tolled().toll()) toll->expect_waste();
     for (u64 discarded = 0; discarded < kMaxDiscardedBytes;) {
-      discarded += co_await socket().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
+      discarded += co_await tolled().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
     }
   }
 
@@ -146,9 +151,53 @@ class ConnectionOver final : public Connection {
   void stop_reading() override { ::shutdown(descriptor_, SHUT_RD); }
 
  private:
-  static constexpr bool kUsesTls = !std::is_same_v<Stream, Socket>;
+  static constexpr bool kUsesTls = !std::is_same_v<Stream, TolledSocket>;
+  enum class Part : u8 { head, body };
 
-  Socket& socket() { return beast::get_lowest_layer(stream_); }
+  Tcp::socket& socket() { return beast::get_lowest_layer(stream_); }
+  TolledSocket& tolled() {
+    if constexpr (kUsesTls) {
+      return stream_.next_layer();
+    } else {
+      return stream_;
+    }
+  }
+
+  /// In place of Beast's own reading, which applies the limit on headers to each piece and not to their sum, and lets
+  /// the parser throw where no coroutine can catch it.
+  Task<beast::error_code> parse(Part part) {
+    const bool is_head = part == Part::head;
+    const beast::error_code too_long = is_head ? beast::http::error::header_limit : beast::http::error::body_limit;
+    u64 room = is_head ? kMaxHeaderBytes : kMaxFramedBodyBytes;
+    while (!(is_head ? parser_->is_header_done() : parser_->is_done())) {
+      const beast::error_code error = parse_buffered(room);
+      if (!error) continue;
+      if (error != beast::http::error::need_more) co_return error;
+      if (buffer_.size() >= std::min<u64>(room, buffer_.max_size())) co_return too_long;
+      const auto [failure, bytes] =
+          co_await stream_.async_read_some(buffer_.prepare(beast::read_size(buffer_, kMaxHeaderBytes)), kWithError);
+      buffer_.commit(bytes);
+      if (failure == asio::error::eof)
+        co_return parser_->got_some() ? beast::http::error::partial_message : beast::http::error::end_of_stream;
+      if (failure) co_return failure;
+    }
+    co_return beast::error_code();
+  }
+
+  /// Parses no more than `room` bytes, and takes those that it has used off that.
+  beast::error_code parse_buffered(u64& room) try {
+    if (buffer_.size() == 0 || room == 0) return beast::http::error::need_more;
+    beast::error_code error;
+    const std::size_t used = parser_->put(asio::buffer(buffer_.data(), room), error);
+    buffer_.consume(used);
+    room -= used;
+    auto& headers = parser_->get().base();
+    if (std::distance(headers.begin(), headers.end()) <= kMaxHeaders) return error;
+    headers.clear();
+    return beast::http::error::header_limit;
+  } catch (const std::length_error&) {
+    return beast::http::error::header_limit;
+  }
 
   std::string head_of(unsigned status, std::string_view content_type) const {
     return fmt::format(
@@ -169,7 +218,7 @@ class ConnectionOver final : public Connection {
   const int descriptor_;
   std::atomic<Instant> deadline_ = kNever;
   std::optional<Parser> parser_;
-  beast::flat_buffer buffer_{kMaxHeaderBytes + kMaxBodyBytes};
+  beast::flat_buffer buffer_{kMaxHeaderBytes};
   bool reusable_ = false;
   bool chunked_ = true;
   bool wants_body_ = true;
@@ -177,10 +226,14 @@ class ConnectionOver final : public Connection {
 
 }  // namespace
 
-std::unique_ptr<Connection> Connection::over(asio::ip::tcp::socket socket, asio::ssl::context* tls) {
-  using Secure = beast::ssl_stream<Socket>;
-  if (tls) return std::make_unique<ConnectionOver<Secure>>(Secure(std::move(socket), *tls));
-  return std::make_unique<ConnectionOver<Socket>>(std::move(socket));
+std::unique_ptr<Connection> Connection::over(asio::ip::tcp::socket socket, asio::ssl::context* tls,
+                                             std::shared_ptr<Toll> toll) {
+  TolledSocket tolled(std::move(socket), std::move(toll));
+  if (!tls) return std::make_unique<ConnectionOver<TolledSocket>>(std::move(tolled));
+  using Secure = beast::ssl_stream<TolledSocket>;
+  Secure secure(std::move(tolled), *tls);
+  if (Toll* owed = secure.next_layer().toll()) owed->expect_tls(secure.native_handle());
+  return std::make_unique<ConnectionOver<Secure>>(std::move(secure));
 }
 
 }  // namespace tickgrid::http

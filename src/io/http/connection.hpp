@@ -12,6 +12,10 @@ namespace boost::asio::ssl {
 class context;
 }
 
+namespace tickgrid {
+class Toll;
+}
+
 namespace tickgrid::http {
 
 namespace asio = boost::asio;
@@ -23,8 +27,9 @@ using Task = asio::awaitable<T>;
 /// deadline, which the connection's owner must enforce with abort().
 class Connection {
  public:
-  /// `tls` may be null.
-  static std::unique_ptr<Connection> over(asio::ip::tcp::socket socket, asio::ssl::context* tls);
+  /// `tls` and `toll` may be null.
+  static std::unique_ptr<Connection> over(asio::ip::tcp::socket socket, asio::ssl::context* tls,
+                                          std::shared_ptr<Toll> toll = nullptr);
   virtual ~Connection() = default;
 
   /// A request without its body. This and read_body() throw a Problem for one that is malformed or too large.

@@ -52,6 +52,7 @@ std::string_view Request::choice(std::string_view name, std::initializer_list<st
 }
 
 void parse_target(std::string_view target, Request& request) {
+  constexpr std::size_t kMostParameters = 64;
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) throw Problem(400, "the address is malformed");
   request.path = std::string(url->encoded_path());
@@ -60,6 +61,7 @@ void parse_target(std::string_view target, Request& request) {
     if (!name.empty() && !request.parameters.emplace(name, parameter.value.decode()).second) {
       throw Problem(400, fmt::format("`{}` is given twice", name));
     }
+    if (request.parameters.size() > kMostParameters) throw Problem(400, "the address has too many parameters");
   }
 }
 

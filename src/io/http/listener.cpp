@@ -11,6 +11,8 @@
 #include <boost/url/authority_view.hpp>
 
 #include "io/log.hpp"
+#include "io/tls_context.hpp"
+#include "io/toll.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -27,6 +29,10 @@ constexpr Duration kRestAfterError = 50ms;
 asio::ssl::context load_certificate(const HttpOptions& options) try {
   asio::ssl::context context(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_RENEGOTIATION);
+  // A stranger could fill a cache of sessions. Tickets serve the same purpose, and are kept by the client.
+  SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
+  offer_cheap_groups(context.native_handle());
   context.use_certificate_chain_file(options.certificate_file);
   context.use_private_key_file(options.key_file, asio::ssl::context::pem);
   return context;
@@ -83,13 +89,14 @@ void Listener::admit(Tcp::socket socket) {
   const auto client = arrived.begin();
   client->ticket = unauthenticated_.admit(now, source, [client] { client->connection->abort(); });
   if (!client->ticket) return;
-  unauthenticated_.charge(*client->ticket, now, tls_ ? kTlsConnectionCost : kPlainConnectionCost);
+  client->toll =
+      std::make_shared<Toll>(unauthenticated_, source, tls_ ? kTlsConnectionCost : kPlainConnectionCost, &mutex_);
 
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
   const asio::any_io_executor thread = socket.get_executor();
   client->source = source;
-  client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr);
+  client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr, client->toll);
   clients_.splice(clients_.end(), arrived);
   asio::co_spawn(thread, serve(client), asio::detached);
 }
@@ -142,7 +149,7 @@ Task<void> Listener::serve_request(Client& client) {
 bool Listener::authenticate(Client& client, const Request& request) {
   if (client.ticket && !access_->authenticates(request)) return false;
   const std::scoped_lock lock(mutex_);
-  if (client.ticket) unauthenticated_.authenticate(*std::exchange(client.ticket, std::nullopt));
+  if (std::exchange(client.ticket, std::nullopt)) client.toll->lift();
   // A new slot for each request makes a source's oldest connection its least recently used.
   client.slot.reset();
   client.slot = authenticated_.add(client.source, [&client] { client.connection->abort(); });

@@ -36,6 +36,7 @@ class Listener {
     Source source;
     /// It has the ticket until it authenticates, and the slot from then on.
     std::optional<Admission::Ticket> ticket;
+    std::shared_ptr<Toll> toll;
     ConnectionTable::Slot slot;
   };
   using Clients = std::list<Client>;

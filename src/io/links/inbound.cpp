@@ -6,9 +6,7 @@ namespace tickgrid {
 namespace {
 
 constexpr std::size_t kMostStrangers = 4096;
-
-/// No step of a greeting takes long. If one seems to, the process was not running meanwhile.
-Duration time_spent_since(Instant began) { return std::min<Duration>(clock_now() - began, 2ms); }
+constexpr std::size_t kMostHandshakes = 192;
 
 HostAndPort remote_end(const Tcp::socket& socket) {
   ErrorCode gone;
@@ -24,10 +22,11 @@ struct Inbound::Connection {
 
   Tcp::socket socket;
   asio::steady_timer delay;
-  std::unique_ptr<Channel> channel;
+  std::unique_ptr<Channel> channel;  ///< once it has sent something
   Connections::iterator place;
   Instant accepted_at = clock_now();
   std::optional<Admission::Ticket> ticket;  ///< until it is a member
+  ConnectionTable::Slot handshake;
   HelloReader hello;
 
   bool member = false;
@@ -36,10 +35,11 @@ struct Inbound::Connection {
   MessageReader messages;
 };
 
-Inbound::Inbound(LinkCommon& common, Listener& listener) : common_(common), admission_(kMostStrangers) {
+Inbound::Inbound(LinkCommon& common, Listener& listener)
+    : common_(common), admission_(kMostStrangers), handshakes_(kMostHandshakes) {
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
-    return admission_.accept_at() - clock_now();
+    return std::max(admission_.accept_at(), pace_.ready_at()) - clock_now();
   });
 }
 
@@ -48,31 +48,33 @@ void Inbound::turn_away_late_strangers(Instant now) {
 }
 
 void Inbound::accept(Tcp::socket socket) {
-  const Instant began = clock_now();
+  const Duration began = thread_time();
   const auto connection = std::make_shared<Connection>(std::move(socket));
   Connection& stranger = *connection;
-  stranger.ticket =
-      admission_.admit(began, source_of(stranger.socket), [this, &stranger] { strangers_.erase(stranger.place); });
+  stranger.ticket = admission_.admit(clock_now(), source_of(stranger.socket),
+                                     [this, &stranger] { strangers_.erase(stranger.place); });
   if (!stranger.ticket) return;
   tune_accepted(stranger.socket);
   stranger.place = strangers_.insert(strangers_.end(), connection);
   stranger.peer = join_address(remote_end(stranger.socket));
-  stranger.channel = common_.make_channel(stranger.socket, Channel::End::listener);
   charge(stranger, began);
-  serve(stranger);
+  stranger.socket.async_wait(Tcp::socket::wait_read, [this, weak = std::weak_ptr(connection)](ErrorCode) {
+    if (const auto alive = weak.lock()) serve(*alive);
+  });
 }
 
 void Inbound::serve(Connection& connection) {
   const auto again = [this, weak = std::weak_ptr(*connection.place)](auto... /*error*/) {
     if (const auto alive = weak.lock()) serve(*alive);
   };
-  const Instant began = clock_now();
-  const Instant ready_at = connection.member ? began : admission_.serve_at(*connection.ticket);
-  if (began < ready_at) {
+  const Instant now = clock_now();
+  const Instant ready_at = connection.member ? now : serve_at(connection);
+  if (now < ready_at) {
     // The longer it has waited the longer it waits, so that a crowd does not wake together again and again.
-    connection.delay.expires_at(ready_at + (began - connection.accepted_at));
+    connection.delay.expires_at(ready_at + (now - connection.accepted_at));
     return connection.delay.async_wait(again);
   }
+  const Duration began = connection.member ? Duration{} : thread_time();
   try {
     const bool more = connection.member ? receive(connection) : greet(connection);
     more ? asio::post(common_.context, again) : connection.socket.async_wait(Tcp::socket::wait_read, again);
@@ -89,12 +91,29 @@ void Inbound::close(Connection& connection, const LinkError& error) {
   (connection.member ? members_ : strangers_).erase(connection.place);
 }
 
-void Inbound::charge(Connection& stranger, Instant since) {
-  admission_.charge(*stranger.ticket, since, time_spent_since(since));
+void Inbound::charge(Connection& stranger, Duration since) {
+  const Instant now = clock_now();
+  const Duration spent = thread_time() - since + kWakingCost;
+  admission_.charge(*stranger.ticket, now, spent);
+  pace_.spend(now, spent);
+}
+
+Instant Inbound::serve_at(const Connection& stranger) const {
+  const Instant within_share = admission_.serve_at(*stranger.ticket);
+  return admission_.trusts(stranger.ticket->source) ? within_share : std::max(within_share, pace_.ready_at());
+}
+
+void Inbound::open_channel(Connection& stranger) {
+  stranger.channel = common_.make_channel(stranger.socket, Channel::End::listener);
+  if (!common_.tls) return;
+  const Source& source = stranger.ticket->source;
+  stranger.handshake = handshakes_.add(
+      source, [this, &stranger] { strangers_.erase(stranger.place); }, admission_.trusts(source));
 }
 
 /// Whether there may be more to read.
 bool Inbound::greet(Connection& stranger) {
+  if (!stranger.channel) open_channel(stranger);
   const Channel::Transfer transfer = stranger.channel->read(overflow_, {});
   std::span<const std::byte> bytes(overflow_.data(), transfer.bytes);
   if (const std::optional<Hello> theirs = stranger.hello.feed(bytes)) {
@@ -117,6 +136,8 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
   stranger.member = true;
   stranger.lane = theirs.lane;
   members_.splice(members_.end(), strangers_, stranger.place);
+  stranger.handshake.reset();
+  pace_.refund(stranger.ticket->charged);
   admission_.authenticate(*std::exchange(stranger.ticket, std::nullopt));
 }
 

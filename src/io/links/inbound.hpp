@@ -9,7 +9,8 @@
 namespace tickgrid {
 
 /// The connections that others have made to this process. Each is a stranger until its hello has been accepted, and
-/// strangers are bounded in age and, by an Admission, in number and in their share of the thread.
+/// strangers are bounded in age and, by an Admission, in number and in their share of the thread. Only a few
+/// may be in the middle of a TLS handshake, which takes far more memory than a silent connection does.
 class Inbound {
  public:
   Inbound(LinkCommon& common, Listener& listener);
@@ -25,16 +26,22 @@ class Inbound {
 
   void accept(Tcp::socket socket);
   void serve(Connection& connection);
+  void open_channel(Connection& stranger);
   bool greet(Connection& stranger);
   void admit(Connection& stranger, const Hello& theirs);
   bool receive(Connection& member);
   void copy_in(Connection& member, std::span<const std::byte> bytes);
   void take(Connection& member, std::size_t count);
   void close(Connection& connection, const LinkError& error);
-  void charge(Connection& stranger, Instant since);
+  /// `since` is a thread_time().
+  void charge(Connection& stranger, Duration since);
+  Instant serve_at(const Connection& stranger) const;
 
   LinkCommon& common_;
   Admission admission_;
+  ConnectionTable handshakes_;
+  /// An Admission allows long bursts. This spreads them out, so that the members' traffic keeps half of the thread.
+  Allowance<2, 20> pace_;
   Connections strangers_;  ///< oldest first
   Connections members_;
   /// For what follows the message being read. Short, because the start of the next body is copied out of it.

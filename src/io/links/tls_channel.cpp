@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "io/intake.hpp"
 #include "io/links/channel.hpp"
 #include "io/links/wire.hpp"
 
@@ -22,6 +23,7 @@ class TlsChannel final : public Channel {
     BIO_set_data(bio, this);
     SSL_set_bio(ssl_.get(), bio, bio);
     end == End::dialler ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+    if (end == End::listener) intake_.emplace(ssl_.get());
   }
 
   Transfer read(std::span<std::byte> first, std::span<std::byte> second) override {
@@ -97,6 +99,8 @@ class TlsChannel final : public Channel {
   std::size_t fetch(std::span<std::byte> space) {
     if (unread_.empty()) read_ahead();
     const std::size_t count = std::min(space.size(), unread_.size());
+    if (intake_ && !intake_->admits(unread_.first(count))) overfed_ = true;
+    if (overfed_) return 0;
     std::copy_n(unread_.begin(), count, space.begin());
     unread_ = unread_.subspan(count);
     if (unread_.empty()) fetched_ = {};
@@ -126,7 +130,9 @@ class TlsChannel final : public Channel {
     ERR_clear_error();
     const int status = SSL_do_handshake(ssl_.get());
     flush();
+    if (overfed_) throw Refusal("TLS: its handshake is too long");
     if (status != 1) require_only_blocked(status);
+    if (status == 1) intake_.reset();
     return status == 1;
   }
 
@@ -163,6 +169,8 @@ class TlsChannel final : public Channel {
 
   std::unique_ptr<Channel> socket_;
   std::unique_ptr<SSL, FreeSsl> ssl_;
+  std::optional<Intake> intake_;  ///< at the listening end, until the peer has shown its certificate
+  bool overfed_ = false;
   Buffer fetched_;
   std::span<const std::byte> unread_;
   bool socket_drained_ = false;

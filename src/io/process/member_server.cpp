@@ -13,14 +13,16 @@ constexpr Duration kHandshakeTimeout = 10s;
 }  // namespace
 
 void MemberStream::shake_hands(asio::ssl::stream_base::handshake_type side, std::function<void(ErrorCode)> done) {
-  set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket(), IPPROTO_TCP, TCP_NODELAY, 1);
   if (!tls_) return asio::post(socket_.get_executor(), [done = std::move(done)] { done({}); });
-  secure_.emplace(socket_, SSL_new(tls_.get())).async_handshake(side, std::move(done));
+  secure_.emplace(socket_, SSL_new(tls_.get()));
+  if (Toll* toll = socket_.toll()) toll->expect_tls(secure_->native_handle());
+  secure_->async_handshake(side, std::move(done));
 }
 
 void MemberStream::close() {
   ErrorCode ignored;
-  socket_.close(ignored);
+  socket().close(ignored);
 }
 
 struct MemberServer::Stranger {
@@ -42,20 +44,19 @@ MemberServer::MemberServer(const Address& address, TlsContext tls, Handler serve
 void MemberServer::accept(Tcp::socket socket) {
   const Instant now = clock_now();
   const Source source = source_of(socket);
-  const auto stream = std::make_shared<MemberStream>(std::move(socket), tls_);
-  auto ticket = admission_.admit(now, source, [stream] { stream->close(); });
-  if (!ticket) return;
-  admission_.charge(*ticket, now, tls_ ? kTlsConnectionCost : kPlainConnectionCost);
-
   // Only the handshake holds the stranger, so its end cancels the deadline.
-  const auto stranger =
-      std::make_shared<Stranger>(Stranger{stream, asio::steady_timer(context_, kHandshakeTimeout), std::move(ticket)});
+  const auto stranger = std::make_shared<Stranger>(Stranger{nullptr, asio::steady_timer(context_, kHandshakeTimeout)});
+  stranger->ticket = admission_.admit(now, source, [&stream = stranger->stream] { stream->close(); });
+  if (!stranger->ticket) return;
+  const auto toll = std::make_shared<Toll>(admission_, source, tls_ ? kTlsConnectionCost : kPlainConnectionCost);
+  stranger->stream = std::make_shared<MemberStream>(std::move(socket), tls_, toll);
   stranger->deadline.async_wait([weak = std::weak_ptr(stranger)](ErrorCode /*cancelled*/) {
     if (const auto late = weak.lock()) late->stream->close();
   });
-  stream->shake_hands(asio::ssl::stream_base::server, [this, stranger](ErrorCode error) {
+  stranger->stream->shake_hands(asio::ssl::stream_base::server, [this, stranger, toll](ErrorCode error) {
     if (error) return;
-    admission_.authenticate(*std::exchange(stranger->ticket, std::nullopt));
+    stranger->ticket.reset();
+    toll->lift();
     serve_(stranger->stream);
   });
 }

@@ -1,8 +1,8 @@
 // The ports of a supervisor, which only the cluster's members may use.
 #pragma once
 
-#include "io/admission.hpp"
 #include "io/tls_context.hpp"
+#include "io/toll.hpp"
 
 #include <boost/asio/ssl/stream.hpp>
 #include <thread>
@@ -12,20 +12,21 @@ namespace tickgrid {
 /// One end of a connection between members. It uses mutual TLS, unless `tls` is null.
 class MemberStream {
  public:
-  MemberStream(Tcp::socket socket, TlsContext tls) : tls_(std::move(tls)), socket_(std::move(socket)) {}
+  MemberStream(Tcp::socket socket, TlsContext tls, std::shared_ptr<Toll> toll = nullptr)
+      : tls_(std::move(tls)), socket_(std::move(socket), std::move(toll)) {}
   MemberStream(const MemberStream&) = delete;
 
-  Tcp::socket& socket() { return socket_; }
+  Tcp::socket& socket() { return socket_.next_layer(); }
   /// The stream must live until `done` has been called.
   void shake_hands(asio::ssl::stream_base::handshake_type side, std::function<void(ErrorCode)> done);
   /// After the handshake, calls `operation` with the Asio stream to read or write.
-  void use(auto operation) { secure_ ? operation(*secure_) : operation(socket_); }
+  void use(auto operation) { secure_ ? operation(*secure_) : operation(socket()); }
   void close();
 
  private:
   TlsContext tls_;
-  Tcp::socket socket_;
-  std::optional<asio::ssl::stream<Tcp::socket&>> secure_;
+  TolledSocket socket_;
+  std::optional<asio::ssl::stream<TolledSocket&>> secure_;
 };
 
 /// Accepts connections on a thread of its own. Each is under an Admission until it has shown the cluster's certificate.

@@ -36,10 +36,16 @@ Task<void> read_requests(Connection& connection) try {
 }  // namespace
 
 std::vector<std::string> seeds() {
+  const std::string chunked = "GET /v1/status HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  std::string many_headers = "GET / HTTP/1.1\r\nHost: xy\r\n";
+  while (many_headers.size() < 20'000) many_headers += "a:\r\n";
   return {"GET /v1/cells?x=1&y=%32&format=npy HTTP/1.1\r\nHost: [::1]:8700\r\nOrigin: http://[::1]:8700\r\n\r\n",
           "POST /v1/inputs HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 17\r\n\r\n"
           R"({"a\" ": [1.0e1]})",
-          "POST /v1/save HTTP/1.1\r\nAuthorization: Bearer x\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"};
+          "POST /v1/save HTTP/1.1\r\nAuthorization: Bearer x\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
+          many_headers + "\r\n",
+          chunked + "0\r\n" + std::string(60'000, 'a') + ": a\r\n\r\n",
+          chunked + "1;a=b\r\na\r\n0\r\na: b\r\n c\r\n\r\n"};
 }
 
 void try_input(std::string_view input) {

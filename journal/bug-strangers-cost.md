@@ -1,0 +1,18 @@
+# A stranger could fill a process's memory, or stall the ticks
+
+**How it showed.** With no credentials, four requests of endless short headers took a gateway from 14 to 1,200 MiB, and did the like at a
+worker's metrics port. 4,000 unfinished ClientHellos took a worker of 256 MiB to 662 MiB. 200 connections with 190 certificates each stopped
+the ticks for 5 to 7 s. With `open_metrics`, etcd served anybody with no limit at all.
+
+**The cause.** Strangers were bounded in number and age, but not in bytes, and were charged a fixed price and not what they cost. Beast applies
+its limit on headers to each piece, and OpenSSL sets aside whatever a ClientHello announces.
+
+**The fix.** Every port holds a stranger to an `Intake`: 64 KiB, a hello of 8 KiB and a short chain. Every port charges the thread's real
+processor time, the links in `Inbound` and the rest through a `TolledSocket`. A links' port keeps no TLS state for a silent connection, keeps
+192 handshakes, and gives unknown addresses half of its thread. The gateway feeds its parser itself, and the metrics ports parse nothing. `node`
+serves a copy of etcd's metrics. The gateway offers the same three groups as the links. [bounds.md](../docs/bounds.md) lists every port and route.
+
+**The tests.** `tests/cluster/test_bounds.py`, which reads that list, and `tests/unit/io/toll_test.cpp`.
+
+**The cost.** A request may have 128 headers and 64 parameters. A member's chain may be 6 KiB longer than the certificate of the port that it dials.
+The gateway keeps no cache of TLS sessions. With `open_metrics`, offset 1007 is taken on loopback, and offset 1004 no longer answers `/health`.

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "io/address.hpp"
+
+namespace tickgrid {
+
+/// Stands in front of etcd's metrics, as a MemberProxy does for its other ports. It serves a copy of the page on a
+/// thread of its own, so that etcd is asked a few times a second at most, and sees no byte of anybody else's.
+class MetricsRelay {
+ public:
+  /// Throws a UserError if it cannot listen.
+  MetricsRelay(const Address& listen, const Address& target);
+  ~MetricsRelay();
+
+ private:
+  struct Running;
+  std::unique_ptr<Running> running_;
+};
+
+}  // namespace tickgrid
