@@ -6,6 +6,8 @@
 #include <bit>
 #include <sstream>
 
+#include "base/hash.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -29,6 +31,19 @@ Hello parse_hello(const std::string& line) {
   require_hello(!words.fail() && words.eof() && named != kLaneNames.end());
   hello.lane = static_cast<Lane>(named - kLaneNames.begin());
   return hello;
+}
+
+u64 checksum_of(std::string_view head, std::string_view body) {
+  const std::array both{hash_text(head), hash_text(body)};
+  return hash_bytes(std::as_bytes(std::span(both)));
+}
+
+u64 checksum_of(const Envelope& envelope) {
+  return hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(Envelope, own_checksum)));
+}
+
+void require_intact(bool holds) {
+  if (!holds) throw Refusal("a message was damaged on its way");
 }
 
 }  // namespace
@@ -66,13 +81,13 @@ std::optional<Hello> HelloReader::feed(std::span<const std::byte>& bytes) {
 }
 
 std::span<std::byte> MessageReader::space() {
-  return missing_.empty() ? std::as_writable_bytes(std::span(&sizes_, 1)).subspan(size_bytes_read_) : missing_;
+  return missing_.empty() ? std::as_writable_bytes(std::span(&envelope_, 1)).subspan(envelope_bytes_read_) : missing_;
 }
 
 std::optional<Message> MessageReader::filled(std::size_t count) {
   if (missing_.empty()) {
-    size_bytes_read_ += count;
-    if (size_bytes_read_ == sizeof sizes_) begin_contents();
+    envelope_bytes_read_ += count;
+    if (envelope_bytes_read_ == sizeof envelope_) begin_contents();
     return std::nullopt;
   }
   missing_ = missing_.subspan(count);
@@ -81,29 +96,34 @@ std::optional<Message> MessageReader::filled(std::size_t count) {
 }
 
 void MessageReader::begin_contents() {
-  size_bytes_read_ = 0;
-  if (sizes_.head == 0 || sizes_.head > kMaxPartBytes || sizes_.body > kMaxPartBytes) {
+  envelope_bytes_read_ = 0;
+  require_intact(envelope_.own_checksum == checksum_of(envelope_));
+  if (envelope_.head_bytes == 0 || envelope_.head_bytes > kMaxPartBytes || envelope_.body_bytes > kMaxPartBytes) {
     throw Refusal("it sent a message of an impossible size");
   }
-  const std::size_t size = std::size_t{sizes_.head} + sizes_.body;
-  const std::size_t padding = -std::size_t{sizes_.head} % kBodyAlignment;
+  const std::size_t size = std::size_t{envelope_.head_bytes} + envelope_.body_bytes;
+  const std::size_t padding = -std::size_t{envelope_.head_bytes} % kBodyAlignment;
   missing_ = {contents_.extend(padding + size) + padding, size};
 }
 
 Message MessageReader::finish() {
   const Bytes contents = contents_.share();
-  const std::size_t body_at = contents.size() - sizes_.body;
-  std::optional<Message> message = decode_message(contents.text().substr(body_at - sizes_.head, sizes_.head),
-                                                  sizes_.body == 0 ? Bytes{} : contents.slice(body_at, sizes_.body));
+  const std::size_t body_at = contents.size() - envelope_.body_bytes;
+  const std::string_view head = contents.text().substr(body_at - envelope_.head_bytes, envelope_.head_bytes);
+  const Bytes body = envelope_.body_bytes == 0 ? Bytes{} : contents.slice(body_at, envelope_.body_bytes);
+  require_intact(envelope_.contents_checksum == checksum_of(head, body.text()));
+  std::optional<Message> message = decode_message(head, body);
   if (!message) throw Refusal("it sent a malformed message");
   return std::move(*message);
 }
 
-EncodedMessage put_in_envelope(Message message) {
-  EncodedMessage item = encode_message(std::move(message));
+EncodedMessage put_in_envelope(Message message) { return put_in_envelope(encode_message(std::move(message))); }
+
+EncodedMessage put_in_envelope(EncodedMessage item) {
   ensure(item.head.size() <= kMaxPartBytes && item.body.size() <= kMaxPartBytes, "a message is too large for a link");
-  const std::array sizes{static_cast<u32>(item.head.size()), static_cast<u32>(item.body.size())};
-  item.head.insert(0, reinterpret_cast<const char*>(sizes.data()), sizeof sizes);
+  Envelope envelope{u32(item.head.size()), u32(item.body.size()), checksum_of(item.head, item.body.text())};
+  envelope.own_checksum = checksum_of(envelope);
+  item.head.insert(0, reinterpret_cast<const char*>(&envelope), sizeof envelope);
   return item;
 }
 

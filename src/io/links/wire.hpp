@@ -56,7 +56,16 @@ class HelloReader {
   std::string line_;
 };
 
-/// Puts messages together from bytes that come in pieces of any size. Throws a Refusal if they are malformed.
+/// What precedes each message. It has a checksum of its own, since a size that had grown would be waited for.
+struct Envelope {
+  u32 head_bytes = 0;
+  u32 body_bytes = 0;
+  u64 contents_checksum = 0;
+  u64 own_checksum = 0;
+};
+
+/// Puts messages together from bytes that come in pieces of any size. Throws a Refusal if they are malformed, or have
+/// changed on the way.
 class MessageReader {
  public:
   /// Where the next bytes belong, so that they can be read straight into it. Never empty.
@@ -65,21 +74,17 @@ class MessageReader {
   std::optional<Message> filled(std::size_t count);
 
  private:
-  struct Sizes {
-    u32 head = 0;
-    u32 body = 0;
-  };
-
   void begin_contents();
   Message finish();
 
-  Sizes sizes_;
+  Envelope envelope_;
   Buffer contents_;
-  std::span<std::byte> missing_;  ///< of contents_; empty while the sizes are being read
-  std::size_t size_bytes_read_ = 0;
+  std::span<std::byte> missing_;  ///< of contents_; empty while the envelope is being read
+  std::size_t envelope_bytes_read_ = 0;
 };
 
-/// The head then begins with the two sizes.
+/// The head then begins with the Envelope.
+EncodedMessage put_in_envelope(EncodedMessage item);
 EncodedMessage put_in_envelope(Message message);
 
 /// Messages on their way out. Their bodies stay where they are.

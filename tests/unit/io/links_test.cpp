@@ -166,10 +166,30 @@ TEST(Links, AMalformedMessageEndsOnlyItsLink) {
   Puppet receiver;
   const Stranger member(receiver.address());
   member.say(hello_line({.build = build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
-  member.say(std::string_view("\1\0\0\0\0\0\0\0\xc1", 9));
+  member.say(put_in_envelope(EncodedMessage{"\xc1"}).head);
   EXPECT_TRUE(member.listen().starts_with("tickgrid"));
   Puppet sender;
   expect_link_works(sender, receiver);
+}
+
+TEST(Links, NoChangedBitOfAMessageIsPassedOnOrWaitedFor) {
+  const EncodedMessage sent = put_in_envelope(QueryPart{.request = 7, .rows = patterned(40)});
+  const auto read = [](std::string_view bytes) {
+    MessageReader reader;
+    std::optional<Message> message;
+    for (const char byte : bytes) {
+      reader.space().front() = std::byte(byte);
+      message = reader.filled(1);
+    }
+    return message;
+  };
+  const std::string intact = sent.head + std::string(sent.body.text());
+  EXPECT_TRUE(read(intact));
+  for (std::size_t bit = 0; bit < 8 * intact.size(); ++bit) {
+    std::string changed = intact;
+    changed[bit / 8] = char(changed[bit / 8] ^ 1 << bit % 8);
+    EXPECT_THROW(read(changed), Refusal) << bit;
+  }
 }
 
 TEST(Links, APeerOutOfReachIsDialledAtMostTenTimesASecond) {
