@@ -14,6 +14,8 @@ enum class Reduce : u8 {
 };
 
 inline constexpr u64 kSmallWindowCells = u64{512} * 512;
+/// Visiting a block takes about as long as reading this many cells, even if it holds no sample.
+inline constexpr u64 kCellsPerBlockVisit = 256;
 
 /// A box, divided from its corner into patches of `step` x `step` cells.
 struct Window {
@@ -25,14 +27,24 @@ struct Window {
   constexpr u64 rows() const { return (box.height - 1) / step + 1; }
   constexpr u64 patches() const { return columns() * rows(); }
   constexpr u64 most_cells_read() const { return reduce == Reduce::max ? u64(box.width) * u64(box.height) : patches(); }
-  /// Whether capturing it may read so many cells that it takes more than a millisecond or two.
-  constexpr bool is_large() const { return most_cells_read() > kSmallWindowCells; }
+  constexpr u64 most_blocks_visited() const {
+    return u64(box.width / kBlockSide + 2) * u64(box.height / kBlockSide + 2);
+  }
+  /// The most work that capturing it can be, counted in cells.
+  constexpr u64 cost() const { return std::max(most_cells_read(), most_blocks_visited() * kCellsPerBlockVisit); }
+  /// Whether capturing it may take more than a millisecond or two.
+  constexpr bool is_large() const { return cost() > kSmallWindowCells; }
 
   friend constexpr auto operator<=>(const Window&, const Window&) = default;
 };
 
 /// No answer holds more cells than this, however large or small its window.
 inline constexpr u64 kMaxWindowCells = u64{1} << 22;
+/// Nor more bytes of rows than this, which is what one message on a link can carry.
+inline constexpr u64 kMaxWindowBytes = 256 * MiB;
+constexpr u64 most_cells_in_answer(std::size_t row_bytes) {
+  return std::min(kMaxWindowCells, kMaxWindowBytes / row_bytes);
+}
 /// A window that is reduced to maxima has no more patches than this.
 inline constexpr u64 kMaxReducedPatches = u64{1} << 21;
 

@@ -13,6 +13,8 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "sizes and bodies travel as they lie in memory");
 
+static_assert(kMaxWindowBytes <= kMaxPartBytes, "an owner sends its part of an answer in one message");
+
 constexpr std::string_view kMagic = "tickgrid ";
 constexpr std::size_t kBodyAlignment = 16;
 

@@ -23,13 +23,10 @@ constexpr Duration kResendAfterBreak = 20ms;
 /// eighth of the run's time. The gateway decides that, because a query needs all its owners in the same tick.
 constexpr int kPausePerDelay = 7;
 
-/// How many cells the window would hold if all were active, up to one more than any answer may.
-u64 most_cells_in(const Window& window) { return std::min(window.patches(), kMaxWindowCells + 1); }
-
 /// How many cells each owner may send before anything has been counted. No owner can tell whether the whole answer is
 /// too large. So if it could be, the owners together copy no more than a small window, and otherwise only count.
-u64 first_share(const Window& window, std::size_t owners) {
-  return window.patches() <= kMaxWindowCells ? kMaxWindowCells : kSmallWindowCells / std::max<std::size_t>(owners, 1);
+u64 first_share(const Window& window, std::size_t owners, u64 most_cells) {
+  return window.patches() <= most_cells ? most_cells : kSmallWindowCells / std::max<std::size_t>(owners, 1);
 }
 
 /// Maxima cost an owner a pass over every cell in the box. So that it makes about one pass in a tick, however many maps
@@ -122,7 +119,7 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
     return other.first.tick == *tick && must_take_turns(window, other.first.window);
   };
   if (window.reduce == Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
-  const u64 bytes = most_cells_in(window) * row_bytes_;
+  const u64 bytes = std::min(window.patches(), most_cells_) * row_bytes_;
   const u64 room = bytes > kLargeBytes ? kMostReservedBytes / 2 : kMostReservedBytes;
   if (reserved_bytes_ > 0 && reserved_bytes_ + bytes > room) return false;
 
@@ -140,8 +137,8 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
     ensure(member != nullptr, "an owner is not in the roster");
     flight.awaited[owner] = member->address;
   }
-  const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size()));
-  flight.query = {next_number_++, generation_, *tick, window, std::min(share, kMaxWindowCells), waiter.priority(now)};
+  const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size(), most_cells_));
+  flight.query = {next_number_++, generation_, *tick, window, std::min(share, most_cells_), waiter.priority(now)};
   places_[flight.query.request] = place;
   flights_[place] = std::move(flight);
   reserved_bytes_ += bytes;
@@ -211,10 +208,9 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
   }
   flight.awaited.erase(part.worker);
 
-  if (flight.cells > kMaxWindowCells) {
-    const auto advice =
-        fmt::format("the window holds too many active cells (an answer holds at most {}); narrow it, or raise `step`",
-                    kMaxWindowCells);
+  if (flight.cells > most_cells_) {
+    const auto advice = fmt::format(
+        "the window holds too many active cells (an answer holds at most {}); narrow it, or raise `step`", most_cells_);
     answer(at, Refusal{Refusal::Kind::too_large, advice}, answers);
   } else if (flight.largest_withheld > 0 && flight.awaited.empty()) {
     // The answer fits. The share leaves room for growth and moves, and is rounded so that equal queries still meet.

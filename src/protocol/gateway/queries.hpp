@@ -20,7 +20,8 @@ struct RunView {
 class Queries {
  public:
   /// Numbers start at `first_number`, which must be far from those of any earlier incarnation.
-  Queries(std::size_t row_bytes, u64 first_number) : row_bytes_(row_bytes), next_number_(first_number) {}
+  Queries(std::size_t row_bytes, u64 first_number)
+      : row_bytes_(row_bytes), most_cells_(most_cells_in_answer(row_bytes)), next_number_(first_number) {}
 
   void ask(Instant now, RequestId request, const AskCells& query, Answers& answers);
   void cancel(RequestId request);
@@ -106,6 +107,7 @@ class Queries {
   void send_due(Instant now, Effects& effects);
 
   std::size_t row_bytes_;
+  u64 most_cells_;  ///< in an answer
   u64 next_number_;
   Generation generation_{};
   std::vector<Waiter> unbound_;

@@ -39,12 +39,12 @@ class Captures {
   Epoch epoch{};
   Captured result;
 
-  /// Where each batch ends. A batch may read about as many cells as one small window for each thread.
+  /// Where each batch ends. A batch may cost about as much as one small window for each thread.
   std::vector<std::size_t> batch_ends() const {
     std::vector<std::size_t> ends;
     u64 cells = 0;
     for (std::size_t end = 1; end <= result.captures.size(); ++end) {
-      cells += result.captures[end - 1].query.window.most_cells_read();
+      cells += result.captures[end - 1].query.window.cost();
       if (cells < kSmallWindowCells * shard->threads() && end < result.captures.size()) continue;
       ends.push_back(end);
       cells = 0;
@@ -103,8 +103,9 @@ class Captures {
   /// Its rows are still to be copied. Nothing if the query has to wait until earlier answers have been sent.
   std::optional<QueryPart> answer(const Query& query, WindowCapture& window) const {
     const u64 rows = window.rows();
-    const u64 bytes = rows * row_bytes(shard->format().schema());
-    if (rows > std::min(query.most_cells, kMaxWindowCells))
+    const std::size_t each = row_bytes(shard->format().schema());
+    const u64 bytes = rows * each;
+    if (rows > std::min(query.most_cells, most_cells_in_answer(each)))
       return QueryPart{.outcome = Outcome::too_large, .cells = rows};
     if (bytes > budget_bytes) return QueryPart{.outcome = Outcome::no_room};
     if (*unsent_bytes + bytes > budget_bytes || *unsent_bytes > most_backlog_bytes) return std::nullopt;

@@ -193,5 +193,12 @@ TEST_F(PendingQueriesTest, AQueryThatIsSentAgainWhileItWaitsIsCapturedOnce) {
   EXPECT_THAT(serve(50ms), IsEmpty());
 }
 
+TEST_F(PendingQueriesTest, OneSampleOfTheWholeMapIsALargeWindowAndIsCapturedAlone) {
+  ask({{0, 0, kMapSide, kMapSide}, kMapSide}, 64);
+  const std::vector<QueryPart> parts = serve(0ms);
+  EXPECT_THAT(answered(parts), ElementsAre(1, 2));
+  EXPECT_EQ(parts.back().tick_delay, 2 * capture_time);
+}
+
 }  // namespace
 }  // namespace tickgrid

@@ -23,7 +23,9 @@ inline Restart restart(u64 generation, u64 epoch, Tick first_tick) {
 
 class Stage : public testing::Test {
  protected:
-  Stage() { commit({}, {restart(1, 1, 0), Seal{5, kNoTick}}); }
+  explicit Stage(const Schema& schema = {}) : gateway(schema, {kIncarnation, {"leader", "standby"}}) {
+    commit({}, {restart(1, 1, 0), Seal{5, kNoTick}});
+  }
 
   void wait(Duration duration) {
     now += duration;
@@ -88,7 +90,7 @@ class Stage : public testing::Test {
   Term term{1};
   RunState log;
   Status status{.phase = RunPhase::running, .last_tick = 99, .period = 100ms};
-  Gateway gateway{Schema{}, {kIncarnation, {"leader", "standby"}}};
+  Gateway gateway;
   std::vector<Send> sent;
   RequestId last_request{};
 };
