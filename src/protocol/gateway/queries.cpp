@@ -8,9 +8,10 @@ namespace tickgrid::gateway {
 namespace {
 
 constexpr std::size_t kMostWaiting = 8192;
-/// Answers that may be larger than kLargeBytes get only half of this, so that they cannot crowd out the rest.
-constexpr u64 kMostReservedBytes = 1024 * MiB;
+/// Answers that may be larger than kLargeBytes have one room of this size, and the rest have another.
+constexpr u64 kRoomBytes = 512 * MiB;
 constexpr u64 kLargeBytes = 8 * MiB;
+static_assert(kMaxWindowBytes <= kRoomBytes);
 
 constexpr Duration kPatience = 5s;
 /// For a query whose tick is still to come, while the run gets closer to it.
@@ -100,8 +101,11 @@ std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& ru
   return std::min(tick, latest);
 }
 
+Queries::Room& Queries::room_for(u64 bytes) { return rooms_[bytes > kLargeBytes ? 1 : 0]; }
+
 void Queries::bind_all(Instant now, const RunView& run) {
   std::ranges::stable_sort(unbound_, std::greater{}, [now](const Waiter& waiter) { return waiter.priority(now); });
+  for (Room& room : rooms_) room.has_queue = false;
   std::erase_if(unbound_, [&](const Waiter& waiter) { return bind(now, waiter, run); });
 }
 
@@ -120,8 +124,9 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
   };
   if (window.reduce == Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
   const u64 bytes = std::min(window.patches(), most_cells_) * row_bytes_;
-  const u64 room = bytes > kLargeBytes ? kMostReservedBytes / 2 : kMostReservedBytes;
-  if (reserved_bytes_ > 0 && reserved_bytes_ + bytes > room) return false;
+  Room& room = room_for(bytes);
+  room.has_queue = room.has_queue || room.reserved_bytes + bytes > kRoomBytes;
+  if (room.has_queue) return false;
 
   const Layout& layout = run.state.schedule().layout_at(*tick + 1);
   Flight flight{.epoch = epoch_at(*tick, run),
@@ -141,14 +146,14 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
   flight.query = {next_number_++, generation_, *tick, window, std::min(share, most_cells_), waiter.priority(now)};
   places_[flight.query.request] = place;
   flights_[place] = std::move(flight);
-  reserved_bytes_ += bytes;
+  room.reserved_bytes += bytes;
   next_send_ = now;
   return true;
 }
 
 std::vector<Queries::Waiter> Queries::land(Flights::iterator flight) {
   std::vector<Waiter> waiters = std::move(flight->second.waiters);
-  reserved_bytes_ -= flight->second.reserved_bytes;
+  room_for(flight->second.reserved_bytes).reserved_bytes -= flight->second.reserved_bytes;
   places_.erase(flight->second.query.request);
   flights_.erase(flight);
   return waiters;

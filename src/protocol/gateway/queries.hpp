@@ -2,6 +2,7 @@
 // published in the same generation.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "protocol/gateway/client.hpp"
@@ -88,6 +89,14 @@ class Queries {
   };
   using Flights = std::map<Place, Flight>;
 
+  /// Memory for the answers of bound queries. It goes to waiters strictly by priority, which shares it among sources.
+  struct Room {
+    u64 reserved_bytes = 0;
+    /// A waiter has found too little of it in this round of binding, and no later one may pass that waiter.
+    bool has_queue = false;
+  };
+
+  Room& room_for(u64 bytes);
   std::optional<Tick> choose_tick(const Waiter& waiter, const RunView& run) const;
   void bind_all(Instant now, const RunView& run);
   bool bind(Instant now, const Waiter& waiter, const RunView& run);
@@ -118,7 +127,7 @@ class Queries {
   Tick published_ = kNoTick;
   /// The earliest tick of each owner that has said that it is beyond the next tick to be published.
   std::map<WorkerId, Tick> ahead_;
-  u64 reserved_bytes_ = 0;
+  std::array<Room, 2> rooms_;
   Instant next_send_ = kNever;
   Instant next_expiry_;
   /// No large window is bound before this, because the last ones delayed a tick.

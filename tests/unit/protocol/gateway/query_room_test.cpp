@@ -65,5 +65,9 @@ TEST_F(WideRows, NoOwnerMaySendMoreThanALinkCarries) {
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::too_large);
 }
 
+TEST_F(WideRows, SmallWindowsOfComingTicksDoNotKeepOutAnotherSourcesLargeOne) { EXPECT_LE(ticks_behind(20, 300), 1); }
+
+TEST_F(WideRows, NorDoThoseThatOnlyJustCountAsLarge) { EXPECT_LE(ticks_behind(10, 400), 6); }
+
 }  // namespace
 }  // namespace tickgrid::gateway
