@@ -233,8 +233,12 @@ void Queries::handle(Instant now, const LinkBroken& broken) {
 }
 
 void Queries::note_progress(Instant now) {
-  for (Waiter& waiter : unbound_) {
+  const auto renew = [now](Waiter& waiter) {
     if (waiter.earliest == 0) waiter.deadline = std::min(now + kPatience, waiter.asked + kLongestWait);
+  };
+  std::ranges::for_each(unbound_, renew);
+  for (auto& [place, flight] : flights_) {
+    if (!flight.published) std::ranges::for_each(flight.waiters, renew);
   }
 }
 

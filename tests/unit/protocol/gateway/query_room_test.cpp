@@ -69,5 +69,14 @@ TEST_F(WideRows, SmallWindowsOfComingTicksDoNotKeepOutAnotherSourcesLargeOne) { 
 
 TEST_F(WideRows, NorDoThoseThatOnlyJustCountAsLarge) { EXPECT_LE(ticks_behind(10, 400), 6); }
 
+TEST_F(WideRows, ATickThatIsSealedAlreadyIsAwaitedForAsLongAsTicksKeepComing) {
+  ask(AskCells{kBothOwners, 4});
+  for (Tick tick = 0; tick < 4; ++tick) {
+    wait(2s);
+    EXPECT_THAT(run_tick(tick), IsEmpty());
+  }
+  EXPECT_EQ(run_tick(4).size(), 1U);
+}
+
 }  // namespace
 }  // namespace tickgrid::gateway
