@@ -5,6 +5,7 @@ namespace {
 
 /// As many as one gateway lets wait, which is about 2 MiB of the worker's reserve.
 constexpr std::size_t kMostWaiting = 8192;
+constexpr std::size_t kMostAnswered = 4096;
 /// A job starts no batch after this long, so that it can be told in time of a tick that has become due.
 constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
@@ -148,6 +149,8 @@ void PendingQueries::add(const Address& from, const Query& query) {
   Key key{query.tick, query.window.is_large(), -query.priority, query.request, from};
   if (query.tick < earliest_ || waiting_.size() >= kMostWaiting)
     return reply(key, {.outcome = Outcome::late, .earliest = earliest_});
+  const auto sent = answered_.find({from, query.request});
+  if (sent != answered_.end() && sent->second == context_.schedule.layout_at(query.tick + 1).epoch) return;
   waiting_.try_emplace(std::move(key), Waiting{query});
 }
 
@@ -201,6 +204,11 @@ void PendingQueries::handle(JobOutput& output) {
   }
 }
 
+void PendingQueries::handle(const LinkBroken& broken) {
+  if (broken.lane == Lane::tick)
+    std::erase_if(answered_, [&](const auto& sent) { return sent.first.first == broken.peer; });
+}
+
 void PendingQueries::charge(bool large, Duration took) {
   const Duration delay = took - std::clamp(until_next_tick_, Duration{}, took);
   spent_.tick_delay += delay;
@@ -212,12 +220,17 @@ void PendingQueries::charge(bool large, Duration took) {
 void PendingQueries::leave(Tick tick) {
   earliest_ = tick + 1;
   spent_ = {};
+  answered_.clear();
   while (!waiting_.empty() && waiting_.begin()->first.tick < earliest_) defer_first(earliest_);
 }
 
 void PendingQueries::reply(const Key& key, QueryPart part) {
   part.request = key.request;
   part.worker = context_.id();
+  if (!part.rows.empty()) {
+    if (answered_.size() >= kMostAnswered) answered_.clear();
+    answered_[{key.from, key.request}] = part.epoch;
+  }
   effects_.send(key.from, Lane::tick, std::move(part));
 }
 

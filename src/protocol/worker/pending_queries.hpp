@@ -41,6 +41,7 @@ class PendingQueries {
   bool capture(const std::shared_ptr<const Shard>& shard, Tick tick, Budget budget);
   void handle(JobOutput& output);
   void handle(const JobDone& done) { job_.ends(done); }
+  void handle(const LinkBroken& broken);
   bool has_query_for(Tick tick) const { return !waiting_.empty() && waiting_.begin()->first.tick == tick; }
   /// The worker is about to overwrite this tick. Queries that still wait for it are told so.
   void leave(Tick tick);
@@ -82,6 +83,9 @@ class PendingQueries {
   JobHandle job_;
   Tick earliest_;
   WaitingMap waiting_;
+  /// The rows that have been sent for this tick, by gateway and request, with their epoch. A gateway repeats a query
+  /// until the rows have all come, and a second copy would only hold up the next answer.
+  std::map<std::pair<Address, u64>, Epoch> answered_;
   /// The running job's queries, and how long after its start the next tick was due.
   std::vector<WaitingMap::iterator> capturing_;
   Duration until_next_tick_{};

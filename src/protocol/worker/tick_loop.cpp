@@ -101,6 +101,7 @@ Fetcher* TickLoop::fetcher() const {
 void TickLoop::handle(Instant now, const LinkBroken& broken) {
   if (fetcher() != nullptr) fetcher()->handle(now, broken);
   checkpoint_.handle(now, broken);
+  queries_.handle(broken);
   if (broken.lane == Lane::tick) sender_.resend_to(broken.peer);
   if (broken.lane != Lane::control) return;
   reporter_.resend_to(broken.peer);

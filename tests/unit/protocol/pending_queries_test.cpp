@@ -200,5 +200,18 @@ TEST_F(PendingQueriesTest, OneSampleOfTheWholeMapIsALargeWindowAndIsCapturedAlon
   EXPECT_EQ(parts.back().tick_delay, 2 * capture_time);
 }
 
+TEST_F(PendingQueriesTest, AnAnswerIsSentAgainOnlyIfItsLinkHasBroken) {
+  const auto ask_again = [&] {
+    queries.add("gateway", {.request = 7, .window = kLarge});
+    return answered(serve(kNoNextTick));
+  };
+  EXPECT_THAT(ask_again(), ElementsAre(7));
+  EXPECT_THAT(ask_again(), IsEmpty());
+  queries.handle(LinkBroken{"another", Lane::tick});
+  EXPECT_THAT(ask_again(), IsEmpty());
+  queries.handle(LinkBroken{"gateway", Lane::tick});
+  EXPECT_THAT(ask_again(), ElementsAre(7));
+}
+
 }  // namespace
 }  // namespace tickgrid
