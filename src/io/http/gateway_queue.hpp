@@ -15,7 +15,8 @@ class Reply {
  public:
   explicit Reply(gateway::Result result) : result_(std::move(result)) {}
 
-  bool is_refusal() const { return std::holds_alternative<gateway::Refusal>(result_); }
+  /// Null unless it is one.
+  const gateway::Refusal* refusal() const { return std::get_if<gateway::Refusal>(&result_); }
 
   /// Throws the Problem that corresponds to a refusal.
   template <class Expected>

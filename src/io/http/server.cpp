@@ -39,6 +39,7 @@ class Server final : public gateway::Gateway {
   Instant advance(Instant now) override {
     publish(now);
     const Instant next = Gateway::advance(now);
+    if (std::string why = trouble(); why != std::exchange(trouble_, why)) streams_.note_trouble(std::move(why));
     queue_.deliver(take_answers());
     return next;
   }
@@ -63,6 +64,7 @@ class Server final : public gateway::Gateway {
   asio::thread_pool renderers_{threads_for_clients()};
   Services services_;
   std::optional<gateway::StreamHead> head_;
+  std::string trouble_;
 };
 
 }  // namespace

@@ -62,13 +62,20 @@ void TickStreams::close() {
   });
 }
 
+void TickStreams::note_trouble(std::string why) {
+  asio::post(thread_, [this, why = std::move(why)] {
+    trouble_ = why;
+    news_.cancel();
+  });
+}
+
 Task<void> TickStreams::serve(Connection& connection, Subscription subscription) {
   return asio::co_spawn(thread_, stream(connection, subscription), asio::use_awaitable);
 }
 
 Task<void> TickStreams::stream(Connection& connection, Subscription subscription) {
   std::optional<Cursor> cursor = cursor_for(subscription);
-  co_await connection.begin_events();
+  bool has_begun = false;
   Instant last_write = std::chrono::steady_clock::now();
   for (;;) {
     if (!cursor) cursor = cursor_for(subscription);
@@ -79,7 +86,11 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
       text = held_events(*cursor);
       if (text.empty() && head_->finished) break;
     }
-    if (text.empty() && closed_) co_return;
+    if (const std::string obstacle = text.empty() ? obstacle_to(cursor) : ""; !obstacle.empty()) {
+      if (has_begun) co_return;
+      throw Reply::problem_of({gateway::Refusal::Kind::unavailable, obstacle});
+    }
+    if (!std::exchange(has_begun, true)) co_await connection.begin_events();
     const Instant now = std::chrono::steady_clock::now();
     if (text.empty() && now - last_write >= kKeepAliveEvery) text = ": keep-alive\n\n";
     if (text.empty()) {
@@ -89,7 +100,13 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
       last_write = now;
     }
   }
+  if (!has_begun) co_await connection.begin_events();
   co_await connection.write_events("");
+}
+
+std::string TickStreams::obstacle_to(const std::optional<Cursor>& cursor) const {
+  if (closed_) return "the gateway is stopping";
+  return cursor && !cursor->obstacle.empty() ? cursor->obstacle : trouble_;
 }
 
 std::optional<TickStreams::Cursor> TickStreams::cursor_for(Subscription subscription) const {
@@ -122,7 +139,10 @@ Task<std::string> TickStreams::old_events(Cursor& cursor) {
   const gateway::Request request = gateway::AskRecords{cursor.next_tick};
   const auto reply = co_await gateway_.ask(request, nullptr);
   std::string text;
-  if (reply->is_refusal()) co_return text;
+  if (const gateway::Refusal* refusal = reply->refusal()) {
+    cursor.obstacle = refusal->detail;
+    co_return text;
+  }
   for (const TickRecord& record : reply->get<Records>().records) {
     if (record.tick != cursor.next_tick || record.tick >= first_held_tick_ || text.size() >= kBytesAtOnce) break;
     text += render({record});

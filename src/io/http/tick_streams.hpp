@@ -23,6 +23,9 @@ class TickStreams {
   void publish(std::vector<gateway::Publication> publications, gateway::StreamHead head);
   /// Returns when the run has finished and the client has had it all, or the gateway stops.
   Task<void> serve(Connection& connection, Subscription subscription);
+  /// Why no new tick can reach this gateway, or empty. Meanwhile a stream that has nothing to send is broken off, and
+  /// a new one gets 503, so that its client can turn to another gateway.
+  void note_trouble(std::string why);
   /// Streams end once they have sent what there is.
   void close();
   void join() { thread_.join(); }
@@ -42,6 +45,8 @@ class TickStreams {
     Tick next_tick = 0;
     /// Nothing while the stream is behind the held events.
     std::optional<u64> next_event;
+    /// Why its next tick could not be had from the archives, or empty.
+    std::string obstacle;
   };
 
   std::string render(const gateway::Publication& publication) const;
@@ -54,6 +59,8 @@ class TickStreams {
   std::optional<Cursor> cursor_for(Subscription subscription) const;
   std::string held_events(Cursor& cursor) const;
   Task<std::string> old_events(Cursor& cursor);
+  /// Why a stream that has nothing to send should not wait for more, or empty.
+  std::string obstacle_to(const std::optional<Cursor>& cursor) const;
   Task<void> wait_for_news();
 
   const Schema& schema_;
@@ -67,6 +74,7 @@ class TickStreams {
   Tick first_held_tick_ = 0;
   Tick end_held_tick_ = 0;
   std::optional<gateway::StreamHead> head_;
+  std::string trouble_;
   bool closed_ = false;
 };
 

@@ -38,6 +38,8 @@ class Gateway : public Machine {
 
   /// Nothing until a leader has been heard.
   std::optional<StreamHead> stream_head() const;
+  /// Why nothing that depends on the present can be answered, or empty.
+  std::string trouble() const;
   Overview overview() const;
   /// Holds every input that this gateway has acknowledged, and is valid until the next event.
   std::variant<Refusal, std::span<const Input>> inputs() const;
@@ -56,8 +58,6 @@ class Gateway : public Machine {
   void ask_table(Instant now, RequestId request, std::optional<Epoch> epoch);
   void ask_records(Instant now, RequestId request, Tick from);
 
-  /// Why nothing that depends on the present can be answered, or empty.
-  std::string trouble() const;
   Epoch current_epoch() const;
 
   GatewayOptions options_;
