@@ -12,6 +12,9 @@ processor time, the links in `Inbound` and the rest through a `TolledSocket`. A 
 192 handshakes, and gives unknown addresses half of its thread. The gateway feeds its parser itself, and the metrics ports parse nothing. `node`
 serves a copy of etcd's metrics. The gateway offers the same three groups as the links. [bounds.md](../docs/bounds.md) lists every port and route.
 
+Under 4,000 unfinished handshakes from eight addresses, a worker then grew by 10 MiB, and a gateway and a `node` by about 95 MiB each. The ticks kept their pace.
+etcd's own ports on loopback still have no guard against the machine's users: `tests/known_issues/test_etcd_on_loopback.py`.
+
 **The tests.** `tests/cluster/test_bounds.py`, which reads that list, and `tests/unit/io/toll_test.cpp`.
 
 **The cost.** A request may have 128 headers and 64 parameters. A member's chain may be 6 KiB longer than the certificate of the port that it dials.
