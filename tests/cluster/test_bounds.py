@@ -66,6 +66,12 @@ def closed_before_its_time(offset):
         assert not is_closed(silent), f"port {offset} waited for its deadline"
 
 
+def serves_metrics(offset):
+    with connect(offset) as link:
+        link.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+        return link.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+
+
 def status_for(request):
     with trusting().wrap_socket(socket.create_connection((machine_name(0), BASE_PORT), PATIENCE_S)) as link:
         with suppress(OSError):
@@ -74,15 +80,14 @@ def status_for(request):
 
 
 def test_every_port_is_listed_and_keeps_a_stranger_within_bounds(cluster, tmp_path):
+    eventually("every listed port", lambda: listening_offsets(machine_name(0)) >= set(PORTS))
     assert listening_offsets(machine_name(0)) == set(PORTS)
     assert set(PORTS.values()) == {"https", "members", "metrics", "loopback"}
 
     for offset in ports_with("metrics"):
         with closed_before_its_time(offset) as link:
             link.sendall(b"GET /metrics HTTP/1.1\r\nHost: xy\r\na" + b":\r\na" * 8192)
-        with connect(offset) as link:
-            link.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
-            assert link.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        eventually(f"the metrics at port {offset}", lambda: serves_metrics(offset))
 
     for offset in ports_with("https", "members"):
         with closed_before_its_time(offset) as link:

@@ -47,7 +47,7 @@ TEST_F(Strangers, OnlyAFewHandshakesAreKeptAtALinksPort) {
   const Stranger older(receiver.address());
   const std::string hello = client_hello();
   std::deque<Stranger> flood;
-  for (int i = 0; i < 250; ++i) flood.emplace_back(receiver.address(), "127.0.0.66").say(hello);
+  for (int i = 1; i <= 250; ++i) flood.emplace_back(receiver.address(), "127.0.66." + std::to_string(i)).say(hello);
   flood.front().listen();
   older.say(hello + "no record");
   EXPECT_NE(older.listen(), "") << "the flood lasted until its deadline";
