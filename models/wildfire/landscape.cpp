@@ -41,10 +41,19 @@ Import plan_import(const Settings& wildfire) {
   return import;
 }
 
+/// 45.0 is as whole as 45.
+int read_whole(const Settings& value, int least, int most) {
+  const double number = value.number(least, most);
+  if (number != std::floor(number)) value.refuse("must be a whole number; round it");
+  return int(number);
+}
+
 Ground read_uniform_ground(const Settings& table) {
-  const auto fuel = std::uint8_t(table["fuel"].integer(1, 255));
+  const auto fuel = std::uint8_t(read_whole(table["fuel"], 1, 255));
   if (find_fuel_model(fuel) == nullptr) table["fuel"].refuse("must be an Anderson or a Scott and Burgan fuel model");
-  const auto whole = [&](std::string_view key, int most) { return table.find(key) ? table[key].integer(0, most) : 0; };
+  const auto whole = [&](std::string_view key, int most) {
+    return table.find(key) ? read_whole(table[key], 0, most) : 0;
+  };
   return {fuel, std::uint8_t(whole("slope_deg", 80)), std::uint16_t(whole("aspect_deg", 360)),
           std::uint8_t(whole("canopy_cover_pct", 100)), std::uint8_t(whole("canopy_height_m", 150))};
 }
@@ -52,10 +61,15 @@ Ground read_uniform_ground(const Settings& table) {
 /// A made-up place is put in the sea south-east of 0 N 0 E, where web Mercator's metres are true ones.
 Georeference made_up_place(std::int64_t plots) {
   constexpr double kEarthRadius_m = 6378137;
-  const double radians = double(plots) * Valleys::kPlot_m / kEarthRadius_m;
-  const double east = radians * 180 / std::numbers::pi;
-  const double south = 90 - 2 * maths::atan2_degrees(maths::exp(radians), 1);
-  return {"EPSG:3857", 0, 0, Valleys::kPlot_m, plots, plots, {{0, 0}, {east, 0}, {0, south}, {east, south}}};
+  constexpr int kMeshGaps = 16;
+  const double gap_radians = double(plots) * Valleys::kPlot_m / kEarthRadius_m / kMeshGaps;
+  Georeference place{"EPSG:3857", 0, 0, Valleys::kPlot_m, plots, plots};
+  for (int row = 0; row <= kMeshGaps; ++row) {
+    const double latitude = 90 - 2 * maths::atan2_degrees(maths::exp(row * gap_radians), 1);
+    for (int column = 0; column <= kMeshGaps; ++column)
+      place.lon_lat.push_back({column * gap_radians * 180 / std::numbers::pi, latitude});
+  }
+  return place;
 }
 
 }  // namespace

@@ -118,20 +118,23 @@ std::string_view name_of(SlowCause cause) {
       raw(cause));
 }
 
-std::string status_json(const gateway::Overview& run, bool with_workers) {
+std::string status_json(const gateway::Overview& run, u64 run_id, bool with_workers) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
   return json_text(
       {{"state", name_of(run.status.phase)},
        {"reason", run.status.reason},
+       {"run", fmt::format("{:016x}", run_id)},
        {"tick", json_tick(run.tick)},
        {"saved_tick", json_tick(run.saved_tick)},
+       {"save_pending", run.save_pending},
        {"epoch", raw(run.epoch)},
        {"leader", run.leader ? json::value(raw(*run.leader)) : json::value()},
        {"generation", raw(run.generation)},
        {"current_tick", json_tick(run.status.tick)},
        {"last_tick", run.term == Term{} ? json::value() : json::value(run.status.last_tick)},
+       {"ticks_needed", run.status.ticks_needed > 0 ? json::value(run.status.ticks_needed) : json::value()},
        {"at_rest", run.status.at_rest},
        {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
        {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},

@@ -21,17 +21,19 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     if (known->second.reply) context_.effects.send(gateway, Lane::control, *known->second.reply);
     return;
   }
-  if (requests_.size() >= kMostRequests) return;
+  if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
   // Before any tick is published, a save waits for the first.
-  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, Tick{0}});
-  requests_.emplace(key, Request{command.action, now, published});
+  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, published_before_, Tick{0}});
+  awaited_write_ = context_.log.writes_begun() + 1;
+  requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
   std::visit(Overloaded{
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },
                  [&](const Command::Save&) { checkpoints_.request(published); },
                  [&](Intent intent) {
-                   intent_ = intent;
-                   if (intent == Intent::run) rollback_limit_.reset();
+                   const bool is_new = intents_.obey(command.request, intent, recovery_.may_be_cold());
+                   if (is_new && intent == Intent::run) rollback_limit_.reset();
                  },
+                 [&](const Command::Hold& hold) { intents_.obey(command.request, hold); },
                  [&](const Alarm& alarm) { raise(alarm.reason); },
                  [](const auto&) {},
              },
@@ -42,40 +44,51 @@ void Leader::serve_requests(Instant now) {
   std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
   for (auto& [key, request] : requests_) {
     if (request.reply) continue;
-    request.reply = serve(request);
-    if (!request.reply) continue;
+    std::optional<CommandReply> reply = serve(key.second, request);
+    if (!reply || context_.log.writes_confirmed() < request.after_write) continue;
+    request.reply = std::move(reply);
     request.reply->request = key.second;
+    request.reply->term = context_.log.term();
     context_.effects.send(key.first, Lane::control, *request.reply);
   }
-  inputs_.forget_refusals();
 }
 
-std::optional<CommandReply> Leader::serve(const Request& request) {
+std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
   using Reply = std::optional<CommandReply>;
   const Tick saved = context_.books().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
     if (context_.rest_tick() < context_.last_tick()) return CommandReply{};
     return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
   };
-  const auto intend = [&](Intent intent) -> Reply {
-    if (intent != intent_)
+  const auto save = [&](const Command::Save&) -> Reply {
+    // A log that has gone back does not know what was published.
+    if (saved < request.tick || doubt_ || !notary_.trusts_log()) return std::nullopt;
+    return CommandReply{.tick = saved};
+  };
+  const auto settle = [&](bool is_overruled) -> Reply {
+    if (!intents_.has_logged(number)) return std::nullopt;
+    if (is_overruled)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
-    if (context_.books().intent != intent || context_.log.appending() || doubt_ || !notary_.is_witnessed(intent_entry_))
-      return std::nullopt;
-    if (!rollback_limit_.is_logged()) return std::nullopt;
+    if (!is_intent_witnessed() || !rollback_limit_.is_logged()) return std::nullopt;
     return CommandReply{.tick = std::max(context_.rest_tick(), context_.must_reach())};
   };
   return std::visit(
       Overloaded{
-          [&](const Command::AddInput& input) { return inputs_.submit(input); },
+          [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
-          [&](const Command::Save&) { return saved >= request.tick ? Reply({.tick = saved}) : std::nullopt; },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           repartition,
-          intend,
+          save,
+          [&](Intent intent) { return settle(intent != intents_.intent()); },
+          [&](const Command::Hold& hold) { return settle(!hold.lifts && intents_.intent() == Intent::run); },
       },
       request.action);
+}
+
+bool Leader::is_intent_witnessed() const {
+  return intents_.is_logged() && !context_.log.appending() && !doubt_ &&
+         notary_.is_witnessed(context_.books().commanded.entry);
 }
 
 std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
@@ -86,6 +99,7 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
   const auto refuse = [](std::string why) {
     return CommandReply{.outcome = Outcome::conflict, .detail = std::move(why)};
   };
+  if (!asked.force && context_.lacks_records()) return refuse(describe_unrecorded_ticks());
   if (!asked.force && asked.ticks != last + 1)
     return refuse(fmt::format("the run has published {} ticks, and {} were compared", last + 1, asked.ticks));
   if (!asked.force && last != kNoTick && context_.state().original(last) != asked.fingerprint)
@@ -102,12 +116,23 @@ std::optional<CommandReply> Leader::drain(WorkerId worker) {
     return CommandReply{.outcome = Outcome::not_found, .detail = fmt::format("there is no worker {}", raw(worker))};
   const WorkerBeat& beat = heard->second.beat;
   if (beat.leaving) return CommandReply{};
-  if (std::ranges::count_if(workers, [](const auto& other) { return !other.second.beat.leaving; }) == 1) {
+  const auto stays = [&](const auto& other) { return other.first != worker && !is_leaving(other.second.beat); };
+  if (!is_leaving(beat) && std::ranges::none_of(workers, stays)) {
     return CommandReply{.outcome = Outcome::conflict,
                         .detail = "it is the last worker; add another first, or stop the run"};
   }
-  context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation});
+  // Until a worker has heard of this term, it may still obey an earlier leader that has asked it to leave.
+  const Term term = context_.log.term();
+  const auto surely_stays = [&](const auto& other) { return stays(other) && other.second.beat.term == term; };
+  if (!is_leaving(beat) && std::ranges::none_of(workers, surely_stays)) return std::nullopt;
+  asked_to_leave_[worker] = beat.member.incarnation;
+  context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, false, term});
   return std::nullopt;
+}
+
+bool Leader::is_leaving(const WorkerBeat& beat) const {
+  const auto asked = asked_to_leave_.find(beat.member.id);
+  return beat.leaving || (asked != asked_to_leave_.end() && asked->second == beat.member.incarnation);
 }
 
 }  // namespace tickgrid
