@@ -15,3 +15,8 @@ name. Arc tangents come from a series, and projected positions are rounded.
 **Cost.** Digests change where any of this applies. Some slope files now need `slope_unit`. Elevations that are smoothed by
 the same factor everywhere still cannot be told from steeper slopes in percent. A projection's last bits still come from the
 C library, so rounding makes a difference between processors rare there, not impossible.
+
+**Three more cases.** GDAL gives the unit of a vertical coordinate system to every band, so LANDFIRE's trees of 15 m became trees of
+150 m or 46 m in such a stack. A scale of 0.1 on the trees' heights was applied on top of "metres x 10", so 70 m became 7. Both are now
+refused until `canopy_height_unit` is set. And any value from 32,767 up counted as nodata, so land above 3,277 m in decimetres, or 328 m in
+centimetres, was taken as level or refused. For those units the limits are now in metres. The tests are in the same file.

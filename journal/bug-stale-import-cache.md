@@ -14,3 +14,6 @@ it out of the cache, and the importer refuses if its files changed as it read th
 **Test.** `tests/cluster/test_awkward_rasters.py`.
 
 **Cost.** Sources that are not plain paths are imported every time. The cache has a new file, `.notes`.
+
+**A folder that changed as it was read** was not refused, because only sources that are files were compared. The files under a folder now are
+too. `test_files_that_change_as_they_are_read_are_refused` shows both kinds.

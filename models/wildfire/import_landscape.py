@@ -160,6 +160,7 @@ class Layer:
         values = dataset.GetRasterBand(band)
         self.metadata, self.unit = values.GetMetadata(), values.GetUnitType() or values.GetMetadataItem("units") or ""
         self.scale, self.offset = values.GetScale() or 1, values.GetOffset() or 0
+        self.unbelievable = (-9999, 32767)  # These values, and those beyond them, mean no data.
         self.name = f"{os.path.basename(path)} {values.GetDescription()}".lower()
         self.source = dataset  # The views read through it.
         self.view = gdal.Translate("", dataset, format="VRT", bandList=[band])
@@ -216,7 +217,8 @@ class Layer:
     def unpack(self, stored):
         values = stored * np.float32(self.scale) + np.float32(self.offset)
         # These mean no data even where the file forgets to say so.
-        values[np.isin(stored, [-32768, -9999, 32767]) | (values <= -9999) | (values >= 32767)] = math.nan
+        low, high = self.unbelievable
+        values[np.isin(stored, [-32768, -9999, 32767, 65535]) | (values <= low) | (values >= high)] = math.nan
         return values
 
     def stated_unit(self, header):
@@ -446,9 +448,12 @@ def rises_on_another_grid(layer, grid):
 
 def read_elevation(layer, grid, fuel, options):
     """The heights in metres, and the slope and the aspect that they make."""
+    metres = METRES[unit_of_heights(layer, options, "ELEVATION_UNIT_NAME") or "m"]
+    if metres < METRES["ft"]:
+        # A hill passes 32,767 cm.
+        layer.unbelievable = (-1000 / metres, 9000 / metres)
     heights = layer.read(grid)
     check_cover(layer, heights, fuel)
-    metres = metres_in_unit(layer, heights, options, "ELEVATION_UNIT_NAME", "m")
     if layer.has_the_plots_of(grid):
         southwards, eastwards = np.gradient(heights * metres, grid.plot_m)
     else:
@@ -517,14 +522,28 @@ def aspect_on_grid(layer, values, measured_slope, measured_aspect, grid):
     return (values + turn) % 360
 
 
-def metres_in_unit(layer, values, options, header, usual):
+def unit_of_heights(layer, options, header):
+    """Empty if neither the scenario nor the file says."""
     setting = layer.key.removeprefix("landscape.") + "_unit"
     unit = choice(options, setting, METRES, layer.stated_unit(header))
     if unit and unit not in METRES:
         layer.refuse(f'has heights in "{unit}", which is not known; set {setting} to one of: ' + ", ".join(METRES))
-    if not unit and usual == "dm" and 0 < np.nanmax(values, initial=0) <= 60:
+    return unit
+
+
+def unit_of_trees(layer, values, options):
+    """LANDFIRE's, unless something else is said. Where the signs leave a doubt, the user must say."""
+    unit, tallest = unit_of_heights(layer, options, "CANOPY_HT_UNIT_NAME"), np.nanmax(values, initial=0)
+    if "canopy_height_unit" in options or tallest <= 0:
+        return unit or "dm"
+    if not unit and tallest <= 60:
         layer.refuse('is too low for LANDFIRE\'s metres x 10; set canopy_height_unit = "m", or "dm" if it is so')
-    return METRES[unit or usual]
+    if layer.scale != 1 and unit in ("", "dm", "ft/10"):
+        layer.refuse(f"has a scale of {layer.scale:g}; set canopy_height_unit to the unit that its heights then have")
+    # GDAL gives the unit of a vertical coordinate system to every band.
+    if layer.vertical_unit and unit in ("m", "ft") and tallest > 60:
+        layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
+    return unit or "dm"
 
 
 def whole(values, most):
@@ -565,7 +584,7 @@ def lay_canopy(ground, layers, values, options):
         cover *= 100
     ground["cover"] = whole(cover, 100)
     if "canopy_height" in layers:
-        metres = metres_in_unit(layers["canopy_height"], values["canopy_height"], options, "CANOPY_HT_UNIT_NAME", "dm")
+        metres = METRES[unit_of_trees(layers["canopy_height"], values["canopy_height"], options)]
         ground["height"] = whole(values["canopy_height"] * metres, 150)
     else:
         note("there is no canopy height, so trees are taken to be 15 m tall")
@@ -729,8 +748,9 @@ def sources_of(options):
     return sorted(files)
 
 
-def versions_of(files):
-    return [(os.stat(file).st_ino, os.stat(file).st_mtime_ns) for file in files if os.path.isfile(file)]
+def versions_of(sources):
+    files = [*sources, *(file for source in sources if os.path.isdir(source) for file in Path(source).rglob("*"))]
+    return {file: (os.stat(file).st_ino, os.stat(file).st_mtime_ns) for file in files if os.path.isfile(file)}
 
 
 def records(options):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import runpy
 import struct
 import subprocess
 import sys
@@ -19,6 +20,7 @@ from test_landscapes import last_record, refusal
 
 pytestmark = pytest.mark.usefixtures("own_cache")
 
+IMPORTER = ROOT / "models/wildfire/import_landscape.py"
 GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
 
 
@@ -34,7 +36,7 @@ def edit(land, name):
 def imported_ground(land, layers, **environment):
     """The plots, from the importer alone."""
     output = land.folder / "records"
-    words = [sys.executable, ROOT / "models/wildfire/import_landscape.py", *map("=".join, layers.items())]
+    words = [sys.executable, IMPORTER, *map("=".join, layers.items())]
     command = ["sh", "-c", f'"$@" 3>{output}', "sh", *words]
     subprocess.run(command, cwd=land.folder, env=os.environ | environment, check=True, timeout=PATIENCE_S)
     records = []
@@ -116,6 +118,31 @@ def test_a_stated_unit_is_believed_or_refused(land):
     assert set(imported_ground(land, land.layers() | {"canopy_height": tall})["height"].flat) == {70}
     fathoms = with_unit(land, "fathoms.tif", land.values["elevation"], "fathom")
     assert "set elevation_unit" in refusal(land.scenario({"fuel": "fuel.tif", "elevation": fathoms}))
+
+
+@pytest.mark.parametrize("unit, in_a_metre", [("dm", 10), ("cm", 100)])
+def test_mountains_in_a_small_unit_are_not_taken_for_nodata(land, unit, in_a_metre):
+    elevation = land.write("high.tif", (hillside_m(30) + 1600) * in_a_metre)
+    layers = {"fuel": land.write("fuel.tif", all_grass(land)), "elevation": elevation, "elevation_unit": unit}
+    assert set(imported_ground(land, layers)["slope"].flat) == {20}
+
+
+@pytest.mark.parametrize("vertical", ["5703", "6360"])
+def test_the_unit_of_a_vertical_coordinate_system_is_not_given_to_the_trees(land, vertical):
+    stack = land.write("stack.tif", np.array(list(land.values.values()), "i2"), crs=f"{land.CRS}+{vertical}")
+    layers = {"file": stack, "slope_unit": "degrees"}
+    assert "set canopy_height_unit" in refusal(land.scenario(layers))
+    assert imported_ground(land, layers | {"canopy_height_unit": "dm"})["height"].max() == 15
+
+
+@pytest.mark.parametrize("unit", ["", "meters x 10"])
+def test_trees_whose_heights_have_a_scale_are_not_shrunk_twice(land, unit):
+    raster = edit(land, with_unit(land, "scaled.tif", np.full_like(land.values["fuel"], 700), unit))
+    raster.GetRasterBand(1).SetScale(0.1)
+    del raster
+    layers = land.layers() | {"canopy_height": "scaled.tif"}
+    assert "set canopy_height_unit" in refusal(land.scenario(layers))
+    assert set(imported_ground(land, layers | {"canopy_height_unit": "m"})["height"].flat) == {70}
 
 
 def test_smooth_elevations_do_not_make_degrees_percent(land):
@@ -216,6 +243,19 @@ def test_a_folder_that_is_switched_during_an_import_leaves_nothing_stale(land, s
     scenario = land.scenario("current/fuel.tif", ticks=30)
     before = tickgrid("reference", scenario, env=os.environ | {"TICKGRID_PYTHON": str(python)})
     assert before.returncode == 0 and golden.reference(scenario) != golden.parse_lines(before.stdout)
+
+
+@pytest.mark.parametrize("name, part", [("fuel.tif", ""), ("fuel.zarr", "codes/0.0")])
+def test_files_that_change_as_they_are_read_are_refused(land, capsys, name, part):
+    tiff = str(land.folder / land.write("fuel.tif", all_grass(land), crs=None))
+    gdal.Translate(str(land.folder / "fuel.zarr"), tiff, format="Zarr", creationOptions=["ARRAY_NAME=codes"])
+    importer = runpy.run_path(str(IMPORTER))
+    records = importer["records"]({"fuel": str(land.folder / name), "crs": land.CRS})
+    next(records)
+    os.utime(land.folder / name / part, (1, 1))
+    with pytest.raises(SystemExit):
+        list(records)
+    assert "changed while they were being read" in capsys.readouterr().err
 
 
 def test_notes_are_shown_again_when_the_cache_is_used(land):
