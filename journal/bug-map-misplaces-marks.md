@@ -13,3 +13,7 @@ and an input whose fate is unknown keeps its key if it is sent again.
 `MapTile.ShowsBothSidesOfLongitude180`.
 
 **Cost.** None.
+
+**The key outlived a refusal.** The page also kept the key of an input that had been refused. A refusal is final for its key, so sending the
+same input again could only repeat it, even once there was room. The key is now dropped after 400, 409 and 413. Any other refusal that follows
+an attempt whose fate is unknown now says that the input may still take effect. The case `keys` of the same test shows both, with scripted answers.

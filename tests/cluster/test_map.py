@@ -39,7 +39,16 @@ def test_the_page_sends_a_wildfire_its_inputs(up):
 
 @pytest.mark.parametrize(
     "case",
-    ["dense_screen", "double_click", "silent_gateway", "silent_queries", "another_run", "six_streams", "longitude_180"],
+    [
+        "dense_screen",
+        "double_click",
+        "keys",
+        "silent_gateway",
+        "silent_queries",
+        "another_run",
+        "six_streams",
+        "longitude_180",
+    ],
 )
 def test_the_page_shows_what_is_so(up, tmp_path, case):
     landscape = dict(generate="uniform", fuel=102, side_m=30_000)

@@ -4,6 +4,8 @@ import { parseNpy } from "./npy.js";
 
 const RETRY_MS = 1000;
 const POST_ATTEMPTS = 3;
+/** These refuse an input itself, and for good with that key. The others, such as 401, refuse only one attempt. */
+const VERDICTS = [400, 409, 413];
 /** A gateway holds a request for at most two minutes. */
 const LONGEST_ANSWER_MS = 130_000;
 const STREAM_CHECK_MS = 500;
@@ -57,14 +59,19 @@ export async function addInput(input) {
   const body = JSON.stringify(input);
   if (unsettled?.body !== body) unsettled = { body, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
   const { key } = unsettled;
+  const settle = () => unsettled?.key === key && (unsettled = undefined);
   for (let attempt = 1; ; attempt++) {
     try {
       const { tick } = await post("v1/inputs", { headers: { "Idempotency-Key": key }, body });
-      if (unsettled?.key === key) unsettled = undefined;
+      settle();
       return tick;
     } catch (error) {
-      if (error.status < 500) throw error;
-      if (attempt === POST_ATTEMPTS) throw new Error(`The input may still take effect (${error.message})`);
+      const isVerdict = VERDICTS.includes(error.status);
+      if (isVerdict) settle();
+      if (isVerdict || (error.status < 500 && attempt === 1)) throw error;
+      if (error.status < 500 || attempt === POST_ATTEMPTS) {
+        throw new Error(`The input may still take effect (${error.message})`);
+      }
       await sleep(RETRY_MS);
     }
   }

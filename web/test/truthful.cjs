@@ -63,6 +63,37 @@ const CASES = {
     assert.deepEqual(sent, ["ignite", "wind"]);
   },
 
+  async keys(context) {
+    const page = await open(context);
+    await page.click("#wind");
+    const keys = [];
+    /** Sends the same wind, whose attempts get these answers. */
+    const send = async (statuses, words) => {
+      await page.route(
+        "**/v1/inputs",
+        (route) => {
+          if (route.request().method() !== "POST") return route.fallback();
+          keys.push(route.request().headers()["idempotency-key"]);
+          return route.fulfill({ status: statuses.shift(), json: { tick: 7, detail: `answer ${keys.length}` } });
+        },
+      );
+      // A toast soon fades, so its text is read whether or not it shows.
+      await page.evaluate(() => (document.querySelector("#toast").textContent = ""));
+      await page.locator("text=Turn the wind").press("Enter");
+      await page.waitForFunction(() => document.querySelector("#toast").textContent);
+      assert.match(await page.textContent("#toast"), words);
+    };
+    await send([503, 503, 503], /may still take effect/);
+    await send([200], /takes effect in tick 7/);
+    await send([400], /^answer 5/);
+    await send([503, 429], /may still take effect/);
+    await send([200], /takes effect in tick 7/);
+    assert.deepEqual(
+      keys.map((key) => keys.indexOf(key)),
+      [0, 0, 0, 0, 4, 5, 5, 5],
+    );
+  },
+
   async silent_gateway(context) {
     const page = await open(context);
     await shows(page, "#state", "running");
