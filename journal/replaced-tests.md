@@ -244,3 +244,16 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | The trial that destroys every copy of a chunk. | Restored. It waives only `saved_ticks_are_never_lost`, and the new check has a test that shows it failing. |
 | `AWorkerThatNeverWaits...` | Restored. It asserts that the worker has no time to spare, that it never calls its stores silent, and that a tick is saved. |
 | The one-thread worker's share. | **Still narrower**, as the previous section says. |
+
+## A second reader, on the tests of the wildfire model, the importer and the map
+
+| test | verdict |
+| --- | --- |
+| `AFireThatHasStoodStillNeverReadsTheOldWindsAgain`, now `AFireThatStandsStill...` | **The original was wrong, and the replacement is narrower.** To demand that the morning ignore the winds of the day before is to demand that trails be lost, which shrank fires. The night is tested as before. The morning's cost is now bounded only for the readings of the night, by the next test. |
+| `TheWindsOfAWetNightCostNothingInTheMorning` | **It compared processor times, and is rewritten.** It now demands that a path reads exactly as many periods, and arrives at the same time, after 4,000 readings as after one. Without the shortcut it reads 4,007 instead of 8. |
+| `KeepTheRoundingOfAPathThatIsInLineWithOne`, now `DoNotBlockADistantPath...` | Sound. The original demanded that a break block some paths that are over 17 cells from it. The same cases are still compared with testing every edge. |
+| `BlockWhatTestingEveryEdgeGives` | The rule changed, and the seeds and bounds are the same. But it came to take its expected answer from `comes_within`, the very function that the model uses. `ComesWithinJustTheDistanceOfItsNearestPoint` now checks that by another method. |
+| Wildfire's digests in `live_inputs_test.cpp` and `test_threads.py`, and `golden/santa-ana.jsonl` | They had to change with the rules, and equality is demanded as before. They no longer tie the model to an older implementation. Those of the other models are unchanged. No test reads the Santa Ana file, and it was not made again for this reading. |
+| `check_test.cpp` | Stricter. It has more flaws, and the old ones must give the same messages. |
+| `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bug-import-cuts-roads.md). |
+| `test_map.py` | Only its helper has more arguments. |

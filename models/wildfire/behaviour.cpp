@@ -88,6 +88,7 @@ Timing Behaviour::cross(Ground ground, Vector run, double left_ms) {
   double share_left = 1;
   bool arrives = false;
   const auto stops_in = [&](const Period& period, double end_ms) {
+    ++periods_read_;
     const double needed_ms = ellipse(ground, period).crossing_ms(run);
     // No wind moves a fire in wet fuel, so the readings of a whole night can be passed over.
     if (needed_ms == HUGE_VAL && period.moisture_ends_ms > end_ms) {

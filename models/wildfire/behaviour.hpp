@@ -58,6 +58,9 @@ class Behaviour {
   /// Byram's intensity where a fire runs in this direction, or at its head if that is zero. Zero if it cannot burn.
   double intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms);
 
+  /// How many past periods of weather time_along() has looked at, which is what it costs.
+  std::uint64_t periods_read() const { return periods_read_; }
+
  private:
   struct Known {
     Ground ground;
@@ -77,6 +80,7 @@ class Behaviour {
   double plots_per_cell_;
   const Weather* weather_ = nullptr;
   Period present_;
+  std::uint64_t periods_read_ = 0;
   std::vector<Known> ellipses_;  ///< each in the one place that its hash picks
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
 };

@@ -77,6 +77,30 @@ bool check_block(const Chains& chains, const Firebreaks& firebreaks, const Segme
   return expected;
 }
 
+/// The other tests take comes_within() on trust. Along a line the distance to a segment is convex, so its least value
+/// can be found by narrowing down.
+TEST(Segment, ComesWithinJustTheDistanceOfItsNearestPoint) {
+  for (std::uint32_t seed = 0; seed < 2000; ++seed) {
+    Random random(seed, {}, 0);
+    const auto point = [&] { return Vector{double(random.bits() % 12), double(random.bits() % 12)}; };
+    const Segment edge{point(), point()};
+    const Segment line{point(), point()};
+    const auto distance_at = [&](double share) { return edge.distance_to(line.from + (line.to - line.from) * share); };
+    double low = 0;
+    double high = 1;
+    while (high - low > 1e-9) {
+      const double third = (high - low) / 3;
+      if (distance_at(low + third) < distance_at(high - third)) {
+        high -= third;
+      } else {
+        low += third;
+      }
+    }
+    ASSERT_TRUE(edge.comes_within(distance_at(low) + 1e-6, line)) << seed;
+    ASSERT_FALSE(distance_at(low) > 1e-5 && edge.comes_within(distance_at(low) - 1e-6, line)) << seed;
+  }
+}
+
 TEST(Firebreaks, BlockAPathThatGrazesAnEnd) {
   Firebreaks firebreaks;
   firebreaks.add(Polyline({{{100, 0}, {100, 100}}}), 3, 0);

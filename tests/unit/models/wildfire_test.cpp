@@ -2,13 +2,15 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <ctime>
 #include <map>
 
+#include "base/document.hpp"
 #include "bundled.hpp"
+#include "grid/page_cache.hpp"
 #include "grid/reference.hpp"
 #include "grid/scenario.hpp"
 #include "grid/shard_stepper.hpp"
+#include "wildfire/behaviour.hpp"
 #include "wildfire/rothermel.hpp"
 
 namespace tickgrid::models::fire {
@@ -383,22 +385,31 @@ TEST(Wildfire, AFireThatStandsStillNeverReadsTheOldWindsAgain) {
   EXPECT_EQ(morning(model_with_day_wind(0)), morning(truth));
 }
 
-/// In the morning, trails reach back to the day before. If they read each wind of the night, it takes 100 times as
-/// long.
+/// In the morning, trails reach back to the day before. They must not read each wind of the night.
 TEST(Wildfire, TheWindsOfAWetNightCostNothingInTheMorning) {
   constexpr Tick kDawn = 4320;
-  Plan plan{3, 270};
-  plan.weather_csv =
-      kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n12,3,270,4,5,6,30,60\n");
-  const auto processor_s = [&](Tick readings) {
-    Fire fire(plan);
-    for (Tick n = readings; n > 0; --n) fire.input(wind_input(3, double(260 + n % 20)), kDawn - n);
-    fire.run(kDawn);
-    const std::clock_t began = std::clock();
-    fire.run(40);
-    return double(std::clock() - began) / CLOCKS_PER_SEC;
+  const Document scenario = Document::from_toml(
+      "fire.toml", "tick_s = 10\nweather = 'weather.csv'\nlandscape = { generate = 'uniform', fuel = 4 }");
+  const auto forecast = [](const Settings&) {
+    return kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n12,3,270,4,5,6,30,60\n");
   };
-  EXPECT_LT(processor_s(4000), 10 * processor_s(1) + 0.2);
+  const tickgrid::Setup setup{.ticks = 5000, .settings = scenario.root(), .read_file = forecast, .import = {}};
+  const Landscape landscape = read_site(setup).landscape;
+  const Options options(setup, landscape.place().cell_m);
+  const auto timing_and_cost = [&](Tick readings) {
+    Weather weather(setup, options, 0);
+    for (Tick n = readings; n > 0; --n) {
+      const Document wind = Document::from_json("input", wind_input(3, double(260 + n % 20)));
+      weather.turn_wind(wind.root(), options.start_of(kDawn - n));
+    }
+    const PageReader no_pages;
+    Behaviour behaviour(landscape, options);
+    behaviour.begin_step(no_pages, weather, weather.at(options.start_of(kDawn)));
+    const double due_ms = behaviour.time_along({{10.5, 10.5}, {42.5, 10.5}}, 0).value().due_ms;
+    EXPECT_GT(due_ms, options.start_of(kDawn));
+    return std::pair(due_ms, behaviour.periods_read());
+  };
+  EXPECT_EQ(timing_and_cost(4000), timing_and_cost(1));
 }
 
 TEST(Wildfire, AnIgnitionThatCanStartNoFireIsPointedOut) {
