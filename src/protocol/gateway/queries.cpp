@@ -8,9 +8,10 @@ namespace tickgrid::gateway {
 namespace {
 
 constexpr std::size_t kMostWaiting = 8192;
-/// Answers that may be larger than kLargeBytes get only half of this, so that they cannot crowd out the rest.
-constexpr u64 kMostReservedBytes = 1024 * MiB;
+/// Answers that may be larger than kLargeBytes have one room of this size, and the rest have another.
+constexpr u64 kRoomBytes = 512 * MiB;
 constexpr u64 kLargeBytes = 8 * MiB;
+static_assert(kMaxWindowBytes <= kRoomBytes);
 
 constexpr Duration kPatience = 5s;
 /// For a query whose tick is still to come, while the run gets closer to it.
@@ -23,13 +24,10 @@ constexpr Duration kResendAfterBreak = 20ms;
 /// eighth of the run's time. The gateway decides that, because a query needs all its owners in the same tick.
 constexpr int kPausePerDelay = 7;
 
-/// How many cells the window would hold if all were active, up to one more than any answer may.
-u64 most_cells_in(const Window& window) { return std::min(window.patches(), kMaxWindowCells + 1); }
-
 /// How many cells each owner may send before anything has been counted. No owner can tell whether the whole answer is
 /// too large. So if it could be, the owners together copy no more than a small window, and otherwise only count.
-u64 first_share(const Window& window, std::size_t owners) {
-  return window.patches() <= kMaxWindowCells ? kMaxWindowCells : kSmallWindowCells / std::max<std::size_t>(owners, 1);
+u64 first_share(const Window& window, std::size_t owners, u64 most_cells) {
+  return window.patches() <= most_cells ? most_cells : kSmallWindowCells / std::max<std::size_t>(owners, 1);
 }
 
 /// Maxima cost an owner a pass over every cell in the box. So that it makes about one pass in a tick, however many maps
@@ -103,8 +101,11 @@ std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& ru
   return std::min(tick, latest);
 }
 
+Queries::Room& Queries::room_for(u64 bytes) { return rooms_[bytes > kLargeBytes ? 1 : 0]; }
+
 void Queries::bind_all(Instant now, const RunView& run) {
   std::ranges::stable_sort(unbound_, std::greater{}, [now](const Waiter& waiter) { return waiter.priority(now); });
+  for (Room& room : rooms_) room.has_queue = false;
   std::erase_if(unbound_, [&](const Waiter& waiter) { return bind(now, waiter, run); });
 }
 
@@ -122,9 +123,10 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
     return other.first.tick == *tick && must_take_turns(window, other.first.window);
   };
   if (window.reduce == Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
-  const u64 bytes = most_cells_in(window) * row_bytes_;
-  const u64 room = bytes > kLargeBytes ? kMostReservedBytes / 2 : kMostReservedBytes;
-  if (reserved_bytes_ > 0 && reserved_bytes_ + bytes > room) return false;
+  const u64 bytes = std::min(window.patches(), most_cells_) * row_bytes_;
+  Room& room = room_for(bytes);
+  room.has_queue = room.has_queue || room.reserved_bytes + bytes > kRoomBytes;
+  if (room.has_queue) return false;
 
   const Layout& layout = run.state.schedule().layout_at(*tick + 1);
   Flight flight{.epoch = epoch_at(*tick, run),
@@ -140,18 +142,18 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
     ensure(member != nullptr, "an owner is not in the roster");
     flight.awaited[owner] = member->address;
   }
-  const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size()));
-  flight.query = {next_number_++, generation_, *tick, window, std::min(share, kMaxWindowCells), waiter.priority(now)};
+  const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size(), most_cells_));
+  flight.query = {next_number_++, generation_, *tick, window, std::min(share, most_cells_), waiter.priority(now)};
   places_[flight.query.request] = place;
   flights_[place] = std::move(flight);
-  reserved_bytes_ += bytes;
+  room.reserved_bytes += bytes;
   next_send_ = now;
   return true;
 }
 
 std::vector<Queries::Waiter> Queries::land(Flights::iterator flight) {
   std::vector<Waiter> waiters = std::move(flight->second.waiters);
-  reserved_bytes_ -= flight->second.reserved_bytes;
+  room_for(flight->second.reserved_bytes).reserved_bytes -= flight->second.reserved_bytes;
   places_.erase(flight->second.query.request);
   flights_.erase(flight);
   return waiters;
@@ -211,10 +213,9 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
   }
   flight.awaited.erase(part.worker);
 
-  if (flight.cells > kMaxWindowCells) {
-    const auto advice =
-        fmt::format("the window holds too many active cells (an answer holds at most {}); narrow it, or raise `step`",
-                    kMaxWindowCells);
+  if (flight.cells > most_cells_) {
+    const auto advice = fmt::format(
+        "the window holds too many active cells (an answer holds at most {}); narrow it, or raise `step`", most_cells_);
     answer(at, Refusal{Refusal::Kind::too_large, advice}, answers);
   } else if (flight.largest_withheld > 0 && flight.awaited.empty()) {
     // The answer fits. The share leaves room for growth and moves, and is rounded so that equal queries still meet.
@@ -232,8 +233,12 @@ void Queries::handle(Instant now, const LinkBroken& broken) {
 }
 
 void Queries::note_progress(Instant now) {
-  for (Waiter& waiter : unbound_) {
+  const auto renew = [now](Waiter& waiter) {
     if (waiter.earliest == 0) waiter.deadline = std::min(now + kPatience, waiter.asked + kLongestWait);
+  };
+  std::ranges::for_each(unbound_, renew);
+  for (auto& [place, flight] : flights_) {
+    if (!flight.published) std::ranges::for_each(flight.waiters, renew);
   }
 }
 
