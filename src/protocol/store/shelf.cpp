@@ -54,7 +54,11 @@ void Shelf::read(Instant now, const ChunkKey& key, Read done) {
 
 void Shelf::prune(const std::function<bool(const ChunkKey&)>& dead) {
   for (auto& [key, file] : files_) {
-    if (file.on_disk_queue || !dead(key)) continue;
+    if (file.at_disk || !file.readers.empty() || !dead(key)) continue;
+    if (file.unwritten) {
+      unwritten_bytes_ -= std::exchange(file.unwritten, std::nullopt)->size();
+      std::exchange(file.written, {})(false);
+    }
     file.condition = Condition::absent;
     enqueue(key);
   }
@@ -88,7 +92,8 @@ void Shelf::enqueue(const ChunkKey& key) {
 
 void Shelf::start(const ChunkKey& key) {
   ++under_way_;
-  const File& file = files_.at(key);
+  File& file = files_.at(key);
+  file.at_disk = true;
   if (file.unwritten) {
     disk_.write(chunk_file_name(key), *file.unwritten,
                 [this, key](Instant now, const DiskResult& result) { finish_write(now, key, result); });
@@ -136,7 +141,7 @@ void Shelf::finish_write(Instant now, const ChunkKey& key, const DiskResult& res
 void Shelf::finish(const ChunkKey& key) {
   --under_way_;
   File& file = files_.at(key);
-  file.on_disk_queue = false;
+  file.on_disk_queue = file.at_disk = false;
   if (file.unwritten || !file.readers.empty())
     enqueue(key);
   else if (file.condition == Condition::absent)

@@ -33,7 +33,7 @@ class Shelf {
   /// `file` is sound, and the chunk is not being written already.
   void write(const ChunkKey& key, Bytes file, Written written);
   void read(Instant now, const ChunkKey& key, Read done);
-  /// Removes the dead chunks that are not in use just now.
+  /// Removes the dead chunks that are not in use just now. One that is still waiting to be written never is.
   void prune(const std::function<bool(const ChunkKey&)>& dead);
 
   /// Hands the disk what waits for it, and checks the files found at the start when nothing does.
@@ -48,6 +48,7 @@ class Shelf {
     Condition condition = Condition::absent;
     Instant checked_at;
     bool on_disk_queue = false;  ///< it waits in `queue_`, or the disk is at work on it
+    bool at_disk = false;
     std::optional<Bytes> unwritten;
     Written written;
     std::vector<Read> readers;

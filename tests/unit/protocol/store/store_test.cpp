@@ -143,6 +143,13 @@ TEST_F(StoreTest, PrunesOnlyDeadCheckpointsAndIgnoresAnOlderKeep) {
                                                    testing::Key(archive.file_name())));
 }
 
+TEST_F(StoreTest, DoesNotWriteTheQueuedChunksOfADeadCheckpoint) {
+  start();
+  for (u64 entry = 1; entry <= 20; ++entry) receive("w", Chunk("a", entry).whole());
+  receive("leader", Keep{.version = LogIndex{30}, .dead_before = LogIndex{20}});
+  EXPECT_THAT(work_disk(), testing::Contains("w: synced 1").Times(5)) << "four had begun, and the last is alive";
+}
+
 TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
   Chunk chunk("0123456789");
   chunk.ref.stores.pop_back();
