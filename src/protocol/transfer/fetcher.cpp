@@ -96,12 +96,10 @@ Instant Fetcher::advance(Instant now, Effects& effects) {
     if (wanted.source) ++under_way;
   }
 
+  if (under_way < kChunksAtOnce) begin_more(now, kChunksAtOnce - under_way);
+
   Instant next = kNever;
   for (auto& [name, wanted] : wanted_) {
-    if (!wanted.source && now >= wanted.due && under_way < kChunksAtOnce) {
-      choose_source(now, wanted);
-      if (wanted.source) ++under_way;
-    }
     if (wanted.source) request_parts(now, wanted, effects);
     if (wanted.due > now) next = std::min(next, wanted.due);
   }
@@ -118,6 +116,18 @@ std::vector<ChunkName> Fetcher::lost() const {
 
 bool Fetcher::stuck() const {
   return std::ranges::any_of(wanted_, [](const auto& each) { return each.second.stuck; });
+}
+
+/// Chunks that have been asked for in vain come last, and take turns, so that they cannot keep the others waiting.
+void Fetcher::begin_more(Instant now, std::size_t places) {
+  std::vector<Wanted*> ready;
+  for (auto& [name, wanted] : wanted_)
+    if (!wanted.source && now >= wanted.due) ready.push_back(&wanted);
+  std::ranges::stable_sort(ready, {}, [](const Wanted* one) { return one->stuck ? one->due : Instant::min(); });
+  for (Wanted* wanted : ready) {
+    choose_source(now, *wanted);
+    if (wanted->source && --places == 0) return;
+  }
 }
 
 void Fetcher::choose_source(Instant now, Wanted& wanted) {

@@ -65,6 +65,7 @@ class Fetcher {
     Instant suspect_until = Instant::min();
   };
 
+  void begin_more(Instant now, std::size_t places);
   void choose_source(Instant now, Wanted& wanted);
   void leave_source(Instant now, Wanted& wanted);
   void request_parts(Instant now, Wanted& wanted, Effects& effects);
