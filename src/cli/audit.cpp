@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "grid/snapshot.hpp"
+#include "io/disk/folder.hpp"
 #include "protocol/store/files.hpp"
 
 namespace tickgrid {
@@ -21,10 +22,14 @@ bool covers_every_key_once(const Manifest& manifest) {
 
 /// Nothing, and a failure in the report, unless the file holds exactly this chunk.
 std::optional<Bytes> sound_chunk(const ChunkKey& key, const Path& path, const UniqueFd& file, AuditReport& report) {
-  const auto contents = read_file(file);
-  const Bytes bytes = Bytes::copy_of(contents.value_or(""));
-  const std::string damage = contents ? chunk_file_damage(key, bytes.span()) : "it cannot be read";
-  if (damage.empty()) return chunk_in(bytes);
+  std::string damage;
+  try {
+    const Bytes bytes = read_from_disk(file);
+    damage = chunk_file_damage(key, bytes.span());
+    if (damage.empty()) return chunk_in(bytes);
+  } catch (const std::system_error&) {
+    damage = "it cannot be read";
+  }
   report.fail(fmt::format("damaged: {}: {}", path.string(), damage));
   return std::nullopt;
 }

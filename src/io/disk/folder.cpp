@@ -49,23 +49,44 @@ void write_all(const UniqueFd& file, std::span<const std::byte> bytes) {
   while (!bytes.empty()) bytes = bytes.subspan(or_throw(::write(file.get(), bytes.data(), bytes.size()), "write"));
 }
 
-/// Past the page cache where the file system allows it, which takes whole blocks from aligned memory.
+/// A transfer past the page cache takes whole blocks, in aligned memory.
+std::byte* aligned_stride() {
+  struct alignas(kBlockBytes) Stride : std::array<std::byte, kStrideBytes> {};
+  thread_local const auto stride = std::make_unique<Stride>();
+  return stride->data();
+}
+
+/// Past the page cache where the file system allows it.
 void write_contents(const UniqueFd& file, std::span<const std::byte> bytes) {
   if (bytes.size() < kBlockBytes || ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return write_all(file, bytes);
 
-  struct alignas(kBlockBytes) Stride : std::array<std::byte, kStrideBytes> {};
-  thread_local const auto stride = std::make_unique<Stride>();
+  std::byte* const stride = aligned_stride();
   for (std::size_t done = 0; done < bytes.size(); done += kStrideBytes) {
     const std::size_t size = std::min(kStrideBytes, bytes.size() - done);
     const std::size_t padding = -size % kBlockBytes;
-    std::memcpy(stride->data(), &bytes[done], size);
-    std::memset(stride->data() + size, 0, padding);
-    write_all(file, {stride->data(), size + padding});
+    std::memcpy(stride, &bytes[done], size);
+    std::memset(stride + size, 0, padding);
+    write_all(file, {stride, size + padding});
   }
   or_throw(::ftruncate(file.get(), static_cast<off_t>(bytes.size())), "ftruncate");
 }
 
 }  // namespace
+
+Bytes read_from_disk(const UniqueFd& file) {
+  struct stat status {};
+  or_throw(::fstat(file.get(), &status), "fstat");
+  if (::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  std::byte* const stride = aligned_stride();
+  Buffer buffer(status.st_size);
+  for (off_t done = 0; done < status.st_size;) {
+    const ssize_t count = or_throw(::pread(file.get(), stride, kStrideBytes, done), "read");
+    if (count == 0) throw std::system_error(EIO, std::generic_category(), "read");
+    buffer.append(std::span<const std::byte>(stride, count));
+    done += count;
+  }
+  return buffer.share();
+}
 
 Folder::Folder(fs::path path) : path_(std::move(path)), folder_(create_and_lock(path_)) {
   for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
@@ -99,18 +120,7 @@ void Folder::write(const std::string& file, std::span<const std::byte> bytes) {
   sync_file(open_file(path_, O_DIRECTORY));
 }
 
-Bytes Folder::read(const std::string& file) const {
-  const UniqueFd contents = open_file(path_of(file), O_RDONLY);
-  struct stat status {};
-  or_throw(::fstat(contents.get(), &status), "fstat");
-  Buffer buffer;
-  for (std::span missing(buffer.extend(status.st_size), status.st_size); !missing.empty();) {
-    const ssize_t count = or_throw(::read(contents.get(), missing.data(), missing.size()), "read");
-    if (count == 0) throw std::system_error(EIO, std::generic_category(), "read");
-    missing = missing.subspan(count);
-  }
-  return buffer.share();
-}
+Bytes Folder::read(const std::string& file) const { return read_from_disk(open_file(path_of(file), O_RDONLY)); }
 
 void Folder::remove(const std::string& file) { or_throw(::unlink(path_of(file).c_str()), "unlink"); }
 

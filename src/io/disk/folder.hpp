@@ -10,6 +10,10 @@
 
 namespace tickgrid {
 
+/// All of an open file as the disk has it, and not as the page cache does, where the file system allows that. Throws
+/// std::system_error.
+Bytes read_from_disk(const UniqueFd& file);
+
 /// Whole files in a folder that one process has to itself. The calls block, and throw std::system_error. Threads may
 /// make them at the same time, for different files. Names that start with a dot are the folder's own.
 class Folder {

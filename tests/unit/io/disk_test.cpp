@@ -28,6 +28,21 @@ TEST(Disk, FilesOfEverySizeComeBackAsTheyWereWritten) {
   EXPECT_EQ(ask(store, Kind::remove, "file").error, "");
 }
 
+TEST(Disk, EveryReadGoesToTheDisk) {
+  const TemporaryFolder folder;
+  Puppet store({.folder = folder.path()});
+  ASSERT_EQ(ask(store, Kind::write, "file", patterned(MiB, 1)).error, "");
+  const auto blocks_for_a_read = [&] {
+    rusage before{}, after{};
+    ::getrusage(RUSAGE_SELF, &before);
+    EXPECT_EQ(ask(store, Kind::read, "file").bytes.size(), MiB);
+    ::getrusage(RUSAGE_SELF, &after);
+    return u64(after.ru_inblock - before.ru_inblock);
+  };
+  if (blocks_for_a_read() < MiB / 512) GTEST_SKIP() << "the temporary folder is not on a disk";
+  EXPECT_GE(blocks_for_a_read(), MiB / 512);
+}
+
 TEST(Disk, RequestsOnOneFileKeepTheirOrder) {
   const TemporaryFolder folder;
   Puppet store({.folder = folder.path()});
