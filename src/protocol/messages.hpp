@@ -316,6 +316,8 @@ struct ChunkRequest {
 struct ChunkMissing {
   ChunkName name;
   StoreId store{};
+  /// Or else its disk has failed to read the file, which may yet be sound.
+  bool unreadable = false;
 };
 
 // ---- Gateways ----

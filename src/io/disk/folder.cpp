@@ -45,6 +45,13 @@ UniqueFd create_and_lock(const fs::path& path) try {
   throw UserError(fmt::format("{}: {}; give a folder that can be written", path.string(), error.code().message()));
 }
 
+bool is_at(const UniqueFd& file, const fs::path& path) {
+  struct stat opened {};
+  struct stat named {};
+  return ::fstat(file.get(), &opened) == 0 && ::stat(path.c_str(), &named) == 0 && opened.st_dev == named.st_dev &&
+         opened.st_ino == named.st_ino;
+}
+
 void write_all(const UniqueFd& file, std::span<const std::byte> bytes) {
   while (!bytes.empty()) bytes = bytes.subspan(or_throw(::write(file.get(), bytes.data(), bytes.size()), "write"));
 }
@@ -120,7 +127,14 @@ void Folder::write(const std::string& file, std::span<const std::byte> bytes) {
   sync_file(open_file(path_, O_DIRECTORY));
 }
 
-Bytes Folder::read(const std::string& file) const { return read_from_disk(open_file(path_of(file), O_RDONLY)); }
+Bytes Folder::read(const std::string& file) const try {
+  return read_from_disk(open_file(path_of(file), O_RDONLY));
+} catch (const std::system_error& error) {
+  // If the folder has been moved or unmounted, nothing is known of the file.
+  if (error.code() == std::errc::no_such_file_or_directory && !is_at(folder_, path_))
+    throw std::system_error(ESTALE, std::generic_category(), "its folder");
+  throw;
+}
 
 void Folder::remove(const std::string& file) { or_throw(::unlink(path_of(file).c_str()), "unlink"); }
 

@@ -107,14 +107,15 @@ void Shelf::start(const ChunkKey& key) {
 
 void Shelf::finish_read(Instant now, const ChunkKey& key, const DiskResult& result) {
   File& file = files_.at(key);
-  const std::string damage = result.not_found       ? "it is gone"
-                             : result.error.empty() ? chunk_file_damage(key, result.bytes.span())
-                                                    : result.error;
+  const std::string damage = result.not_found ? "it is gone" : chunk_file_damage(key, result.bytes.span());
   std::optional<Bytes> chunk;
-  if (damage.empty()) {
+  if (!result.not_found && !result.error.empty()) {
+    if (std::exchange(file.condition, Condition::unreadable) != Condition::unreadable)
+      effects_.warn("chunk_unreadable", result.error);
+  } else if (damage.empty()) {
     chunk = chunk_in(result.bytes);
     // After a failed fsync a file can read well from the page cache and yet not be on the disk.
-    if (file.condition == Condition::unchecked) file.condition = Condition::sound;
+    if (!holds(key)) file.condition = file.write_failed ? Condition::unsound : Condition::sound;
     if (!file.readers.empty()) cache(now, key, *chunk);
   } else if (file.condition != Condition::absent && file.condition != Condition::unsound) {
     file.condition = Condition::unsound;
@@ -132,6 +133,7 @@ void Shelf::finish_write(Instant now, const ChunkKey& key, const DiskResult& res
   const Bytes bytes = *std::exchange(file.unwritten, std::nullopt);
   unwritten_bytes_ -= bytes.size();
   file.condition = result.error.empty() ? Condition::synced : Condition::unsound;
+  file.write_failed = !result.error.empty();
   file.checked_at = now;
   for (const Read& reader : std::exchange(file.readers, {})) reader(now, chunk_in(bytes));
   std::exchange(file.written, {})(result.error.empty());

@@ -12,13 +12,14 @@ class Shelf {
  public:
   enum class Condition : u8 {
     absent,
-    unchecked,  ///< found at the start, and not read since
-    unsound,    ///< damaged, or its write failed
+    unchecked,   ///< found at the start, and not read since
+    unsound,     ///< damaged, or its write failed
+    unreadable,  ///< the disk failed to read it, so it may be sound or not
     sound,
     synced,  ///< sound, and this process saw its write succeed
   };
 
-  /// Called with the chunk's bytes, or with nothing if there is no sound copy.
+  /// Called with the chunk's bytes, or with nothing if it is absent, unsound or unreadable.
   using Read = std::function<void(Instant now, const std::optional<Bytes>& chunk)>;
   using Written = std::function<void(bool synced)>;
 
@@ -49,6 +50,7 @@ class Shelf {
     Instant checked_at;
     bool on_disk_queue = false;  ///< it waits in `queue_`, or the disk is at work on it
     bool at_disk = false;
+    bool write_failed = false;
     std::optional<Bytes> unwritten;
     Written written;
     std::vector<Read> readers;

@@ -64,7 +64,10 @@ class Store final : public Machine {
 
   void serve(Instant now, const Address& to, const ChunkRequest& request) {
     shelf_.read(now, {request.name, request.hash}, [this, to, request](Instant, const std::optional<Bytes>& chunk) {
-      if (!chunk) return effects_.send(to, Lane::control, ChunkMissing{request.name, options_.self.id});
+      if (!chunk) {
+        const bool unreadable = shelf_.condition({request.name, request.hash}) == store::Shelf::Condition::unreadable;
+        return effects_.send(to, Lane::control, ChunkMissing{request.name, options_.self.id, unreadable});
+      }
       const u64 offset = std::min<u64>(request.offset, chunk->size());
       const Bytes part = chunk->slice(offset, std::min<u64>(request.length, chunk->size() - offset));
       effects_.send(to, Lane::bulk, ChunkPart{request.name, chunk->size(), request.hash, offset, part});

@@ -70,7 +70,7 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
 void Fetcher::handle(Instant now, const ChunkMissing& missing) {
   const auto found = wanted_.find(missing.name);
   if (found == wanted_.end() || found->second.source != missing.store) return;
-  ++found->second.denials;
+  if (!missing.unreadable) ++found->second.denials;
   leave_source(now, found->second);
 }
 

@@ -43,6 +43,17 @@ TEST(Disk, EveryReadGoesToTheDisk) {
   EXPECT_GE(blocks_for_a_read(), MiB / 512);
 }
 
+TEST(Disk, AFileIsNotAbsentBecauseItsFolderIsAway) {
+  const TemporaryFolder folder;
+  Puppet store({.folder = folder.path() / "mounted"});
+  ASSERT_EQ(ask(store, Kind::write, "file", patterned(10, 1)).error, "");
+  std::filesystem::rename(folder.path() / "mounted", folder.path() / "away");
+  std::filesystem::create_directory(folder.path() / "mounted");
+  const DiskResult result = ask(store, Kind::read, "file");
+  EXPECT_NE(result.error, "");
+  EXPECT_FALSE(result.not_found);
+}
+
 TEST(Disk, RequestsOnOneFileKeepTheirOrder) {
   const TemporaryFolder folder;
   Puppet store({.folder = folder.path()});
