@@ -58,6 +58,19 @@ groups:
         annotations:
           summary: The database of an etcd member is damaged. `tickgrid status` says which.
 
+      - alert: TickgridCopiesMissing
+        expr: max(tickgrid_run_missing_copies) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The saved tick and the archives lack {{ $value }} copies. Add or mend a store.
+
+      - alert: TickgridSavedTickGivenUp
+        expr: max(tickgrid_run_given_up_tick) >= 0
+        labels: {severity: warning}
+        annotations:
+          summary: Saved tick {{ $value }} lost every copy of a chunk, and the run went back further.
+
   - name: tickgrid-roles
     rules:
       - alert: TickgridDiskErrors

@@ -93,6 +93,13 @@ void put(std::FILE* stream, const std::string& text) {
   std::fflush(stream);
 }
 
+std::string loss_lines(const RunStatus& status) {
+  std::string lines;
+  if (status.missing_copies > 0) lines += fmt::format("missing     {} copies of chunks\n", status.missing_copies);
+  if (status.given_up_tick != kNoTick) lines += fmt::format("given up    saved tick {}\n", status.given_up_tick);
+  return lines;
+}
+
 std::string summary_line(const RunStatus& status) {
   return fmt::format(
       "tick {} of {}  cells {}  workers {}  tick time {:.1f} ms  balance {:.2f}x  epoch {}  saved {}  {}",
@@ -104,11 +111,12 @@ std::string summary_line(const RunStatus& status) {
 
 std::string status_table(const RunStatus& status) {
   std::string table = fmt::format(
-      "state       {}\ntick        {} of {}\nsaved tick  {}\nepoch       {}\nleader      {}\ncells       {}\n"
+      "state       {}\ntick        {} of {}\nsaved tick  {}\n{}epoch       {}\nleader      {}\ncells       {}\n"
       "tick time   {:.1f} ms\nbalance     {:.2f}x\n\n{:>7}  {:<20} {:>7} {:>9} {:>11}\n",
       state_text(status), tick_text(status.tick), tick_text(status.last_tick), tick_text(status.saved_tick),
-      status.epoch, status.leader ? fmt::format("coordinator {}", *status.leader) : "none", count_text(status.cells()),
-      status.tick_ms(), status.balance(), "WORKER", "MACHINE", "CELLS", "BUSY MS", "MEMORY MiB");
+      loss_lines(status), status.epoch, status.leader ? fmt::format("coordinator {}", *status.leader) : "none",
+      count_text(status.cells()), status.tick_ms(), status.balance(), "WORKER", "MACHINE", "CELLS", "BUSY MS",
+      "MEMORY MiB");
   for (const WorkerStatus& worker : status.workers) {
     table += fmt::format("{:>7}  {:<20} {:>7} {:>9.1f} {:>11}{}\n", worker.id, worker.machine, count_text(worker.cells),
                          worker.busy_ms, worker.memory_bytes / MiB, worker.leaving ? "  leaving" : "");

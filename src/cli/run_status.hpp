@@ -40,15 +40,20 @@ struct RunStatus {
   bool at_rest = false;
   std::string intent;
   std::string alarm;
+  u64 missing_copies = 0;
+  bool saved_tick_is_held = true;
+  Tick given_up_tick = kNoTick;
   std::optional<PendingUpgrade> upgrade;
   std::vector<WorkerStatus> workers;
 
   /// Nothing if the text is not a status.
   static std::optional<RunStatus> parse(std::string_view text);
 
-  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick && !upgrade; }
+  bool finished() const { return last_tick != kNoTick && saved_tick >= last_tick && saved_tick_is_held && !upgrade; }
   /// Whether an operator's `stop` has brought it to rest, and saved it there.
-  bool stopped() const { return intent == "stop" && at_rest && saved_tick >= tick && state == "halted"; }
+  bool stopped() const {
+    return intent == "stop" && at_rest && saved_tick >= tick && saved_tick_is_held && state == "halted";
+  }
   bool alarmed() const { return !alarm.empty() && reason == alarm; }
 
   u64 cells() const;

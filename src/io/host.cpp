@@ -186,9 +186,9 @@ class Host::Loop {
   }
 
   void await_signal() {
-    signals_.async_wait([this](ErrorCode cancelled, int /*signal*/) {
+    signals_.async_wait([this](ErrorCode cancelled, int signal) {
       if (cancelled) return;
-      events_.emplace_back(Terminate{});
+      events_.emplace_back(Terminate{signal == SIGUSR1});
       await_signal();
     });
   }
@@ -212,7 +212,7 @@ class Host::Loop {
   std::optional<DiskThreads> disk_;
   std::optional<ThreadPool> pool_;
   std::optional<MetricsServer> metrics_server_;
-  asio::signal_set signals_{context_, SIGTERM, SIGINT};
+  asio::signal_set signals_{context_, SIGTERM, SIGINT, SIGUSR1};
   asio::steady_timer release_timer_{context_};
 
   Machine* machine_ = nullptr;

@@ -1,6 +1,7 @@
 #include "protocol/log.hpp"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/hash.hpp"
@@ -28,7 +29,8 @@ u64 fingerprint(const Tally& tally) {
 }
 
 Witnessed Witnessed::within(const Witnessed& other) const {
-  return {std::min(saved_tick, other.saved_tick), std::min(inputs, other.inputs), std::min(ceiling, other.ceiling)};
+  return {std::min(saved_tick, other.saved_tick), std::min(inputs, other.inputs), std::min(ceiling, other.ceiling),
+          std::min(checkpoint, other.checkpoint)};
 }
 
 RunState::RunState(RunImage image)
@@ -62,7 +64,7 @@ void RunState::apply(const BookChange& change) {
                  },
                  [&](const Manifest& manifest) { save(manifest); },
                  [&](Previous fate) {
-                   if (fate == Previous::restored) books_.saved = books_.previous;
+                   if (fate == Previous::restored) restore_previous();
                    books_.previous.reset();
                  },
                  [&](const ArchiveRef& archive) { books_.archives.push_back(archive); },
@@ -105,16 +107,21 @@ void RunState::save(const Manifest& manifest) {
   books_.originals.erase(books_.originals.begin(), books_.originals.end() - needed);
 }
 
+void RunState::restore_previous() {
+  const std::optional<Manifest> lost = std::exchange(books_.saved, books_.previous);
+  if (lost && lost->tick > saved_tick()) books_.given_up.push_back({lost->order, lost->tick});
+}
+
 void RunState::rehome(const Rehome& rehome) {
+  std::map<ChunkName, const std::vector<StoreId>*> homes;
+  for (const Rehome::Chunk& chunk : rehome.chunks) homes[chunk.name] = &chunk.stores;
   for_each_chunk(books_, [&](ChunkRef& chunk) {
-    if (std::ranges::count(chunk.stores, rehome.from) > std::ranges::count(chunk.stores, rehome.to))
-      chunk.stores.push_back(rehome.to);
+    if (const auto moved = homes.find(chunk.name); moved != homes.end()) chunk.stores = *moved->second;
   });
 }
 
 void RunState::retire(StoreId store) {
   std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == store; });
-  for_each_chunk(books_, [&](ChunkRef& chunk) { std::erase(chunk.stores, store); });
 }
 
 void RunState::note_restart() {

@@ -30,13 +30,18 @@ struct ArchiveRef {
   Epoch last_epoch{};
 };
 
-/// Every chunk that belongs on one store, which is away, now belongs on another as well.
+/// These chunks now belong on these stores.
 struct Rehome {
-  StoreId from{};
-  StoreId to{};
+  struct Chunk {
+    ChunkName name;
+    std::vector<StoreId> stores;
+  };
+
+  std::vector<Chunk> chunks;
 };
 
-/// A store that is away is forgotten, now that each of its chunks has all its copies elsewhere.
+/// A store that is away, failing or leaving is a witness no more. A chunk of which it may have the last copy still
+/// names it.
 struct Retirement {
   StoreId store{};
 };
@@ -45,6 +50,13 @@ struct Retirement {
 enum class Previous : u8 {
   released,  ///< the saved one has all its copies
   restored,  ///< a chunk of the saved one is gone from all its stores, so the previous one, or none, takes its place
+};
+
+/// A checkpoint that was saved, until a chunk of it was gone from all its stores. Its files are kept until the run has
+/// saved that far again.
+struct GivenUp {
+  LogIndex order{};
+  Tick tick = kNoTick;
 };
 
 /// What the operator has asked for.
@@ -71,6 +83,8 @@ struct Witnessed {
   Tick saved_tick = kNoTick;
   u64 inputs = 0;  ///< how many of the schedule's
   Tick ceiling = kNoTick;
+  /// The order of the saved tick's checkpoint, since a tick can be saved twice.
+  LogIndex checkpoint{};
 
   /// The lesser of each.
   Witnessed within(const Witnessed& other) const;
@@ -145,6 +159,7 @@ struct Entry {
 struct Books {
   std::optional<Manifest> saved;
   std::optional<Manifest> previous;
+  std::vector<GivenUp> given_up;
   /// The tally of the schedule's recorded tick, against which the next tick's ledger must balance.
   Tally last_tally;
   /// The highest tick with a record, in any generation.
@@ -197,8 +212,9 @@ class RunState {
   const Books& books() const { return books_; }
 
   Tick saved_tick() const { return books_.saved ? books_.saved->tick : kNoTick; }
+  LogIndex saved_order() const { return books_.saved ? books_.saved->order : LogIndex{}; }
   /// What will have been witnessed once position() is.
-  Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), books_.ceiling}; }
+  Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), books_.ceiling, saved_order()}; }
   std::span<const Input> witnessed_inputs() const {
     return std::span(schedule_.inputs()).first(books_.witnessed.inputs);
   }
@@ -209,6 +225,7 @@ class RunState {
   void apply(const BookChange& change);
   void record(const TickRecord& record);
   void save(const Manifest& manifest);
+  void restore_previous();
   void rehome(const Rehome& rehome);
   void retire(StoreId store);
   void note_restart();

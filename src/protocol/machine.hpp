@@ -163,8 +163,11 @@ struct JobDone {
   std::exception_ptr error;  ///< what one of its functions threw, if any did
 };
 
-/// SIGTERM.
-struct Terminate {};
+/// SIGTERM, or SIGUSR1.
+struct Terminate {
+  /// SIGUSR1: the machine is being removed, so a store first waits until others hold its chunks.
+  bool for_good = false;
+};
 
 using Event =
     std::variant<Received, LinkBroken, LinkStalled, TransactionResult, DiskResult, JobOutput, JobDone, Terminate>;

@@ -228,7 +228,7 @@ struct PartStored {
   Ledger pending;
 };
 
-/// The leader asks a worker to drain, and later tells it that it may exit.
+/// The leader asks a worker to drain, and later tells it, or a store that is leaving, that it may exit.
 struct Leave {
   Incarnation incarnation{};
   bool now = false;
@@ -252,6 +252,14 @@ struct PageReply {
 
 // ---- Stores ----
 
+/// A chunk that a store should hold, and cannot vouch for.
+struct Shortfall {
+  enum class Cause : u8 { unchecked, unreadable, absent };
+
+  ChunkName name;
+  Cause cause{};
+};
+
 /// To every coordinator, four times a second, and to the leader at once when `witnessed` advances on request.
 struct StoreBeat {
   StoreLocation location;
@@ -265,6 +273,12 @@ struct StoreBeat {
   std::string trouble;
   /// For how long its oldest request to the disk has been waiting, to within a heartbeat.
   Duration disk_backlog{};
+  /// The chunks that `missing_chunks` counts.
+  std::vector<Shortfall> shortfalls;
+  /// The last Keep::inspection that it has begun. What it has not read again since is unchecked.
+  u64 inspection = 0;
+  /// It has been asked to drain, and waits for a Leave.
+  bool leaving = false;
 };
 
 /// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
@@ -283,6 +297,8 @@ struct Keep {
   /// Checkpoints that were ordered before `dead_before` and are not in `live` will never be read again.
   LogIndex dead_before{};
   std::vector<LogIndex> live;
+  /// Each time that this rises, the store reads its chunks of checkpoints again before it vouches for them.
+  u64 inspection = 0;
 };
 
 /// Part of a chunk on its way to a store, or on its way from one in answer to a ChunkRequest.
@@ -357,6 +373,12 @@ struct Status {
   std::vector<SlowMachine> slow_machines;
   /// If not 0, the cluster is too small to keep the pace, and needs this many stepping threads in all.
   u32 cores_needed = 0;
+  /// How many copies the chunks of the saved tick and the archives lack, of three each on separate machines.
+  u64 missing_copies = 0;
+  /// Whether the stores that are up hold two copies of every chunk of the tick that clients are told is saved.
+  bool saved_tick_is_held = true;
+  /// The highest saved tick that the run has ever had to give up.
+  Tick given_up_tick = kNoTick;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

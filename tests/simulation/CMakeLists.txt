@@ -39,6 +39,11 @@ if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(scenario_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
+# Stores that are lost, removed or unreadable, in a run that rests.
+add_executable(custody_tests scenarios/custody_test.cpp)
+target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+
 file(GLOB world_test_sources CONFIGURE_DEPENDS world_tests/*.cpp)
 add_executable(simulated_world_tests ${world_test_sources})
 target_link_libraries(simulated_world_tests PRIVATE simulated_world GTest::gmock GTest::gtest_main)

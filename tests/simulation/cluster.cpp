@@ -25,7 +25,7 @@ Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
   world.etcd.members.resize(plan.etcd_members);
   for (u32 id = 0; id < plan.coordinators; ++id)
     coordinators_.push_back(add(Role::coordinator, id, kFirstCoordinatorNode + id).process.name());
-  for (u32 id = 0; id < plan.stores; ++id) stores_.push_back(&add(Role::store, id, id));
+  for (u32 id = 0; id < plan.stores; ++id) stores_.push_back(&add(Role::store, id, id / plan.stores_per_node));
   for (u32 id = 0; id < plan.gateways; ++id) add(Role::gateway, id, kFirstGatewayNode + id);
   while (workers_added_ < plan.workers) add_worker(false);
 }

@@ -26,6 +26,7 @@ struct Plan {
   /// Each worker has from one thread to this many.
   u32 most_threads = 1;
   u32 stores = 3;
+  u32 stores_per_node = 1;
   u32 coordinators = 2;
   u32 gateways = 1;
   u32 etcd_members = 1;

@@ -45,6 +45,9 @@ std::span<const Storm::Kind> Storm::kinds() {
       {"destroy a worker", rough, &Storm::destroy_worker},
       {"bar a worker", rough, &Storm::bar_worker},
       {"destroy a store", rough, &Storm::destroy_store},
+      {"kill a disk", rough, &Storm::kill_disk},
+      {"fail reads", rough, &Storm::fail_reads},
+      {"remove a store", rough, &Storm::remove_store},
       {"destroy a checkpoint", rough, &Storm::destroy_checkpoint},
       {"strand a chunk", rough, &Storm::strand_chunk},
   };
@@ -374,6 +377,43 @@ bool Storm::destroy_store() {
   world_.timeline.trace(store.process.name(), "is gone for good");
   store.retired = true;
   store.drive->overwrite({});
+  return true;
+}
+
+/// The store lives on. Its disk is dead for long enough to be replaced, and then has all its files again.
+bool Storm::kill_disk() {
+  if (plan_.weather == Weather::amnesia || std::exchange(has_killed_disk_, true)) return false;
+  Post& store = any(Role::store);
+  world_.timeline.trace(store.process.name(), "has a dead disk");
+  store.drive->dead = true;
+  world_.timeline.after(kStranded, [&store] { store.drive->dead = false; });
+  return true;
+}
+
+/// No store can read a chunk for a while, just when the saved tick is needed.
+bool Storm::fail_reads() {
+  for (Post* store : cluster_.posts_of(Role::store)) {
+    store->drive->unreadable = true;
+    world_.timeline.after(any_length(), [store] { store->drive->unreadable = false; });
+  }
+  any(Role::worker).process.kill();
+  return true;
+}
+
+/// The store is asked to drain, and its disk is taken away as soon as it has.
+bool Storm::remove_store() {
+  Post& store = any(Role::store);
+  if (!store.process.alive() || std::exchange(store.leaving, true)) return false;
+  store.process.on_end = [this, &store, supervise = store.process.on_end](bool drained) {
+    // It cannot know of damage that the others have yet to find.
+    if (drained && cluster_.posts_of(Role::store).size() > kQuorum && may_lose(store, {})) {
+      world_.timeline.trace(store.process.name(), "is removed");
+      store.retired = true;
+      store.drive->overwrite({});
+    }
+    supervise(drained);
+  };
+  store.process.deliver(Terminate{.for_good = true});
   return true;
 }
 

@@ -20,7 +20,7 @@ class Storm {
 
   const EtcdRot& etcd_rot() const { return etcd_rot_; }
 
-  /// No fault lasts longer, but for the stranding of a chunk, the barring of a worker, and a slow machine.
+  /// No fault lasts longer, but for the stranding of a chunk, a dead disk, the barring of a worker, and a slow machine.
   static constexpr Duration kLongestFault = 6s;
 
  private:
@@ -78,6 +78,9 @@ class Storm {
   bool damage_file();
   bool swap_disk();
   bool destroy_store();
+  bool kill_disk();
+  bool fail_reads();
+  bool remove_store();
   bool destroy_checkpoint();
   bool strand_chunk();
 
@@ -93,6 +96,7 @@ class Storm {
   std::optional<u64> ambush_;
   Duration next_stall_at_{};
   bool has_stranded_ = false;
+  bool has_killed_disk_ = false;
 };
 
 }  // namespace tickgrid::sim

@@ -26,6 +26,10 @@ void add_run(MetricsPage& page, const gateway::Overview& run) {
   for (const Address& member : run.status.damaged_etcd_members) {
     page.gauge("tickgrid_run_etcd_member_damaged", "1 for each of them, by its address.", 1, label("member", member));
   }
+  page.gauge("tickgrid_run_missing_copies", "Copies that the saved tick's chunks and the archives lack, of three each.",
+             double(run.status.missing_copies));
+  page.gauge("tickgrid_run_given_up_tick", "The highest saved tick that was ever given up, or -1.",
+             double(run.status.given_up_tick));
   page.gauge("tickgrid_run_cores_needed", "0, or how many cores a cluster that is too small for the pace needs.",
              run.status.cores_needed);
   page.gauge("tickgrid_run_slow_machines", "How many machines or workers are in quarantine.",

@@ -16,6 +16,9 @@ class Archiver {
 
   /// If an archive counts, adds it to the entry and returns the new base.
   std::optional<RunImage> propose(Entry& entry);
+  std::vector<StoreId> receiving_stores() const {
+    return current_ ? current_->ref.chunk.stores : std::vector<StoreId>{};
+  }
 
  private:
   struct UnderWay {

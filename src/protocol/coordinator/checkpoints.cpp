@@ -21,6 +21,12 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
   const Roll& roll = context.roll;
   std::vector<StoreLocation> known = context.books().stores;
   std::ranges::sort(known, {}, &StoreLocation::id);
+  std::set<std::string_view> staying;
+  for (const StoreLocation& store : context.books().stores) {
+    if (roll.is_usable(store) && !roll.is_leaving(store.id)) staying.insert(store.machine);
+  }
+  if (staying.size() >= kQuorum)
+    std::erase_if(known, [&](const StoreLocation& store) { return roll.is_leaving(store.id); });
   const auto unusable =
       std::ranges::stable_partition(known, [&](const StoreLocation& store) { return roll.is_usable(store); });
   std::set<std::string> machines;
@@ -63,7 +69,9 @@ void Checkpoints::observe(const TickRecord& record) {
 
 void Checkpoints::note_published(const Tally& tally) {
   current_->tally = tally;
-  current_->epoch = context_.schedule().layout_at(current_->order.tick).epoch;
+  const std::optional<Manifest>& saved = context_.books().saved;
+  const bool is_saved = saved && saved->tick == current_->order.tick;
+  current_->epoch = is_saved ? saved->epoch : context_.schedule().layout_at(current_->order.tick).epoch;
   current_->writers = context_.schedule().layout_at(current_->order.tick + 1).roster;
 }
 
@@ -76,6 +84,15 @@ void Checkpoints::add(PartStored part) {
 bool Checkpoints::awaits(WorkerId worker) const {
   return current_ && current_->writers && find_member(*current_->writers, worker) != nullptr &&
          !current_->parts.contains(worker);
+}
+
+std::set<StoreId> Checkpoints::receiving_stores() const {
+  std::set<StoreId> stores;
+  if (!current_) return stores;
+  for (const Copyset& copyset : current_->order.copysets) {
+    for (const StoreLocation& store : copyset) stores.insert(store.id);
+  }
+  return stores;
 }
 
 void Checkpoints::save(Instant now, Entry& entry) {
@@ -185,14 +202,24 @@ Manifest Checkpoints::assemble() const {
   return manifest;
 }
 
+/// Whether the saved tick has lost its copies, and the workers hold it.
+bool Checkpoints::can_save_again(Tick tick) const {
+  if (tick != context_.state().saved_tick() || !context_.saved_is_in_danger()) return false;
+  return std::ranges::all_of(*context_.schedule().layout_at(tick + 1).roster, [&](const Member& writer) {
+    const WorkerBeat* beat = context_.current_beat(writer);
+    return beat != nullptr && beat->whole_tick == tick;
+  });
+}
+
 void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry) {
   // No worker can have left this tick yet.
   const Tick tick = rest_tick.value_or(context_.rest_tick());
   const Tick saved = context_.state().saved_tick();
   const Duration every = context_.options.checkpoint_every;
-  const bool awaited = rest_tick || requested_ > saved;
+  const bool awaited = rest_tick || requested_ > saved || context_.saved_is_in_danger();
   const bool due = awaited || (every > Duration{} && now >= due_at_);
-  if (!due || current_ || tick <= saved || find_change<Manifest>(entry.books) != nullptr) return;
+  if (!due || current_ || find_change<Manifest>(entry.books) != nullptr) return;
+  if (tick <= saved && !can_save_again(tick)) return;
   std::vector<Copyset> copysets = choose_copysets(context_, failures_);
   if (copysets.empty()) return;
 

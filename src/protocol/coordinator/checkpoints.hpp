@@ -5,7 +5,8 @@
 namespace tickgrid {
 
 /// Sets of three stores on different machines, such that each usable store is in one. None without a quorum.
-/// A store whose machine is in quarantine is used only if there would otherwise be fewer than three.
+/// A store whose machine is in quarantine is used only if there would otherwise be fewer than three, and one that is
+/// leaving only if there would otherwise be no quorum.
 std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation);
 
 /// Orders checkpoints, one at a time, and saves a tick when every part counts and adds up to what was published.
@@ -28,6 +29,7 @@ class Checkpoints {
 
   /// Whether the checkpoint under way may still need something of this worker.
   bool awaits(WorkerId worker) const;
+  std::set<StoreId> receiving_stores() const;
   /// How long the checkpoint under way has taken.
   Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
   /// Why nothing is being saved, for the operator. It stands until something is.
@@ -47,6 +49,7 @@ class Checkpoints {
     u64 stored_chunks = 0;
   };
 
+  bool can_save_again(Tick tick) const;
   void note_published(const Tally& tally);
   void note_progress(Instant now);
   /// The writers that get no answer from their stores, once no other is awaited.

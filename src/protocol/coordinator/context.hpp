@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/census.hpp"
 #include "protocol/coordinator/etcd_quorum.hpp"
 #include "protocol/coordinator/quarantine.hpp"
 #include "protocol/coordinator/roll.hpp"
@@ -19,6 +20,7 @@ struct LeaderContext {
   /// The ceiling that this leader found, until it starts a generation. Lost entries may have sealed that far.
   Tick inherited_ceiling = std::min(books().ceiling, options.ticks);
   Quarantine quarantine{effects};
+  Census census{};
 
   const RunState& state() const { return log.state(); }
   const Schedule& schedule() const { return state().schedule(); }
@@ -31,7 +33,11 @@ struct LeaderContext {
   Tick rest_tick() const { return schedule().horizon() - 1; }
 
   /// Until it is, etcd may forget the saved tick, and the one before must be kept.
-  bool saved_is_witnessed() const { return books().witnessed.saved_tick == state().saved_tick(); }
+  bool saved_is_witnessed() const { return books().witnessed.checkpoint == state().saved_order(); }
+  /// Whether the tick that clients are told is saved still has its copies.
+  bool saved_is_held() const { return census.vouches_for(books().witnessed.checkpoint); }
+  /// Whether the saved tick is known to have lost them, so that the workers' own state is not to be thrown away.
+  bool saved_is_in_danger() const { return !census.danger().empty(); }
   /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.
   Tick must_reach() const { return std::max(books().replay_through, inherited_ceiling - 1); }
 

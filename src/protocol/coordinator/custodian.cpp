@@ -2,13 +2,47 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
+#include "base/hash.hpp"
+
 namespace tickgrid {
+namespace {
+
+using Copy = Census::Copy;
+using Standing = Census::Standing;
+using State = Census::State;
+using Use = Census::Chunk::Use;
+
+constexpr std::size_t kMostRehomedAtOnce = 4096;
+
+bool is_held(const Copy& copy) { return copy.state == State::held && copy.standing != Standing::gone; }
+
+/// The copy is there or can be expected, and will remain.
+bool is_home(const Copy& copy) { return copy.standing == Standing::staying && !copy.is_overdue; }
+
+bool is_lasting(const Copy& copy) { return is_held(copy) && is_home(copy); }
+
+}  // namespace
+
+Custodian::Custodian(const LeaderContext& context, Census& census, const Notary& notary)
+    : context_(context), census_(census), notary_(notary), rearranged_in_(context.state().position().index) {
+  revise_keeps();
+}
 
 void Custodian::hear(const StoreBeat& beat) {
   const Address& store = beat.location.address;
-  if (beat.keep >= nothing_.version) return;
+  if (beat.keep >= nothing_.version && beat.inspection >= nothing_.inspection) return;
   const auto keep = keeps_.find(beat.location.id);
   context_.effects.send(store, Lane::control, keep != keeps_.end() ? keep->second : nothing_);
+}
+
+void Custodian::inspect() {
+  if (!context_.saved_is_held()) return;
+  // No earlier leader has used so high a number.
+  nothing_.inspection = std::max(nothing_.inspection, u64{raw(context_.log.term())} << 32) + 1;
+  for (auto& [store, keep] : keeps_) keep.inspection = nothing_.inspection;
+  census_.await_inspection(nothing_.inspection);
 }
 
 void Custodian::committed(const Entry& entry) {
@@ -16,15 +50,22 @@ void Custodian::committed(const Entry& entry) {
     return !std::holds_alternative<Records>(change) && !std::holds_alternative<Ceiling>(change) &&
            !std::holds_alternative<Witnessed>(change);
   };
+  const auto* manifest = find_change<Manifest>(entry.books);
   if (std::ranges::any_of(entry.books, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
-    revise_keeps();
+    revise_keeps(manifest != nullptr ? manifest->order : LogIndex{});
+  if (find_change<Rehome>(entry.books) != nullptr || find_change<Retirement>(entry.books) != nullptr)
+    rearranged_in_ = entry.index;
 }
 
-void Custodian::revise_keeps() {
+void Custodian::revise_keeps(LogIndex counted) {
+  census_.list(context_.state(), counted);
   const Books& books = context_.books();
   const LogIndex version = context_.state().position().index;
   const std::optional<CheckpointOrder>& order = context_.schedule().checkpoint();
-  nothing_ = {.version = version, .dead_before = order ? order->id : version};
+  nothing_ = {.version = version, .dead_before = order ? order->id : version, .inspection = nothing_.inspection};
+  for (const GivenUp& lost : books.given_up) {
+    if (lost.tick > books.witnessed.saved_tick) nothing_.live.push_back(lost.order);
+  }
 
   std::vector<const ChunkRef*> chunks;
   for (const auto* manifest : {&books.saved, &books.previous}) {
@@ -49,68 +90,125 @@ void Custodian::revise_keeps() {
   }
 }
 
-void Custodian::propose(Entry& entry) const {
-  const Books& books = context_.books();
-  for (const auto& [id, heard] : context_.roll.stores()) {
-    if (std::ranges::count(books.stores, heard.beat.location) == 0) entry.books.emplace_back(heard.beat.location);
-  }
+void Custodian::propose(Entry& entry, const std::set<StoreId>& receiving) {
+  enlist(entry);
   // What follows is judged by the chunks that the log lists now.
   if (find_change<Manifest>(entry.books) != nullptr || find_change<ArchiveRef>(entry.books) != nullptr) return;
-  if (books.previous && context_.saved_is_witnessed() && all_copies_exist())
+  if (std::exchange(round_, census_.round()) == census_.round()) return;
+  if (context_.books().previous && context_.saved_is_witnessed() && saved_has_all_copies())
     entry.books.emplace_back(Previous::released);
 
-  // A store may be forgotten between a checkpoint's order and its manifest, which then names it again.
-  std::set<StoreId> named;
-  for (const StoreLocation& store : books.stores) named.insert(store.id);
-  for (const auto& [id, keep] : keeps_) named.insert(id);
-  for (const StoreId store : named) {
-    const std::optional<BookChange> change = context_.roll.has_given_up_on(store) ? replace(store) : std::nullopt;
-    if (change) return entry.books.push_back(*change);
+  const std::vector<StoreLocation> able = hosts();
+  if (Rehome rehome = find_homes(able); !rehome.chunks.empty()) {
+    context_.effects.info("rehoming", fmt::format("{} chunks change their stores", rehome.chunks.size()));
+    entry.books.emplace_back(std::move(rehome));
+  } else if (find_change<StoreLocation>(entry.books) == nullptr) {
+    retire(entry, able, receiving);
+    dismiss(able, receiving);
   }
 }
 
-/// The next step in doing without a store. It stays listed until others really hold its chunks, since it may have the
-/// only sound copy of one, and come back.
-std::optional<BookChange> Custodian::replace(StoreId store) const {
-  const Keep& orphans = keeps_.contains(store) ? keeps_.at(store) : nothing_;
-  bool copied = context_.roll.stores().size() >= kCopies;
-  for (const ChunkRef& chunk : orphans.chunks) {
-    const std::size_t holders =
-        std::ranges::count_if(chunk.stores, [&](StoreId id) { return holds_all_its_chunks(id); });
-    const std::size_t homes =
-        std::ranges::count_if(chunk.stores, [&](StoreId id) { return !context_.roll.has_given_up_on(id); });
-    copied &= holders >= kCopies;
-    if (homes >= kCopies) continue;
-    const std::optional<StoreId> home = new_home_for(chunk, orphans.stores);
-    if (!home) return std::nullopt;
-    context_.effects.warn("rehoming",
-                          fmt::format("store {} is gone; its chunks go to store {}", raw(store), raw(*home)));
-    return Rehome{store, *home};
+/// A store that was retired while it lived is listed again once it is well and stays, or if a chunk needs it.
+void Custodian::enlist(Entry& entry) const {
+  const std::vector<StoreLocation>& listed = context_.books().stores;
+  for (const auto& [id, heard] : context_.roll.stores()) {
+    const StoreBeat& beat = heard.beat;
+    if (std::ranges::count(listed, beat.location) > 0) continue;
+    const bool is_fit = context_.roll.is_usable(beat.location) && !beat.leaving;
+    const bool has_moved = std::ranges::count(listed, id, &StoreLocation::id) > 0;
+    if (is_fit || has_moved || is_needed(id)) entry.books.emplace_back(beat.location);
   }
-  return copied ? std::optional(Retirement{store}) : std::nullopt;
 }
 
-bool Custodian::holds_all_its_chunks(StoreId store) const {
-  const auto heard = context_.roll.stores().find(store);
-  return heard != context_.roll.stores().end() && heard->second.beat.keep >= nothing_.version &&
-         heard->second.beat.missing_chunks == 0;
+bool Custodian::is_needed(StoreId store) const { return keeps_.contains(store) && needed_for(kCopies).contains(store); }
+
+bool Custodian::saved_has_all_copies() const {
+  return std::ranges::all_of(census_.chunks() | std::views::values, [](const Census::Chunk& chunk) {
+    const std::size_t wanted = std::clamp(chunk.copies.size(), kQuorum, kCopies);
+    return chunk.use != Use::saved || chunk.machines(is_held) >= wanted;
+  });
 }
 
-bool Custodian::all_copies_exist() const {
-  return std::ranges::all_of(keeps_, [&](const auto& keep) { return holds_all_its_chunks(keep.first); });
+std::vector<StoreLocation> Custodian::hosts() const {
+  std::vector<StoreLocation> found;
+  std::ranges::copy_if(context_.books().stores, std::back_inserter(found), [&](const StoreLocation& store) {
+    return context_.roll.is_usable(store) && !context_.roll.is_leaving(store.id);
+  });
+  return found;
 }
 
-/// A usable store, on another machine than any of the chunk's stores, whose locations are among `known`.
-std::optional<StoreId> Custodian::new_home_for(const ChunkRef& chunk, std::span<const StoreLocation> known) const {
-  const auto shares_a_machine = [&](const StoreLocation& store) {
-    return std::ranges::any_of(known, [&](const StoreLocation& holder) {
-      return holder.machine == store.machine && std::ranges::count(chunk.stores, holder.id) > 0;
-    });
-  };
+Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
+  std::map<StoreId, std::string_view> machine_of;
+  for (const StoreLocation& store : context_.books().stores) machine_of[store.id] = store.machine;
+
+  Rehome rehome;
+  for (const auto& [name, chunk] : census_.chunks()) {
+    const bool is_whole = chunk.machines(is_lasting) >= kCopies;
+    const bool has_surplus = is_whole && !std::ranges::all_of(chunk.copies, is_home);
+    const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
+    if (!has_surplus && (chunk.machines(is_home) >= kCopies || !has_source)) continue;
+
+    std::vector<StoreId> stores;
+    std::set<std::string_view> machines;
+    for (const Copy& copy : chunk.copies) {
+      if (is_home(copy)) machines.insert(machine_of[copy.store]);
+      if (is_home(copy) || !is_whole) stores.push_back(copy.store);
+    }
+    // The chunks of one copyset stay together, and those of different ones go to different stores.
+    const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(hosts.size(), 1);
+    for (std::size_t tried = 0; tried < hosts.size() && machines.size() < kCopies; ++tried) {
+      const StoreLocation& host = hosts[(first + tried) % hosts.size()];
+      if (std::ranges::count(stores, host.id) == 0 && machines.insert(host.machine).second) stores.push_back(host.id);
+    }
+    if (stores.size() != chunk.copies.size()) rehome.chunks.push_back({name, std::move(stores)});
+    if (rehome.chunks.size() == kMostRehomedAtOnce) break;
+  }
+  return rehome;
+}
+
+std::set<StoreId> Custodian::needed_for(std::size_t copies) const {
+  std::set<StoreId> needed;
+  for (const auto& [name, chunk] : census_.chunks()) {
+    if (chunk.machines(is_lasting) >= copies) continue;
+    // An archive that nobody is known to have goes on naming its stores, but does not keep the silent ones witnesses.
+    const auto is_missing = [](const Copy& copy) { return copy.state >= State::absent; };
+    if (chunk.use == Use::archive && std::ranges::all_of(chunk.copies, is_missing)) continue;
+    for (const Copy& copy : chunk.copies) needed.insert(copy.store);
+  }
+  return needed;
+}
+
+void Custodian::retire(Entry& entry, std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const {
+  const Roll& roll = context_.roll;
+  if (hosts.size() < kCopies) return;
+  std::optional<std::set<StoreId>> needed;
   for (const StoreLocation& store : context_.books().stores) {
-    if (context_.roll.is_usable(store) && !shares_a_machine(store)) return store.id;
+    const bool is_silent = roll.has_given_up_on(store.id);
+    // Stores that leave go one at a time, so that each majority of witnesses overlaps the one before.
+    const bool may_leave = roll.is_leaving(store.id) && notary_.is_witnessed(rearranged_in_);
+    if (!is_silent && !roll.has_dead_disk(store.id) && !may_leave) continue;
+    if (!is_silent && receiving.contains(store.id)) continue;
+    if (!needed) needed = needed_for(kCopies);
+    if (needed->contains(store.id)) continue;
+    context_.effects.warn("store_retired", fmt::format("the run does without store {}", raw(store.id)));
+    entry.books.emplace_back(Retirement{store.id});
+    return;
   }
-  return std::nullopt;
+}
+
+/// A store that leaves goes once it is retired. If only two machines stay, it goes once both hold its chunks, and the
+/// run can do without it as a witness.
+void Custodian::dismiss(std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const {
+  const std::vector<StoreLocation>& listed = context_.books().stores;
+  std::set<std::string_view> machines;
+  for (const StoreLocation& host : hosts) machines.insert(host.machine);
+  const bool two_must_do = machines.size() == kQuorum && 2 * hosts.size() > listed.size();
+  for (const auto& [id, heard] : context_.roll.stores()) {
+    if (!heard.beat.leaving || receiving.contains(id) || !notary_.is_witnessed(rearranged_in_)) continue;
+    const bool is_retired = std::ranges::count(listed, id, &StoreLocation::id) == 0 && !is_needed(id);
+    if (is_retired || (two_must_do && !needed_for(kQuorum).contains(id)))
+      context_.effects.send(heard.beat.location.address, Lane::control, Leave{heard.beat.incarnation, true});
+  }
 }
 
 }  // namespace tickgrid

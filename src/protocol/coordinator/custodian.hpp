@@ -1,28 +1,44 @@
 #pragma once
 
-#include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/notary.hpp"
 
 namespace tickgrid {
 
-/// Looks after the stores: tells each what to hold, and finds new homes for the chunks of one that is gone.
+/// Looks after the stores. It tells each what to hold, and gives a chunk more homes until it is on three machines that
+/// are staying. Only then does the chunk cease to name a store that is gone or leaving.
 class Custodian {
  public:
-  explicit Custodian(const LeaderContext& context) : context_(context) { revise_keeps(); }
+  Custodian(const LeaderContext& context, Census& census, const Notary& notary);
 
   void hear(const StoreBeat& beat);
+  /// Has the stores read the saved tick from their disks, before it is confirmed once more.
+  void inspect();
   void committed(const Entry& entry);
-  void propose(Entry& entry) const;
+  /// `receiving` are the stores to which a checkpoint or an archive is on its way.
+  void propose(Entry& entry, const std::set<StoreId>& receiving);
 
  private:
-  void revise_keeps();
-  bool holds_all_its_chunks(StoreId store) const;
-  bool all_copies_exist() const;
-  std::optional<BookChange> replace(StoreId store) const;
-  std::optional<StoreId> new_home_for(const ChunkRef& chunk, std::span<const StoreLocation> known) const;
+  void revise_keeps(LogIndex counted = {});
+  void enlist(Entry& entry) const;
+  bool is_needed(StoreId store) const;
+  bool saved_has_all_copies() const;
+  /// The stores that can be given chunks.
+  std::vector<StoreLocation> hosts() const;
+  Rehome find_homes(std::span<const StoreLocation> hosts) const;
+  /// The stores without which some chunk would be on fewer machines than this.
+  std::set<StoreId> needed_for(std::size_t copies) const;
+  void retire(Entry& entry, std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const;
+  void dismiss(std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const;
 
   const LeaderContext& context_;
+  Census& census_;
+  const Notary& notary_;
   Keep nothing_;
   std::map<StoreId, Keep> keeps_;
+  /// The round of the census that has been acted on.
+  u64 round_ = 0;
+  /// No later entry has rehomed a chunk or retired a store.
+  LogIndex rearranged_in_;
 };
 
 }  // namespace tickgrid

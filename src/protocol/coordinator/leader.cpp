@@ -18,7 +18,7 @@ Leader::Leader(LeaderContext context, Instant now)
     : context_(std::move(context)),
       publisher_(context_, now),
       notary_(context_),
-      custodian_(context_),
+      custodian_(context_, context_.census, notary_),
       model_(context_),
       inputs_(context_, model_),
       sealer_(context_, publisher_, model_, now),
@@ -167,6 +167,7 @@ Instant Leader::advance(Instant now) {
   if (now >= next_review_) {
     next_review_ = now + kReviewEvery;
     reviewed_at_ = now;
+    context_.census.take(now, context_.books(), context_.roll);
     context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
     recovery_.examine(now, sealer_.has_found_room());
     serve_requests(now);
@@ -213,7 +214,9 @@ void Leader::draft(Instant now, Entry& entry) {
   if (may_compute && may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {
-    custodian_.propose(entry);
+    std::set<StoreId> receiving = checkpoints_.receiving_stores();
+    for (const StoreId store : archiver_.receiving_stores()) receiving.insert(store);
+    custodian_.propose(entry, receiving);
     if (may_compute && context_.begun()) draft_ticks(now, entry);
   }
   notary_.propose(entry);

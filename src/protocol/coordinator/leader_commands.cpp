@@ -12,6 +12,11 @@ using Outcome = CommandReply::Outcome;
 constexpr Duration kRememberFor = 10s;
 constexpr std::size_t kMostRequests = 16'384;
 
+bool relies_on_saved_tick(const Command::Action& action) {
+  const auto* intent = std::get_if<Intent>(&action);
+  return std::holds_alternative<Command::Save>(action) || (intent != nullptr && *intent == Intent::stop);
+}
+
 }  // namespace
 
 void Leader::accept(Instant now, const Address& gateway, const Command& command) {
@@ -25,6 +30,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   // Before any tick is published, a save waits for the first.
   const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, Tick{0}});
   requests_.emplace(key, Request{command.action, now, published});
+  if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
+    custodian_.inspect();
   std::visit(Overloaded{
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },
                  [&](const Command::Save&) { checkpoints_.request(published); },
@@ -69,7 +76,9 @@ std::optional<CommandReply> Leader::serve(const Request& request) {
       Overloaded{
           [&](const Command::AddInput& input) { return inputs_.submit(input); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
-          [&](const Command::Save&) { return saved >= request.tick ? Reply({.tick = saved}) : std::nullopt; },
+          [&](const Command::Save&) {
+            return saved >= request.tick && context_.saved_is_held() ? Reply({.tick = saved}) : std::nullopt;
+          },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           repartition,

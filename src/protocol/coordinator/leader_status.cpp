@@ -14,6 +14,8 @@ constexpr const char* kTooFewStores = "too few stores are up and able to write";
 
 Status Leader::status(Instant now) const {
   auto [phase, reason] = diagnose(now);
+  if (context_.saved_is_in_danger() && !alarmed() && notary_.has_witnesses())
+    reason += (reason.empty() ? "" : "; ") + context_.census.danger();
   if (reason.empty()) reason = context_.etcd.describe_damage();
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
@@ -27,7 +29,11 @@ Status Leader::status(Instant now) const {
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .slow_machines = context_.quarantine.list(),
-                .cores_needed = health_.too_small ? health_.threads_needed : 0};
+                .cores_needed = health_.too_small ? health_.threads_needed : 0,
+                .missing_copies = context_.census.missing_copies(),
+                .saved_tick_is_held = context_.saved_is_held()};
+  for (const GivenUp& lost : context_.books().given_up)
+    status.given_up_tick = std::max(status.given_up_tick, lost.tick);
   for (const auto& [id, heard] : context_.roll.workers()) {
     if (heard.beat.leaving) status.leaving.push_back(id);
     if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back({id, heard.beat.member.machine});

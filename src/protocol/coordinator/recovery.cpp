@@ -81,6 +81,8 @@ std::optional<Tick> Recovery::barrier() const {
 
 void Recovery::examine(Instant now, bool outgrown) {
   outgrown_ = outgrown;
+  // A worker may have asked only the stores that the chunk used to have.
+  chunk_lost_ &= context_.census.has_lost_saved_tick();
   if (overflow_ && context_.state().saved_tick() >= overflow_->tick) {
     overflow_.reset();
     workers_advised_ = attempts_ = 0;
@@ -109,6 +111,7 @@ std::string Recovery::find_cause() const {
 
   // At rest on a saved tick, a new generation replays nothing. It is how tiles move when no tick can run.
   if (context_.state().saved_tick() != context_.rest_tick()) return find_unsavable();
+  if (context_.saved_is_in_danger()) return {};
   if (outgrown_ || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
   const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest) return {};

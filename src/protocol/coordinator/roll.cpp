@@ -77,6 +77,14 @@ void Roll::hear(const Report& report) {
   }
 }
 
+void Roll::hear(const StoreBeat& beat) {
+  stores_[beat.location.id] = {beat, now_};
+  if (beat.trouble.empty())
+    disks_failing_since_.erase(beat.location.id);
+  else
+    disks_failing_since_.try_emplace(beat.location.id, now_);
+}
+
 const WorkerBeat* Roll::beat_of(const Member& member) const {
   const auto known = workers_.find(member.id);
   return known != workers_.end() && known->second.beat.member.incarnation == member.incarnation ? &known->second.beat
@@ -95,13 +103,22 @@ u64 Roll::capacity_bytes() const {
 
 bool Roll::is_usable(const StoreLocation& store) const {
   const auto known = stores_.find(store.id);
-  return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty();
+  return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty() &&
+         !has_dead_disk(store.id);
 }
 
 bool Roll::has_given_up_on(StoreId store) const {
   if (stores_.contains(store)) return false;
   const auto dead = stores_last_heard_.find(store);
   return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_) >= kGiveUpOnStoreAfter;
+}
+
+bool Roll::has_dead_disk(StoreId store) const {
+  const auto known = stores_.find(store);
+  if (known == stores_.end()) return false;
+  const auto failing = disks_failing_since_.find(store);
+  return known->second.beat.disk_backlog >= kGiveUpOnStoreAfter ||
+         (failing != disks_failing_since_.end() && now_ - failing->second >= kGiveUpOnStoreAfter);
 }
 
 Term Roll::highest_term() const {

@@ -30,7 +30,7 @@ class Roll {
   bool hear(const WorkerBeat& beat);
   /// A worker whose report arrives is alive, even if its own link is stalled. If that lasts, it cannot be led.
   void hear(const Report& report);
-  void hear(const StoreBeat& beat) { stores_[beat.location.id] = {beat, now_}; }
+  void hear(const StoreBeat& beat);
   void hear(const Address& from, const GatewayBeat& beat) { gateways_[from] = {beat, now_}; }
 
   /// These hold only the living.
@@ -53,8 +53,11 @@ class Roll {
 
   /// Alive, at this address, and able to write.
   bool is_usable(const StoreLocation& store) const;
+  bool is_leaving(StoreId store) const { return stores_.contains(store) && stores_.at(store).beat.leaving; }
   /// Whether the store has been silent for so long that the run carries on without it.
   bool has_given_up_on(StoreId store) const;
+  /// Whether it lives, but its disk has failed or hung for as long.
+  bool has_dead_disk(StoreId store) const;
 
   /// The highest term that a living worker or gateway follows. It ignores a leader of any lower one.
   Term highest_term() const;
@@ -79,6 +82,7 @@ class Roll {
   /// Workers that were replaced, or fell silent and have not come back.
   std::set<Incarnation> gone_;
   std::map<StoreId, Instant> stores_last_heard_;
+  std::map<StoreId, Instant> disks_failing_since_;
 };
 
 }  // namespace tickgrid

@@ -8,7 +8,13 @@ constexpr Duration kProbeEvery = 1s;
 
 }  // namespace
 
-void Disk::read(std::string file, Done done) { request(DiskRequest::Kind::read, std::move(file), {}, std::move(done)); }
+void Disk::read(std::string file, Done done) {
+  request(DiskRequest::Kind::read, std::move(file), {},
+          [this, done = std::move(done)](Instant now, const DiskResult& result) {
+            if (!result.error.empty() && !result.not_found) begin_probing(now, Bytes::copy_of(kProbeFile));
+            done(now, result);
+          });
+}
 
 void Disk::remove(std::string file, Done done) {
   request(DiskRequest::Kind::remove, std::move(file), {}, std::move(done));
@@ -19,8 +25,7 @@ void Disk::write(std::string file, Bytes bytes, Done done) {
           [this, file, bytes, done = std::move(done)](Instant now, const DiskResult& result) {
             if (!result.error.empty() && trouble_.empty()) {
               trouble_ = result.error;
-              probe_bytes_ = bytes;
-              probe_at_ = now + kProbeEvery;
+              begin_probing(now, bytes);
               effects_.error("disk_trouble", "cannot write " + file + ": " + trouble_);
             }
             done(now, result);
@@ -36,19 +41,30 @@ Duration Disk::backlog(Instant now) {
   return pending_.empty() ? Duration{} : now - pending_.begin()->second.seen_at;
 }
 
+void Disk::begin_probing(Instant now, const Bytes& bytes) {
+  if (probe_bytes_ && probe_bytes_->size() >= bytes.size()) return;
+  if (!probe_bytes_) probe_at_ = now + kProbeEvery;
+  probe_bytes_ = bytes;
+}
+
 void Disk::probe(Instant now) {
   if (now < probe_at_) return;
   probe_at_ = kNever;
-  write(kProbeFile, probe_bytes_, [this](Instant, const DiskResult& written) {
-    remove(kProbeFile, [this, error = written.error](Instant removed_at, const DiskResult&) {
-      trouble_ = error;
-      if (error.empty()) {
-        probe_bytes_ = {};
-        effects_.info("disk_recovered", "the disk can be written again");
-      } else {
-        probe_at_ = removed_at + kProbeEvery;
-      }
-    });
+  write(kProbeFile, probe_bytes_.value(), [this](Instant, const DiskResult& written) {
+    if (!written.error.empty()) return end_probe(written.error);
+    read(kProbeFile, [this](Instant, const DiskResult& read_back) { end_probe(read_back.error); });
+  });
+}
+
+void Disk::end_probe(const std::string& error) {
+  remove(kProbeFile, [this, error](Instant now, const DiskResult&) {
+    if (trouble_.empty() && !error.empty()) effects_.error("disk_trouble", error);
+    if (!trouble_.empty() && error.empty()) effects_.info("disk_recovered", "the disk can be written again");
+    trouble_ = error;
+    if (error.empty())
+      probe_bytes_.reset();
+    else
+      probe_at_ = now + kProbeEvery;
   });
 }
 

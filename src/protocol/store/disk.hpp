@@ -19,13 +19,13 @@ class Disk {
   void remove(std::string file, Done done);
 
   void handle(Instant now, const DiskResult& result);
-  /// After a failed write, tries one of the same size now and then until it works.
+  /// After a failed write or read, writes a file of the same size and reads it back, now and then until that works.
   void probe(Instant now);
 
   /// For how long the oldest request under way has been waiting, counted from the first call that saw it.
   Duration backlog(Instant now);
 
-  /// Why the last write failed. Empty if none has, or if a probe has worked since.
+  /// Why the last write or probe failed. Empty if none has, or if a probe has worked since.
   const std::string& trouble() const { return trouble_; }
 
  private:
@@ -34,6 +34,8 @@ class Disk {
     Instant seen_at = kNever;
   };
 
+  void begin_probing(Instant now, const Bytes& bytes);
+  void end_probe(const std::string& error);
   void request(DiskRequest::Kind kind, std::string file, Bytes bytes, Done done);
 
   Effects& effects_;
@@ -41,7 +43,8 @@ class Disk {
   std::map<u64, Pending> pending_;
 
   std::string trouble_;
-  Bytes probe_bytes_;
+  /// Set until a probe has worked.
+  std::optional<Bytes> probe_bytes_;
   Instant probe_at_ = kNever;
 };
 

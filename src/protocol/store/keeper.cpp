@@ -15,7 +15,12 @@ Keeper::Keeper(const StoreLocation& self, Shelf& shelf, const Intake& intake, Ef
 
 void Keeper::follow(Instant now, Keep keep) {
   if (keep.version < keep_.version) return;
+  const u64 inspected = keep_.inspection;
   keep_ = std::move(keep);
+  keep_.inspection = std::max(keep_.inspection, inspected);
+  for (const ChunkRef& ref : keep_.chunks) {
+    if (keep_.inspection > inspected && ref.name.kind == ChunkName::Kind::checkpoint) shelf_.check_again(key_of(ref));
+  }
   review(now);
 }
 
@@ -53,9 +58,17 @@ Instant Keeper::advance(Instant now) {
   return shelf_.backlogged() ? kNever : fetcher_.advance(now, effects_);
 }
 
-u64 Keeper::missing_chunks() const {
-  const auto missing = [this](const ChunkRef& ref) { return !shelf_.holds(key_of(ref)); };
-  return static_cast<u64>(std::ranges::count_if(keep_.chunks, missing));
+std::vector<Shortfall> Keeper::shortfalls() const {
+  using enum Shortfall::Cause;
+  std::vector<Shortfall> found;
+  for (const ChunkRef& ref : keep_.chunks) {
+    const Shelf::Condition condition = shelf_.condition(key_of(ref));
+    if (shelf_.awaits_check(key_of(ref)))
+      found.push_back({ref.name, unchecked});
+    else if (!shelf_.holds(key_of(ref)))
+      found.push_back({ref.name, condition == Shelf::Condition::unreadable ? unreadable : absent});
+  }
+  return found;
 }
 
 bool Keeper::is_store(const Address& address) const {

@@ -17,7 +17,8 @@ class Keeper {
   Instant advance(Instant now);
 
   LogIndex version() const { return keep_.version; }
-  u64 missing_chunks() const;
+  u64 inspection() const { return keep_.inspection; }
+  std::vector<Shortfall> shortfalls() const;
 
   /// A part from a store answers the fetcher. Any other is an upload.
   bool is_store(const Address& address) const;

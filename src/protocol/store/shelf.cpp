@@ -25,6 +25,11 @@ Shelf::Condition Shelf::condition(const ChunkKey& key) const {
   return file == files_.end() ? Condition::absent : file->second.condition;
 }
 
+bool Shelf::awaits_check(const ChunkKey& key) const {
+  const auto file = files_.find(key);
+  return file != files_.end() && (file->second.condition == Condition::unchecked || file->second.in_doubt);
+}
+
 bool Shelf::is_writing(const ChunkKey& key) const {
   const auto file = files_.find(key);
   return file != files_.end() && file->second.unwritten;
@@ -49,6 +54,12 @@ void Shelf::read(Instant now, const ChunkKey& key, Read done) {
   }
   if (file->second.readers.size() == kMaxReadersOfFile) return;  // they ask again
   file->second.readers.push_back(std::move(done));
+  enqueue(key);
+}
+
+void Shelf::check_again(const ChunkKey& key) {
+  if (!holds(key)) return;
+  files_.at(key).in_doubt = true;
   enqueue(key);
 }
 
@@ -143,7 +154,7 @@ void Shelf::finish_write(Instant now, const ChunkKey& key, const DiskResult& res
 void Shelf::finish(const ChunkKey& key) {
   --under_way_;
   File& file = files_.at(key);
-  file.on_disk_queue = file.at_disk = false;
+  file.on_disk_queue = file.at_disk = file.in_doubt = false;
   if (file.unwritten || !file.readers.empty())
     enqueue(key);
   else if (file.condition == Condition::absent)

@@ -27,6 +27,7 @@ class Shelf {
 
   Condition condition(const ChunkKey& key) const;
   bool holds(const ChunkKey& key) const { return condition(key) >= Condition::sound; }
+  bool awaits_check(const ChunkKey& key) const;
   bool is_writing(const ChunkKey& key) const;
   /// Whether so much waits to be written that no more should be taken in.
   bool backlogged() const { return unwritten_bytes_ > kMaxUnwrittenBytes; }
@@ -34,6 +35,7 @@ class Shelf {
   /// `file` is sound, and the chunk is not being written already.
   void write(const ChunkKey& key, Bytes file, Written written);
   void read(Instant now, const ChunkKey& key, Read done);
+  void check_again(const ChunkKey& key);
   /// Removes the dead chunks that are not in use just now. One that is still waiting to be written never is.
   void prune(const std::function<bool(const ChunkKey&)>& dead);
 
@@ -51,6 +53,7 @@ class Shelf {
     bool on_disk_queue = false;  ///< it waits in `queue_`, or the disk is at work on it
     bool at_disk = false;
     bool write_failed = false;
+    bool in_doubt = false;
     std::optional<Bytes> unwritten;
     Written written;
     std::vector<Read> readers;

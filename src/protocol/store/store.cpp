@@ -26,7 +26,7 @@ class Store final : public Machine {
     std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
                           [&](const LinkBroken& broken) { keeper_.fetcher().handle(now, broken); },
                           [&](const DiskResult& result) { disk_.handle(now, result); },
-                          [&](const Terminate&) { effects_.exit = true; }, [](const auto&) {}},
+                          [&](const Terminate& asked) { terminate(asked); }, [](const auto&) {}},
                event);
   }
 
@@ -49,17 +49,26 @@ class Store final : public Machine {
 
  private:
   void receive(Instant now, const Address& from, Message message) {
-    std::visit(Overloaded{[&](const ChunkPart& part) {
-                            if (keeper_.is_store(from))
-                              keeper_.fetcher().handle(now, part);
-                            else
-                              intake_.handle(now, from, part);
-                          },
-                          [&](const ChunkMissing& missing) { keeper_.fetcher().handle(now, missing); },
-                          [&](const ChunkRequest& request) { serve(now, from, request); },
-                          [&](const Witness& witness) { bear_witness(from, witness); },
-                          [&](Keep& keep) { keeper_.follow(now, std::move(keep)); }, [](const auto&) {}},
-               message);
+    std::visit(
+        Overloaded{[&](const ChunkPart& part) {
+                     if (keeper_.is_store(from))
+                       keeper_.fetcher().handle(now, part);
+                     else
+                       intake_.handle(now, from, part);
+                   },
+                   [&](const ChunkMissing& missing) { keeper_.fetcher().handle(now, missing); },
+                   [&](const ChunkRequest& request) { serve(now, from, request); },
+                   [&](const Witness& witness) { bear_witness(from, witness); },
+                   [&](const Leave& leave) { effects_.exit |= leave.now && leave.incarnation == options_.incarnation; },
+                   [&](Keep& keep) { keeper_.follow(now, std::move(keep)); }, [](const auto&) {}},
+        message);
+  }
+
+  /// Once it is leaving, its exit tells whoever runs it that its chunks are safe.
+  void terminate(const Terminate& asked) {
+    if (asked.for_good && !std::exchange(leaving_, true))
+      effects_.info("store_leaving", "others must hold its chunks first");
+    effects_.exit |= !leaving_;
   }
 
   void serve(Instant now, const Address& to, const ChunkRequest& request) {
@@ -77,9 +86,10 @@ class Store final : public Machine {
   /// A store says nothing until it knows what it has witnessed, or it would vouch for a log that has gone back.
   void beat(const Address& to) {
     if (!witnessed_) return;
+    const std::vector<Shortfall> shortfalls = keeper_.shortfalls();
     effects_.send(to, Lane::control,
-                  StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(),
-                            keeper_.missing_chunks(), disk_.trouble(), disk_backlog_});
+                  StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(), shortfalls.size(),
+                            disk_.trouble(), disk_backlog_, shortfalls, keeper_.inspection(), leaving_});
   }
 
   void read_witness() {
@@ -125,6 +135,7 @@ class Store final : public Machine {
   store::Keeper keeper_;
   Instant beat_at_ = Instant::min();
   Duration disk_backlog_{};
+  bool leaving_ = false;
 
   /// The furthest position on the disk, once that has been read, and the furthest that it has been told of.
   std::optional<LogPosition> witnessed_;

@@ -68,8 +68,12 @@ void CopiesChecker::check_witnessed(LogIndex entry, std::size_t stores) const {
 }
 
 std::string CopiesChecker::missing_copy() const {
+  const std::size_t staying = std::ranges::count(cluster_.posts_of(Role::store), false, &Post::leaving);
   for (const ChunkRef& chunk : relied_on()) {
     const std::string file = chunk_file_name(key_of(chunk));
+    const std::size_t homes = std::ranges::count_if(chunk.stores, [&](StoreId id) { return !cluster_.is_retired(id); });
+    if (chunk.size > 0 && !written_off_.contains(file) && homes < std::min(staying, kCopies))
+      return fmt::format("{} is on only {} stores", file, homes);
     for (const StoreId store : chunk.stores) {
       if (!written_off_.contains(file) && !cluster_.is_retired(store) &&
           !is_sound(cluster_.drive_of(store).durable(), file))

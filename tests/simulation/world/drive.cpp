@@ -14,7 +14,7 @@ void Drive::interrupt() {
   for (const auto& [number, request] : std::exchange(under_way_, {})) {
     if (random_.one_in(3))
       perform(request);
-    else if (request.kind == DiskRequest::Kind::write && health == Health::good && random_.one_in(2))
+    else if (request.kind == DiskRequest::Kind::write && health == Health::good && !dead && random_.one_in(2))
       cached_[request.file] = request.bytes;
   }
 }
@@ -36,6 +36,8 @@ void Drive::overwrite(Files files) {
 
 DiskResult Drive::perform(const DiskRequest& request) {
   const std::string& file = request.file;
+  const bool reads_chunk = request.kind == DiskRequest::Kind::read && file.ends_with(".chunk");
+  if (dead || (unreadable && reads_chunk)) return {request.id, "input/output error"};
   switch (request.kind) {
     case DiskRequest::Kind::read:
       for (const Files* files : {&cached_, &durable_})

@@ -29,6 +29,9 @@ class Drive {
   void overwrite(Files files);
 
   Health health = Health::good;
+  /// Every request fails, or only the reads of chunks. The files are none the worse for it.
+  bool dead = false;
+  bool unreadable = false;
   Duration slowest_request = 5ms;
   /// Every request takes this much longer.
   Duration added_delay{};

@@ -41,6 +41,7 @@ class StoreTest : public testing::Test {
 
   std::map<std::string, Bytes> files;
   std::string write_error;
+  std::string read_error;
   std::optional<StoreBeat> beat;
 
  private:
@@ -59,6 +60,7 @@ class StoreTest : public testing::Test {
     if (request.kind == write && write_error.empty()) files[request.file] = request.bytes;
     if (request.kind != read) return {request.id, request.kind == write ? write_error : ""};
     if (!files.contains(request.file)) return {request.id, "no such file", true};
+    if (!read_error.empty()) return {request.id, read_error};
     return {request.id, "", false, files[request.file]};
   }
 
@@ -111,6 +113,18 @@ TEST_F(StoreTest, ReportsAFailedWriteUntilAProbeWorks) {
   wait(2s);
   EXPECT_EQ(beat->trouble, "");
   EXPECT_TRUE(files.empty());
+}
+
+TEST_F(StoreTest, ReportsADiskThatWritesButCannotRead) {
+  const Chunk chunk("0123456789");
+  files[chunk.file_name()] = chunk.file();
+  read_error = "input/output error";
+  start();
+  wait(3s);
+  EXPECT_EQ(beat->trouble, "input/output error");
+  read_error.clear();
+  wait(2s);
+  EXPECT_EQ(beat->trouble, "");
 }
 
 TEST_F(StoreTest, WithholdsAcknowledgementsWhileTheDiskLags) {

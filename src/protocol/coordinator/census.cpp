@@ -1,0 +1,133 @@
+#include "protocol/coordinator/census.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid {
+namespace {
+
+using State = Census::State;
+using Standing = Census::Standing;
+using Use = Census::Chunk::Use;
+
+/// A store that fetches nothing for this long, although there is a copy to fetch, is not counted on for that copy.
+constexpr Duration kLongestFetch = 45s;
+
+/// What a store has last said.
+struct Testimony {
+  const StoreBeat* beat = nullptr;
+  std::map<ChunkName, Shortfall::Cause> shortfalls;
+  Standing standing = Standing::gone;
+  std::size_t machine = 0;
+
+  State state_of(const ChunkName& name, LogIndex asked_in) const {
+    if (beat == nullptr) return State::out_of_reach;
+    if (beat->keep < asked_in) return State::untold;
+    const auto shortfall = shortfalls.find(name);
+    if (shortfall == shortfalls.end()) return State::held;
+    if (shortfall->second == Shortfall::Cause::unchecked) return State::untold;
+    return shortfall->second == Shortfall::Cause::unreadable ? State::unreadable : State::absent;
+  }
+};
+
+std::map<StoreId, Testimony> gather(const Books& books, const Roll& roll) {
+  std::map<StoreId, Testimony> stores;
+  for (const auto& [id, heard] : roll.stores()) {
+    stores[id].beat = &heard.beat;
+    for (const Shortfall& shortfall : heard.beat.shortfalls) stores[id].shortfalls[shortfall.name] = shortfall.cause;
+  }
+  std::map<std::string_view, std::size_t> machines;
+  for (const StoreLocation& location : books.stores) {
+    Testimony& store = stores[location.id];
+    store.machine = machines.try_emplace(location.machine, machines.size() + 1).first->second;
+    if (roll.has_given_up_on(location.id) || roll.has_dead_disk(location.id)) continue;
+    store.standing = store.beat != nullptr && store.beat->leaving ? Standing::leaving : Standing::staying;
+  }
+  return stores;
+}
+
+bool may_be_held(const Census::Copy& copy) { return copy.standing != Standing::gone && copy.state <= State::untold; }
+
+bool is_proven(const Census::Copy& copy) { return may_be_held(copy) && (copy.state == State::held || copy.is_fresh); }
+
+std::string describe_danger(const Census::Chunk& chunk, Tick tick) {
+  const auto unreadable = std::ranges::find(chunk.copies, State::unreadable, &Census::Copy::state);
+  if (unreadable != chunk.copies.end())
+    return fmt::format("store {} cannot read a chunk of saved tick {}", raw(unreadable->store), tick);
+  return fmt::format("a chunk of saved tick {} has {} on the stores that are up", tick,
+                     chunk.machines(may_be_held) == 0 ? "no copy" : "only one copy");
+}
+
+}  // namespace
+
+void Census::list(const RunState& log, LogIndex counted) {
+  std::map<ChunkName, Chunk> known = std::exchange(chunks_, {});
+  const auto add = [&](const ChunkRef& ref, Use use) {
+    if (ref.size == 0) return;
+    const std::vector<Copy>& before = known[ref.name].copies;
+    Chunk& chunk = chunks_[ref.name] = {use, {}};
+    for (const StoreId store : ref.stores) {
+      const auto copy = std::ranges::find(before, store, &Copy::store);
+      const bool is_fresh = use == Use::saved && ref.name.entry == counted;
+      chunk.copies.push_back(copy != before.end() ? *copy : Copy{store, log.position().index, is_fresh});
+    }
+  };
+  const auto add_all = [&](const std::optional<Manifest>& manifest, Use use) {
+    if (!manifest) return;
+    for (const CheckpointChunk& chunk : manifest->chunks) add(chunk.ref, use);
+  };
+  add_all(log.books().saved, Use::saved);
+  add_all(log.books().previous, Use::previous);
+  for (const ArchiveRef& archive : log.books().archives) add(archive.chunk, Use::archive);
+  due_at_ = Instant::min();
+}
+
+void Census::await_inspection(u64 inspection) {
+  inspection_ = inspection;
+  due_at_ = Instant::min();
+}
+
+void Census::take(Instant now, const Books& books, const Roll& roll) {
+  if (now < due_at_) return;
+  due_at_ = now + kBeatEvery / 2;
+  ++round_;
+  for (const auto& [id, heard] : roll.stores()) {
+    Progress& progress = progress_[id];
+    if (std::exchange(progress.missing_chunks, heard.beat.missing_chunks) > heard.beat.missing_chunks)
+      progress.at = now;
+  }
+  std::map<StoreId, Testimony> stores = gather(books, roll);
+  for (auto& [name, chunk] : chunks_) {
+    for (Copy& copy : chunk.copies) {
+      const Testimony& store = stores[copy.store];
+      copy.state = store.state_of(name, copy.asked_in);
+      if (copy.state == State::held && store.beat->inspection < inspection_) copy.state = State::untold;
+      copy.standing = store.standing;
+      copy.machine = store.machine;
+      copy.is_fresh &= copy.state == State::untold;
+    }
+    const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
+    for (Copy& copy : chunk.copies) {
+      if (copy.state == State::held || !has_source || copy.excused_at == kNever) copy.excused_at = now;
+      copy.is_overdue = now - std::max(copy.excused_at, progress_[copy.store].at) > kLongestFetch;
+    }
+  }
+  sum_up(books);
+}
+
+void Census::sum_up(const Books& books) {
+  missing_copies_ = 0;
+  unproven_.clear();
+  danger_.clear();
+  has_lost_saved_tick_ = false;
+  for (const auto& [name, chunk] : chunks_) {
+    const std::size_t copies = chunk.machines(may_be_held);
+    if (chunk.use != Use::previous) missing_copies_ += kCopies - std::min(copies, kCopies);
+    if (chunk.use != Use::archive && chunk.machines(is_proven) < kQuorum) unproven_.insert(name.entry);
+    if (chunk.use != Use::saved || copies >= kQuorum) continue;
+    if (danger_.empty()) danger_ = describe_danger(chunk, books.saved.value().tick);
+    has_lost_saved_tick_ |=
+        std::ranges::all_of(chunk.copies, [](const Copy& one) { return one.state == State::absent; });
+  }
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,246 @@
+// What becomes of the copies when stores fail or leave. The run is paused, so no new checkpoint can hide a loss.
+#include <gmock/gmock.h>
+
+#include "protocol/store/files.hpp"
+#include "simulation.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+class Custody : public testing::Test {
+ protected:
+  /// Only the first `present` stores are there from the start. It returns once the run is paused and saved.
+  void start(u32 stores, u32 stores_per_node = 1, u32 present = 100) {
+    Plan plan = steady_plan(2, 2);
+    plan.weather = Weather::rough;
+    plan.stores = stores;
+    plan.stores_per_node = stores_per_node;
+    plan.run.archive_every = 40;
+    simulation_.emplace(std::move(plan), 1, Timeline::Detail::none);
+    stores_ = cluster().posts_of(Role::store);
+    for (Post* store : stores_) {
+      store->retired = store->id >= present;
+      store->process.on_end = [store, supervise = store->process.on_end](bool drained) {
+        store->retired |= drained;
+        supervise(drained);
+      };
+    }
+    ASSERT_TRUE(within(60s, [&] { return books().archives.size() >= 4; }));
+    command(Intent::pause);
+    ASSERT_TRUE(within(20s, [&] { return status().reason == "paused by the operator"; }));
+    pass(5s);
+    resting_tick = books().saved->tick;
+  }
+
+  Cluster& cluster() { return simulation_->cluster(); }
+  Post& store(StoreId id) { return *stores_.at(raw(id)); }
+  const Books& books() { return simulation_->referee().state().books(); }
+  Status status() { return gateway().gateway->overview().status; }
+  ChunkRef saved_chunk() { return books().saved->chunks.front().ref; }
+
+  bool within(Duration limit, const std::function<bool()>& holds) {
+    Timeline& timeline = simulation_->world().timeline;
+    for (const Duration end = timeline.now() + limit; !holds() && timeline.now() < end;)
+      timeline.run_until(timeline.now() + 10ms, [] { return false; });
+    return holds();
+  }
+  void pass(Duration time) {
+    within(time, [] { return false; });
+  }
+
+  /// Sends it once to every coordinator. Only the leader answers, and `answered` is then set.
+  void command(const Command::Action& action) {
+    answered = false;
+    World& world = simulation_->world();
+    world.on_send = [this, request = ++requests_, others = world.on_send](Process& process, const Send& send) {
+      others(process, send);
+      if (const auto* reply = std::get_if<CommandReply>(&send.message)) answered |= reply->request == request;
+    };
+    for (Post* coordinator : cluster().posts_of(Role::coordinator))
+      coordinator->process.deliver(Received{gateway().process.endpoint().address, Command{requests_, action}});
+  }
+
+  void destroy(StoreId id) {
+    store(id).retired = true;
+    store(id).process.kill(false);
+    store(id).drive->overwrite({});
+  }
+
+  void erase_everywhere(const ChunkRef& chunk) {
+    for (Post* post : stores_) {
+      Drive::Files files = post->drive->durable();
+      files.erase(chunk_file_name(key_of(chunk)));
+      post->drive->overwrite(std::move(files));
+    }
+  }
+
+  std::size_t machines_with(const ChunkRef& chunk) {
+    std::set<NodeId> nodes;
+    for (const Post* post : cluster().posts_of(Role::store)) {
+      if (!post->drive->dead && post->drive->durable().contains(chunk_file_name(key_of(chunk))))
+        nodes.insert(post->process.node());
+    }
+    return nodes.size();
+  }
+
+  /// Of any chunk of the saved tick, and any archive.
+  std::size_t fewest_copies() {
+    std::size_t fewest = stores_.size();
+    for (const CheckpointChunk& chunk : books().saved->chunks)
+      if (chunk.ref.size > 0) fewest = std::min(fewest, machines_with(chunk.ref));
+    for (const ArchiveRef& archive : books().archives) fewest = std::min(fewest, machines_with(archive.chunk));
+    return fewest;
+  }
+
+  bool is_listed(StoreId id) { return std::ranges::count(books().stores, id, &StoreLocation::id) > 0; }
+  void roll_back() { cluster().posts_of(Role::worker).front()->process.kill(); }
+  void excuse_lost_checkpoint() { simulation_->referee().checkpoint_destroyed = true; }
+
+  void expect_to_go_on() {
+    command(Intent::run);
+    EXPECT_TRUE(within(30s, [&] { return status().tick > resting_tick; })) << status().reason;
+  }
+
+  Tick resting_tick = kNoTick;
+  bool answered = false;
+
+ private:
+  Post& gateway() { return *cluster().posts_of(Role::gateway).front(); }
+
+  std::optional<Simulation> simulation_;
+  std::vector<Post*> stores_;
+  u64 requests_ = 1'000'000;
+};
+
+TEST_F(Custody, TheSavedTickOutlastsReadErrorsOnAllItsStores) {
+  start(3);
+  for (Post* post : cluster().posts_of(Role::store)) post->drive->unreadable = true;
+  roll_back();
+  pass(60s);
+  ASSERT_TRUE(books().saved);
+  EXPECT_EQ(books().saved->tick, resting_tick);
+  EXPECT_THAT(status().reason, testing::HasSubstr("cannot read a chunk"));
+  for (Post* post : cluster().posts_of(Role::store)) post->drive->unreadable = false;
+  expect_to_go_on();
+}
+
+TEST_F(Custody, ATickThatIsGivenUpKeepsItsFilesUntilItIsSavedAgain) {
+  start(3);
+  const ChunkRef other = books().saved->chunks.back().ref;
+  ASSERT_NE(other.name, saved_chunk().name);
+  excuse_lost_checkpoint();
+  erase_everywhere(saved_chunk());
+  roll_back();
+  ASSERT_TRUE(within(20s, [&] { return !books().saved; }));
+  for (Post* worker : cluster().posts_of(Role::worker)) worker->process.pause(2s);
+  pass(1500ms);
+  EXPECT_EQ(machines_with(other), kCopies);
+  EXPECT_TRUE(within(60s, [&] { return books().saved && machines_with(other) == 0; }));
+  EXPECT_EQ(status().given_up_tick, resting_tick);
+}
+
+TEST_F(Custody, AStoreDrainsOnlyOnceItsChunksAreOnThreeOtherMachines) {
+  start(7);
+  for (int removed = 0; removed < 4; ++removed) {
+    const StoreId leaver = saved_chunk().stores.front();
+    store(leaver).process.deliver(Terminate{.for_good = true});
+    ASSERT_TRUE(within(15s, [&] { return store(leaver).retired; }));
+    EXPECT_EQ(fewest_copies(), kCopies);
+    EXPECT_FALSE(is_listed(leaver));
+  }
+  roll_back();
+  expect_to_go_on();
+}
+
+TEST_F(Custody, OneOfThreeStoresMayLeaveButNoSecond) {
+  start(3);
+  store(StoreId{0}).process.deliver(Terminate{.for_good = true});
+  ASSERT_TRUE(within(15s, [&] { return store(StoreId{0}).retired; }));
+  store(StoreId{1}).process.deliver(Terminate{.for_good = true});
+  pass(60s);
+  EXPECT_EQ(fewest_copies(), kQuorum);
+  EXPECT_GT(status().missing_copies, 0u);
+}
+
+TEST_F(Custody, ARestingTickIsSavedAgainWhenItsStoresAreGone) {
+  start(7);
+  for (const StoreId holder : saved_chunk().stores) destroy(holder);
+  ASSERT_TRUE(within(15s, [&] { return machines_with(saved_chunk()) == kCopies; }));
+  EXPECT_EQ(books().saved->tick, resting_tick);
+  roll_back();
+  expect_to_go_on();
+}
+
+TEST_F(Custody, ATickWithNoCopyIsNotConfirmed) {
+  start(7);
+  const ChunkRef chunk = saved_chunk();
+  for (const StoreId holder : chunk.stores) store(holder).process.pause(15s);
+  roll_back();
+  pass(5s);
+  command(Command::Save{});
+  pass(5s);
+  EXPECT_FALSE(answered);
+  EXPECT_FALSE(status().saved_tick_is_held);
+  pass(10s);
+  command(Command::Save{});
+  EXPECT_TRUE(within(5s, [&] { return answered; }));
+}
+
+TEST_F(Custody, ASaveFindsOutThatTheFilesHaveJustVanished) {
+  start(3);
+  erase_everywhere(saved_chunk());
+  command(Command::Save{});
+  ASSERT_TRUE(within(8s, [&] { return answered; }));
+  EXPECT_GE(machines_with(saved_chunk()), kQuorum);
+}
+
+TEST_F(Custody, DeadDisksUnderLivingStoresAreReplaced) {
+  start(7);
+  for (int dead = 0; dead < 4; ++dead) {
+    const StoreId victim = saved_chunk().stores.front();
+    store(victim).drive->dead = true;
+    ASSERT_TRUE(within(90s, [&] { return status().missing_copies > 0; }));
+    ASSERT_TRUE(within(40s, [&] { return fewest_copies() == kCopies && !is_listed(victim); }));
+    ASSERT_TRUE(within(5s, [&] { return status().missing_copies == 0; }));
+  }
+  roll_back();
+  expect_to_go_on();
+}
+
+TEST_F(Custody, ADiskThatHangsIsReplaced) {
+  start(4);
+  const StoreId victim = saved_chunk().stores.front();
+  store(victim).drive->added_delay = 1h;
+  store(victim).drive->overwrite({});
+  EXPECT_TRUE(within(90s, [&] { return fewest_copies() == kCopies; }));
+}
+
+TEST_F(Custody, WhatWasWrittenToTwoStoresGetsAThirdCopy) {
+  start(4, 1, 2);
+  ASSERT_EQ(fewest_copies(), kQuorum);
+  cluster().replace_lost_stores();
+  EXPECT_TRUE(within(15s, [&] { return fewest_copies() == kCopies; }));
+}
+
+TEST_F(Custody, NewCopiesGoToOtherMachines) {
+  start(15, 3);
+  // Five machines make two copysets, which share the first.
+  for (const NodeId node : {0, 1}) {
+    for (const Post* post : cluster().posts_of(Role::store))
+      if (post->process.node() == node) destroy(StoreId{post->id});
+    pass(60s);
+    EXPECT_EQ(fewest_copies(), kCopies);
+  }
+}
+
+TEST_F(Custody, ALostArchiveDoesNotKeepItsStoresFromBeingRetired) {
+  start(7);
+  const ChunkRef archive = books().archives.front().chunk;
+  for (const StoreId holder : archive.stores) destroy(holder);
+  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 4; }));
+  EXPECT_EQ(books().archives.front().chunk.stores, archive.stores) << "one of them may come back with it";
+  EXPECT_GE(status().missing_copies, kCopies);
+}
+
+}  // namespace
+}  // namespace tickgrid::sim
