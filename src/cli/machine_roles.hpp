@@ -31,6 +31,8 @@ class MachineRoles {
 
   void drain_workers();
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
+  /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
+  bool drain_store() { return supervisor_.drain_store(); }
 
  private:
   std::optional<u32> number();

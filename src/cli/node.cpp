@@ -31,7 +31,7 @@ class Node {
     }
     while (!signals_.wait(kPollEvery)) {
       if (!glance()) continue;
-      if (status_.stopped() || (status_.finished() && !node_.stay)) return linger();
+      if (status_.stopped() || is_over()) return linger();
     }
     return leave();
   }
@@ -60,10 +60,10 @@ class Node {
     return 0;
   }
 
-  /// Drains this machine's workers. If every worker of the run turns out to be leaving, there is nowhere to drain to,
-  /// and the run is saved instead. A second signal ends the wait.
+  /// Drains this machine's workers, and then its store. If every worker of the run turns out to be leaving, there is
+  /// nowhere to drain to, and the run is saved instead. A second signal ends the wait.
   int leave() {
-    if (status_.finished()) return 0;
+    if (is_over()) return 0;
     display_.notify("draining this machine's workers");
     roles_.drain_workers();
     const Instant began = std::chrono::steady_clock::now();
@@ -73,20 +73,30 @@ class Node {
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
       const bool answered = refresh();
       if (answered) last_answer = waited();
-      if (status_.finished() || status_.stopped()) return linger();
+      if (is_over() || status_.stopped()) return linger();
       if (answered && all_are_leaving()) {
         if (gateway_.post("/v1/save", grace - waited()).status == 200 && refresh()) return linger();
-      } else if (!roles_.any_worker_runs() && waited() > kSignalSpread) {
+      } else if (!roles_.any_worker_runs() && waited() > kSignalSpread && !may_be_stopping() && roles_.drain_store()) {
         display_.notify("drained; this machine stops");
         return 0;
       }
     }
-    display_.notify("this machine stops without having drained; the run will go back to its saved tick");
+    display_.notify(roles_.any_worker_runs()
+                        ? "this machine stops without having drained; the run will go back to its saved tick"
+                        : "this machine stops without having drained; keep its disk, which the run may still need");
     return 1;
   }
 
+  bool is_over() const { return status_.finished() && !node_.stay; }
+
   bool all_are_leaving() const {
     return !status_.workers.empty() && std::ranges::all_of(status_.workers, &WorkerStatus::leaving);
+  }
+
+  /// The status lists a worker that has just died as one that stays, so the whole run may be on its way out.
+  bool may_be_stopping() const {
+    const std::size_t leaving = std::ranges::count_if(status_.workers, &WorkerStatus::leaving);
+    return leaving > 0 && (2 * leaving >= status_.workers.size() || status_.state == "recovering");
   }
 
   const NodeArguments& node_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <atomic>
 #include <boost/json.hpp>
 #include <condition_variable>
 #include <csignal>
@@ -63,6 +64,7 @@ class Supervisor::Keeper {
   const Listing listing;
   const Child* child = nullptr;
   bool retired = false;
+  std::atomic<bool> draining = false;
 
  private:
   void keep(const std::stop_token& stop) {
@@ -89,7 +91,7 @@ class Supervisor::Keeper {
     std::optional<Exit> exit;
     while (!(exit = process.wait(kTendEvery))) tend(process);
     job_->ended(*exit);
-    if (!list(nullptr, is_worker() && exit->status == 0)) return false;
+    if (!list(nullptr, (is_worker() || draining) && exit->status == 0)) return false;
     report(fmt::format("{}, and is started again; see {}", exit->description, log_.string()));
     return true;
   }
@@ -168,6 +170,19 @@ void Supervisor::drain(u32 worker) {
 bool Supervisor::any_worker_runs() const {
   const std::lock_guard guard(mutex_);
   return std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper->is_worker() && keeper->child; });
+}
+
+bool Supervisor::drain_store() {
+  const std::lock_guard guard(mutex_);
+  for (const auto& keeper : keepers_) {
+    if (keeper->listing.role != "store") continue;
+    if (keeper->child != nullptr) {
+      keeper->draining = true;
+      keeper->child->signal(SIGUSR1);
+    }
+    return keeper->retired;
+  }
+  return true;
 }
 
 void Supervisor::write_listings() {

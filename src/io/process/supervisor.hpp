@@ -54,6 +54,9 @@ class Supervisor {
   /// Asks a worker to hand over its tiles and exit. It is not started again, however it ends.
   void drain(u32 worker);
   bool any_worker_runs() const;
+  /// Asks the store to exit once others hold its chunks, and returns whether it has. If it dies instead it is started
+  /// again, so ask until then.
+  bool drain_store();
 
  private:
   class Keeper;

@@ -1,0 +1,36 @@
+"""Machines are removed one at a time, as the guide says, and their disks go with them."""
+
+import shutil
+
+from cluster import assert_published
+from harness import golden
+from hotspot import steady_fire
+from machines import machine_name
+
+
+def chunks_of(cluster, number):
+    return {path.name for path in (cluster.data(number) / "store").glob("*.chunk")}
+
+
+def test_a_paused_run_outlives_every_machine_that_held_its_tick(machines, tmp_path):
+    scenario = steady_fire(ticks=1_000_000).write(tmp_path)
+    heads, first, later = (0, 1, 2), (3, 4, 5), (6, 7, 8)
+    options = {"no_store": ",".join(map(machine_name, heads)), "no_workers": ",".join(map(machine_name, first))}
+    cluster = machines(scenario, 6, tick_ms=50, checkpoint_every=0, threads=1, **options)
+    cluster.start(*heads, *first)
+    cluster.await_tick(5)
+    tick = int(cluster.order("pause").split()[-1])
+    cluster.await_tick(tick, "saved_tick")
+    saved = set.union(*(chunks_of(cluster, number) for number in first))
+    cluster.start(*later, workers=0)
+
+    for number in first:
+        cluster.nodes[number].terminate()
+        cluster.await_exit(number)
+        assert "drained; this machine stops" in cluster.said(number)
+        shutil.rmtree(cluster.data(number))
+    assert sum(saved <= chunks_of(cluster, number) for number in later) >= 2
+
+    assert cluster.order("save") == f"saved tick {tick}\n"
+    cluster.order("resume")
+    assert_published(cluster.stream(tick + 5), golden.reference(scenario, "--ticks", tick + 6))
