@@ -382,7 +382,7 @@ bool Storm::destroy_store() {
 
 /// The store lives on. Its disk is dead for long enough to be replaced, and then has all its files again.
 bool Storm::kill_disk() {
-  if (plan_.weather == Weather::amnesia || std::exchange(has_killed_disk_, true)) return false;
+  if (std::exchange(has_killed_disk_, true)) return false;
   Post& store = any(Role::store);
   world_.timeline.trace(store.process.name(), "has a dead disk");
   store.drive->dead = true;

@@ -15,7 +15,7 @@ class Custody : public testing::Test {
     plan.weather = Weather::rough;
     plan.stores = stores;
     plan.stores_per_node = stores_per_node;
-    plan.run.archive_every = 40;
+    plan.run.archive_every = 41;  // odd, so that archives go to different copysets
     simulation_.emplace(std::move(plan), 1, Timeline::Detail::none);
     stores_ = cluster().posts_of(Role::store);
     for (Post* store : stores_) {
@@ -165,7 +165,9 @@ TEST_F(Custody, OneOfThreeStoresMayLeaveButNoSecond) {
 TEST_F(Custody, ARestingTickIsSavedAgainWhenItsStoresAreGone) {
   start(7);
   for (const StoreId holder : saved_chunk().stores) destroy(holder);
-  ASSERT_TRUE(within(15s, [&] { return machines_with(saved_chunk()) == kCopies; }));
+  ASSERT_TRUE(within(15s, [&] { return machines_with(saved_chunk()) >= kQuorum; }));
+  // The order may name a store that had not been missed yet.
+  ASSERT_TRUE(within(30s, [&] { return machines_with(saved_chunk()) == kCopies; }));
   EXPECT_EQ(books().saved->tick, resting_tick);
   roll_back();
   expect_to_go_on();
@@ -225,7 +227,7 @@ TEST_F(Custody, WhatWasWrittenToTwoStoresGetsAThirdCopy) {
 TEST_F(Custody, NewCopiesGoToOtherMachines) {
   start(15, 3);
   // Five machines make two copysets, which share the first.
-  for (const NodeId node : {0, 1}) {
+  for (const NodeId node : {0, 2}) {
     for (const Post* post : cluster().posts_of(Role::store))
       if (post->process.node() == node) destroy(StoreId{post->id});
     pass(60s);

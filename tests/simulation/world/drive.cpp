@@ -36,8 +36,8 @@ void Drive::overwrite(Files files) {
 
 DiskResult Drive::perform(const DiskRequest& request) {
   const std::string& file = request.file;
-  const bool reads_chunk = request.kind == DiskRequest::Kind::read && file.ends_with(".chunk");
-  if (dead || (unreadable && reads_chunk)) return {request.id, "input/output error"};
+  const bool is_read = request.kind == DiskRequest::Kind::read;
+  if (is_read ? (dead || unreadable) && file.ends_with(".chunk") : dead) return {request.id, "input/output error"};
   switch (request.kind) {
     case DiskRequest::Kind::read:
       for (const Files* files : {&cached_, &durable_})

@@ -29,7 +29,7 @@ class Drive {
   void overwrite(Files files);
 
   Health health = Health::good;
-  /// Every request fails, or only the reads of chunks. The files are none the worse for it.
+  /// Reads of chunks fail, and on a dead disk every change too. The files are none the worse for it.
   bool dead = false;
   bool unreadable = false;
   Duration slowest_request = 5ms;
