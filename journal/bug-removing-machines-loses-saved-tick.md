@@ -8,6 +8,7 @@ called saved was never looked at again.
   is retired once three other machines hold each of its own. It exits when that is witnessed. If only two machines stay, it exits once
   both hold its chunks; a second one cannot leave.
 - A `node` does not begin that while half the workers are leaving, or some are during a recovery, since the whole run may be stopping.
+  If every store and worker turns out to be leaving, the nodes exit without saying `drained`.
 - `save`, and the exit of `up` and `node` after a `stop` or the last tick, wait until each chunk is known to be on two machines that are up.
   If the tick was saved before the command, the stores first read it again.
 - A resting tick that has lost its copies is saved again from the workers, and no generation is ended for a drain meanwhile. The new

@@ -72,10 +72,15 @@ class Node {
     Duration last_answer{};
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
       const bool answered = refresh();
-      if (answered) last_answer = waited();
+      // A store has nothing to wait for while nobody leads.
+      if (answered && (status_.leader || roles_.any_worker_runs())) last_answer = waited();
       if (is_over() || status_.stopped()) return linger();
       if (answered && all_are_leaving()) {
         if (gateway_.post("/v1/save", grace - waited()).status == 200 && refresh()) return linger();
+      } else if (answered && status_.everyone_is_leaving && !roles_.any_worker_runs()) {
+        display_.notify("every machine is stopping, and so does this one; keep its disk");
+        signals_.wait(kLinger);
+        return 0;
       } else if (!roles_.any_worker_runs() && waited() > kSignalSpread && !may_be_stopping() && roles_.drain_store()) {
         display_.notify("drained; this machine stops");
         return 0;

@@ -2,7 +2,9 @@
 #include "base/hash.hpp"
 
 #include <fmt/format.h>
+
 #include <sys/prctl.h>
+#include <csignal>
 
 #include <cerrno>
 
@@ -103,6 +105,8 @@ int run(const CoordinatorArguments& coordinator, Models models) {
 }
 
 int run(const StoreArguments& store, Models models) {
+  // A node repeats its request to drain, which must not kill a store that is still starting.
+  std::signal(SIGUSR1, SIG_IGN);
   const RoleArguments& role = store.role;
   HostOptions hosting = host_options(role, become("store", role, models));
   const FolderOwner owner = store_owner(role.id, RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));

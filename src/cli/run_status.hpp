@@ -43,6 +43,7 @@ struct RunStatus {
   u64 missing_copies = 0;
   bool saved_tick_is_held = true;
   Tick given_up_tick = kNoTick;
+  bool everyone_is_leaving = false;
   std::optional<PendingUpgrade> upgrade;
   std::vector<WorkerStatus> workers;
 

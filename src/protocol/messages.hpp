@@ -384,6 +384,8 @@ struct Status {
   bool saved_tick_is_held = true;
   /// The highest saved tick that the run has ever had to give up.
   Tick given_up_tick = kNoTick;
+  /// Every store and worker that is up has been asked to drain, so there is nowhere to drain to.
+  bool everyone_is_leaving = false;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

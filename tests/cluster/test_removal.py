@@ -1,6 +1,10 @@
 """Machines are removed one at a time, as the guide says, and their disks go with them."""
 
+import contextlib
+import json
+import os
 import shutil
+import signal
 
 from cluster import assert_published
 from harness import golden
@@ -34,3 +38,31 @@ def test_a_paused_run_outlives_every_machine_that_held_its_tick(machines, tmp_pa
     assert cluster.order("save") == f"saved tick {tick}\n"
     cluster.order("resume")
     assert_published(cluster.stream(tick + 5), golden.reference(scenario, "--ticks", tick + 6))
+
+
+def test_sigterm_to_all_saves_though_a_worker_has_just_died(machines, tmp_path):
+    heads = ",".join(map(machine_name, range(3)))
+    cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 6, checkpoint_every=0, threads=1, no_workers=heads)
+    cluster.start(*range(6))
+    cluster.await_workers(3)
+    reached = cluster.await_tick(10)["tick"]
+    processes = json.loads((cluster.data(5) / "processes.json").read_text())
+    cluster.nodes[5].terminate()
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(next(each["pid"] for each in processes if each["role"] == "worker"), signal.SIGKILL)
+    for number in range(5):
+        cluster.nodes[number].terminate()
+    cluster.await_exit()
+    cluster.start(*range(6))
+    assert cluster.await_tick(reached + 5)["saved_tick"] >= reached
+
+
+def test_sigterm_to_all_ends_a_run_that_has_no_workers(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 4, checkpoint_every=0.5, threads=1)
+    cluster.start(0, 1, 2, workers=0)
+    cluster.start(3)
+    cluster.await_tick(0, "saved_tick")
+    cluster.kill(3)
+    for node in cluster.nodes.values():
+        node.terminate()
+    cluster.await_exit()

@@ -140,6 +140,7 @@ std::string status_json(const gateway::Overview& run, u64 run_id, bool with_work
        {"missing_copies", run.status.missing_copies},
        {"saved_tick_is_held", run.status.saved_tick_is_held},
        {"given_up_tick", json_tick(run.status.given_up_tick)},
+       {"everyone_is_leaving", run.status.everyone_is_leaving},
        {"builds", array_of(run.builds, build_of)},
        {"pending_upgrade", pending_upgrade_of(run)},
        {"slow_machines", array_of(run.status.slow_machines, slow_machine_of)},

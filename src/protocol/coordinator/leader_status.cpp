@@ -31,7 +31,8 @@ Status Leader::status(Instant now) const {
                 .slow_machines = context_.quarantine.list(),
                 .cores_needed = health_.too_small ? health_.threads_needed : 0,
                 .missing_copies = context_.census.missing_copies(),
-                .saved_tick_is_held = context_.saved_is_held()};
+                .saved_tick_is_held = context_.saved_is_held(),
+                .everyone_is_leaving = context_.roll.everyone_is_leaving()};
   for (const GivenUp& lost : context_.books().given_up)
     status.given_up_tick = std::max(status.given_up_tick, lost.tick);
   for (const auto& [id, heard] : context_.roll.workers()) {

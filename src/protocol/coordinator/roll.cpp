@@ -128,6 +128,11 @@ bool Roll::has_dead_disk(StoreId store) const {
          (failing != disks_failing_since_.end() && now_ - failing->second >= kGiveUpOnStoreAfter);
 }
 
+bool Roll::everyone_is_leaving() const {
+  const auto leaves = [](const auto& entry) { return entry.second.beat.leaving; };
+  return stores_.size() >= kQuorum && std::ranges::all_of(stores_, leaves) && std::ranges::all_of(workers_, leaves);
+}
+
 Term Roll::highest_term() const {
   Term highest{};
   for (const auto& [id, heard] : workers_) highest = std::max(highest, heard.beat.term);

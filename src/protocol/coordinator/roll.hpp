@@ -61,6 +61,9 @@ class Roll {
   /// Whether it lives, but its disk has failed or hung for as long.
   bool has_dead_disk(StoreId store) const;
 
+  /// Whether a quorum of stores is leaving, and no living store or worker stays.
+  bool everyone_is_leaving() const;
+
   /// The highest term that a living worker or gateway follows. It ignores a leader of any lower one.
   Term highest_term() const;
   /// How many processes have been heard within the last few beats.

@@ -68,7 +68,8 @@ class Store final : public Machine {
   void terminate(const Terminate& asked) {
     if (asked.for_good && !std::exchange(leaving_, true))
       effects_.info("store_leaving", "others must hold its chunks first");
-    effects_.exit |= !leaving_;
+    const bool is_unused = keeper_.version() == LogIndex{} && shelf_.is_empty();
+    effects_.exit |= !leaving_ || is_unused;
   }
 
   void serve(Instant now, const Address& to, const ChunkRequest& request) {
