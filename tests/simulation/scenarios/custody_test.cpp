@@ -51,13 +51,14 @@ class Custody : public testing::Test {
   /// Sends it once to every coordinator. Only the leader answers, and `answered` is then set.
   void command(const Command::Action& action) {
     answered = false;
+    const LogIndex end = simulation_->referee().state().position().index;
     World& world = simulation_->world();
     world.on_send = [this, request = ++requests_, others = world.on_send](Process& process, const Send& send) {
       others(process, send);
       if (const auto* reply = std::get_if<CommandReply>(&send.message)) answered |= reply->request == request;
     };
     for (Post* coordinator : cluster().posts_of(Role::coordinator))
-      coordinator->process.deliver(Received{gateway().process.endpoint().address, Command{requests_, action}});
+      coordinator->process.deliver(Received{gateway().process.endpoint().address, Command{requests_, action, end}});
   }
 
   void destroy(StoreId id) {
