@@ -29,7 +29,24 @@ struct Testimony {
   }
 };
 
-std::map<StoreId, Testimony> gather(const Books& books, const Roll& roll) {
+/// None, if the run could not go on without them. They then count as staying, and help to replace those that are gone.
+std::set<StoreId> find_leavers(const Books& books, const Roll& roll) {
+  std::set<std::string_view> machines;
+  std::size_t staying = 0;
+  for (const StoreLocation& store : books.stores) {
+    if (!roll.is_usable(store) || roll.is_leaving(store.id)) continue;
+    machines.insert(store.machine);
+    ++staying;
+  }
+  std::set<StoreId> leavers;
+  if (machines.size() < kCopies && (machines.size() < kQuorum || 2 * staying <= books.stores.size())) return leavers;
+  for (const auto& [id, heard] : roll.stores()) {
+    if (heard.beat.leaving) leavers.insert(id);
+  }
+  return leavers;
+}
+
+std::map<StoreId, Testimony> gather(const Books& books, const Roll& roll, const std::set<StoreId>& leavers) {
   std::map<StoreId, Testimony> stores;
   for (const auto& [id, heard] : roll.stores()) {
     stores[id].beat = &heard.beat;
@@ -40,7 +57,7 @@ std::map<StoreId, Testimony> gather(const Books& books, const Roll& roll) {
     Testimony& store = stores[location.id];
     store.machine = machines.try_emplace(location.machine, machines.size() + 1).first->second;
     if (roll.has_given_up_on(location.id) || roll.has_dead_disk(location.id)) continue;
-    store.standing = store.beat != nullptr && store.beat->leaving ? Standing::leaving : Standing::staying;
+    store.standing = leavers.contains(location.id) ? Standing::leaving : Standing::staying;
   }
   return stores;
 }
@@ -95,7 +112,8 @@ void Census::take(Instant now, const Books& books, const Roll& roll) {
     if (std::exchange(progress.missing_chunks, heard.beat.missing_chunks) > heard.beat.missing_chunks)
       progress.at = now;
   }
-  std::map<StoreId, Testimony> stores = gather(books, roll);
+  leavers_ = find_leavers(books, roll);
+  std::map<StoreId, Testimony> stores = gather(books, roll, leavers_);
   for (auto& [name, chunk] : chunks_) {
     for (Copy& copy : chunk.copies) {
       const Testimony& store = stores[copy.store];

@@ -65,6 +65,8 @@ class Census {
   void take(Instant now, const Books& books, const Roll& roll);
 
   const std::map<ChunkName, Chunk>& chunks() const { return chunks_; }
+  /// Whether the store has asked to leave, and enough others stay for it to be let go.
+  bool may_leave(StoreId store) const { return leavers_.contains(store); }
   /// Rises each time that the census is taken.
   u64 round() const { return round_; }
   /// Of three for each chunk of the saved tick and each archive.
@@ -86,6 +88,7 @@ class Census {
 
   std::map<ChunkName, Chunk> chunks_;
   std::map<StoreId, Progress> progress_;
+  std::set<StoreId> leavers_;
   Instant due_at_ = Instant::min();
   u64 inspection_ = 0;
   u64 round_ = 0;

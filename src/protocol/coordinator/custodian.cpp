@@ -132,7 +132,7 @@ bool Custodian::saved_has_all_copies() const {
 std::vector<StoreLocation> Custodian::hosts() const {
   std::vector<StoreLocation> found;
   std::ranges::copy_if(context_.books().stores, std::back_inserter(found), [&](const StoreLocation& store) {
-    return context_.roll.is_usable(store) && !context_.roll.is_leaving(store.id);
+    return context_.roll.is_usable(store) && !census_.may_leave(store.id);
   });
   return found;
 }
@@ -185,7 +185,7 @@ void Custodian::retire(Entry& entry, std::span<const StoreLocation> hosts, const
   for (const StoreLocation& store : context_.books().stores) {
     const bool is_silent = roll.has_given_up_on(store.id);
     // Stores that leave go one at a time, so that each majority of witnesses overlaps the one before.
-    const bool may_leave = roll.is_leaving(store.id) && notary_.is_witnessed(rearranged_in_);
+    const bool may_leave = census_.may_leave(store.id) && notary_.is_witnessed(rearranged_in_);
     if (!is_silent && !roll.has_dead_disk(store.id) && !may_leave) continue;
     if (!is_silent && receiving.contains(store.id)) continue;
     if (!needed) needed = needed_for(kCopies);
@@ -204,7 +204,7 @@ void Custodian::dismiss(std::span<const StoreLocation> hosts, const std::set<Sto
   for (const StoreLocation& host : hosts) machines.insert(host.machine);
   const bool two_must_do = machines.size() == kQuorum && 2 * hosts.size() > listed.size();
   for (const auto& [id, heard] : context_.roll.stores()) {
-    if (!heard.beat.leaving || receiving.contains(id) || !notary_.is_witnessed(rearranged_in_)) continue;
+    if (!census_.may_leave(id) || receiving.contains(id) || !notary_.is_witnessed(rearranged_in_)) continue;
     const bool is_retired = std::ranges::count(listed, id, &StoreLocation::id) == 0 && !is_needed(id);
     if (is_retired || (two_must_do && !needed_for(kQuorum).contains(id)))
       context_.effects.send(heard.beat.location.address, Lane::control, Leave{heard.beat.incarnation, true});

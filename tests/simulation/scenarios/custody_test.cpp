@@ -163,6 +163,14 @@ TEST_F(Custody, OneOfThreeStoresMayLeaveButNoSecond) {
   EXPECT_GT(status().missing_copies, 0u);
 }
 
+TEST_F(Custody, StoresThatCannotLeaveYetHelpToReplaceTheLost) {
+  start(6);
+  for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
+  for (const u32 leaver : {3U, 4U}) store(StoreId{leaver}).process.deliver(Terminate{.for_good = true});
+  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == kCopies; }));
+  expect_to_go_on();
+}
+
 TEST_F(Custody, ARestingTickIsSavedAgainWhenItsStoresAreGone) {
   start(7);
   for (const StoreId holder : saved_chunk().stores) destroy(holder);
