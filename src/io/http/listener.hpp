@@ -37,6 +37,7 @@ class Listener {
     bool is_other_user = false;
     /// It has the ticket until it authenticates, and the slot from then on.
     std::optional<Admission::Ticket> ticket;
+    std::shared_ptr<Toll> toll;
     ConnectionTable::Slot slot;
   };
   using Clients = std::list<Client>;
