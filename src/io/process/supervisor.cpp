@@ -5,6 +5,7 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <boost/json.hpp>
 #include <condition_variable>
 #include <csignal>
@@ -80,6 +81,7 @@ class Supervisor::Keeper {
   const Listing listing;
   const Child* child = nullptr;
   bool retired = false;
+  std::atomic<bool> draining = false;
 
  private:
   void keep(const std::stop_token& stop) {
@@ -108,7 +110,7 @@ class Supervisor::Keeper {
     while (!(exit = process.wait(kTendEvery))) tend(process);
     if (exit->status.value_or(0) != 0) exit->output = read_log_from(log_, log_start);
     job_->ended(*exit);
-    if (!list(nullptr, is_worker() && exit->status == 0)) return false;
+    if (!list(nullptr, (is_worker() || draining) && exit->status == 0)) return false;
     report(fmt::format("{}, and is started again; see {}", exit->description, log_.string()));
     return true;
   }
@@ -187,6 +189,19 @@ void Supervisor::drain(u32 worker) {
 bool Supervisor::any_worker_runs() const {
   const std::lock_guard guard(mutex_);
   return std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper->is_worker() && keeper->child; });
+}
+
+bool Supervisor::drain_store() {
+  const std::lock_guard guard(mutex_);
+  for (const auto& keeper : keepers_) {
+    if (keeper->listing.role != "store") continue;
+    if (keeper->child != nullptr) {
+      keeper->draining = true;
+      keeper->child->signal(SIGUSR1);
+    }
+    return keeper->retired;
+  }
+  return true;
 }
 
 void Supervisor::write_listings() {

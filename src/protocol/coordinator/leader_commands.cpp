@@ -12,6 +12,11 @@ using Outcome = CommandReply::Outcome;
 constexpr Duration kRememberFor = 10s;
 constexpr std::size_t kMostRequests = 16'384;
 
+bool relies_on_saved_tick(const Command::Action& action) {
+  const auto* intent = std::get_if<Intent>(&action);
+  return std::holds_alternative<Command::Save>(action) || (intent != nullptr && *intent == Intent::stop);
+}
+
 }  // namespace
 
 void Leader::accept(Instant now, const Address& gateway, const Command& command) {
@@ -26,6 +31,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, published_before_, Tick{0}});
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
+  if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
+    custodian_.inspect();
   std::visit(Overloaded{
                  [&](const Command::Repartition&) { sealer_.request_repartition(); },
                  [&](const Command::Save&) { checkpoints_.request(published); },
@@ -62,7 +69,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
   };
   const auto save = [&](const Command::Save&) -> Reply {
     // A log that has gone back does not know what was published.
-    if (saved < request.tick || doubt_ || !notary_.trusts_log()) return std::nullopt;
+    if (saved < request.tick || doubt_ || !notary_.trusts_log() || !context_.saved_is_held()) return std::nullopt;
     return CommandReply{.tick = saved};
   };
   const auto settle = [&](bool is_overruled) -> Reply {

@@ -25,6 +25,11 @@ Shelf::Condition Shelf::condition(const ChunkKey& key) const {
   return file == files_.end() ? Condition::absent : file->second.condition;
 }
 
+bool Shelf::awaits_check(const ChunkKey& key) const {
+  const auto file = files_.find(key);
+  return file != files_.end() && (file->second.condition == Condition::unchecked || file->second.in_doubt);
+}
+
 bool Shelf::is_writing(const ChunkKey& key) const {
   const auto file = files_.find(key);
   return file != files_.end() && file->second.unwritten;
@@ -52,9 +57,19 @@ void Shelf::read(Instant now, const ChunkKey& key, Read done) {
   enqueue(key);
 }
 
+void Shelf::check_again(const ChunkKey& key) {
+  if (!holds(key)) return;
+  files_.at(key).in_doubt = true;
+  enqueue(key);
+}
+
 void Shelf::prune(const std::function<bool(const ChunkKey&)>& dead) {
   for (auto& [key, file] : files_) {
-    if (file.on_disk_queue || !dead(key)) continue;
+    if (file.at_disk || !file.readers.empty() || !dead(key)) continue;
+    if (file.unwritten) {
+      unwritten_bytes_ -= std::exchange(file.unwritten, std::nullopt)->size();
+      std::exchange(file.written, {})(false);
+    }
     file.condition = Condition::absent;
     enqueue(key);
   }
@@ -88,7 +103,8 @@ void Shelf::enqueue(const ChunkKey& key) {
 
 void Shelf::start(const ChunkKey& key) {
   ++under_way_;
-  const File& file = files_.at(key);
+  File& file = files_.at(key);
+  file.at_disk = true;
   if (file.unwritten) {
     disk_.write(chunk_file_name(key), *file.unwritten,
                 [this, key](Instant now, const DiskResult& result) { finish_write(now, key, result); });
@@ -102,14 +118,15 @@ void Shelf::start(const ChunkKey& key) {
 
 void Shelf::finish_read(Instant now, const ChunkKey& key, const DiskResult& result) {
   File& file = files_.at(key);
-  const std::string damage = result.not_found       ? "it is gone"
-                             : result.error.empty() ? chunk_file_damage(key, result.bytes.span())
-                                                    : result.error;
+  const std::string damage = result.not_found ? "it is gone" : chunk_file_damage(key, result.bytes.span());
   std::optional<Bytes> chunk;
-  if (damage.empty()) {
+  if (!result.not_found && !result.error.empty()) {
+    if (std::exchange(file.condition, Condition::unreadable) != Condition::unreadable)
+      effects_.warn("chunk_unreadable", result.error);
+  } else if (damage.empty()) {
     chunk = chunk_in(result.bytes);
     // After a failed fsync a file can read well from the page cache and yet not be on the disk.
-    if (file.condition == Condition::unchecked) file.condition = Condition::sound;
+    if (!holds(key)) file.condition = file.write_failed ? Condition::unsound : Condition::sound;
     if (!file.readers.empty()) cache(now, key, *chunk);
   } else if (file.condition != Condition::absent && file.condition != Condition::unsound) {
     file.condition = Condition::unsound;
@@ -127,6 +144,7 @@ void Shelf::finish_write(Instant now, const ChunkKey& key, const DiskResult& res
   const Bytes bytes = *std::exchange(file.unwritten, std::nullopt);
   unwritten_bytes_ -= bytes.size();
   file.condition = result.error.empty() ? Condition::synced : Condition::unsound;
+  file.write_failed = !result.error.empty();
   file.checked_at = now;
   for (const Read& reader : std::exchange(file.readers, {})) reader(now, chunk_in(bytes));
   std::exchange(file.written, {})(result.error.empty());
@@ -136,7 +154,7 @@ void Shelf::finish_write(Instant now, const ChunkKey& key, const DiskResult& res
 void Shelf::finish(const ChunkKey& key) {
   --under_way_;
   File& file = files_.at(key);
-  file.on_disk_queue = false;
+  file.on_disk_queue = file.at_disk = file.in_doubt = false;
   if (file.unwritten || !file.readers.empty())
     enqueue(key);
   else if (file.condition == Condition::absent)

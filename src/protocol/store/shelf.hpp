@@ -12,13 +12,14 @@ class Shelf {
  public:
   enum class Condition : u8 {
     absent,
-    unchecked,  ///< found at the start, and not read since
-    unsound,    ///< damaged, or its write failed
+    unchecked,   ///< found at the start, and not read since
+    unsound,     ///< damaged, or its write failed
+    unreadable,  ///< the disk failed to read it, so it may be sound or not
     sound,
     synced,  ///< sound, and this process saw its write succeed
   };
 
-  /// Called with the chunk's bytes, or with nothing if there is no sound copy.
+  /// Called with the chunk's bytes, or with nothing if it is absent, unsound or unreadable.
   using Read = std::function<void(Instant now, const std::optional<Bytes>& chunk)>;
   using Written = std::function<void(bool synced)>;
 
@@ -26,6 +27,8 @@ class Shelf {
 
   Condition condition(const ChunkKey& key) const;
   bool holds(const ChunkKey& key) const { return condition(key) >= Condition::sound; }
+  bool is_empty() const { return files_.empty(); }
+  bool awaits_check(const ChunkKey& key) const;
   bool is_writing(const ChunkKey& key) const;
   /// Whether so much waits to be written that no more should be taken in.
   bool backlogged() const { return unwritten_bytes_ > kMaxUnwrittenBytes; }
@@ -33,7 +36,8 @@ class Shelf {
   /// `file` is sound, and the chunk is not being written already.
   void write(const ChunkKey& key, Bytes file, Written written);
   void read(Instant now, const ChunkKey& key, Read done);
-  /// Removes the dead chunks that are not in use just now.
+  void check_again(const ChunkKey& key);
+  /// Removes the dead chunks that are not in use just now. One that is still waiting to be written never is.
   void prune(const std::function<bool(const ChunkKey&)>& dead);
 
   /// Hands the disk what waits for it, and checks the files found at the start when nothing does.
@@ -48,6 +52,9 @@ class Shelf {
     Condition condition = Condition::absent;
     Instant checked_at;
     bool on_disk_queue = false;  ///< it waits in `queue_`, or the disk is at work on it
+    bool at_disk = false;
+    bool write_failed = false;
+    bool in_doubt = false;
     std::optional<Bytes> unwritten;
     Written written;
     std::vector<Read> readers;

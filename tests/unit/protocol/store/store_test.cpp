@@ -41,6 +41,7 @@ class StoreTest : public testing::Test {
 
   std::map<std::string, Bytes> files;
   std::string write_error;
+  std::string read_error;
   std::optional<StoreBeat> beat;
 
  private:
@@ -59,6 +60,7 @@ class StoreTest : public testing::Test {
     if (request.kind == write && write_error.empty()) files[request.file] = request.bytes;
     if (request.kind != read) return {request.id, request.kind == write ? write_error : ""};
     if (!files.contains(request.file)) return {request.id, "no such file", true};
+    if (!read_error.empty()) return {request.id, read_error};
     return {request.id, "", false, files[request.file]};
   }
 
@@ -113,6 +115,18 @@ TEST_F(StoreTest, ReportsAFailedWriteUntilAProbeWorks) {
   EXPECT_TRUE(files.empty());
 }
 
+TEST_F(StoreTest, ReportsADiskThatWritesButCannotRead) {
+  const Chunk chunk("0123456789");
+  files[chunk.file_name()] = chunk.file();
+  read_error = "input/output error";
+  start();
+  wait(3s);
+  EXPECT_EQ(beat->trouble, "input/output error");
+  read_error.clear();
+  wait(2s);
+  EXPECT_EQ(beat->trouble, "");
+}
+
 TEST_F(StoreTest, WithholdsAcknowledgementsWhileTheDiskLags) {
   const Chunk small("0123456789");
   start();
@@ -141,6 +155,13 @@ TEST_F(StoreTest, PrunesOnlyDeadCheckpointsAndIgnoresAnOlderKeep) {
   wait(1s);
   EXPECT_THAT(files, testing::UnorderedElementsAre(testing::Key(live.file_name()), testing::Key(under_way.file_name()),
                                                    testing::Key(archive.file_name())));
+}
+
+TEST_F(StoreTest, DoesNotWriteTheQueuedChunksOfADeadCheckpoint) {
+  start();
+  for (u64 entry = 1; entry <= 20; ++entry) receive("w", Chunk("a", entry).whole());
+  receive("leader", Keep{.version = LogIndex{30}, .dead_before = LogIndex{20}});
+  EXPECT_THAT(work_disk(), testing::Contains("w: synced 1").Times(5)) << "four had begun, and the last is alive";
 }
 
 TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
