@@ -23,6 +23,28 @@ WorkerLayout local_workers(const WorkerLayout::Wishes& wishes) {
   return WorkerLayout::choose(wishes, usable_cores() - usable_cores() / 4, usable_numa_nodes());
 }
 
+/// In each data folder, the path of the run's folder that last used it.
+constexpr const char* kHomeFile = "home";
+
+/// A copy of a run's folder has the original's owners, and a link in it leads to the original's data. A folder that has
+/// been moved, or copied with its data, leaves nothing behind that still leads there.
+void refuse_shared_folder(const Path& run, const Path& part) {
+  namespace fs = std::filesystem;
+  std::error_code absent;
+  if (!fs::exists(run / part / kHomeFile, absent)) return;
+  const Path home = read_file(run / part / kHomeFile).value_or(run);
+  if (fs::equivalent(home, run, absent) || !fs::equivalent(home / part, run / part, absent)) return;
+  throw UserError(
+      fmt::format("{}: is also the data of the run in {}; a copy of a run needs copies of what its links "
+                  "lead to, as `cp -aL` makes",
+                  (run / part).string(), home.string()));
+}
+
+void record_home(const Path& run, const Path& part) {
+  const Path file = create_writable_folder(run / part) / kHomeFile;
+  if (read_file(file) != run.string()) replace_file(file, run.string(), Keeping::durable);
+}
+
 }  // namespace
 
 void RunFolder::require_running() const {
@@ -43,7 +65,15 @@ RunIdentity RunFolder::identify(const Scenario& scenario) const {
                   scenario.fingerprint};
   for (u32 id = 0; id < kEtcdMembers; ++id) refuse_other_owner(etcd(id), etcd_owner(id, run));
   for (u32 id = 0; id < kStores; ++id) check_store_folder(store(id), store_owner(id, run));
+  for (const Path& part : data_folders()) refuse_shared_folder(path, part);
   return run;
+}
+
+std::vector<Path> RunFolder::data_folders() const {
+  std::vector<Path> parts;
+  for (u32 id = 0; id < kEtcdMembers; ++id) parts.push_back(etcd(id).lexically_relative(path));
+  for (u32 id = 0; id < kStores; ++id) parts.push_back(store(id).lexically_relative(path));
+  return parts;
 }
 
 LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Notify notify)
@@ -61,6 +91,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
       supervisor_(folder_.path, lock_, notify_) {
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
   for (u32 id = 0; id < RunFolder::kStores; ++id) create_writable_folder(folder_.store(id));
+  for (const Path& part : folder_.data_folders()) record_home(folder_.path, part);
   copy_scenario(scenario, folder_.path);
   std::filesystem::remove(folder_.scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);

@@ -30,6 +30,8 @@ struct RunFolder {
   /// The run that its stores' and members' folders belong to, or a new one if none says. Throws a UserError if they do
   /// not all belong to one run of this scenario, each in its own place. Changes nothing.
   RunIdentity identify(const Scenario& scenario) const;
+  /// Those of etcd's members and of the stores, relative to `path`.
+  std::vector<Path> data_folders() const;
 };
 
 /// Returns how to reach it. Only the owner of the folder can: the credentials are new, and nobody else may read them.

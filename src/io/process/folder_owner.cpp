@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <sstream>
 
 #include "base/hash.hpp"
@@ -10,12 +12,33 @@
 namespace tickgrid {
 namespace {
 
-Path owner_file(const Path& folder) { return folder / "owner"; }
+constexpr std::array kOwnerFiles{"owner", "owner-copy"};
 
 std::string file_contents(const FolderOwner& owner) {
   const std::string lines =
       fmt::format("role: {}\nrun: {}\nscenario: {:016x}\n", owner.role, owner.run.name, owner.run.scenario);
   return fmt::format("{}checksum: {:016x}\n", lines, hash_text(lines));
+}
+
+std::optional<FolderOwner> parse_owner(const std::string& contents) {
+  std::istringstream lines(contents);
+  const auto next_value = [&] {
+    std::string value;
+    std::getline(lines, value, ' ');
+    std::getline(lines, value);
+    return value;
+  };
+  const FolderOwner owner{next_value(), {next_value(), std::strtoull(next_value().c_str(), nullptr, 16)}};
+  return file_contents(owner) == contents ? std::optional(owner) : std::nullopt;
+}
+
+/// A store's or an etcd member's.
+bool holds_data(const Path& folder) {
+  std::error_code absent;
+  const std::filesystem::directory_iterator entries(folder, absent);
+  return std::any_of(begin(entries), end(entries), [](const Path& path) {
+    return path.extension() == ".chunk" || path.filename() == "witness" || path.filename() == "member";
+  });
 }
 
 std::string describe(const FolderOwner& owner) {
@@ -29,22 +52,27 @@ RunIdentity RunIdentity::of_cluster(std::string_view cluster, u64 scenario) {
 }
 
 std::optional<FolderOwner> read_owner(const Path& folder) {
-  std::error_code unknown;
-  if (!std::filesystem::exists(owner_file(folder), unknown) && !unknown) return std::nullopt;
-  const std::string contents = read_required_file(owner_file(folder));
-  std::istringstream lines(contents);
-  const auto next_value = [&] {
-    std::string value;
-    std::getline(lines, value, ' ');
-    std::getline(lines, value);
-    return value;
-  };
-  const FolderOwner owner{next_value(), {next_value(), std::strtoull(next_value().c_str(), nullptr, 16)}};
-  return file_contents(owner) == contents ? std::optional(owner) : std::nullopt;
+  for (const char* name : kOwnerFiles) {
+    if (auto owner = parse_owner(read_file(folder / name).value_or(""))) return owner;
+  }
+  // A file that cannot be read is not a damaged one.
+  for (const char* name : kOwnerFiles) {
+    std::error_code unknown;
+    if (std::filesystem::exists(folder / name, unknown) || unknown) read_required_file(folder / name);
+  }
+  return std::nullopt;
 }
 
 void refuse_other_owner(const Path& folder, const FolderOwner& owner) {
+  // The owner is written before any data, so this order is safe while the folder is being claimed.
+  const bool has_data = holds_data(folder);
   const std::optional<FolderOwner> found = read_owner(folder);
+  if (!found && has_data) {
+    throw UserError(
+        fmt::format("{}: holds data, but neither `owner` nor `owner-copy` says whose; put one of them back, or give "
+                    "{} an empty folder",
+                    folder.string(), describe(owner)));
+  }
   if (!found || *found == owner) return;
   throw UserError(fmt::format("{}: belongs to {}, not to {}; give each its own folder, or an empty one",
                               folder.string(), describe(*found), describe(owner)));
@@ -52,12 +80,18 @@ void refuse_other_owner(const Path& folder, const FolderOwner& owner) {
 
 void claim_folder(const Path& folder, const FolderOwner& owner, const Notify& notify) {
   refuse_other_owner(folder, owner);
-  if (read_owner(folder)) return;
-  if (std::filesystem::exists(owner_file(folder))) {
-    notify(fmt::format("{} is damaged; the folder is taken to be that of {}", owner_file(folder).string(),
-                       describe(owner)));
+  const std::string contents = file_contents(owner);
+  for (const char* name : kOwnerFiles) {
+    if (read_file(folder / name) == contents) continue;
+    if (std::error_code unknown; std::filesystem::exists(folder / name, unknown))
+      notify(fmt::format("{} is damaged, and is written anew for {}", (folder / name).string(), describe(owner)));
+    try {
+      replace_file(create_writable_folder(folder) / name, contents, Keeping::durable);
+    } catch (const UserError&) {
+      // One of them is enough to start on a disk that is full.
+      if (read_owner(folder) != owner) throw;
+    }
   }
-  replace_file(owner_file(create_writable_folder(folder)), file_contents(owner), Keeping::durable);
 }
 
 }  // namespace tickgrid

@@ -23,14 +23,17 @@ struct FolderOwner {
   friend bool operator==(const FolderOwner&, const FolderOwner&) = default;
 };
 
-/// From the folder's file `owner`. Nothing if that is missing or damaged. Throws a UserError if it cannot be read.
+/// From the folder's file `owner`, or else `owner-copy`. Nothing if both are missing or damaged. Throws a UserError if
+/// neither is sound and one cannot be read.
 std::optional<FolderOwner> read_owner(const Path& folder);
 
-/// Throws a UserError if the folder says that it is somebody else's. Changes nothing.
+/// Throws a UserError if the folder says that it is somebody else's, or holds data and does not say whose. Changes
+/// nothing.
 void refuse_other_owner(const Path& folder, const FolderOwner& owner);
 
-/// Does the same, and then makes sure that the folder exists and names this owner. A damaged `owner` file is written
-/// anew, since one rotten sector must not take a replica out of service. The caller must have the folder to itself.
+/// Does the same, and then makes sure that the folder exists and names this owner. If one of the two files is damaged
+/// it is written anew, since one rotten sector must not take a replica out of service. The caller must have the folder
+/// to itself.
 void claim_folder(const Path& folder, const FolderOwner& owner, const Notify& notify);
 
 }  // namespace tickgrid
