@@ -90,6 +90,7 @@ int run(const CoordinatorArguments& coordinator, Models models) {
   options.id = CoordinatorId{role.id};
   options.incarnation = new_incarnation();
   options.address = host.address();
+  options.run_name = RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
   options.build = build_id();
   options.etcd_members = coordinator.etcd;
   options.expected_workers = coordinator.workers;

@@ -28,6 +28,9 @@ struct Head {
   LogIndex base{};
   u64 base_hash = 0;
   u64 scenario = 0;  ///< its fingerprint
+  /// Both are set by the first claim, and never change.
+  std::string run_name;
+  RunId run{};
 };
 
 /// A message's bulk data travels after its head, so that it is never copied.

@@ -13,6 +13,11 @@ enum class StoreId : u32 {};
 /// Random, and new each time that a process starts.
 enum class Incarnation : u64 {};
 
+/// Drawn when a run is founded, so it differs even between two runs of one name. 0 stands for none.
+enum class RunId : u64 {};
+/// One leader in one term. If etcd goes back, a term's number may be issued again, but this is not.
+enum class Author : u64 {};
+
 /// Rises with each new leader.
 enum class Term : u64 {};
 /// Rises with each rollback, after which tick numbers recur. The first is 1.
@@ -28,6 +33,14 @@ struct LogPosition {
   u64 hash = 0;
 
   friend bool operator==(LogPosition, LogPosition) = default;
+};
+
+/// Which log a position belongs to. Unlike the position's hash, this can be checked after its entry has left etcd.
+struct Provenance {
+  RunId run{};
+  Author author{};  ///< of the entry
+
+  friend bool operator==(Provenance, Provenance) = default;
 };
 
 /// Where a process listens: "host:port".

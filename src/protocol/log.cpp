@@ -40,6 +40,7 @@ RunImage RunState::image() const { return {position_, schedule_.image(), books_}
 
 void RunState::apply(const Entry& entry) {
   ensure(entry.index == successor(position_.index) && entry.previous_hash == position_.hash, "the log has forked");
+  if (entry.author != author_of(position_.index)) books_.tenures.push_back({entry.index, entry.author});
   for (const BookChange& change : entry.books) apply(change);
   for (const ScheduleChange& change : entry.schedule) {
     if (std::holds_alternative<Restart>(change)) note_restart();
@@ -47,6 +48,11 @@ void RunState::apply(const Entry& entry) {
   }
   books_.witnessed = books_.witnessed.within(facts());
   position_ = {entry.index, hash_text(encode(entry))};
+}
+
+Author RunState::author_of(LogIndex index) const {
+  const auto later = std::ranges::upper_bound(books_.tenures, index, {}, &Tenure::first);
+  return later == books_.tenures.begin() ? Author{} : std::prev(later)->author;
 }
 
 std::optional<u64> RunState::original(Tick tick) const {

@@ -139,6 +139,13 @@ struct Entry {
   /// Applied first, so that ticks are recorded in their generation before a restart ends it.
   std::vector<BookChange> books;
   std::vector<ScheduleChange> schedule;
+  Author author{};
+};
+
+/// The entries from this one until the next tenure are by one author.
+struct Tenure {
+  LogIndex first{};
+  Author author{};
 };
 
 /// What the leader and the gateways know beyond the schedule.
@@ -159,6 +166,8 @@ struct Books {
   std::string alarm;
   Tick ceiling = kNoTick;
   Witnessed witnessed;
+  /// Oldest first. They reach back to the first entry, since a store may return from any time.
+  std::vector<Tenure> tenures;
   /// Oldest first. The last is in charge.
   std::vector<Build> builds;
   /// Those for ticks after the saved one.
@@ -202,6 +211,8 @@ class RunState {
   std::span<const Input> witnessed_inputs() const {
     return std::span(schedule_.inputs()).first(books_.witnessed.inputs);
   }
+  /// Who wrote the entry, which must not be beyond position().
+  Author author_of(LogIndex index) const;
   /// The fingerprint of the tick's first record, if there is one and it is still kept.
   std::optional<u64> original(Tick tick) const;
 

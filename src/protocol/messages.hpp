@@ -265,12 +265,21 @@ struct StoreBeat {
   std::string trouble;
   /// For how long its oldest request to the disk has been waiting, to within a heartbeat.
   Duration disk_backlog{};
+  /// Of `witnessed`.
+  Provenance provenance;
+  /// This process has caught up with a leader. Until then its disk may be old, and lack what it once witnessed.
+  bool is_current = false;
 };
 
 /// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
 struct Witness {
   LogPosition position;
   bool urgent = false;
+  Provenance provenance;
+  /// The process whose own witness the leader has checked. Another may hold evidence that this would overwrite.
+  Incarnation store{};
+  /// The sender still led after that process had started, so the position covers all that its disk may have forgotten.
+  bool is_current = false;
 };
 
 /// What a store should hold. It states only facts from the log, so a stale one does no harm, and the saved tick that
@@ -283,6 +292,8 @@ struct Keep {
   /// Checkpoints that were ordered before `dead_before` and are not in `live` will never be read again.
   LogIndex dead_before{};
   std::vector<LogIndex> live;
+  /// A store follows it only after a Witness of this run.
+  RunId run{};
 };
 
 /// Part of a chunk on its way to a store, or on its way from one in answer to a ChunkRequest.
@@ -329,6 +340,9 @@ struct GatewayBeat {
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
 
+/// What the stores say of a leader's log. Gateways are sent none of it unless it is confirmed.
+enum class LogCredit : u8 { confirmed, unconfirmed, contradicted };
+
 struct Status {
   struct Spare {
     WorkerId id{};
@@ -355,6 +369,7 @@ struct Status {
   std::vector<SlowMachine> slow_machines;
   /// If not 0, the cluster is too small to keep the pace, and needs this many stepping threads in all.
   u32 cores_needed = 0;
+  LogCredit credit = LogCredit::confirmed;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

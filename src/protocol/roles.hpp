@@ -35,6 +35,8 @@ struct CoordinatorOptions {
   CoordinatorId id{};
   Incarnation incarnation{};
   Address address;
+  /// It refuses a log that was begun under another name.
+  std::string run_name;
   /// The id of this build. Only processes of the same build can talk to it.
   std::string build;
   /// The endpoints of etcd's members, in the order in which the host has them.

@@ -65,16 +65,20 @@ def test_a_cluster_that_is_stopped_saves_and_resumes(machines, endless, how):
     assert_right_so_far(cluster, endless)
 
 
-def test_a_stopped_cluster_resumes_though_its_workers_come_last(machines, endless):
+@pytest.mark.parametrize("stores_come_last", [False, True])
+def test_a_stopped_cluster_resumes_though_its_workers_come_last(machines, endless, stores_come_last):
     heads = ",".join(map(machine_name, range(3)))
-    cluster = machines(endless, 6, tick_ms=20, no_workers=heads, no_store=heads)
+    no_store = heads if stores_come_last else ",".join(map(machine_name, range(3, 6)))
+    cluster = machines(endless, 6, tick_ms=20, no_workers=heads, no_store=no_store)
     cluster.start(*range(6))
     cluster.await_tick(5)
     stopped = int(cluster.order("stop").split()[-1])
     cluster.await_exit()
     (cluster.folder / "node-0.log").unlink()
     cluster.start(0, 1, 2)
-    eventually("a head to see the run", lambda: f"saved {stopped} " in cluster.said(0))
+    # Until the stores have confirmed the log, nothing in it is shown.
+    sight = "too few stores" if stores_come_last else f"saved {stopped} "
+    eventually("a head to see the run", lambda: sight in cluster.said(0))
     cluster.start(3, 4, 5)
     cluster.await_tick(stopped + 10)
     assert "this machine stops" not in cluster.said(0)
@@ -141,9 +145,11 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
 
 @pytest.fixture
 def crashed(machines, endless):
-    """Three machines that have saved a tick and stamped etcd's disks, and have then all been killed."""
-    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
-    cluster.start(0, 1, 2)
+    """Machines that have saved a tick and stamped etcd's disks, and have then all been killed. Three have etcd. The
+    fourth is there for its store, with which two of the others have enough witnesses to resume."""
+    cluster = machines(endless, 4, tick_ms=20, checkpoint_every=0.2)
+    cluster.start(0, 1, 2, 3)
+    eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(4)))
     cluster.await_tick(10, "saved_tick")
     for stamp in (cluster.data(number) / "etcd" / "stamp" for number in range(3)):
         eventually("a stamp", stamp.exists)
@@ -162,7 +168,7 @@ def make_etcd_disk_old(cluster, number, running):
     """Has some machines go on and crash again, and puts back an earlier copy of one's disk. Returns the saved tick."""
     folder, copy = cluster.data(number) / "etcd", cluster.folder / "backup"
     shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("*.tmp"))
-    cluster.start(*running)
+    cluster.start(*running, 3)
     saved = await_saving(cluster, 100)
     cluster.crash()
     shutil.rmtree(folder)
@@ -181,7 +187,7 @@ def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(crashed, endless):
     # Two are enough while they know their disks.
     saved = make_etcd_disk_old(crashed, old, running=[old, newest])
     (crashed.folder / f"node-{old}.log").unlink()
-    crashed.start(old, lagging)
+    crashed.start(old, lagging, 3)
     eventually("it to wait", lambda: f"or for {machine_name(newest)} to compare" in crashed.said(old))
     crashed.start(newest)
     assert_resumes_from(saved, crashed, endless)
@@ -189,11 +195,11 @@ def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(crashed, endless):
 
 def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(crashed):
     make_etcd_disk_old(crashed, 2, running=[0, 1, 2])
-    crashed.start(0, 1)
+    crashed.start(0, 1, 3)
     await_saving(crashed, 20)
     crashed.start(2)
     eventually("a copy", (crashed.data(2) / "etcd" / "set-aside-1" / "wal").exists)
-    crashed.await_workers(3)
+    crashed.await_workers(4)
     crashed.kill(1)
     crashed.await_tick(crashed.await_tick(0)["tick"] + 100, "saved_tick")
 
@@ -201,13 +207,14 @@ def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(crashed):
 def test_after_a_power_cut_the_logs_are_compared_and_the_run_resumes(crashed, endless):
     saved = make_etcd_disk_old(crashed, 1, running=[0, 1, 2])
     crashed.forget_disks()
-    crashed.start(0, 1, 2)
+    crashed.start(0, 1, 2, 3)
     assert_resumes_from(saved, crashed, endless)
 
 
 def test_the_operator_can_vouch_for_a_disk(crashed):
     crashed.forget_disks()
     crashed.start(0, 1, trust_etcd_disk=True)
+    crashed.start(3)
     await_saving(crashed, 20)
 
 

@@ -75,8 +75,13 @@ bool Simulation::is_halted_for_lost_stores() {
   const std::size_t left =
       std::ranges::count_if(known, [&](const StoreLocation& store) { return !cluster_.is_retired(store.id); });
   const bool enough_left = 2 * left > known.size() || (2 * left == known.size() && left >= kCopies);
+  // Those that are left cannot confirm the log if too many of them have restarted, and so may have old disks.
+  const std::size_t restarted = std::ranges::count_if(known, [&](const StoreLocation& store) {
+    return !cluster_.is_retired(store.id) && !referee_.is_current(store.id);
+  });
+  const bool may_have_forgotten = 2 * (left - std::min(restarted, (known.size() - 1) / 2)) < known.size();
   // Nobody can know that a lost store did not have the last copy of a saved chunk.
-  const bool has_cause = !enough_left || (referee_.checkpoint_destroyed && left < known.size());
+  const bool has_cause = !enough_left || ((referee_.checkpoint_destroyed || may_have_forgotten) && left < known.size());
   const gateway::Gateway* gateway = cluster_.posts_of(Role::gateway).front()->gateway;
   return has_cause && gateway != nullptr && gateway->overview().status.reason.find("store") != std::string::npos;
 }

@@ -9,9 +9,10 @@ namespace {
 constexpr u64 kAmbushGroups = 4;
 /// Longer than a leader waits before it gives a store's chunks to another.
 constexpr Duration kStranded = 30s;
-/// These two are not drawn from kinds().
+/// These are not drawn from kinds().
 constexpr std::string_view kAmbush = "ambush";
 constexpr std::string_view kTurnEtcdBack = "turn etcd back";
+constexpr std::string_view kTurnStoresBack = "turn etcd and stores back";
 
 }  // namespace
 
@@ -52,7 +53,7 @@ std::span<const Storm::Kind> Storm::kinds() {
 }
 
 std::set<std::string_view> Storm::fault_names() {
-  std::set names{kAmbush, kTurnEtcdBack};
+  std::set names{kAmbush, kTurnEtcdBack, kTurnStoresBack};
   for (const Kind& kind : kinds()) names.insert(kind.name);
   return names;
 }
@@ -65,7 +66,8 @@ Storm::Storm(World& world, Cluster& cluster, Referee& referee, const Plan& plan)
       if (kind.least_weather <= plan.weather && random_.one_in(3)) chosen_.push_back(kind);
   if (random_.one_in(3)) ambush_ = random_.below(kAmbushGroups);
   if (plan.weather == Weather::amnesia)
-    world.timeline.at(random_.between(0s, plan.storm / 2), [this] { turn_etcd_back(); });
+    world.timeline.at(random_.between(0s, plan.storm / 2),
+                      [this] { random_.one_in(2) ? turn_etcd_back() : turn_etcd_and_stores_back(); });
   cluster.slowest_restart = random_.scale(100ms, kLongestFault);
   strike_next();
 }
@@ -284,12 +286,52 @@ bool Storm::stop_etcd() {
 
 void Storm::turn_etcd_back() {
   world_.timeline.after(any_length(), [this, contents = world_.etcd.contents(), log = referee_.remember()] {
-    world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
-    ++fired_[kTurnEtcdBack];
     if (random_.one_in(2)) lose_all_power();
-    world_.etcd.turn_back(contents);
-    referee_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
+    restore_etcd(contents, log);
   });
+}
+
+/// One minority of the stores lags, and after a power cut another comes back with disks as old as etcd's. The rest,
+/// which alone know what was lost, are late.
+void Storm::turn_etcd_and_stores_back() {
+  std::vector<Post*> late = cluster_.posts_of(Role::store);
+  const auto take_any = [&] {
+    std::swap(late[random_.below(late.size())], late.back());
+    Post* store = late.back();
+    late.pop_back();
+    return store;
+  };
+  const Duration length = any_length();
+  std::vector<std::pair<Post*, Drive::Files>> backups;
+  for (std::size_t left = (late.size() - 1) / 2; left > 0; --left) {
+    take_any()->process.pause(length);
+    Post* old = take_any();
+    backups.emplace_back(old, old->drive->durable());
+  }
+  world_.timeline.after(length, [this, late, backups, spoiled = spoiled_disks(), contents = world_.etcd.contents(),
+                                 log = referee_.remember()] {
+    lose_all_power();
+    restore_etcd(contents, log);
+    // Otherwise more than a minority would have forgotten, or the log would not list those that remember.
+    if (spoiled_disks() > spoiled || cluster_.posts_of(Role::store).size() < plan_.stores ||
+        log.state().books().stores.size() < plan_.stores)
+      return;
+    ++fired_[kTurnStoresBack];
+    for (const auto& [store, files] : backups) {
+      world_.timeline.trace(store->process.name(), "gets a disk as old as etcd's");
+      store->drive->overwrite(files);
+    }
+    std::vector<NodeId> cut_off;
+    for (const Post* store : late) cut_off.push_back(store->process.node());
+    cut(cut_off, nodes(), true);
+  });
+}
+
+void Storm::restore_etcd(const LogCopy& contents, const LogChecker& log) {
+  world_.timeline.trace("FAULT", "etcd goes back to entry {}", raw(log.state().position().index));
+  ++fired_[kTurnEtcdBack];
+  world_.etcd.turn_back(contents);
+  referee_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
 }
 
 bool Storm::rot_etcd_value() { return hasten_takeover(etcd_rot_.change_value()); }
@@ -313,6 +355,16 @@ bool Storm::hasten_takeover(bool damaged) {
 }
 
 // ---- Disks ----
+
+u64 Storm::spoiled_disks() const {
+  u64 count = 0;
+  for (const Kind& kind : kinds()) {
+    const bool spoils =
+        kind.strike == &Storm::damage_file || kind.strike == &Storm::swap_disk || kind.strike == &Storm::destroy_store;
+    if (spoils && fired_.contains(kind.name)) count += fired_.at(kind.name);
+  }
+  return count;
+}
 
 /// Once etcd has gone back, the stores' disks are the only evidence of it.
 bool Storm::may_lose(const Post& store, const Drive::Files& remaining) const {

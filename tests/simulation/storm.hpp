@@ -43,6 +43,8 @@ class Storm {
   void cut(std::span<const NodeId> from, std::span<const NodeId> to, bool both_ways);
   std::vector<NodeId> nodes();
   void cut_power(Post& post);
+  /// How often a store's disk has been damaged, swapped or destroyed.
+  u64 spoiled_disks() const;
   bool may_lose(const Post& store, const Drive::Files& remaining) const;
 
   // Each returns whether it fired, which it has not if it found nothing to strike. One that strikes later returns
@@ -68,6 +70,8 @@ class Storm {
   bool upset_etcd();
   bool stop_etcd();
   void turn_etcd_back();
+  void turn_etcd_and_stores_back();
+  void restore_etcd(const LogCopy& contents, const LogChecker& log);
   bool rot_etcd_value();
   bool rot_etcd_key();
   bool rot_etcd_head();

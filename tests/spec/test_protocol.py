@@ -26,11 +26,11 @@ MISTAKES = {
 }
 
 
-def verify(folder, definitions):
+def verify(folder, definitions, model=MODEL):
     def run(*command):
         return subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    run("spin", *(f"-D{name}" for name in definitions.split()), "-a", MODEL)
+    run("spin", *(f"-D{name}" for name in definitions.split()), "-a", model)
     run("gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "pan.c", "-o", "pan")
     return run("./pan", "-n", "-w23")
 

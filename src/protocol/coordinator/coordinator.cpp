@@ -86,7 +86,7 @@ class Coordinator final : public Machine {
   bool call_roll(const Received& received) {
     if (const auto* worker = std::get_if<WorkerBeat>(&received.message)) return roll_.hear(*worker);
     if (const auto* report = std::get_if<Report>(&received.message)) roll_.hear(*report);
-    if (const auto* store = std::get_if<StoreBeat>(&received.message)) roll_.hear(*store);
+    if (const auto* store = std::get_if<StoreBeat>(&received.message)) return roll_.hear(*store);
     if (const auto* gateway = std::get_if<GatewayBeat>(&received.message)) roll_.hear(received.from, *gateway);
     return true;
   }
@@ -99,6 +99,7 @@ class Coordinator final : public Machine {
     } else if (std::optional<StoredLog> log = std::get<Standby>(role_).handle(now, result)) {
       effects_.info("leading",
                     fmt::format("term {}, from entry {}", raw(log->term()), raw(log->state().position().index)));
+      roll_.belong_to(log->run());
       role_.emplace<Leader>(LeaderContext{options_, scenario_, roll_, etcd_, effects_, std::move(*log)}, now);
     }
   }

@@ -24,7 +24,7 @@ void Custodian::revise_keeps() {
   const Books& books = context_.books();
   const LogIndex version = context_.state().position().index;
   const std::optional<CheckpointOrder>& order = context_.schedule().checkpoint();
-  nothing_ = {.version = version, .dead_before = order ? order->id : version};
+  nothing_ = {.version = version, .dead_before = order ? order->id : version, .run = context_.log.run()};
 
   std::vector<const ChunkRef*> chunks;
   for (const auto* manifest : {&books.saved, &books.previous}) {

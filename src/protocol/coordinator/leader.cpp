@@ -36,7 +36,8 @@ Leader::Leader(LeaderContext context, Instant now)
   if (context_.books().builds.empty()) takes_charge_ = Build::Basis::first;
   context_.quarantine.adopt(now, context_.books().slow_machines);
   const Roll& roll = context_.roll;
-  for (const auto& [id, heard] : roll.stores()) cross_check(heard.beat.witnessed);
+  for (const auto& [id, heard] : roll.stores()) cross_check(heard.beat);
+  weigh_strangers();
   for (const auto& [address, heard] : roll.gateways()) herald_.hear(address, heard.beat);
   for (const auto& [id, heard] : roll.workers()) {
     cross_check(heard.beat.position);
@@ -56,10 +57,11 @@ void Leader::handle(Instant now, Received received) {
                  [&](ProfileReport& report) { sealer_.observe(std::move(report)); },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreBeat& beat) {
-                   cross_check(beat.witnessed);
+                   cross_check(beat);
+                   weigh_strangers();
                    if (doubt_) return;
                    notary_.hear(beat);
-                   custodian_.hear(beat);
+                   if (notary_.trusts_log()) custodian_.hear(beat);
                  },
                  [&](ChunkAck& ack) { archiver_.handle(now, ack); },
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
@@ -112,7 +114,23 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
 }
 
 void Leader::cross_check(LogPosition position) {
-  if (doubt_ || !context_.log.contradicts(position)) return;
+  if (!doubt_ && context_.log.contradicts(position)) begin_doubt(position);
+}
+
+void Leader::cross_check(const StoreBeat& beat) {
+  if (!doubt_ && context_.log.contradicts(beat.witnessed, beat.provenance)) begin_doubt(beat.witnessed);
+}
+
+/// A few stores of another run are left out. If they are as many as the log lists, it may be the log that is out of
+/// place, as when etcd has lost everything.
+void Leader::weigh_strangers() {
+  const auto& strangers = context_.roll.strangers();
+  if (doubt_ || strangers.empty() || strangers.size() < context_.books().stores.size()) return;
+  begin_doubt(strangers.begin()->second.beat.witnessed);
+  doubt_->is_by_strangers = true;
+}
+
+void Leader::begin_doubt(LogPosition position) {
   doubt_ = {position, context_.log.writes_begun() + 1};
   context_.effects.warn("log_in_doubt",
                         fmt::format("somebody has seen an entry {} that this leader has not", raw(position.index)));
@@ -156,6 +174,8 @@ bool Leader::handle(Instant now, const TransactionResult& result) {
   const StoredLog::Progress progress = context_.log.handle(now, result);
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
   if (progress != StoredLog::Progress::none) next_review_ = now;
+  if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed && !doubt_) notary_.confirmed();
+  if (doubt_ && doubt_->is_by_strangers && context_.roll.strangers().empty()) return false;
   // If somebody follows a higher term and this one can still write, etcd has forgotten that term. A claim outbids it.
   return progress != StoredLog::Progress::deposed && context_.roll.highest_term() <= context_.log.term();
 }
@@ -167,6 +187,8 @@ Instant Leader::advance(Instant now) {
   if (now >= next_review_) {
     next_review_ = now + kReviewEvery;
     reviewed_at_ = now;
+    weigh_strangers();
+    if (!doubt_) notary_.trusts_log();
     context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
     recovery_.examine(now, sealer_.has_found_room());
     serve_requests(now);

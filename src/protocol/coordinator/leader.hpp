@@ -41,10 +41,15 @@ class Leader {
   struct Doubt {
     LogPosition position;
     u64 settled_by_write = 0;
+    /// It rests on stores of another run, and lasts only while they are heard.
+    bool is_by_strangers = false;
   };
 
   void hear(Instant now, const WorkerBeat& beat);
   void cross_check(LogPosition position);
+  void cross_check(const StoreBeat& beat);
+  void weigh_strangers();
+  void begin_doubt(LogPosition position);
   void publish(Instant now);
   void watch_health(Instant now, const Published& published);
   void raise(std::string alarm);
@@ -70,6 +75,8 @@ class Leader {
   // leader_status.cpp
   Status status(Instant now) const;
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
+  LogCredit credit() const;
+  std::string describe_strangers() const;
   std::string describe_health() const;
 
   LeaderContext context_;

@@ -15,6 +15,7 @@ constexpr const char* kTooFewStores = "too few stores are up and able to write";
 Status Leader::status(Instant now) const {
   auto [phase, reason] = diagnose(now);
   if (reason.empty()) reason = context_.etcd.describe_damage();
+  if (reason.empty()) reason = describe_strangers();
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
   Status status{.phase = phase,
@@ -27,7 +28,8 @@ Status Leader::status(Instant now) const {
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .slow_machines = context_.quarantine.list(),
-                .cores_needed = health_.too_small ? health_.threads_needed : 0};
+                .cores_needed = health_.too_small ? health_.threads_needed : 0,
+                .credit = credit()};
   for (const auto& [id, heard] : context_.roll.workers()) {
     if (heard.beat.leaving) status.leaving.push_back(id);
     if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back({id, heard.beat.member.machine});
@@ -44,6 +46,17 @@ void Leader::add_readings(std::vector<Reading>& readings) const {
                       in_ms(checkpoints_.age(reviewed_at_)) / 1000});
   readings.push_back({"tickgrid_leader_missing_copies", "Copies of chunks that live stores have yet to fetch.",
                       double(missing_copies)});
+}
+
+LogCredit Leader::credit() const {
+  if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) return LogCredit::contradicted;
+  return notary_.has_trusted_log() ? LogCredit::confirmed : LogCredit::unconfirmed;
+}
+
+std::string Leader::describe_strangers() const {
+  if (context_.roll.strangers().empty()) return {};
+  const StoreLocation& store = context_.roll.strangers().begin()->second.beat.location;
+  return fmt::format("store {} on {} holds the data of another run, and is left out", raw(store.id), store.machine);
 }
 
 std::string Leader::describe_health() const {
@@ -64,19 +77,28 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
                                               : recovery_.may_be_cold();
 
-  if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) {
-    return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
-                                raw(doubt_->position.index))};
+  if (credit() == LogCredit::contradicted) {
+    const std::string strangers = describe_strangers();
+    return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk{}",
+                                raw(doubt_->position.index), strangers.empty() ? "" : ". Or else " + strangers)};
   }
-  if (context_.awaits_upgrade()) {
+  // What an unconfirmed log says of the run may be out of date.
+  const bool is_confirmed = notary_.has_trusted_log();
+  if (is_confirmed && context_.awaits_upgrade()) {
     return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; "
                                 "run `tickgrid upgrade`, or go back to that build",
                                 context_.books().builds.back().id, context_.options.build)};
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
-  if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
+  if (is_confirmed && saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
+  if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
+    return {cold ? starting : halted,
+            fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks; "
+                        "waiting for store {}",
+                        fmt::join(awaited, ", "))};
+  }
   if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
   if (!recovery_.cause().empty()) {
     if (rollback_limit_.halts(now) && !cold) return {halted, rollback_limit_.describe()};

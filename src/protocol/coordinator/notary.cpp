@@ -27,6 +27,12 @@ std::size_t count_witnesses(const LeaderContext& context, LogIndex index) {
 
 bool Notary::trusts_log() {
   if (trusted_) return true;
+  trusted_ = hears_enough() && allows_for_old_disks();
+  if (trusted_ && !claims_.empty()) call_witnesses();
+  return trusted_;
+}
+
+bool Notary::hears_enough() const {
   // The log may have gone back to before it listed any store.
   if (context_.roll.stores().size() < kQuorum) return false;
   const std::size_t all = context_.books().stores.size();
@@ -36,9 +42,29 @@ bool Notary::trusts_log() {
   // A store with an empty disk has witnessed nothing, and counts only if there is nobody left to wait for. So does a
   // half, which still shares a store with every majority, if it is large enough to carry on.
   const bool enough = all == 0 || 2 * heard > all || (2 * heard == all && heard >= kCopies);
-  trusted_ = is_witnessed(LogIndex{1}) || (enough && heard + gone == all);
-  if (trusted_ && !claims_.empty()) call_witnesses();
-  return trusted_;
+  return is_witnessed(LogIndex{1}) || (enough && heard + gone == all);
+}
+
+/// Any minority of the disks may have gone back together with etcd. Without them, those that are heard must still share
+/// a store with every majority.
+bool Notary::allows_for_old_disks() const {
+  const auto& roll = context_.roll.stores();
+  const std::size_t all = context_.books().stores.size();
+  const std::size_t heard = count_witnesses(context_, LogIndex{});
+  if (heard == all) return true;
+  const std::size_t may_be_old = count_stores(context_, [&](const StoreLocation& store) {
+    return roll.contains(store.id) && !roll.at(store.id).beat.is_current;
+  });
+  return 2 * (heard - std::min(may_be_old, (all - 1) / 2)) >= all;
+}
+
+std::vector<u32> Notary::stores_awaited() const {
+  std::vector<u32> ids;
+  if (trusted_ || !hears_enough()) return ids;
+  for (const StoreLocation& store : context_.books().stores) {
+    if (!context_.roll.stores().contains(store.id)) ids.push_back(raw(store.id));
+  }
+  return ids;
 }
 
 bool Notary::has_witnesses() const {
@@ -60,8 +86,18 @@ std::vector<u32> Notary::stores_behind() const {
 }
 
 void Notary::hear(const StoreBeat& beat) {
-  const LogPosition end = context_.state().position();
-  if (trusts_log() && beat.witnessed != end) context_.effects.send(beat.location.address, Lane::control, Witness{end});
+  if (trusts_log() && (beat.witnessed != context_.state().position() || !beat.is_current)) call_witness(beat, false);
+}
+
+void Notary::confirmed() {
+  for (const auto& [id, heard] : context_.roll.stores()) {
+    if (heard.beat.is_current) continue;
+    Newcomer& newcomer = newcomers_[id];
+    if (newcomer.write == 0 || newcomer.incarnation != heard.beat.incarnation)
+      newcomer = {heard.beat.incarnation, context_.log.writes_begun() + 1};
+    if (trusted_ && newcomer.write <= context_.log.writes_confirmed() && !std::exchange(newcomer.is_told, true))
+      call_witness(heard.beat, false);
+  }
 }
 
 void Notary::committed(const Entry& entry) {
@@ -82,9 +118,17 @@ void Notary::note_claims() {
 }
 
 void Notary::call_witnesses() const {
-  for (const auto& [id, heard] : context_.roll.stores()) {
-    context_.effects.send(heard.beat.location.address, Lane::control, Witness{context_.state().position(), true});
-  }
+  for (const auto& [id, heard] : context_.roll.stores()) call_witness(heard.beat, true);
+}
+
+void Notary::call_witness(const StoreBeat& beat, bool urgent) const {
+  const StoredLog& log = context_.log;
+  if (log.contradicts(beat.witnessed, beat.provenance)) return;
+  const auto newcomer = newcomers_.find(beat.location.id);
+  const bool is_current =
+      newcomer != newcomers_.end() && newcomer->second.incarnation == beat.incarnation && newcomer->second.is_told;
+  context_.effects.send(beat.location.address, Lane::control,
+                        Witness{log.state().position(), urgent, log.provenance(), beat.incarnation, is_current});
 }
 
 Witnessed Notary::witnessed() const {
@@ -92,7 +136,25 @@ Witnessed Notary::witnessed() const {
   return open == claims_.begin() ? context_.books().witnessed : std::prev(open)->facts;
 }
 
+/// If etcd went back to before they were listed, no leader would know to ask them. So new stores must not make up for a
+/// majority of the listed ones that cannot witness their coming.
+void Notary::hold_back_new_stores(Entry& entry) const {
+  const std::vector<StoreLocation>& listed = context_.books().stores;
+  const auto& roll = context_.roll.stores();
+  const std::size_t able = count_stores(context_, [&](const StoreLocation& store) {
+    return roll.contains(store.id) && roll.at(store.id).beat.trouble.empty();
+  });
+  if (listed.size() < kCopies || 2 * able > listed.size()) return;
+  std::erase_if(entry.books, [&](const BookChange& change) {
+    // Nor do they count among the three that may carry on without the rest.
+    if (std::holds_alternative<Retirement>(change)) return able < kCopies;
+    const auto* store = std::get_if<StoreLocation>(&change);
+    return store != nullptr && std::ranges::count(listed, store->id, &StoreLocation::id) == 0;
+  });
+}
+
 void Notary::propose(Entry& entry) const {
+  hold_back_new_stores(entry);
   // What was a majority of the stores may be none once another is listed.
   if (find_change<StoreLocation>(entry.books) != nullptr) return;
   if (const Witnessed facts = witnessed(); facts != context_.books().witnessed) entry.books.emplace_back(facts);

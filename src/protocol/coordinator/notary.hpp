@@ -13,6 +13,9 @@ class Notary {
   /// Whether so many stores have been heard that one would have contradicted a log that has gone back. Until then a new
   /// leader writes nothing, and asks no store to witness its log.
   bool trusts_log();
+  bool has_trusted_log() const { return trusted_; }
+  /// The stores that have yet to be heard, if the log is not trusted only because those that were heard may be old.
+  std::vector<u32> stores_awaited() const;
   /// Whether the log is trusted, and enough stores are up to witness more of it.
   bool has_witnesses() const;
   /// Whether a majority of the stores has synced a position at or after this entry.
@@ -21,6 +24,8 @@ class Notary {
   std::vector<u32> stores_behind() const;
 
   void hear(const StoreBeat& beat);
+  /// Call when etcd has confirmed a write, unless the log is in doubt.
+  void confirmed();
   void committed(const Entry& entry);
   /// Adds what has been witnessed since the last entry to one that has its changes of stores already.
   void propose(Entry& entry) const;
@@ -37,13 +42,25 @@ class Notary {
     Witnessed facts;
   };
 
+  /// A store's process that has not caught up. It is sure to have started before this write of the log began.
+  struct Newcomer {
+    Incarnation incarnation{};
+    u64 write = 0;
+    bool is_told = false;
+  };
+
+  bool hears_enough() const;
+  bool allows_for_old_disks() const;
+  void hold_back_new_stores(Entry& entry) const;
   void note_claims();
   void call_witnesses() const;
+  void call_witness(const StoreBeat& beat, bool urgent) const;
   Witnessed witnessed() const;
 
   const LeaderContext& context_;
   bool trusted_ = false;
   std::deque<Claim> claims_;
+  std::map<StoreId, Newcomer> newcomers_;
 };
 
 }  // namespace tickgrid

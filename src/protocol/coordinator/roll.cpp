@@ -31,6 +31,7 @@ void Roll::forgive(Duration frozen) {
     heard.directly_at += frozen;
   }
   for (auto& [id, heard] : stores_) heard.at += frozen;
+  for (auto& [address, heard] : strangers_) heard.at += frozen;
   for (auto& [address, heard] : gateways_) heard.at += frozen;
 }
 
@@ -44,6 +45,7 @@ void Roll::strike_off_the_dead() {
   };
   strike_off(workers_, [&](const auto& heard) { gone_.insert(heard.beat.member.incarnation); });
   strike_off(stores_, [&](const auto& heard) { stores_last_heard_[heard.beat.location.id] = heard.at; });
+  strike_off(strangers_, [](const auto&) {});
   strike_off(gateways_, [](const auto&) {});
 }
 
@@ -67,6 +69,27 @@ bool Roll::hear(const WorkerBeat& beat) {
   }
   workers_[beat.member.id] = {beat, now_};
   return true;
+}
+
+bool Roll::hear(const StoreBeat& beat) { return enrol({beat, now_}); }
+
+bool Roll::enrol(const Heard<StoreBeat>& heard) {
+  const StoreLocation& store = heard.beat.location;
+  const RunId run = heard.beat.provenance.run;
+  if (run_ && run != RunId{} && run != run_) {
+    strangers_[store.address] = heard;
+    return false;
+  }
+  strangers_.erase(store.address);
+  stores_[store.id] = heard;
+  return true;
+}
+
+void Roll::belong_to(RunId run) {
+  if (std::exchange(run_, run) == run) return;
+  const auto stores = std::exchange(stores_, {});
+  for (const auto& [address, heard] : std::exchange(strangers_, {})) enrol(heard);
+  for (const auto& [id, heard] : stores) enrol(heard);
 }
 
 void Roll::hear(const Report& report) {
@@ -114,7 +137,7 @@ Term Roll::highest_term() const {
 u32 Roll::heard_lately() const {
   const auto lately = [&](const auto& entry) { return now_ - entry.second.at < kLately; };
   return std::ranges::count_if(workers_, lately) + std::ranges::count_if(stores_, lately) +
-         std::ranges::count_if(gateways_, lately);
+         std::ranges::count_if(strangers_, lately) + std::ranges::count_if(gateways_, lately);
 }
 
 }  // namespace tickgrid

@@ -30,12 +30,17 @@ class Roll {
   bool hear(const WorkerBeat& beat);
   /// A worker whose report arrives is alive, even if its own link is stalled. If that lasts, it cannot be led.
   void hear(const Report& report);
-  void hear(const StoreBeat& beat) { stores_[beat.location.id] = {beat, now_}; }
+  /// Returns false for a stranger.
+  bool hear(const StoreBeat& beat);
   void hear(const Address& from, const GatewayBeat& beat) { gateways_[from] = {beat, now_}; }
+
+  /// From now on a store that holds the data of any other run is a stranger, and is not among the stores.
+  void belong_to(RunId run);
 
   /// These hold only the living.
   const std::map<WorkerId, Heard<WorkerBeat>>& workers() const { return workers_; }
   const std::map<StoreId, Heard<StoreBeat>>& stores() const { return stores_; }
+  const std::map<Address, Heard<StoreBeat>>& strangers() const { return strangers_; }
   const std::map<Address, Heard<GatewayBeat>>& gateways() const { return gateways_; }
 
   /// The last beat of this very process, or null.
@@ -64,6 +69,7 @@ class Roll {
  private:
   void forgive(Duration frozen);
   void strike_off_the_dead();
+  bool enrol(const Heard<StoreBeat>& heard);
   void update_message_share();
 
   /// Nobody's silence counts from before this. It moves on while no quorum of stores is heard, for then it may be this
@@ -75,6 +81,8 @@ class Roll {
   std::optional<double> message_share_;
   std::map<WorkerId, Heard<WorkerBeat>> workers_;
   std::map<StoreId, Heard<StoreBeat>> stores_;
+  std::optional<RunId> run_;
+  std::map<Address, Heard<StoreBeat>> strangers_;
   std::map<Address, Heard<GatewayBeat>> gateways_;
   /// Workers that were replaced, or fell silent and have not come back.
   std::set<Incarnation> gone_;

@@ -40,10 +40,21 @@ std::optional<StoredLog> Standby::handle(Instant now, const TransactionResult& r
   return std::nullopt;
 }
 
+Head Standby::first_head() const {
+  return {.leader = options_.id,
+          .scenario = scenario_,
+          .run_name = options_.run_name,
+          .run = RunId{hash_pair(raw(options_.incarnation), scenario_) | 1}};
+}
+
 void Standby::consider(Instant now, const std::optional<std::string>& seen) {
-  const Head head = seen ? decode_head(*seen).value() : Head{.leader = options_.id, .scenario = scenario_};
+  const Head head = seen ? decode_head(*seen).value() : first_head();
   if (head.scenario != scenario_)
     throw UserError("etcd holds a run of another scenario; use that one, or a new cluster");
+  if (head.run_name != options_.run_name) {
+    throw UserError(fmt::format("etcd holds run {}, and this is run {}; give each run its own --etcd-prefix",
+                                head.run_name, options_.run_name));
+  }
   const bool silent = silent_.persists(now, std::exchange(seen_, seen) == seen);
   const bool deaf = deaf_.persists(now, roll_.heard_lately() > head.heard);
   // The head may name an earlier process with this id, which cannot be alive.
@@ -57,7 +68,9 @@ void Standby::consider(Instant now, const std::optional<std::string>& seen) {
                    .position = head.position,
                    .base = head.base,
                    .base_hash = head.base_hash,
-                   .scenario = scenario_};
+                   .scenario = scenario_,
+                   .run_name = head.run_name,
+                   .run = head.run};
   silent_ = deaf_ = {};
   send_at_ = now;
 }

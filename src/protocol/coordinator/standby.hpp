@@ -27,6 +27,8 @@ class Standby {
     bool persists(Instant now, bool holds);
   };
 
+  /// What stands in for the head of a run that has yet to be founded.
+  Head first_head() const;
   void consider(Instant now, const std::optional<std::string>& seen);
 
   const CoordinatorOptions& options_;

@@ -48,9 +48,16 @@ bool StoredLog::contradicts(LogPosition position) const {
   return link != links_.end() && link->position.index == position.index && link->position != position;
 }
 
+bool StoredLog::contradicts(LogPosition position, Provenance provenance) const {
+  if (position.index == LogIndex{}) return false;
+  // An author writes each index once, and only on top of the one log that it has read.
+  return contradicts(position) || provenance != Provenance{run(), state_.author_of(position.index)};
+}
+
 void StoredLog::append(Entry entry, std::optional<RunImage> new_base) {
   entry.index = successor(head_.position.index);
   entry.term = head_.term;
+  entry.author = Author{hash_pair(raw(head_.incarnation), raw(head_.term))};
   entry.previous_hash = head_.position.hash;
   const std::string encoded = encode(entry);
   const std::string image = new_base ? encode(*new_base) : "";

@@ -31,6 +31,7 @@ class StoredLog {
 
   const RunState& state() const { return state_; }
   Term term() const { return head_.term; }
+  RunId run() const { return head_.run; }
   const RunImage& base() const { return base_; }
   /// The entries after the base.
   const std::deque<Link>& links() const { return links_; }
@@ -41,6 +42,10 @@ class StoredLog {
   u64 bytes_after_base() const { return bytes_after_base_; }
   /// Whether some process's position shows a log other than this one, as far as can be told.
   bool contradicts(LogPosition position) const;
+  /// The same for a store's witness, which can be told however old it is.
+  bool contradicts(LogPosition position, Provenance provenance) const;
+  /// Of the log's end.
+  Provenance provenance() const { return {run(), state_.author_of(state_.position().index)}; }
 
   /// Writes that were begun, and that etcd has confirmed. A confirmation proves that this process still led when the
   /// write began.

@@ -15,6 +15,8 @@ namespace {
 using Magic = std::array<char, 8>;
 constexpr Magic kChunkMagic{'T', 'G', '-', 'C', 'H', 'U', 'N', 'K'};
 constexpr Magic kWitnessMagic{'T', 'G', '-', 'W', 'I', 'T', 'N', 'S'};
+constexpr std::size_t kPositionOffset = sizeof(Magic) + sizeof(u64);
+constexpr std::size_t kProvenanceOffset = kPositionOffset + sizeof(LogPosition);
 
 struct ChunkHeader {
   Magic magic = kChunkMagic;
@@ -82,21 +84,26 @@ std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> fi
   return {};
 }
 
-Bytes witness_file(LogPosition position) {
+Bytes witness_file(LogPosition position, Provenance provenance) {
   Buffer file;
   file.append_value(kWitnessMagic);
   file.append_value(u64{kStorageVersion});
   file.append_value(position);
+  file.append_value(provenance);
   file.append_value(hash_bytes(file.span()));
   return file.share();
 }
 
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
-  constexpr std::size_t kPositionOffset = sizeof(Magic) + sizeof(u64);
-  if (file.size() < kPositionOffset + sizeof(LogPosition)) return std::nullopt;
+  if (file.size() < kProvenanceOffset + sizeof(Provenance)) return std::nullopt;
   const auto position = read_value<LogPosition>(file.data() + kPositionOffset);
-  const Bytes expected = witness_file(position);
+  const Bytes expected = witness_file(position, read_value<Provenance>(file.data() + kProvenanceOffset));
   return std::ranges::equal(expected.span(), file) ? std::optional(position) : std::nullopt;
+}
+
+std::optional<Provenance> provenance_in_witness_file(std::span<const std::byte> file) {
+  if (!parse_witness_file(file)) return std::nullopt;
+  return read_value<Provenance>(file.data() + kProvenanceOffset);
 }
 
 std::optional<u64> version_of_witness_file(std::span<const std::byte> file) {

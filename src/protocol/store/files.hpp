@@ -34,9 +34,10 @@ inline Bytes chunk_in(const Bytes& file) { return file.slice(kChunkHeaderBytes, 
 
 inline constexpr std::string_view kWitnessFile = "witness";
 
-Bytes witness_file(LogPosition position);
-/// Nothing if the file is damaged.
+Bytes witness_file(LogPosition position, Provenance provenance = {});
+/// Each gives nothing if the file is damaged.
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file);
+std::optional<Provenance> provenance_in_witness_file(std::span<const std::byte> file);
 /// The storage version of the build that wrote it. Nothing if the file is damaged.
 std::optional<u64> version_of_witness_file(std::span<const std::byte> file);
 

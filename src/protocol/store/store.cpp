@@ -10,6 +10,7 @@ namespace {
 
 /// The leader asks urgently for the entries that it waits for. The rest are synced this often.
 constexpr Duration kWitnessEvery = 200ms;
+constexpr Duration kReadAgainAfter = 1s;
 
 class Store final : public Machine {
  public:
@@ -18,9 +19,7 @@ class Store final : public Machine {
         disk_(effects_),
         shelf_(disk_, effects_, options_.files),
         intake_(options_.self.id, shelf_, effects_),
-        keeper_(options_.self, shelf_, intake_, effects_) {
-    read_witness();
-  }
+        keeper_(options_.self, shelf_, intake_, effects_) {}
 
   void handle(Instant now, Event event) override {
     std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
@@ -31,6 +30,7 @@ class Store final : public Machine {
   }
 
   Instant advance(Instant now) override {
+    if (now >= read_at_) read_witness();
     if (now >= beat_at_) {
       beat_at_ = now + kBeatEvery;
       disk_.probe(now);
@@ -58,7 +58,10 @@ class Store final : public Machine {
                           [&](const ChunkMissing& missing) { keeper_.fetcher().handle(now, missing); },
                           [&](const ChunkRequest& request) { serve(now, from, request); },
                           [&](const Witness& witness) { bear_witness(from, witness); },
-                          [&](Keep& keep) { keeper_.follow(now, std::move(keep)); }, [](const auto&) {}},
+                          [&](Keep& keep) {
+                            if (keep.run == checked_by_) keeper_.follow(now, std::move(keep));
+                          },
+                          [](const auto&) {}},
                message);
   }
 
@@ -76,41 +79,65 @@ class Store final : public Machine {
     if (!witnessed_) return;
     effects_.send(to, Lane::control,
                   StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(),
-                            keeper_.missing_chunks(), disk_.trouble(), disk_backlog_});
+                            keeper_.missing_chunks(), disk_.trouble(), disk_backlog_, provenance_, is_current()});
   }
 
+  bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }
+
   void read_witness() {
+    read_at_ = kNever;
     disk_.read(std::string(kWitnessFile), [this](Instant now, const DiskResult& result) {
+      if (!result.error.empty() && !result.not_found) {
+        if (!std::exchange(read_has_failed_, true))
+          effects_.error("witness_unreadable", "this store stays out until it can read `witness`: " + result.error);
+        read_at_ = now + kReadAgainAfter;
+        return;
+      }
       const auto position = parse_witness_file(result.bytes.span());
       if (!position && !result.not_found)
         effects_.warn("witness_damaged", "the record of the log's end is damaged, and starts afresh");
       witnessed_ = position.value_or(LogPosition{});
+      provenance_ = provenance_in_witness_file(result.bytes.span()).value_or(Provenance{});
       beat_at_ = now;
     });
   }
 
   void bear_witness(const Address& from, const Witness& witness) {
-    if (witness.position.index > heard_.index) heard_ = witness.position;
-    if (!witness.urgent) return;
-    if (witnessed_ && witness.position.index <= witnessed_->index)
-      beat(from);
+    const RunId own = provenance_.run != RunId{} ? provenance_.run : heard_.provenance.run;
+    if (witness.store != options_.incarnation || (own != RunId{} && own != witness.provenance.run)) return;
+    checked_by_ = witness.provenance.run;
+    if (witness.position.index > heard_.position.index) heard_ = witness;
+    if (witness.is_current && !current_from_) {
+      current_from_ = witness.position.index;
+      // Any of them may have to take over.
+      for (const Address& coordinator : options_.coordinators) beat_once_synced(coordinator, witness.position);
+    }
+    if (witness.urgent) beat_once_synced(from, witness.position);
+  }
+
+  void beat_once_synced(const Address& to, LogPosition position) {
+    if (witnessed_ && position.index <= witnessed_->index)
+      beat(to);
     else
-      awaiting_witness_.insert(from);
+      awaiting_witness_.insert(to);
   }
 
   void write_witness(Instant now) {
-    if (!witnessed_ || writing_witness_ || heard_.index <= witnessed_->index) return;
+    if (!witnessed_ || writing_witness_ || heard_.position.index <= witnessed_->index) return;
     const bool urgent = !awaiting_witness_.empty() && disk_.trouble().empty();
     if (!urgent && now < witness_at_) return;
     writing_witness_ = true;
     witness_at_ = now + kWitnessEvery;
     disk_.write(
-        std::string(kWitnessFile), witness_file(heard_),
-        [this, position = heard_, waiting = std::exchange(awaiting_witness_, {})](Instant, const DiskResult& result) {
+        std::string(kWitnessFile), witness_file(heard_.position, heard_.provenance),
+        [this, written = heard_, waiting = std::exchange(awaiting_witness_, {})](Instant, const DiskResult& result) {
           writing_witness_ = false;
-          if (result.error.empty()) witnessed_ = position;
+          if (result.error.empty()) {
+            witnessed_ = written.position;
+            provenance_ = written.provenance;
+          }
           for (const Address& leader : waiting) beat(leader);
-          if (witnessed_->index < heard_.index) return;
+          if (witnessed_->index < heard_.position.index) return;
           for (const Address& leader : std::exchange(awaiting_witness_, {})) beat(leader);
         });
   }
@@ -125,7 +152,14 @@ class Store final : public Machine {
 
   /// The furthest position on the disk, once that has been read, and the furthest that it has been told of.
   std::optional<LogPosition> witnessed_;
-  LogPosition heard_;
+  Provenance provenance_;
+  Witness heard_;
+  /// The run whose leader has found no fault with the witness on this disk.
+  RunId checked_by_{};
+  /// With this entry synced, the disk lacks nothing that the store has ever witnessed.
+  std::optional<LogIndex> current_from_;
+  Instant read_at_ = Instant::min();
+  bool read_has_failed_ = false;
   std::set<Address> awaiting_witness_;
   bool writing_witness_ = false;
   Instant witness_at_ = Instant::min();

@@ -76,6 +76,10 @@ void Referee::see_send(const Address& from, const Send& send) {
   if (const auto* frame = std::get_if<Frame>(&send.message); frame && log()) log_.check_frame(*frame, send.to);
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
   if (const auto* feed = std::get_if<Feed>(&send.message)) see_status(*feed);
+  if (const auto* beat = std::get_if<StoreBeat>(&send.message)) {
+    current_stores_.erase(beat->location.id);
+    if (beat->is_current) current_stores_.insert(beat->location.id);
+  }
 }
 
 void Referee::see_status(const Feed& feed) {

@@ -36,6 +36,8 @@ class Referee {
   CopiesChecker& copies() { return copies_; }
   Tick highest_published() const { return highest_published_; }
   bool alarmed() const { return alarmed_; }
+  /// Whether the store's process has caught up with a leader, by its last beat.
+  bool is_current(StoreId store) const { return current_stores_.contains(store); }
 
   /// Excuses from here on: ticks may be late, or the saved tick may go back.
   bool ticks_may_be_late = false;
@@ -64,6 +66,7 @@ class Referee {
   /// For each store, the lost position that it has witnessed. A repeated write may bring the very same entry back.
   std::vector<LogPosition> missed_;
   bool alarmed_ = false;
+  std::set<StoreId> current_stores_;
   Tick horizon_ = kNoTick;
   Tick highest_published_ = kNoTick;
   std::map<Generation, Tick> highest_by_generation_;

@@ -228,6 +228,17 @@ void SteadyCluster::restore_etcd() {
   referee_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
 }
 
+void SteadyCluster::back_up_disk(const std::string& name) {
+  if (!find(name).drive) throw std::runtime_error(fmt::format("{} has no disk", name));
+  disk_backups_[name] = find(name).drive->durable();
+}
+
+void SteadyCluster::restore_disk(const std::string& name) {
+  if (!disk_backups_.contains(name) || find(name).process.alive())
+    throw std::runtime_error(fmt::format("{} has not been backed up, or is running", name));
+  find(name).drive->overwrite(disk_backups_.at(name));
+}
+
 // ---- The client ----
 
 void SteadyCluster::ask(gateway::Request request) {

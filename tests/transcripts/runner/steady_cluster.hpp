@@ -45,6 +45,9 @@ class SteadyCluster {
 
   void back_up_etcd();
   void restore_etcd();
+  void back_up_disk(const std::string& name);
+  /// The store must not be running.
+  void restore_disk(const std::string& name);
 
   /// As a client of the first gateway.
   void ask(gateway::Request request);
@@ -105,6 +108,7 @@ class SteadyCluster {
   std::map<std::pair<const sim::Process*, JobId>, StartedJob> jobs_;
   std::map<gateway::RequestId, gateway::Request> asked_;
   std::optional<std::pair<sim::Etcd::Contents, sim::LogChecker>> etcd_backup_;
+  std::map<std::string, sim::Drive::Files> disk_backups_;
 };
 
 }  // namespace tickgrid::transcript

@@ -71,6 +71,8 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.run.period = parse_duration(value);
   else if (name == "checkpoint-every")
     plan.run.checkpoint_every = parse_duration(value);
+  else if (name == "archive-every")
+    plan.run.archive_every = u32(parse_number(value));
   else if (option == "balance=on")
     plan.run.balance = true;
   else if (option == "cutover=pause")
@@ -233,6 +235,10 @@ bool Story::obey_fault(std::string_view verb, std::string_view rest) {
     cluster().back_up_etcd();
   else if (verb == "restore-etcd")
     cluster().restore_etcd();
+  else if (verb == "back-up-disk")
+    cluster().back_up_disk(text);
+  else if (verb == "restore-disk")
+    cluster().restore_disk(text);
   else
     return false;
   return true;

@@ -41,6 +41,7 @@ class StoreTest : public testing::Test {
 
   std::map<std::string, Bytes> files;
   std::string write_error;
+  std::string witness_read_error;
   std::optional<StoreBeat> beat;
 
  private:
@@ -58,6 +59,7 @@ class StoreTest : public testing::Test {
     if (request.kind == remove) files.erase(request.file);
     if (request.kind == write && write_error.empty()) files[request.file] = request.bytes;
     if (request.kind != read) return {request.id, request.kind == write ? write_error : ""};
+    if (request.file == kWitnessFile && !witness_read_error.empty()) return {request.id, witness_read_error};
     if (!files.contains(request.file)) return {request.id, "no such file", true};
     return {request.id, "", false, files[request.file]};
   }
@@ -159,6 +161,50 @@ TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
   EXPECT_THAT(wait(40s), testing::Contains("s1: request 0+10")) << "a scrub finds rot that nobody reads";
 }
 
+TEST_F(StoreTest, AWitnessThatCannotBeReadIsNotEmpty) {
+  files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
+  witness_read_error = "input/output error";
+  start();
+  wait(10s);
+  EXPECT_FALSE(beat);
+  witness_read_error.clear();
+  wait(2s);
+  ASSERT_TRUE(beat);
+  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
+}
+
+TEST_F(StoreTest, ChangesNothingUntilALeaderOfItsRunHasCheckedThisVeryProcess) {
+  const Provenance own{RunId{1}}, other{RunId{2}};
+  const Chunk chunk("a", 1);
+  files = {{chunk.file_name(), chunk.file()}, {std::string(kWitnessFile), witness_file({LogIndex{5}, 55}, own)}};
+  start();
+  work_disk();
+  const auto keeps_its_files = [&](Provenance provenance, Incarnation checked) {
+    receive("leader", Witness{{LogIndex{9}, 99}, true, provenance, checked});
+    receive("leader", Keep{.version = LogIndex{9}, .dead_before = LogIndex{9}, .run = provenance.run});
+    wait(1s);
+    EXPECT_EQ(beat->witnessed.index == LogIndex{5}, files.contains(chunk.file_name()));
+    return files.contains(chunk.file_name());
+  };
+  EXPECT_TRUE(keeps_its_files(own, Incarnation{2}));
+  EXPECT_TRUE(keeps_its_files(other, Incarnation{1}));
+  EXPECT_FALSE(keeps_its_files(own, Incarnation{1}));
+}
+
+TEST_F(StoreTest, IsCurrentOnlyOnceItHasSyncedWhatAProvenLeaderSent) {
+  start();
+  receive("deposed", Witness{.position = {LogIndex{6}, 66}, .store = Incarnation{1}});
+  wait(1s);
+  EXPECT_FALSE(beat->is_current);
+  write_error = "no space left on device";
+  receive("leader", Witness{.position = {LogIndex{7}, 77}, .store = Incarnation{1}, .is_current = true});
+  wait(1s);
+  EXPECT_FALSE(beat->is_current);
+  write_error.clear();
+  wait(1s);
+  EXPECT_TRUE(beat->is_current);
+}
+
 TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
   start();
@@ -166,8 +212,8 @@ TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   work_disk();
   EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
 
-  receive("leader", Witness{{LogIndex{7}, 77}, true});
-  receive("deposed", Witness{{LogIndex{6}, 66}, true});
+  receive("leader", Witness{{LogIndex{7}, 77}, true, {}, Incarnation{1}});
+  receive("deposed", Witness{{LogIndex{6}, 66}, true, {}, Incarnation{1}});
   EXPECT_EQ(beat->witnessed.index, LogIndex{5});
   work_disk();
   EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{7}, 77}));

@@ -1,0 +1,28 @@
+"""Has spin visit every state of witness.pml at a few sizes, and find each mistake that is planted in it."""
+
+import re
+from pathlib import Path
+
+import pytest
+from test_protocol import verify
+
+MODEL = Path(__file__).with_name("witness.pml")
+MISTAKES = {
+    "BUG_ANY_MAJORITY": "acknowledged",
+    "BUG_ONE_OLD_DISK STORES=5": "acknowledged",
+    "BUG_DEPOSED_LEADER_VOUCHES": "acknowledged",
+    "BUG_NO_CHECK_BEFORE_BASE": "writer|acknowledged",
+}
+
+
+@pytest.mark.parametrize("size", ["STORES=3 ENTRIES=3", "STORES=4 ENTRIES=2", "STORES=5 ENTRIES=1"])
+def test_no_acknowledged_entry_is_lost_unnoticed(tmp_path, size):
+    printed = verify(tmp_path, size, MODEL)
+    assert "errors: 0" in printed, printed
+    assert not re.search("Search not completed|depth too small", printed), printed
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_a_planted_mistake_is_found(tmp_path, mistake):
+    printed = verify(tmp_path, f"ENTRIES=1 {mistake}", MODEL)
+    assert re.search(f"assertion violated.*({MISTAKES[mistake]})", printed), printed

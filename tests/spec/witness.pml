@@ -1,0 +1,124 @@
+/* How the stores witness the log, for spin. The names are those of src/protocol/coordinator/notary.cpp.
+ *
+ * etcd goes back once, as far as it likes, and so do the disks of any minority of the stores. Stores restart at any
+ * time, and a new leader hears whichever of them it happens to. An entry stands for all that comes before it, and is
+ * told from another of its index by its author, which is the number of the leader.
+ *
+ * Defining one of the names that start with BUG_ plants a mistake, which test_witness.py expects to be found.
+ */
+#ifndef STORES
+#define STORES 3
+#endif
+#ifndef ENTRIES
+#define ENTRIES 2
+#endif
+#define MINORITY ((STORES - 1) / 2)
+#define smaller(a, b) ((a) < (b) -> (a) : (b))
+
+byte leader = 1;
+bit trusted = true;
+byte last, base;
+byte author[ENTRIES + 1];
+
+typedef Store {
+  byte index;
+  byte writer;
+  bit is_current
+}
+Store stores[STORES];
+byte old_disks;
+
+/* What a client was told last. */
+byte acknowledged, acknowledged_author;
+
+#define in_log(at, by) ((at) <= last && author[at] == (by))
+#define is_genuine(s) in_log(stores[s].index, stores[s].writer)
+
+#ifdef BUG_NO_CHECK_BEFORE_BASE
+#define contradicts(s) (stores[s].index > base && !is_genuine(s))
+#else
+#define contradicts(s) (!is_genuine(s))
+#endif
+
+#if defined(BUG_ANY_MAJORITY)
+#define MAY_BE_OLD 0
+#elif defined(BUG_ONE_OLD_DISK)
+#define MAY_BE_OLD 1
+#else
+#define MAY_BE_OLD MINORITY
+#endif
+
+byte i, heard, restarted;
+
+inline acknowledge() {
+  for (i : 0 .. STORES - 1) { heard = heard + (stores[i].index == last && is_genuine(i)) }
+  if
+  :: 2 * heard > STORES -> acknowledged = last; acknowledged_author = author[last]
+  :: else
+  fi;
+  i = 0; heard = 0
+}
+
+inline consult_stores() {
+  for (i : 0 .. STORES - 1) {
+    if
+    :: !contradicts(i) -> heard++; restarted = restarted + !stores[i].is_current
+    :: true /* it is not heard; to hear a contradiction would only halt the run */
+    fi
+  }
+  trusted = heard == STORES || (2 * heard >= STORES && 2 * (heard - smaller(restarted, MAY_BE_OLD)) >= STORES);
+  assert(!trusted || in_log(acknowledged, acknowledged_author));
+  i = 0; heard = 0; restarted = 0
+}
+
+inline lose_entries() {
+  leader++;
+  trusted = false;
+  do
+  :: last > 0 -> author[last] = 0; last--
+  :: break
+  od;
+  base = smaller(base, last)
+}
+
+proctype store(byte me) {
+end:
+  do
+  /* It is told of the log's end, and may prune. Whatever it held against the log is gone after that. */
+  :: d_step {
+       trusted && !contradicts(me) ->
+       assert(is_genuine(me));
+       stores[me].index = last;
+       stores[me].writer = author[last];
+       stores[me].is_current = true
+     }
+#ifdef BUG_DEPOSED_LEADER_VOUCHES
+  :: stores[me].is_current = true
+#endif
+  :: stores[me].is_current = false
+  :: atomic {
+       old_disks < MINORITY && stores[me].index > 0 ->
+       old_disks++;
+       stores[me].is_current = false;
+       if
+       :: stores[me].index = 0; stores[me].writer = 0
+       :: stores[me].index > 1 && stores[me].writer == 1 -> stores[me].index--
+       fi
+     }
+  od
+}
+
+init {
+  atomic {
+    for (i : 0 .. STORES - 1) { run store(i) }
+    i = 0
+  }
+end:
+  do
+  :: d_step { trusted && last < ENTRIES -> last++; author[last] = leader }
+  :: d_step { trusted -> base = last }
+  :: atomic { trusted -> acknowledge() }
+  :: atomic { leader == 1 -> lose_entries() }
+  :: atomic { !trusted -> consult_stores() }
+  od
+}
