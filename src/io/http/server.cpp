@@ -46,6 +46,7 @@ class Server final : public gateway::Gateway {
  private:
   void publish(Instant now) {
     const auto head = stream_head();
+    if (!head && std::exchange(head_, std::nullopt)) streams_.withhold();
     if (!head) return;
     auto published = take_published();
     if (published.empty() && head == head_) return;

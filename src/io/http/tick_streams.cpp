@@ -55,6 +55,10 @@ void TickStreams::expect(Tick tick) {
   if (tick != end_held_tick_) first_held_tick_ = end_held_tick_ = tick;
 }
 
+void TickStreams::withhold() {
+  asio::post(thread_, [this] { head_.reset(); });
+}
+
 void TickStreams::close() {
   asio::post(thread_, [this] {
     closed_ = true;
@@ -73,9 +77,9 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
   for (;;) {
     if (!cursor) cursor = cursor_for(subscription);
     std::string text;
-    if (cursor && cursor->next_tick < first_held_tick_) {
+    if (head_ && cursor && cursor->next_tick < first_held_tick_) {
       text = co_await old_events(*cursor);
-    } else if (cursor) {
+    } else if (head_ && cursor) {
       text = held_events(*cursor);
       if (text.empty() && head_->finished) break;
     }

@@ -21,6 +21,8 @@ class TickStreams {
 
   // For any thread.
   void publish(std::vector<gateway::Publication> publications, gateway::StreamHead head);
+  /// No stream is sent any record until the next call of publish().
+  void withhold();
   /// Returns when the run has finished and the client has had it all, or the gateway stops.
   Task<void> serve(Connection& connection, Subscription subscription);
   /// Streams end once they have sent what there is.

@@ -117,18 +117,22 @@ void Herald::publish(const Published& published) {
 void Herald::feed(const Status& status) {
   const StoredLog& log = context_.log;
   const LogPosition end = context_.state().position();
+  const bool is_confirmed = status.credit == LogCredit::confirmed;
   std::erase_if(readers_, [&](const auto& reader) { return !context_.roll.gateways().contains(reader.first); });
   for (auto& [gateway, reader] : readers_) {
-    if (reader.after_write > log.writes_confirmed() || (reader.status == status && reader.sent == end.index)) continue;
+    const bool has_news = reader.status != status || (is_confirmed && reader.sent != end.index);
+    if (reader.after_write > log.writes_confirmed() || !has_news) continue;
     Feed feed{.gateway = reader.incarnation,
               .term = log.term(),
               .leader = context_.options.id,
               .position = end,
               .status = status};
-    if (reader.sent < log.base().position.index) feed.image = log.base();
-    for (const StoredLog::Link& link : log.links_after(reader.sent)) feed.entries.push_back(link.entry);
+    if (is_confirmed) {
+      if (reader.sent < log.base().position.index) feed.image = log.base();
+      for (const StoredLog::Link& link : log.links_after(reader.sent)) feed.entries.push_back(link.entry);
+      reader.sent = end.index;
+    }
     context_.effects.send(gateway, Lane::control, std::move(feed));
-    reader.sent = end.index;
     reader.status = status;
   }
 }

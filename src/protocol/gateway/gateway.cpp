@@ -56,6 +56,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   }
   term_ = feed.term;
   leader_address_ = from;
+  if (feed.status.credit != LogCredit::confirmed) return note_doubt(now, feed);
 
   const Tick before = ticks_.current();
   if (feed.image && feed.image->position.index > state_.position().index) adopt(*std::move(feed.image));
@@ -74,10 +75,27 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
     caught_up_ |= status_.caught_up;
     if (status_.at_rest) timings_.note_rest();
     last_fed_ = now;
-    out_of_touch_ = false;
+    out_of_touch_ = is_long_unconfirmed_ = false;
   } else if (feed.position.index > state_.position().index) {
     next_beat_ = std::min(next_beat_, last_beat_ + kLeastBetweenBeats);
   }
+}
+
+/// Takes from the status only what does not depend on the leader's log.
+void Gateway::note_doubt(Instant now, Feed& feed) {
+  if (leader_) leader_ = feed.leader;
+  if (status_.credit == LogCredit::confirmed) unconfirmed_since_ = now;
+  is_long_unconfirmed_ = now - unconfirmed_since_ > kLongestSilence;
+  // A leader that has yet to hear the stores does not clear what its predecessor has found.
+  if (!is_contradicted() || feed.status.credit == LogCredit::contradicted) {
+    status_.credit = feed.status.credit;
+    status_.phase = feed.status.phase;
+    status_.reason = std::move(feed.status.reason);
+  }
+  status_.damaged_etcd_members = std::move(feed.status.damaged_etcd_members);
+  status_.caught_up = false;
+  last_fed_ = now;
+  out_of_touch_ = false;
 }
 
 void Gateway::adopt(RunImage image) {
@@ -108,7 +126,7 @@ void Gateway::apply(const Entry& entry) {
 void Gateway::receive(Instant now, Published& published) {
   const Schedule& schedule = state_.schedule();
   const TickRecord& record = published.record;
-  if (!leader_ || published.term < term_ || !alarm_.empty()) return;
+  if (!leader_ || published.term < term_ || !alarm_.empty() || is_contradicted()) return;
   // Whatever is published has its table here. A record that has outrun its seal comes again through the log.
   if (record.generation != schedule.generation() || record.tick > schedule.horizon()) return;
 
@@ -145,7 +163,7 @@ Instant Gateway::advance(Instant now) {
     raise_alarm(now, fmt::format("a gateway saw tick {} published twice with different results", *ticks_.diverged()));
   }
   if (now >= next_beat_) beat(now);
-  if (out_of_touch_ || !alarm_.empty()) queries_.refuse_all(trouble(), answers_);
+  if (!trouble().empty()) queries_.refuse_all(trouble(), answers_);
   // Before the first whole feed the status is not the leader's, and its last tick of 0 would be taken at its word.
   const Instant queries = leader_ ? queries_.advance(now, {state_, status_, ticks_}, effects_, answers_) : kNever;
   return std::min({next_beat_, queries, commands_.advance(now, leader_address_, state_, effects_, answers_),
@@ -155,6 +173,7 @@ Instant Gateway::advance(Instant now) {
 // ---- Serving clients ----
 
 void Gateway::ask(Instant now, RequestId request, Request what) {
+  if (is_contradicted()) return answers_.push_back(unavailable(request, trouble()));
   std::visit(Overloaded{
                  [&](const AskCells& query) { ask_cells(now, request, query); },
                  [&](const AskTable& table) { ask_table(now, request, table.epoch); },
@@ -201,6 +220,8 @@ void Gateway::ask_records(Instant now, RequestId request, Tick from) {
 
 std::string Gateway::trouble() const {
   if (!alarm_.empty()) return alarm_;
+  if (is_contradicted()) return status_.reason;
+  if (is_long_unconfirmed_ && !out_of_touch_) return status_.reason;
   if (out_of_touch_ && obstacle_) return obstacle_->first.reason;
   return out_of_touch_ ? "this gateway hears from no leader: the coordinators are down, cut off, or without etcd" : "";
 }
@@ -212,7 +233,7 @@ Epoch Gateway::current_epoch() const {
 }
 
 std::optional<StreamHead> Gateway::stream_head() const {
-  if (!leader_) return std::nullopt;
+  if (!leader_ || is_contradicted()) return std::nullopt;
   return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick};
 }
@@ -253,7 +274,7 @@ Overview Gateway::overview() const {
 
 std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {
   if (!trouble().empty()) return Refusal{Refusal::Kind::unavailable, trouble()};
-  if (!leader_) return Refusal{Refusal::Kind::unavailable, status_.reason};
+  if (!leader_ || status_.credit != LogCredit::confirmed) return Refusal{Refusal::Kind::unavailable, status_.reason};
   return state_.witnessed_inputs();
 }
 

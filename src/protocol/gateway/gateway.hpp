@@ -47,6 +47,8 @@ class Gateway : public Machine {
  private:
   void receive(Instant now, const Address& from, Feed& feed);
   void receive(Instant now, Published& published);
+  void note_doubt(Instant now, Feed& feed);
+  bool is_contradicted() const { return status_.credit == LogCredit::contradicted; }
   void adopt(RunImage image);
   void apply(const Entry& entry);
   void raise_alarm(Instant now, std::string reason);
@@ -66,6 +68,10 @@ class Gateway : public Machine {
   std::optional<CoordinatorId> leader_;  ///< known once a feed has brought the log up to date
   std::optional<Instant> last_fed_;
   bool out_of_touch_ = false;
+  /// Since when the leaders' logs have lacked the stores' confirmation, and whether that is longer than a takeover
+  /// takes.
+  Instant unconfirmed_since_;
+  bool is_long_unconfirmed_ = false;
   /// What a standby said last, and when. It is forgotten unless it is repeated.
   std::optional<std::pair<CannotLead, Instant>> obstacle_;
   std::string alarm_;
