@@ -1,0 +1,21 @@
+# Processes adopted, and emptied, the data of other runs
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A second run on one etcd took over the first's log and inputs. | The head named only the scenario. | It names the run, and a coordinator of another name exits before it claims. |
+| A store on a folder whose `owner` was damaged or missing deleted another run's saved tick. | The file was written anew for whoever came. | It is kept twice, so one rotten sector still costs nothing. A folder that holds data and has no sound copy is refused. |
+| A `cluster/` folder was used again, and one machine that had not been wiped halted the new run. | Both runs had one name. | The first claim draws an id, which is in the head and in every witness. A store with another is left out, is told nothing, and is named in the status. |
+| A copy of a run, whose `stores/` was a link, deleted the original's saved tick. | The copy has the name and the id too. | `up` notes its folder's path with each store and member. It refuses them if that path still leads to them from another folder. A move needs no option. |
+
+An etcd that has lost everything draws a new id, and the run's own stores then look like strangers. So strangers that are as many as the
+stores in the log, which for a new log is any, halt the run for as long as they are heard.
+
+**Still open** (`tests/known_issues/test_foreign_data.py`). etcd's members do not know the id, so after a power cut a member's disk from an
+earlier, longer run of the same `cluster/` wins the comparison of logs. A token for etcd that the founders draw would keep it out. And a second
+run of the very same name, with empty stores, is the same to us as the first run after the loss of its stores.
+
+**Tests.** `tests/cluster/test_identity.py`, and `StoreTest`.
+
+**Cost.** The head and the witness have new fields, and data folders have new files. A folder with both of its owner files lost keeps
+`up` or `node` from starting until one is put back or the folder is emptied. An unwiped store that is heard before a new run has begun keeps
+it from beginning, and the status names that store.
