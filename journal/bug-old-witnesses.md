@@ -17,7 +17,7 @@ returned after the next archive, it was not noticed, and its store deleted the l
 
 We did not let shared memory vouch for a store, as it does for etcd's members, since a snapshot can hold that too.
 
-**Tests.** Transcripts 20 to 22; `StoreTest`; `tests/spec/witness.pml`; and the simulator's fault "turn etcd and stores back".
+**Tests.** Transcripts 55 to 57; `StoreTest`; `tests/spec/witness.pml`; and the simulator's fault "turn etcd and stores back".
 
 **Cost.** Takeovers among stores that have kept running, and restarts with all the stores, wait for nothing new. After every store has
 restarted, the run waits for all of them, or all but one of an even number, where a majority used to do. So two machines of three no longer
