@@ -1,6 +1,10 @@
 #include "cli/roles.hpp"
+#include "base/hash.hpp"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <cerrno>
 
 #include "cli/credentials_folder.hpp"
 #include "cli/store_folder.hpp"
@@ -20,6 +24,8 @@ namespace tickgrid {
 namespace {
 
 Scenario become(std::string_view name, const RoleArguments& role, Models models) {
+  // A Launcher's child would be called "exe" in lists of processes.
+  ::prctl(PR_SET_NAME, program_invocation_short_name);
   tune_allocator();
   name_process(name, role.id);
   Scenario scenario = load_scenario(role.scenario, models);
@@ -102,7 +108,7 @@ int run(const StoreArguments& store, Models models) {
   HostOptions hosting = host_options(role, become("store", role, models));
   const FolderOwner owner = store_owner(role.id, RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
   check_store_folder(store.data, owner);
-  hosting.folder = store.data;
+  hosting.folder = create_private_folder(store.data);
   Host host(hosting);
   // Only now is the folder locked against other stores.
   claim_folder(store.data, owner,
@@ -116,14 +122,15 @@ int run(const StoreArguments& store, Models models) {
 int run(const GatewayArguments& gateway, Models models) {
   const RoleArguments& role = gateway.role;
   const Scenario scenario = become("gateway", role, models);
-  HttpOptions http{.listen = gateway.http, .insecure = role.insecure};
-  if (!role.credentials.empty()) {
+  HttpOptions http{.listen = gateway.http, .owner_only = gateway.owner_only, .insecure = role.insecure};
+  if (!role.credentials.empty() && !gateway.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;
     http.key_file = secrets.tls().key;
     http.read_token = read_token(secrets.read_token());
     http.operator_token = read_token(secrets.operator_token());
   }
+  http.run = hash_pair(hash_text(RunIdentity::of_cluster(role.cluster, 0).name), scenario.fingerprint);
   Host host(host_options(role, scenario));
   return run_gateway(host, scenario,
                      {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)},
