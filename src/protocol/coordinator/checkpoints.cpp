@@ -134,8 +134,8 @@ Roster Checkpoints::stuck_writers(Instant now) const {
 void Checkpoints::blame(Instant now, const Roster& stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most of the writers cannot, the fault is more likely the stores'.
-  if (2 * stuck.size() > current_->writers->size()) return;
+  // If most of all the workers cannot, spares included, the fault is more likely the stores'.
+  if (2 * stuck.size() > context_.roll.workers().size()) return;
   for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
 
@@ -195,7 +195,24 @@ Manifest Checkpoints::assemble() const {
   return manifest;
 }
 
+bool Checkpoints::is_waited_for() const {
+  const auto waits_to_exit = [&](const auto& worker) {
+    const WorkerBeat& beat = worker.second.beat;
+    return beat.leaving && !context_.is_needed(beat.member) && awaits(worker.first);
+  };
+  return requested_ > context_.state().saved_tick() || std::ranges::any_of(context_.roll.workers(), waits_to_exit);
+}
+
+void Checkpoints::hurry_if_waited_for(Entry& entry) {
+  if (!current_ || current_->is_hurried || current_->order.spread == Duration{} || !is_waited_for()) return;
+  current_->is_hurried = true;
+  CheckpointOrder at_once = current_->order;
+  at_once.spread = {};
+  entry.schedule.emplace_back(std::move(at_once));
+}
+
 void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry) {
+  hurry_if_waited_for(entry);
   // No worker can have left this tick yet.
   const Tick tick = rest_tick.value_or(context_.rest_tick());
   const Tick saved = context_.state().saved_tick();

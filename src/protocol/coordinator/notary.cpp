@@ -103,7 +103,8 @@ void Notary::confirmed() {
 void Notary::committed(const Entry& entry) {
   note_claims();
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
-  if (is_news || find_change<Intent>(entry.books) != nullptr) call_witnesses();
+  if (is_news || find_change<Commanded>(entry.books) != nullptr || find_change<RefusedInput>(entry.books) != nullptr)
+    call_witnesses();
 }
 
 void Notary::note_claims() {
