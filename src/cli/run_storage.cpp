@@ -51,11 +51,12 @@ RunFolder existing_run(const Path& dir) {
 LogReading inspect_log(const EtcdOptions& etcd, const StoreFolders& stores) {
   LogReading reading;
   // These are read first, since the stores of a live run go on to witness later entries.
-  std::map<Path, LogPosition> witnessed;
+  std::map<Path, std::pair<LogPosition, Provenance>> witnessed;
   for (const auto& [machine, folder] : stores) {
     const std::string file = read_file(folder / kWitnessFile).value_or("");
-    if (const auto position = parse_witness_file(std::as_bytes(std::span(file)))) {
-      witnessed[folder] = *position;
+    const auto bytes = std::as_bytes(std::span(file));
+    if (const auto position = parse_witness_file(bytes)) {
+      witnessed[folder] = {*position, provenance_in_witness_file(bytes).value()};
     } else {
       reading.unread_witnesses.push_back(folder / kWitnessFile);
     }
@@ -76,8 +77,9 @@ LogReading inspect_log(const EtcdOptions& etcd, const StoreFolders& stores) {
   if (!readable) return reading;
   const StoredLog log({}, readable->first, readable->second);
   reading.log = log.state();
-  for (const auto& [folder, position] : witnessed) {
-    if (!log.contradicts(position)) continue;
+  for (const auto& [folder, witness] : witnessed) {
+    const auto& [position, provenance] = witness;
+    if (!log.contradicts(position, provenance)) continue;
     reading.forgotten.push_back(fmt::format(
         "etcd has lost or changed entry {} of the log, which {} has witnessed; restore it from its newest disk",
         raw(position.index), folder.string()));
