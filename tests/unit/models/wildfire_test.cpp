@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <ctime>
 #include <map>
 
 #include "bundled.hpp"
@@ -33,17 +34,20 @@ struct Plan {
   std::string more = "embers.per_hectare = 0\nsmoke.g_per_kg = 0";
   std::string weather_csv = {};
   std::string ignition = "x = 1000, y = 1000";
+  Tick ticks = 5000;
+  int fuel = kChaparral;
 
-  Scenario scenario() const {
+  Scenario scenario(const Warner& warn = {}) const {
     const std::string weather = weather_csv.empty() ? fmt::format("{{ wind_m_s = {}, wind_from_deg = {}, {} }}",
                                                                   wind_m_s, from_deg, kMoistureKeys)
                                                     : "'weather.csv'";
     const std::string text = fmt::format(
-        "model = 'wildfire'\nseed = 1\nticks = 5000\n[wildfire]\ncell_m = 10\ntick_s = {}\nwind_height = 'midflame'\n"
+        "model = 'wildfire'\nseed = 1\nticks = {}\n[wildfire]\ncell_m = 10\ntick_s = {}\nwind_height = 'midflame'\n"
         "landscape = {{ generate = 'uniform', side_m = 20000, fuel = {}, slope_deg = {}, aspect_deg = {} }}\n"
         "weather = {}\nignitions = [{{ {} }}]\n{}",
-        tick_s, kChaparral, slope_deg, aspect_deg, weather, ignition, more);
-    return read_scenario("fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; });
+        ticks, tick_s, fuel, slope_deg, aspect_deg, weather, ignition, more);
+    return read_scenario(
+        "fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; }, {}, warn);
   }
 
   Spread spread() const {
@@ -195,6 +199,32 @@ TEST(Wildfire, SmokeTravelsWithTheWindAndTheCellsHoldItsMass) {
   EXPECT_NEAR(farthest, 600, 150);
 }
 
+TEST(Wildfire, FireAndSmokeConvergeAsTheTickShrinks) {
+  struct Result {
+    double burnt_cells, smoky_cells, airborne_ug, peak_ug_m3;
+  };
+  const auto after_two_minutes = [](double tick_s) {
+    Fire fire({.wind_m_s = 3, .from_deg = 250, .tick_s = tick_s, .more = "embers.per_hectare = 0"});
+    const double burnt_cells = double(fire.run(std::lround(120 / tick_s)).total("burnt_cells"));
+    return Result{burnt_cells, double(fire.total("cells")) - burnt_cells, double(fire.total("smoke_airborne_ug")),
+                  double(std::ranges::max(fire.cells(), {}, &Cell::pm25).pm25)};
+  };
+  const Result finest = after_two_minutes(0.025);
+  EXPECT_GT(finest.smoky_cells, 1000);
+  for (const auto& [tick_s, tolerance] : {std::pair{10.0, 0.3}, {1.0, 0.06}, {0.1, 0.02}}) {
+    const Result result = after_two_minutes(tick_s);
+    EXPECT_EQ(result.burnt_cells, finest.burnt_cells) << tick_s;
+    EXPECT_NEAR(result.smoky_cells / finest.smoky_cells, 1, tolerance) << tick_s;
+    EXPECT_NEAR(result.airborne_ug / finest.airborne_ug, 1, tolerance) << tick_s;
+    EXPECT_NEAR(result.peak_ug_m3 / finest.peak_ug_m3, 1, tolerance) << tick_s;
+  }
+}
+
+TEST(Wildfire, WithoutSmokeATickMayBeAsLongAsItLikes) {
+  EXPECT_GT(Fire({.tick_s = 600, .more = "smoke = { g_per_kg = 0, diffusivity_m2_s = 9000 }"}).run(1).total("cells"),
+            1);
+}
+
 TEST(Wildfire, AnEnclosedFireBurnsOutSleepsAndCannotBeLitAgain) {
   Fire fire({.wind_m_s = 4, .tick_s = 30, .more = "embers.per_hectare = 0"});
   fire.input(R"({"kind":"firebreak","width_m":0,"line":[[1000,970],[1030,1000],[1000,1030],[990,1000],[1000,970]]})");
@@ -216,6 +246,25 @@ TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
   }
 }
 
+TEST(Wildfire, FirebreaksThatOverlapLeaveNoGap) {
+  for (const double from_deg : {250, 270, 290}) {
+    for (const int joint : {993, 997, 1000, 1004, 1009}) {
+      Fire fire({5, from_deg});
+      fire.input(fmt::format(R"({{"kind":"firebreak","width_m":60,"line":[[1030,0],[1030,{}]]}})", joint));
+      fire.input(fmt::format(R"({{"kind":"firebreak","width_m":60,"line":[[1030,{}],[1030,1999]]}})", joint + 1));
+      EXPECT_NEAR(fire.run(50).extent({1, 0}), 27, 1) << from_deg << ", " << joint;
+    }
+  }
+}
+
+TEST(Wildfire, AnIgnitionBurnsNothingWithinAFirebreak) {
+  Fire fire({.ignition = "x = 1000, y = 1000, radius_m = 200"});
+  fire.input(R"({"kind":"firebreak","width_m":50,"line":[[1000.5,0],[1000.5,1999]]})");
+  const std::vector<Cell> cells = fire.run(1).cells();
+  EXPECT_GT(cells.size(), 1000);
+  EXPECT_EQ(std::ranges::count_if(cells, [](const Cell& cell) { return std::abs(cell.at.x) <= 2; }), 0);
+}
+
 TEST(Wildfire, ATurnOfTheWindActsFromItsTickAndNoSooner) {
   const Plan plan{4, 270};
   Fire steady(plan);
@@ -233,6 +282,65 @@ TEST(Wildfire, AFireWaitsOutWetFuel) {
   EXPECT_NEAR(Fire(plan).run(108).extent({1, 0}), plan.head_cells_s() * 720, 1);
 }
 
+TEST(Wildfire, AFireThatIsLitInWetFuelWaitsUntilItDries) {
+  for (const char* ignition : {"x = 1000, y = 1000", "x = 995, y = 1000, radius_m = 50"}) {
+    Plan plan{.wind_m_s = 3, .ignition = ignition};
+    plan.weather_csv = kCsvHeadings + std::string("0,3,270,60,60,60,200,200\n0.1,3,270,4,5,6,30,60\n");
+    EXPECT_NEAR(Fire(plan).run(108).extent({1, 0}), plan.head_cells_s() * 720, 1) << ignition;
+  }
+}
+
+TEST(Wildfire, ACellThatIsReachedJustAsTheFuelGetsWetCatches) {
+  Plan plan{3, 270};
+  const std::vector<Cell> steady = Fire(plan).run(10).cells();
+  plan.tick_s = std::round(std::ranges::find(steady, Vector{1, 0}, &Cell::at)->arrival_s * 1000.0) / 1000;
+  plan.weather_csv = kCsvHeadings + fmt::format("0,3,270,4,5,6,30,60\n{},3,270,60,60,60,200,200\n", plan.tick_s / 3600);
+  const std::vector<Cell> cells = Fire(plan).run(3).cells();
+  ASSERT_EQ(cells.size(), 2);
+  EXPECT_GT(cells[1].flame_m, 1);
+}
+
+/// The longest ellipse, between two of the grid's directions, after its head has run 30 cells in `ticks` ticks of dry
+/// weather. line(tick) is the forecast for each tick, after its time.
+double cells_of_long_fire(Tick ticks, Tick all_ticks, const std::function<std::string(Tick)>& line) {
+  Plan plan{10, 247};
+  plan.tick_s = std::round(30 / plan.head_cells_s() / double(ticks) * 1000) / 1000;
+  plan.weather_csv = kCsvHeadings;
+  for (Tick tick = 0; tick < all_ticks; ++tick) {
+    if (tick > 0 && line(tick) == line(tick - 1)) continue;
+    plan.weather_csv += fmt::format("{},{}\n", double(tick) * plan.tick_s / 3600, line(tick));
+  }
+  return double(Fire(plan).run(all_ticks).total("burnt_cells"));
+}
+
+TEST(Wildfire, SpellsOfWetFuelOnlyDelayAFire) {
+  const auto dry = [](Tick) { return "10,247,4,5,6,30,60"; };
+  const auto showers = [&](Tick tick) { return tick % 2 == 0 ? dry(tick) : "10,247,60,60,60,200,200"; };
+  EXPECT_NEAR(cells_of_long_fire(30, 60, showers) / cells_of_long_fire(30, 30, dry), 1, 0.03);
+}
+
+TEST(Wildfire, LullsDoNotShrinkAFire) {
+  const auto windy = [](Tick) { return "10,247,4,5,6,30,60"; };
+  const auto lulls = [&](Tick tick) { return tick % 2 == 0 ? windy(tick) : "0,247,4,5,6,30,60"; };
+  EXPECT_GE(cells_of_long_fire(30, 60, lulls), cells_of_long_fire(30, 30, windy));
+}
+
+TEST(Wildfire, ThousandsOfReadingsForEachCellDoNotShrinkAFire) {
+  // In fuel this slow the head needs some 700 readings for a cell.
+  Plan plan{.tick_s = 0.25, .ticks = 20'000, .fuel = 181};
+  const auto cells = [&](Tick every) {
+    plan.weather_csv = kCsvHeadings;
+    for (Tick tick = 0; tick < plan.ticks; tick += every) {
+      plan.weather_csv +=
+          fmt::format("{},{},247,6,7,8,60,90\n", double(tick) * plan.tick_s / 3600, 12 + tick % 2 * 0.001);
+    }
+    return double(Fire(plan).run(plan.ticks).total("burnt_cells"));
+  };
+  const double steady = cells(plan.ticks);
+  EXPECT_GT(steady, 20);
+  EXPECT_NEAR(cells(1) / steady, 1, 0.03);
+}
+
 TEST(Wildfire, TheHeadRunsAsFarAsEachReadingOfAFeedAllows) {
   const Plan calm{1, 270, 0.5};
   const Plan gusty{3, 270, 0.5};
@@ -248,7 +356,7 @@ TEST(Wildfire, TheHeadRunsAsFarAsEachReadingOfAFeedAllows) {
 
 /// If a step read all the readings since a path set out, each tick would be slower than the last. To show that it does
 /// not, we go on in the night with a model whose winds of the day are false.
-TEST(Wildfire, AFireThatHasStoodStillNeverReadsTheOldWindsAgain) {
+TEST(Wildfire, AFireThatStandsStillNeverReadsTheOldWindsAgain) {
   constexpr Tick kDusk = 36;
   constexpr Tick kDawn = 4320;
   Plan plan{3, 270};
@@ -267,12 +375,43 @@ TEST(Wildfire, AFireThatHasStoodStillNeverReadsTheOldWindsAgain) {
     u64 cells_at_dawn = 0;
     for (Tick tick = 0; tick < kDawn + 10; ++tick) {
       if (tick == kDawn) cells_at_dawn = shard->tiles().sum().cells;
-      step_and_wait(*stepper, {tick, tick <= kDusk + 100 ? truth : at_night});
+      step_and_wait(*stepper, {tick, tick <= kDusk + 100 || tick >= kDawn ? truth : at_night});
     }
     EXPECT_GT(shard->tiles().sum().cells, cells_at_dawn);
     return shard->tiles().sum();
   };
   EXPECT_EQ(morning(model_with_day_wind(0)), morning(truth));
+}
+
+/// In the morning, trails reach back to the day before. If they read each wind of the night, it takes 100 times as
+/// long.
+TEST(Wildfire, TheWindsOfAWetNightCostNothingInTheMorning) {
+  constexpr Tick kDawn = 4320;
+  Plan plan{3, 270};
+  plan.weather_csv =
+      kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.1,3,270,60,60,60,200,200\n12,3,270,4,5,6,30,60\n");
+  const auto processor_s = [&](Tick readings) {
+    Fire fire(plan);
+    for (Tick n = readings; n > 0; --n) fire.input(wind_input(3, double(260 + n % 20)), kDawn - n);
+    fire.run(kDawn);
+    const std::clock_t began = std::clock();
+    fire.run(40);
+    return double(std::clock() - began) / CLOCKS_PER_SEC;
+  };
+  EXPECT_LT(processor_s(4000), 10 * processor_s(1) + 0.2);
+}
+
+TEST(Wildfire, AnIgnitionThatCanStartNoFireIsPointedOut) {
+  const auto warnings = [](const char* ignition) {
+    std::string all;
+    Plan{.ignition = ignition}.scenario([&](const std::string& text) { all += text; });
+    return all;
+  };
+  EXPECT_EQ(warnings("x = 5, y = 5, time_s = 49999"), "");
+  EXPECT_EQ(warnings("x = 5, y = 5, radius_m = 9000"), "");
+  EXPECT_THAT(warnings("x = 5, y = 5, time_s = 50000"), HasSubstr("is due in tick 5000, but the run ends"));
+  EXPECT_THAT(warnings("line = [[-90, 5], [-10, 5]]"), HasSubstr("ignition 1, around cell (-50, 4), starts no fire"));
+  EXPECT_THAT(warnings("x = 1000, y = 1000, radius_m = 20000"), HasSubstr("starts no fire"));
 }
 
 TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
@@ -282,6 +421,30 @@ TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
   EXPECT_EQ(fire.run(5).total("cells"), 0);
   EXPECT_EQ(fire.run(1).total("burnt_cells"), 200 * 200);
   EXPECT_EQ(fire.total("burning_cells"), 4 * 199);
+}
+
+TEST(Wildfire, AWholeNumberOfDegreesMayHaveADecimalPoint) {
+  const auto digest = [](const char* slope_deg) {
+    const std::string text = fmt::format(
+        "model = 'wildfire'\nseed = 1\nticks = 1\n[wildfire]\ntick_s = 60\nignitions = [{{ x = 9, y = 9 }}]\n"
+        "landscape = {{ generate = 'uniform', fuel = 4, slope_deg = {} }}\n"
+        "weather = {{ wind_m_s = 0, wind_from_deg = 0, {} }}",
+        slope_deg, kMoistureKeys);
+    return Reference(*read_scenario("fire.toml", text, bundled(), {}).kernel).step().digest;
+  };
+  EXPECT_EQ(digest("45.0"), digest("45"));
+  EXPECT_THAT([&] { digest("45.5"); }, ThrowsMessage<UserError>(HasSubstr("slope_deg: must be a whole number")));
+}
+
+TEST(Wildfire, ALineOfWeatherThatDoesNotFitItsHeadingsIsRefused) {
+  const auto expect_refusal = [](const std::string& csv, const char* words) {
+    EXPECT_THAT([&] { Plan{.weather_csv = csv}.scenario(); }, ThrowsMessage<UserError>(HasSubstr(words)));
+  };
+  const std::string headings = kCsvHeadings;
+  expect_refusal(headings + "0,4,5,270,4,5,6,30,60", "line 2: has 9 values, but there are 8 headings");
+  expect_refusal(headings.substr(0, headings.size() - 1) + ",note\n0,4,5,270,4,5,6,30,60\n1,4,270,4,5,6,30,60",
+                 "line 3: has 8 values, but there are 9 headings");
+  expect_refusal("wind_m_s," + headings + "9,0,4,270,4,5,6,30,60", "there are two columns wind_m_s");
 }
 
 TEST(Wildfire, MistakesAreNamed) {
