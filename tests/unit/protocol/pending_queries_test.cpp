@@ -193,5 +193,25 @@ TEST_F(PendingQueriesTest, AQueryThatIsSentAgainWhileItWaitsIsCapturedOnce) {
   EXPECT_THAT(serve(50ms), IsEmpty());
 }
 
+TEST_F(PendingQueriesTest, OneSampleOfTheWholeMapIsALargeWindowAndIsCapturedAlone) {
+  ask({{0, 0, kMapSide, kMapSide}, kMapSide}, 64);
+  const std::vector<QueryPart> parts = serve(0ms);
+  EXPECT_THAT(answered(parts), ElementsAre(1, 2));
+  EXPECT_EQ(parts.back().tick_delay, 2 * capture_time);
+}
+
+TEST_F(PendingQueriesTest, AnAnswerIsSentAgainOnlyIfItsLinkHasBroken) {
+  const auto ask_again = [&] {
+    queries.add("gateway", {.request = 7, .window = kLarge});
+    return answered(serve(kNoNextTick));
+  };
+  EXPECT_THAT(ask_again(), ElementsAre(7));
+  EXPECT_THAT(ask_again(), IsEmpty());
+  queries.handle(LinkBroken{"another", Lane::tick});
+  EXPECT_THAT(ask_again(), IsEmpty());
+  queries.handle(LinkBroken{"gateway", Lane::tick});
+  EXPECT_THAT(ask_again(), ElementsAre(7));
+}
+
 }  // namespace
 }  // namespace tickgrid
