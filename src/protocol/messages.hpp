@@ -286,12 +286,21 @@ struct StoreBeat {
   u64 inspection = 0;
   /// It has been asked to drain, and waits for a Leave.
   bool leaving = false;
+  /// Of `witnessed`.
+  Provenance provenance;
+  /// This process has caught up with a leader. Until then its disk may be old, and lack what it once witnessed.
+  bool is_current = false;
 };
 
 /// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
 struct Witness {
   LogPosition position;
   bool urgent = false;
+  Provenance provenance;
+  /// The process whose own witness the leader has checked. Another may hold evidence that this would overwrite.
+  Incarnation store{};
+  /// The sender still led after that process had started, so the position covers all that its disk may have forgotten.
+  bool is_current = false;
 };
 
 /// What a store should hold. It states only facts from the log, so a stale one does no harm, and the saved tick that
@@ -306,6 +315,8 @@ struct Keep {
   std::vector<LogIndex> live;
   /// Each time that this rises, the store reads its chunks of checkpoints again before it vouches for them.
   u64 inspection = 0;
+  /// A store follows it only after a Witness of this run.
+  RunId run{};
 };
 
 /// Part of a chunk on its way to a store, or on its way from one in answer to a ChunkRequest.
@@ -354,6 +365,9 @@ struct GatewayBeat {
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
 
+/// What the stores say of a leader's log. Gateways are sent none of it unless it is confirmed.
+enum class LogCredit : u8 { confirmed, unconfirmed, contradicted };
+
 struct Status {
   struct Spare {
     WorkerId id{};
@@ -392,6 +406,7 @@ struct Status {
   Tick given_up_tick = kNoTick;
   /// Every store and worker that is up has been asked to drain, so there is nowhere to drain to.
   bool everyone_is_leaving = false;
+  LogCredit credit = LogCredit::confirmed;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

@@ -62,7 +62,10 @@ void Custodian::revise_keeps(LogIndex counted) {
   const Books& books = context_.books();
   const LogIndex version = context_.state().position().index;
   const std::optional<CheckpointOrder>& order = context_.schedule().checkpoint();
-  nothing_ = {.version = version, .dead_before = order ? order->id : version, .inspection = nothing_.inspection};
+  nothing_ = {.version = version,
+              .dead_before = order ? order->id : version,
+              .inspection = nothing_.inspection,
+              .run = context_.log.run()};
   for (const GivenUp& lost : books.given_up) {
     if (lost.tick > books.witnessed.saved_tick) nothing_.live.push_back(lost.order);
   }

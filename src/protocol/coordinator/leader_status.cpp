@@ -18,6 +18,7 @@ Status Leader::status(Instant now) const {
   if (context_.saved_is_in_danger() && !alarmed() && notary_.has_witnesses())
     reason += (reason.empty() ? "" : "; ") + context_.census.danger();
   if (reason.empty()) reason = context_.etcd.describe_damage();
+  if (reason.empty()) reason = describe_strangers();
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
   Status status{.phase = phase,
@@ -35,7 +36,8 @@ Status Leader::status(Instant now) const {
                 .cores_needed = health_.too_small ? health_.threads_needed : 0,
                 .missing_copies = context_.census.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),
-                .everyone_is_leaving = context_.roll.everyone_is_leaving()};
+                .everyone_is_leaving = context_.roll.everyone_is_leaving(),
+                .credit = credit()};
   for (const GivenUp& lost : context_.books().given_up)
     status.given_up_tick = std::max(status.given_up_tick, lost.tick);
   for (const auto& [id, heard] : context_.roll.workers()) {
@@ -54,6 +56,17 @@ void Leader::add_readings(std::vector<Reading>& readings) const {
                       in_ms(checkpoints_.age(reviewed_at_)) / 1000});
   readings.push_back({"tickgrid_leader_missing_copies", "Copies of chunks that live stores have yet to fetch.",
                       double(missing_copies)});
+}
+
+LogCredit Leader::credit() const {
+  if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) return LogCredit::contradicted;
+  return notary_.has_trusted_log() ? LogCredit::confirmed : LogCredit::unconfirmed;
+}
+
+std::string Leader::describe_strangers() const {
+  if (context_.roll.strangers().empty()) return {};
+  const StoreLocation& store = context_.roll.strangers().begin()->second.beat.location;
+  return fmt::format("store {} on {} holds the data of another run, and is left out", raw(store.id), store.machine);
 }
 
 std::string Leader::describe_health() const {
@@ -81,26 +94,35 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
                                               : recovery_.may_be_cold();
 
-  if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) {
-    return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
-                                raw(doubt_->position.index))};
+  if (credit() == LogCredit::contradicted) {
+    const std::string strangers = describe_strangers();
+    return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk{}",
+                                raw(doubt_->position.index), strangers.empty() ? "" : ". Or else " + strangers)};
   }
-  if (is_stopped_at_start()) return {halted, kStopped};
-  if (context_.ends_too_soon()) {
+  // What an unconfirmed log says of the run may be out of date.
+  const bool is_confirmed = notary_.has_trusted_log();
+  if (is_confirmed && is_stopped_at_start()) return {halted, kStopped};
+  if (is_confirmed && context_.ends_too_soon()) {
     return {halted, fmt::format("the run may have published tick {0} already, so it cannot end sooner; start it with "
                                 "--ticks {1} or more",
                                 context_.must_reach(), context_.must_reach() + 1)};
   }
-  if (context_.awaits_upgrade()) {
+  if (is_confirmed && context_.awaits_upgrade()) {
     const std::string mend =
         context_.lacks_records() ? describe_unrecorded_ticks() : "run `tickgrid upgrade`, or go back to that build";
     return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; {}",
                                 context_.books().builds.back().id, context_.options.build, mend)};
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
-  if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
+  if (is_confirmed && saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
+  if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
+    return {cold ? starting : halted,
+            fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks; "
+                        "waiting for store {}",
+                        fmt::join(awaited, ", "))};
+  }
   if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
   if (!recovery_.cause().empty()) {
     if (rollback_limit_.halts(now) && !cold) return {halted, rollback_limit_.describe()};

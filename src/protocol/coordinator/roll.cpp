@@ -33,6 +33,7 @@ void Roll::forgive(Duration frozen) {
     heard.directly_at += frozen;
   }
   for (auto& [id, heard] : stores_) heard.at += frozen;
+  for (auto& [address, heard] : strangers_) heard.at += frozen;
   for (auto& [address, heard] : gateways_) heard.at += frozen;
 }
 
@@ -46,6 +47,7 @@ void Roll::strike_off_the_dead() {
   };
   strike_off(workers_, [&](const auto& heard) { gone_.insert(heard.beat.member.incarnation); });
   strike_off(stores_, [&](const auto& heard) { stores_last_heard_[heard.beat.location.id] = heard.at; });
+  strike_off(strangers_, [](const auto&) {});
   strike_off(gateways_, [](const auto&) {});
 }
 
@@ -71,20 +73,37 @@ bool Roll::hear(const WorkerBeat& beat) {
   return true;
 }
 
+bool Roll::hear(const StoreBeat& beat) { return enrol({beat, now_}); }
+
+bool Roll::enrol(const Heard<StoreBeat>& heard) {
+  const StoreLocation& store = heard.beat.location;
+  const RunId run = heard.beat.provenance.run;
+  if (run_ && run != RunId{} && run != run_) {
+    strangers_[store.address] = heard;
+    return false;
+  }
+  strangers_.erase(store.address);
+  stores_[store.id] = heard;
+  if (heard.beat.trouble.empty())
+    disks_failing_since_.erase(store.id);
+  else
+    disks_failing_since_.try_emplace(store.id, now_);
+  return true;
+}
+
+void Roll::belong_to(RunId run) {
+  if (std::exchange(run_, run) == run) return;
+  const auto stores = std::exchange(stores_, {});
+  for (const auto& [address, heard] : std::exchange(strangers_, {})) enrol(heard);
+  for (const auto& [id, heard] : stores) enrol(heard);
+}
+
 void Roll::hear(const Report& report) {
   for (const WorkerTick& timing : report.workers) {
     const auto known = workers_.find(timing.worker);
     if (known == workers_.end() || known->second.beat.generation != report.generation) continue;
     if (now_ - known->second.directly_at < kLongestHearsay) known->second.at = now_;
   }
-}
-
-void Roll::hear(const StoreBeat& beat) {
-  stores_[beat.location.id] = {beat, now_};
-  if (beat.trouble.empty())
-    disks_failing_since_.erase(beat.location.id);
-  else
-    disks_failing_since_.try_emplace(beat.location.id, now_);
 }
 
 const WorkerBeat* Roll::beat_of(const Member& member) const {
@@ -143,7 +162,7 @@ Term Roll::highest_term() const {
 u32 Roll::heard_lately() const {
   const auto lately = [&](const auto& entry) { return now_ - entry.second.at < kLately; };
   return std::ranges::count_if(workers_, lately) + std::ranges::count_if(stores_, lately) +
-         std::ranges::count_if(gateways_, lately);
+         std::ranges::count_if(strangers_, lately) + std::ranges::count_if(gateways_, lately);
 }
 
 }  // namespace tickgrid
