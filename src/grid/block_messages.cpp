@@ -9,6 +9,8 @@ namespace {
 /// Up to this many messages, inserting them one by one is quicker than any other sort.
 constexpr std::size_t kFewMessages = 12;
 constexpr std::size_t kPrefetchBytes = 1 * KiB;
+/// A thread holds no more far messages than this, unless they are all for the tile that it is stepping.
+constexpr std::size_t kMostCopiedBytes = 2 * MiB;
 
 template <std::size_t Words>
 [[gnu::always_inline]] inline bool precedes(const FarMessage<Words>& a, const FarMessage<Words>& b) {
@@ -54,6 +56,8 @@ void sort_by_cell(std::span<Far> messages, std::span<Far> scratch) {
   for (const Far& message : messages) scratch[columns[message.place % kTileSide]++] = message;
   for (const Far& message : scratch) messages[rows[message.place / kTileSide % kTileSide]++] = message;
 }
+
+u32 tile_of(const auto& message) { return (message.place >> kCellBits) % kBlockTiles; }
 
 template <class Far>
 void for_each_far_message(std::span<const Batch> batches, auto&& visit) {
@@ -113,7 +117,6 @@ void BlockMessages::split_by_tile(std::span<const BatchGroup> groups) {
 
 template <class Far>
 void BlockMessages::split_far_messages() {
-  const auto tile_of = [](const Far& message) { return (message.place >> kCellBits) % kBlockTiles; };
   first_far_ = {};
   for_each_far_message<Far>(batches_, [&](const Far& message) {
     __builtin_prefetch(reinterpret_cast<const char*>(&message) + kPrefetchBytes);
@@ -121,14 +124,36 @@ void BlockMessages::split_far_messages() {
   });
   for (u32 n = 0; n < kBlockTiles; ++n) addressed_ |= TileSet{first_far_[n] > 0} << n;
   sizes_to_starts(first_far_);
-  const std::span<Far> by_tile = messages_in<Far>(far_words_, first_far_.back());
+  copied_from_ = copied_end_ = 0;
+  if (first_far_.back() * sizeof(Far) <= kMostCopiedBytes) copy_far_messages<Far>(0);
+}
+
+template <class Far>
+void BlockMessages::copy_far_messages(u32 n) {
+  const u32 first = first_far_[n];
+  u32 end = kBlockTiles;
+  while (end > n + 1 && (first_far_[end] - first) * sizeof(Far) > kMostCopiedBytes) --end;
+  const std::span<Far> by_tile = messages_in<Far>(far_words_, first_far_[end] - first);
   auto next = first_far_;
-  for_each_far_message<Far>(batches_, [&](const Far& message) { by_tile[next[tile_of(message)]++] = message; });
+  for_each_far_message<Far>(batches_, [&](const Far& message) {
+    if (const u32 tile = tile_of(message); n <= tile && tile < end) by_tile[next[tile]++ - first] = message;
+  });
+  copied_from_ = n;
+  copied_end_ = end;
+}
+
+void BlockMessages::trim() {
+  if (far_words_.size() * sizeof(u32) <= kMostCopiedBytes) return;
+  far_words_ = std::vector<u32>();
+  scratch_words_ = std::vector<u32>();
+  copied_from_ = copied_end_ = 0;
 }
 
 template <class Far>
 void BlockMessages::sort_far_messages(u32 n) {
-  const std::span<Far> messages = messages_in<Far>(far_words_, first_far_[n + 1]).subspan(first_far_[n]);
+  const u32 skipped = first_far_[copied_from_];
+  const std::span<Far> messages =
+      messages_in<Far>(far_words_, first_far_[n + 1] - skipped).subspan(first_far_[n] - skipped);
   if (messages.size() <= kFewMessages) return sort_by_comparing(messages);
   sort_by_cell(messages, messages_in<Far>(scratch_words_, messages.size()));
   for (std::size_t first = 0, end = 1; end < messages.size(); first = end++) {
@@ -147,7 +172,9 @@ void BlockMessages::look_ahead(u32 n) const {
 
 std::span<const u32> BlockMessages::far_messages_for(u32 n) const {
   const std::size_t words = 1 + format_.schema().far_words;
-  return std::span(far_words_).subspan(first_far_[n] * words, (first_far_[n + 1] - first_far_[n]) * words);
+  if (!is_copied(n)) return {};
+  return std::span(far_words_)
+      .subspan((first_far_[n] - first_far_[copied_from_]) * words, (first_far_[n + 1] - first_far_[n]) * words);
 }
 
 Ledger BlockMessages::deliver(u32 n, TileStep& step) {
@@ -158,6 +185,8 @@ Ledger BlockMessages::deliver(u32 n, TileStep& step) {
     if (strip == nullptr) strip = no_strip_.data();
     step.strips[from] = {read_value<StripHeader>(strip).senders, strip + sizeof(StripHeader)};
   }
+  if (!is_copied(n) && first_far_[n + 1] > first_far_[n])
+    with_far_message_type(format_.schema(), [&]<class Far>(Far) { copy_far_messages<Far>(n); });
   step.far_received = far_messages_for(n);
   if (step.far_received.empty()) return ledger;
   with_far_message_type(format_.schema(), [&]<class Far>(Far) { sort_far_messages<Far>(n); });

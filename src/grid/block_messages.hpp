@@ -6,7 +6,7 @@ namespace tickgrid {
 
 /// One block's messages, put for each tile into an order that depends on nothing but their content. Several threads may
 /// each step part of a block, so only the split by tile is done for the whole block, and a tile's are sorted when it is
-/// stepped.
+/// stepped. Each thread has its own copy, so of a crowded block it copies only a few tiles' messages at a time.
 class BlockMessages {
  public:
   explicit BlockMessages(const BatchFormat& format);
@@ -21,6 +21,8 @@ class BlockMessages {
   void look_ahead(u32 n) const;
   /// Puts the messages for tile n of the block into a step, and returns their ledger.
   Ledger deliver(u32 n, TileStep& step);
+  /// Gives back the memory that one crowded tile has needed.
+  void trim();
 
  private:
   std::size_t strip_bytes(std::size_t from) const { return format_.item_bytes(strips_from(Direction(from))); }
@@ -29,6 +31,10 @@ class BlockMessages {
   std::span<const u32> far_messages_for(u32 n) const;
   template <class Far>
   void split_far_messages();
+  /// Copies those of tile n, and of as many of the following tiles as there is room for.
+  template <class Far>
+  void copy_far_messages(u32 n);
+  bool is_copied(u32 n) const { return copied_from_ <= n && n < copied_end_; }
   template <class Far>
   void sort_far_messages(u32 n);
 
@@ -38,7 +44,10 @@ class BlockMessages {
   TileSet addressed_ = 0;
   std::array<std::array<const std::byte*, kDirections>, kBlockTiles> strips_ = {};
   std::vector<std::byte> no_strip_;
+  /// The far messages of the tiles from `copied_from_` up to `copied_end_`.
   std::vector<u32> far_words_;
+  u32 copied_from_ = 0;
+  u32 copied_end_ = kBlockTiles;
   std::array<u32, kBlockTiles + 1> first_far_ = {};
   std::vector<u32> scratch_words_;
 };

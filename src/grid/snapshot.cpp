@@ -27,14 +27,48 @@ void Snapshot::lay_out(Range range) {
   chunks_.emplace_back(range, slots_.size(), 0);
   for (const auto& [block, messages] : message_bytes) {
     const Range part{std::max(block, range.from), std::min(block + kBlockTiles, range.end)};
+    if (messages > chunk_bytes_) {
+      lay_out_crowded(part);
+      continue;
+    }
     room_for(part.from, messages, 0).message_bytes += messages;
     for_each_indexed(view_.blocks, part, [&, block_messages = messages](TileKey key, const Tiles::Block& tiles) {
-      const u32 stored = tiles.stored_bytes[key % kBlockTiles];
-      ChunkSpace& space = room_for(key, sizeof(BatchHeader) + stored, block_messages);
-      slots_.push_back({key, tiles.tiles[key % kBlockTiles], u32(chunks_.size() - 1), stored, space.tile_bytes});
-      space.tile_bytes += sizeof(BatchHeader) + stored;
+      add_slot(key, tiles, room_for(key, sizeof(BatchHeader) + tiles.stored_bytes[key % kBlockTiles], block_messages));
     });
   }
+}
+
+/// For part of a block whose messages no chunk can hold.
+void Snapshot::lay_out_crowded(Range part) {
+  std::array<u64, kBlockTiles> message_bytes{};
+  for (const BatchGroup& group : messages_->groups(part)) {
+    for (const Batch& batch : group.batches) {
+      TileSet addressed = 0;
+      shard_->format().for_each_item(batch, [&](u32 n, std::span<const std::byte> item) {
+        message_bytes[n] += item.size();
+        addressed |= TileSet{1} << n;
+      });
+      for_each_column(addressed, [&](int n) { message_bytes[n] += sizeof(BatchHeader); });
+    }
+  }
+  for (TileKey key = part.from; key < part.end; ++key) {
+    u64 tile_bytes = 0;
+    const auto if_it_exists = [&](auto&& visit) { for_each_indexed(view_.blocks, Range{key, key + 1}, visit); };
+    if_it_exists([&](TileKey, const Tiles::Block& tiles) {
+      tile_bytes = sizeof(BatchHeader) + tiles.stored_bytes[key % kBlockTiles];
+    });
+    const u64 messages = message_bytes[key % kBlockTiles];
+    if (tile_bytes + messages == 0) continue;
+    ChunkSpace& space = room_for(key, tile_bytes + messages, 0);
+    space.message_bytes += messages;
+    if_it_exists([&](TileKey, const Tiles::Block& tiles) { add_slot(key, tiles, space); });
+  }
+}
+
+void Snapshot::add_slot(TileKey key, const Tiles::Block& tiles, ChunkSpace& space) {
+  const u32 stored = tiles.stored_bytes[key % kBlockTiles];
+  slots_.push_back({key, tiles.tiles[key % kBlockTiles], u32(chunks_.size() - 1), stored, space.tile_bytes});
+  space.tile_bytes += sizeof(BatchHeader) + stored;
 }
 
 /// The chunk for something at `key`. A chunk that starts inside a block needs room for that block's messages too.

@@ -20,6 +20,7 @@ class Snapshot {
   };
 
   /// Use Shard::snapshot(). A chunk has at most `chunk_bytes`, unless one block's messages take up half of that.
+  /// If they take up more than all of it, they are shared out by tile.
   Snapshot(std::shared_ptr<const Shard> shard, Ranges ranges, u64 chunk_bytes);
 
   /// Their ranges add up to those of the snapshot.
@@ -57,6 +58,8 @@ class Snapshot {
 
   void lay_out();
   void lay_out(Range range);
+  void lay_out_crowded(Range part);
+  void add_slot(TileKey key, const Tiles::Block& tiles, ChunkSpace& space);
   ChunkSpace& room_for(TileKey key, u64 bytes, u64 block_message_bytes);
   /// The caller holds the chunk's mutex.
   void copy(Slot& slot, ChunkSpace& space);

@@ -47,6 +47,7 @@ void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, 
   if (open_.lacks_pages) return results_.lacking_pages.push_back({work.block, work.tiles, work.igniting, slots});
   for_each_column(slots & open_.to_step, [&](int n) {
     step_tile(n);
+    messages_.trim();
     if (outbox_.is_full()) outbox_.flush();
   });
   for_each_column(slots & open_.leaving & ~open_.to_step, [&](int n) {

@@ -1,0 +1,84 @@
+// A model that sends all its messages to one block.
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include "grid/block_messages.hpp"
+#include "grid/reference.hpp"
+#include "grid/shard.hpp"
+#include "grid/shard_stepper.hpp"
+#include "runtime/thread_pool.hpp"
+#include "tickgrid/model.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Sends about 10 MiB in each tick, of which a quarter goes to one tile. Some of the tiles addressed do not exist yet.
+struct Funnel {
+  static constexpr std::string_view name = "funnel";
+  struct Cells {
+    Plane<u32> got;
+  };
+  static constexpr std::tuple fields{Field{"got", &Cells::got}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr std::array totals{Total{"got"}};
+  using Far = std::array<u32, 4>;
+
+  explicit Funnel(const Setup& /*setup*/) {}
+  static u32 reach() { return 512; }
+  static bool ignites(Square square, Tick tick) { return tick == 0 && square.x < 512 && square.y < 256; }
+
+  static void step(Tile<Funnel>& tile) {
+    tile.active().fill(~u64{0});
+    for (const Arrival<Far>& one : tile.arrivals()) {
+      u32& got = tile.cells().got[one.row()][one.column()];
+      got = got * 31 + one.message()[0];
+    }
+    tile.add(0, tile.arrivals().size());
+    for (u32 n = 0; n < 16000 && tile.origin().y < 256; ++n) {
+      const u64 dice = hash_pair(key_of(tile.origin()) * 100 + tile.tick(), n);
+      const u32 side = n % 4 == 0 ? kTileSide : 512;
+      tile.send({448 ^ u32(dice % side), u32(dice / 512 % side)}, Far{u32(dice >> 32), n, 1, 1});
+    }
+  }
+};
+
+struct CrowdedBlock : testing::Test {
+  static constexpr u32 kThreads = 3;
+
+  Tally step(Tick tick) { return step_and_wait(*ShardStepper::create(shard), {tick, kernel}, runner).outcome.tally; }
+
+  std::shared_ptr<const Kernel> kernel = model<Funnel>().create({.seed = 1, .settings = Settings(nullptr)});
+  JobRunner runner = blocking_pool(kThreads);
+  std::shared_ptr<Shard> shard = Shard::create(kernel->schema(), kThreads);
+};
+
+TEST_F(CrowdedBlock, IsSavedInChunksOfBoundedSizeAndGoesOnAsTheReferenceDoes) {
+  Reference reference(*kernel);
+  for (Tick tick = 0; tick < 3; ++tick) {
+    ASSERT_EQ(step(tick), reference.step()) << "tick " << tick;
+    const auto snapshot = shard->snapshot({kAllKeys}, 4 * MiB);
+    std::vector<Bytes> chunks;
+    for (std::size_t n = 0; n < snapshot->chunk_count(); ++n) {
+      chunks.push_back(snapshot->pack(n).batches);
+      EXPECT_LE(chunks.back().size(), 5 * MiB);
+    }
+    shard = Shard::create(kernel->schema(), kThreads);
+    runner.run(shard->load(chunks, {kAllKeys}));
+  }
+}
+
+TEST_F(CrowdedBlock, AThreadCopiesOnlyAFewOfItsMessagesAtATime) {
+  step(0);
+  const auto snapshot = shard->snapshot({kAllKeys}, 4 * MiB);
+  const std::span groups = snapshot->messages().groups(whole_block(0));
+  const auto allocated = [] { return i64(::mallinfo2().uordblks + ::mallinfo2().hblkhd); };
+  const i64 before = allocated();
+  BlockMessages messages(shard->format());
+  messages.split_by_tile(groups);
+  TileStep tile;
+  EXPECT_GT(messages.deliver(kBlockTiles - 1, tile).count, 0);
+  EXPECT_LT(allocated() - before, i64(3 * MiB));
+}
+
+}  // namespace
+}  // namespace tickgrid
