@@ -109,7 +109,7 @@ class Host::Loop {
     const Instant began = clock_now();
     do {
       deliver_events();
-    } while (clock_now() < began + kTurn && context_.poll_one() > 0);
+    } while (context_.poll_one() > 0 && clock_now() < began + kTurn);
 
     // Answers and relayed messages should not wait for the machine's own work.
     carry_out(machine_->take_effects());

@@ -16,7 +16,7 @@ constexpr Duration kRedialGap = 100ms;
 /// Long enough for the kernel to repeat one lost SYN, which it does after a second.
 constexpr Duration kConnectTimeout = 1200ms;
 
-/// By lane. A paused move queues all its tiles on the tick lane at once.
+/// By lane, and not counting the frames on the tick lane.
 constexpr std::array<u64, kLanes> kMostHeldBytes{128 * MiB, 4096 * MiB, 512 * MiB};
 
 void check(ErrorCode error) {
@@ -47,7 +47,11 @@ auto Outbound::in_this_attempt(Step step) {
 }
 
 void Outbound::push(Message message, Instant now) {
-  if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_))) fail(LinkError("far too much is waiting to be sent"));
+  if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_)) + frame_bytes_)
+    fail(LinkError("far too much is waiting to be sent"));
+  frame_bytes_ = std::min(frame_bytes_, queue_.held_bytes());
+  if (const auto* frame = std::get_if<Frame>(&message); frame != nullptr && lane_ == Lane::tick)
+    frame_bytes_ += frame->batches.size();
   if (!awaits_acknowledgement()) owed_since_ = now;
   const bool is_ping = std::holds_alternative<Ping>(message);
   queue_.push(put_in_envelope(std::move(message)));

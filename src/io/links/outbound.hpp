@@ -62,6 +62,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   const Address peer_;
   const Lane lane_;
   SendQueue queue_;
+  /// At least as much as the frames in the queue hold. They share that memory with their sender, which keeps them and
+  /// would queue them all again after a break, so breaking the link for their sake would free nothing and never end.
+  u64 frame_bytes_ = 0;
   Instant last_used_;
   /// When it last went from having nothing unacknowledged to having something.
   Instant owed_since_;

@@ -246,6 +246,19 @@ TEST(Links, AnotherVersionOrBuildIsToldWhatOursIs) {
   EXPECT_EQ(receiver.metric("tickgrid_link_refusals_total"), 2);
 }
 
+TEST(Links, AMoveOfAnySizeMayWaitForItsLink) {
+  asio::io_context context;
+  const Listener never_reads(context, "127.0.0.1:0");
+  Puppet sender;
+  const Bytes shared = patterned(MiB);
+  sender.act([&](Effects& effects) {
+    for (int i = 0; i < 4200; ++i)
+      effects.send(join_address(never_reads.bound()), Lane::tick, Frame{.batches = shared});
+  });
+  while (sender.metric("tickgrid_link_sent_messages_total{lane=\"tick\"}") == 0) std::this_thread::yield();
+  EXPECT_GT(sender.metric("tickgrid_link_waiting_bytes{lane=\"tick\"}"), 4096.0 * MiB);
+}
+
 TEST(Links, ALinkBreaksRatherThanQueueWithoutBound) {
   asio::io_context context;
   const Listener never_reads(context, "127.0.0.1:0");
