@@ -23,6 +23,8 @@ struct Head {
   u64 beat = 0;
   /// How many processes the leader hears. A standby that hears more takes over.
   u32 heard = 0;
+  /// The size of the base and the entries together, by which a standby chooses how to read them.
+  u64 log_bytes = 0;
   LogPosition position;
   /// The entry after which the stored image was taken; 0 if there is none yet.
   LogIndex base{};

@@ -43,10 +43,12 @@ struct Transaction {
   std::vector<std::pair<std::string, std::string>> puts;
   std::vector<std::pair<std::string, std::string>> delete_ranges;  ///< from <= key < end
   bool read_all = false;
+  /// With `read_all`: keys before this one are left out, except for the head.
+  std::string read_from;
   /// The place, among etcd's endpoints, of the one member that is asked and answers from its own database.
   u32 member = 0;
 
-  /// After this long, the outcome is unknown.
+  /// After this long, the outcome is unknown, unless the answer is still arriving.
   Duration timeout() const { return read_all ? 5s : 2s; }
 };
 

@@ -20,7 +20,8 @@ EtcdClient::EtcdClient(asio::io_context& context, std::vector<Event>& events, co
 
 void EtcdClient::submit(const Transaction& transaction) {
   const Instant began = clock_now();
-  const Transaction without_values{.id = transaction.id, .read_all = transaction.read_all};
+  const Transaction without_values{
+      .id = transaction.id, .read_all = transaction.read_all, .read_from = transaction.read_from};
   const auto deliver = [this, without_values, began](const EtcdAnswer& answer) {
     TransactionResult result = interpret(without_values, answer);
     if (result.outcome != TransactionResult::Outcome::unknown) latency_.observe(clock_now() - began);

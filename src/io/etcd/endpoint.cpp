@@ -14,9 +14,12 @@ namespace {
 
 namespace beast = boost::beast;
 namespace http = beast::http;
+using namespace std::chrono_literals;
 
 constexpr std::size_t kMostIdleConnections = 2;
 constexpr u64 kLargestAnswerBytes = 1024 * MiB;
+/// An answer that has begun to arrive is given up only after such a pause.
+constexpr Duration kLongestPause = 2s;
 
 EtcdAnswer interpret(const http::response<http::string_body>& response) {
   ErrorCode not_json;
@@ -98,8 +101,15 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void receive() {
-    connection_->use(
-        [this](auto& stream) { http::async_read(stream, connection_->buffer, parser_, then(&Exchange::received)); });
+    connection_->use([this](auto& stream) {
+      http::async_read_some(stream, connection_->buffer, parser_, then(&Exchange::received_some));
+    });
+  }
+
+  void received_some() {
+    if (parser_.is_done()) return received();
+    connection_->tcp.expires_at(std::max(deadline_, clock_now() + kLongestPause));
+    receive();
   }
 
   void received() {

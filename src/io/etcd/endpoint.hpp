@@ -25,7 +25,8 @@ class EtcdEndpoint {
   EtcdEndpoint(asio::io_context& context, Address address, TlsContext tls);
   ~EtcdEndpoint();
 
-  /// Calls `done` later, and by the deadline unless a name takes longer than that to resolve.
+  /// Calls `done` later, and by the deadline unless a name takes longer than that to resolve, or the answer is still
+  /// arriving.
   void post(std::string_view path, std::string json, Instant deadline, std::function<void(EtcdAnswer)> done);
 
  private:

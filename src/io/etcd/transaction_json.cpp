@@ -72,21 +72,28 @@ std::string transaction_request(const Transaction& transaction, const std::strin
   for (const auto& [key, value] : transaction.puts) success.push_back(put(prefix + key, value));
   if (success.empty()) success.push_back(put(prefix + kScratchKey, ""));
 
-  const json::object read{{"request_range", transaction.read_all
-                                                ? key_range(prefix, end_of(prefix))
-                                                : json::object{{"key", to_base64(prefix + kHeadKey)}}}};
-  success.push_back(read);
+  json::array failure;
+  failure.push_back(put(prefix + kScratchKey, ""));
+  const auto read = [&](const json::object& range) {
+    for (json::array* branch : {&success, &failure}) branch->push_back(json::object{{"request_range", range}});
+  };
+  if (!transaction.read_all || !transaction.read_from.empty()) read({{"key", to_base64(prefix + kHeadKey)}});
+  if (transaction.read_all) read(key_range(prefix + transaction.read_from, end_of(prefix)));
   json::object request;
   request["compare"].emplace_array().push_back(comparison(prefix + kHeadKey, transaction.expected_head));
   request["success"] = std::move(success);
-  request["failure"] = json::array{put(prefix + kScratchKey, ""), read};
+  request["failure"] = std::move(failure);
   return json::serialize(request);
 }
 
 std::optional<TransactionResult> transaction_result(const Transaction& transaction, const std::string& prefix,
                                                     const json::object& answer) try {
   const json::array& responses = answer.at("responses").as_array();
-  auto pairs = pairs_in(responses.at(responses.size() - 1).at("response_range").as_object(), prefix);
+  const auto read = [&](std::size_t from_end) {
+    return pairs_in(responses.at(responses.size() - from_end).at("response_range").as_object(), prefix);
+  };
+  auto pairs = read(1);
+  if (transaction.read_all && !transaction.read_from.empty()) pairs.merge(read(2));
 
   const bool applied = answer.contains("succeeded") && answer.at("succeeded").as_bool();
   TransactionResult result{transaction.id,

@@ -10,13 +10,22 @@ namespace {
 
 /// A new leader reads all of the log that is in etcd before it can do anything.
 constexpr u64 kMostLogBytes = 2 * MiB;
+/// An upload that makes no progress for this long is begun again, perhaps with other stores.
 constexpr Duration kPatience = 10s;
 
 }  // namespace
 
+void Archiver::handle(Instant now, const ChunkAck& ack) {
+  uploader_.handle(now, ack);
+  if (!current_ || ack.name != current_->ref.chunk.name) return;
+  u64& most = current_->received[ack.store];
+  if (ack.received > most) current_->progressed_at = now;
+  most = std::max<u64>(most, ack.received);
+}
+
 Instant Archiver::advance(Instant now) {
   const StoredLog& log = context_.log;
-  if (current_ && now - current_->began > kPatience) current_.reset();
+  if (current_ && !uploader_.all_count() && now - current_->progressed_at > kPatience) current_.reset();
   const bool due = log.links().size() >= context_.options.archive_every || log.bytes_after_base() >= kMostLogBytes;
   if (due && !current_ && !log.writing() && context_.begun()) begin(now);
   return uploader_.advance(now, false, context_.effects);
@@ -47,6 +56,8 @@ void Archiver::begin(Instant now) {
 
 std::optional<RunImage> Archiver::propose(Entry& entry) {
   if (!current_ || !uploader_.all_count()) return std::nullopt;
+  context_.log.prepare_base(current_->image);
+  if (context_.log.preparing_base()) return std::nullopt;
   context_.effects.debug("archived", fmt::format("through entry {}", raw(current_->ref.chunk.name.entry)));
   entry.books.emplace_back(current_->ref);
   return std::move(std::exchange(current_, std::nullopt)->image);

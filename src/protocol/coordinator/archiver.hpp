@@ -8,25 +8,27 @@ namespace tickgrid {
 /// Keeps etcd small: copies the old part of the log to the stores, and then has it replaced by an image.
 class Archiver {
  public:
-  explicit Archiver(const LeaderContext& context) : context_(context) {}
+  explicit Archiver(LeaderContext& context) : context_(context) {}
 
-  void handle(Instant now, const ChunkAck& ack) { uploader_.handle(now, ack); }
+  void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
   Instant advance(Instant now);
 
-  /// If an archive counts, adds it to the entry and returns the new base.
+  /// If an archive counts, and the new base is ready in etcd, adds it to the entry and returns that base.
   std::optional<RunImage> propose(Entry& entry);
 
  private:
   struct UnderWay {
     ArchiveRef ref;
     RunImage image;
-    Instant began;
+    Instant progressed_at;
+    /// The most that each store has ever had of it.
+    std::map<StoreId, u64> received;
   };
 
   void begin(Instant now);
 
-  const LeaderContext& context_;
+  LeaderContext& context_;
   Uploader uploader_{1};
   std::optional<UnderWay> current_;
 };

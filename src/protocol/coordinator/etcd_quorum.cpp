@@ -10,9 +10,16 @@ using Outcome = TransactionResult::Outcome;
 /// A member that no majority needs is still asked this often, so that its damage and its repair are noticed.
 constexpr Duration kAskEveryMemberEvery = 1s;
 
-/// A request that reaches etcd as its leader dies is lost without an answer, so a slow one is made again. A read of
-/// every key may be many megabytes, and asking again too soon only slows it down.
-Duration retry_interval(const Transaction& transaction) { return transaction.read_all ? 400ms : 100ms; }
+/// Repeats never ask more than this of a member's link, so that they cannot crowd out the request that they repeat.
+constexpr u64 kRepeatedBytesPerSecond = 256 * KiB;
+
+/// A request that reaches etcd as its leader dies is lost without an answer, so a slow one is made again.
+Duration retry_interval(const Transaction& transaction, u64 read_bytes) {
+  u64 bytes = read_bytes;
+  for (const auto& [key, value] : transaction.puts) bytes += value.size();
+  const std::chrono::milliseconds to_carry(1000 * bytes / kRepeatedBytesPerSecond);
+  return std::max(transaction.read_all ? 400ms : 100ms, to_carry);
+}
 
 }  // namespace
 
@@ -22,10 +29,51 @@ EtcdQuorum::EtcdQuorum(const std::vector<Address>& members, Effects& effects) : 
     members_.push_back({.address = address, .preferred = members_.size() < members_needed(members.size())});
 }
 
-void EtcdQuorum::submit(Instant now, Transaction transaction) {
-  const Instant retry_at = now + retry_interval(transaction);
+void EtcdQuorum::submit(Instant now, Transaction transaction) { begin(now, std::move(transaction), 0); }
+
+void EtcdQuorum::submit_claim(Instant now, Transaction claim, u64 read_bytes, std::shared_ptr<const LogCopy> known) {
+  begin(now, std::move(claim), read_bytes);
+  pending_->known = std::move(known);
+}
+
+void EtcdQuorum::read_ahead(Instant now, u64 id, u32 turn) {
+  std::deque<u32> untried;
+  for (u32 n = 0; n < members_.size(); ++n) untried.push_back((turn + n) % members_.size());
+  // Those that have just answered, and agreed, come first.
+  std::ranges::stable_partition(untried, [&](u32 member) { return members_[member].preferred; });
+  pending_ = {.transaction = {.id = id, .expected_head = "", .read_all = true},
+              .first_request = next_request_,
+              .began = now,
+              .retry_at = kNever,
+              .deadline = kNever,
+              .untried = std::move(untried)};
+  ask_next();
+}
+
+std::optional<TransactionResult> EtcdQuorum::read_on(u32 member, TransactionResult answer) {
+  const std::optional<Head> head = answer.head ? decode_head(*answer.head) : std::nullopt;
+  TransactionResult result{pending_->transaction.id, answer.outcome, answer.head};
+  pending_->votes[member] = std::move(answer);
+  if (!head) return ask_next();
+  MergedLog merged = merge_votes(*head);
+  if (!merged.lost.empty()) return ask_next();
+  result.contents = std::move(merged.values);
+  pending_.reset();
+  return result;
+}
+
+std::optional<TransactionResult> EtcdQuorum::ask_next() {
+  std::deque<u32>& untried = *pending_->untried;
+  if (untried.empty()) return give_up();
+  ask(pending_->began, untried.front());
+  untried.pop_front();
+  return std::nullopt;
+}
+
+void EtcdQuorum::begin(Instant now, Transaction transaction, u64 read_bytes) {
+  const Duration retry_every = retry_interval(transaction, read_bytes);
   const Instant deadline = now + transaction.timeout();
-  pending_ = {std::move(transaction), next_request_, now, retry_at, deadline};
+  pending_ = {std::move(transaction), next_request_, now, now + retry_every, deadline, {}, retry_every};
   for (u32 member = 0; member < members_.size(); ++member) {
     const MemberState& state = members_[member];
     if (state.preferred || pending_->transaction.read_all || state.asked_at <= now - kAskEveryMemberEvery)
@@ -37,7 +85,7 @@ void EtcdQuorum::ask(Instant now, u32 member) {
   Transaction& request = effects_.transactions.emplace_back(pending_->transaction);
   request.id = next_request_++;
   request.member = member;
-  requests_[request.id] = {member, request.read_all, agreed_};
+  requests_[request.id] = {member, request.read_all && request.read_from.empty(), agreed_};
   members_[member].asked_at = now;
 }
 
@@ -48,6 +96,7 @@ std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
   const bool answered = answer.outcome != Outcome::unknown;
   if (answered) examine(request, answer);
   if (!pending_ || answer.id < pending_->first_request) return std::nullopt;
+  if (pending_->untried) return read_on(request.member, std::move(answer));
 
   const bool counts = answered && head_in(answer.head).has_value();
   if (counts) {
@@ -63,20 +112,28 @@ std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
 
 std::optional<TransactionResult> EtcdQuorum::advance(Instant now) {
   if (now < next_call()) return std::nullopt;
-  if (now >= pending_->deadline) {
-    const std::string damage = describe_damage();
-    const std::string obstacle = damage.empty() ? "" : "etcd has too few sound members: " + damage;
-    if (std::exchange(obstacle_, obstacle) != obstacle && !obstacle.empty())
-      effects_.error("etcd_unreadable", obstacle);
-    return TransactionResult{std::exchange(pending_, std::nullopt)->transaction.id, Outcome::unknown};
-  }
+  if (now >= pending_->deadline) return give_up();
   // Sound members differ if the head changed between their answers. Asked again at the same moment, they will agree.
   const bool ask_all = votes_differ();
   for (u32 member = 0; member < members_.size(); ++member) {
     if (ask_all || !pending_->votes.contains(member)) ask(now, member);
   }
-  pending_->retry_at = now + retry_interval(pending_->transaction);
+  pending_->retry_at = now + pending_->retry_every;
   return std::nullopt;
+}
+
+TransactionResult EtcdQuorum::give_up() {
+  const std::string damage = describe_damage();
+  const std::string obstacle = damage.empty() ? "" : "etcd has too few sound members: " + damage;
+  if (std::exchange(obstacle_, obstacle) != obstacle && !obstacle.empty()) effects_.error("etcd_unreadable", obstacle);
+  return {std::exchange(pending_, std::nullopt)->transaction.id, Outcome::unknown};
+}
+
+MergedLog EtcdQuorum::merge_votes(const Head& head) const {
+  std::vector<const LogCopy*> copies;
+  if (pending_->known) copies.push_back(pending_->known.get());
+  for (const auto& [member, vote] : pending_->votes) copies.push_back(&vote.contents);
+  return merge_copies(head, copies);
 }
 
 bool EtcdQuorum::votes_differ() const {
@@ -92,9 +149,7 @@ std::optional<TransactionResult> EtcdQuorum::decide(const TransactionResult& lat
   const Head head = head_in(latest.head).value();
   TransactionResult result{pending_->transaction.id, latest.outcome, latest.head};
   if (pending_->transaction.read_all) {
-    std::vector<const LogCopy*> copies;
-    for (const auto& [member, vote] : votes) copies.push_back(&vote.contents);
-    MergedLog merged = merge_copies(head, copies);
+    MergedLog merged = merge_votes(head);
     if (!merged.lost.empty()) return std::nullopt;
     result.contents = std::move(merged.values);
   }
@@ -112,7 +167,7 @@ void EtcdQuorum::examine(const Request& request, const TransactionResult& answer
   const bool was_damaged = !member.damage().empty();
   const std::optional<Head> head = head_in(answer.head);
   member.head_damage = !head ? kDamagedHead : is_older(*head, request.agreed) ? kDivergedHead : "";
-  if (head && request.read_all) {
+  if (head && request.reads_every_key) {
     member.log_damage = {find_damage(answer.contents), answer.identity, head->position.index};
   } else if (answer.identity != member.log_damage.identity || (head && head->base > member.log_damage.log_end)) {
     member.log_damage = {};

@@ -3,6 +3,8 @@
 // others applied, or apply one that they refused. So a result counts only once a majority of the members has given it.
 #pragma once
 
+#include <deque>
+
 #include "protocol/coordinator/log_copy.hpp"
 #include "protocol/machine.hpp"
 
@@ -16,6 +18,12 @@ class EtcdQuorum {
 
   /// Gives up any transaction that is under way.
   void submit(Instant now, Transaction transaction);
+  /// The same for a claim, which reads about so many bytes. If it has a `read_from`, `known` has the earlier keys.
+  void submit_claim(Instant now, Transaction claim, u64 read_bytes, std::shared_ptr<const LogCopy> known);
+  /// Reads every key from one member at a time, for as long as that takes, until it has all that some member's head
+  /// refers to. No majority has vouched for that head, so the result serves only as the `known` part of a later claim.
+  /// The caller varies `turn`, so as not to depend on one member.
+  void read_ahead(Instant now, u64 id, u32 turn);
   /// Takes one member's answer. Returns the transaction's result if that is now known, with contents that are checked.
   std::optional<TransactionResult> handle(TransactionResult answer);
   /// Asks again if it is time to. Returns an unknown result for a transaction that has taken too long.
@@ -50,7 +58,7 @@ class EtcdQuorum {
 
   struct Request {
     u32 member = 0;
-    bool read_all = false;
+    bool reads_every_key = false;
     /// The agreed head when it was sent. A sound member cannot answer with an older one.
     Head agreed;
   };
@@ -63,16 +71,25 @@ class EtcdQuorum {
     Instant deadline;
     /// Each member's latest answer whose head passed its checksum.
     std::map<u32, TransactionResult> votes;
+    Duration retry_every{};
+    std::shared_ptr<const LogCopy> known;
+    /// Only while reading ahead: the members that have yet to be asked, one after another.
+    std::optional<std::deque<u32>> untried;
   };
 
+  void begin(Instant now, Transaction transaction, u64 read_bytes);
   void ask(Instant now, u32 member);
+  std::optional<TransactionResult> read_on(u32 member, TransactionResult answer);
+  std::optional<TransactionResult> ask_next();
+  TransactionResult give_up();
+  MergedLog merge_votes(const Head& head) const;
   void examine(const Request& request, const TransactionResult& answer);
   bool votes_differ() const;
   std::optional<TransactionResult> decide(const TransactionResult& latest);
 
   Effects& effects_;
   std::vector<MemberState> members_;
-  /// The host answers every request within a few seconds, which bounds these.
+  /// The host answers every request once it has been silent for a few seconds, which bounds these.
   std::map<u64, Request> requests_;
   u64 next_request_ = 1;
   std::optional<Pending> pending_;

@@ -7,6 +7,10 @@ namespace {
 
 /// A worker that lacks more entries than this is sent an image instead.
 constexpr u64 kMostUpdates = 128;
+/// More than this may still be on its way at the next beat, and a repeat would only hold it up.
+constexpr u64 kMostRepeatedBytes = 32 * KiB;
+/// A larger image is not broadcast, since most workers have nearly all of it, and the rest would be sent it twice.
+constexpr u64 kMostBroadcastBytes = 512 * KiB;
 
 }  // namespace
 
@@ -39,13 +43,37 @@ bool Herald::needs_image(LogIndex known) const {
          (known == LogIndex{} || known < context_.log.base().position.index || raw(end) - raw(known) > kMostUpdates);
 }
 
+void Herald::tell(Instant now, const Member& worker, LogIndex known, bool pass_down) {
+  const LogIndex end = context_.state().position().index;
+  const auto earlier = under_way_.find(worker.address);
+  const bool follows = earlier != under_way_.end() && earlier->second.incarnation == worker.incarnation &&
+                       earlier->second.through > known;
+  Bulletin bulletin = bulletin_after(now, follows ? earlier->second.through : known);
+  bulletin.pass_down = pass_down;
+  if (follows || bulletin.news.size() > kMostRepeatedBytes) {
+    under_way_[worker.address] = {worker.incarnation, end};
+  } else {
+    under_way_.erase(worker.address);
+  }
+  context_.effects.send(worker.address, Lane::control, std::move(bulletin));
+}
+
+LogIndex Herald::position_of(const Member& worker) const {
+  const WorkerBeat* beat = context_.roll.beat_of(worker);
+  return beat != nullptr ? beat->position.index : LogIndex{};
+}
+
+void Herald::handle(const LinkBroken& broken) {
+  if (broken.lane != Lane::control) return;
+  under_way_.erase(broken.peer);
+  if (const auto reader = readers_.find(broken.peer); reader != readers_.end()) reader->second.unbroken = false;
+}
+
 void Herald::introduce(Instant now) {
   for (const auto& [id, heard] : context_.roll.workers()) {
     const Member& member = heard.beat.member;
     const LogIndex known = context_.is_needed(member) ? heard.beat.position.index : context_.state().position().index;
-    Bulletin bulletin = bulletin_after(now, known);
-    bulletin.pass_down = false;
-    context_.effects.send(member.address, Lane::control, std::move(bulletin));
+    tell(now, member, known, false);
   }
 }
 
@@ -57,15 +85,15 @@ void Herald::announce(Instant now) {
   // A restart may call on workers that have heard nothing yet.
   const bool restart = find_change<Restart>(entry.schedule) != nullptr;
   const Bulletin bulletin = bulletin_after(now, restart ? LogIndex{} : LogIndex{raw(entry.index) - 1});
+  if (restart && bulletin.news.size() > kMostBroadcastBytes) {
+    for (const Member& member : roster) tell(now, member, position_of(member), false);
+    return;
+  }
 
   for (const ScheduleChange& change : entry.schedule) {
     const auto* cutover = std::get_if<Cutover>(&change);
     if (cutover == nullptr) continue;
-    for (const Member& joiner : cutover->joining) {
-      const WorkerBeat* beat = context_.roll.beat_of(joiner);
-      context_.effects.send(joiner.address, Lane::control,
-                            bulletin_after(now, beat != nullptr ? beat->position.index : LogIndex{}));
-    }
+    for (const Member& joiner : cutover->joining) tell(now, joiner, position_of(joiner), true);
   }
   for (const Member* member : top_of_tree(roster)) context_.effects.send(member->address, Lane::control, bulletin);
   // Those that are about to leave have ticks to step, but no place in the newest tree.
@@ -89,9 +117,7 @@ void Herald::answer(Instant now, const WorkerBeat& beat) {
   const Metronome& metronome = publisher_.metronome();
   const bool off_pace = metronome.running() && (!beat.pace || beat.pace->id < metronome.id());
   if (behind && (useful || context_.is_needed(beat.member))) {
-    Bulletin bulletin = bulletin_after(now, beat.position.index);
-    bulletin.pass_down = !needs_image(beat.position.index);
-    context_.effects.send(beat.member.address, Lane::control, std::move(bulletin));
+    tell(now, beat.member, beat.position.index, !needs_image(beat.position.index));
   } else if (beat.term != log.term() || off_pace) {
     context_.effects.send(beat.member.address, Lane::control, bulletin_after(now, context_.state().position().index));
   }
@@ -101,8 +127,16 @@ void Herald::hear(const Address& gateway, const GatewayBeat& beat) {
   Reader& reader = readers_[gateway];
   if (reader.after_write == 0 || reader.incarnation != beat.incarnation)
     reader = {beat.incarnation, context_.log.writes_begun() + 1};
-  reader.sent = beat.position.index;
+  if (!std::exchange(reader.unbroken, true) || feed_bytes(beat.position.index, reader.sent) <= kMostRepeatedBytes)
+    reader.sent = beat.position.index;
   reader.status.reset();
+}
+
+u64 Herald::feed_bytes(LogIndex from, LogIndex through) const {
+  const StoredLog& log = context_.log;
+  u64 bytes = from < std::min(through, log.base().position.index) ? log.base_bytes() : 0;
+  for (const StoredLog::Link& link : log.links_after(from)) bytes += link.position.index <= through ? link.bytes : 0;
+  return bytes;
 }
 
 bool Herald::needs_write() const {

@@ -5,7 +5,8 @@
 namespace tickgrid {
 
 /// Tells workers and gateways what is in the log. Broadcasts are sent once; whoever misses one shows it in its next
-/// beat, and is sent what it lacks.
+/// beat, and is sent what it lacks. But a link loses nothing unless it breaks, so much is sent again only after a
+/// break.
 class Herald {
  public:
   Herald(const LeaderContext& context, const Publisher& publisher, const Sealer& sealer)
@@ -16,6 +17,7 @@ class Herald {
   /// Sends the log's last entry to the workers.
   void announce(Instant now);
   void answer(Instant now, const WorkerBeat& beat);
+  void handle(const LinkBroken& broken);
 
   void hear(const Address& gateway, const GatewayBeat& beat);
   void publish(const Published& published);
@@ -31,7 +33,22 @@ class Herald {
     u64 after_write = 0;
     LogIndex sent{};
     std::optional<Status> status;
+    /// Its link has not broken since `sent` was last taken from a beat.
+    bool unbroken = false;
   };
+
+  /// A worker has been sent much, and has yet to show that it has all of it.
+  struct UnderWay {
+    Incarnation incarnation{};
+    LogIndex through{};
+  };
+
+  /// Sends a worker at `known` all that it lacks and that is not on its way.
+  void tell(Instant now, const Member& worker, LogIndex known, bool pass_down);
+  /// Where the worker is, by its last beat.
+  LogIndex position_of(const Member& worker) const;
+  /// The size of the feeds that take a gateway from one position to another.
+  u64 feed_bytes(LogIndex from, LogIndex through) const;
 
   /// With all that a worker at `known` lacks.
   Bulletin bulletin_after(Instant now, LogIndex known);
@@ -41,6 +58,7 @@ class Herald {
   const Publisher& publisher_;
   const Sealer& sealer_;
   std::map<Address, Reader> readers_;
+  std::map<Address, UnderWay> under_way_;
   /// The last image, encoded. It may be large, and many workers may need it at once.
   Bytes image_;
   LogPosition image_position_;

@@ -193,7 +193,7 @@ void Leader::write(Instant now) {
       return log.append(std::move(entry), std::move(new_base));
     }
   }
-  if (now - log.confirmed_at() >= kTouchEvery || herald_.needs_write()) log.touch();
+  if (now - log.confirmed_at() >= kTouchEvery || herald_.needs_write() || log.preparing_base()) log.touch();
 }
 
 void Leader::draft(Instant now, Entry& entry) {

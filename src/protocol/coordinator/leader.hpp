@@ -20,7 +20,10 @@ class Leader {
 
   /// Beats are on the roll already.
   void handle(Instant now, Received received);
-  void handle(Instant now, const LinkBroken& broken) { archiver_.handle(now, broken); }
+  void handle(Instant now, const LinkBroken& broken) {
+    archiver_.handle(now, broken);
+    herald_.handle(broken);
+  }
   void handle(Instant now, JobOutput& output);
   void handle(Instant now, const JobDone& done);
   /// Returns false if the term is over.

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kPollEvery = 125ms;
 constexpr u32 kPatiencePolls = 5;
 constexpr Duration kPatience = 700ms;
+/// Every member answers a claim, and all the answers must be in well before another standby's patience ends.
+constexpr u64 kMostClaimBytes = 256 * KiB;
+constexpr Duration kAfterFailedRead = 1s;
 
 }  // namespace
 
@@ -24,16 +27,51 @@ Instant Standby::advance(Instant now) {
   // No head is ever empty, so a poll changes nothing. It is a transaction because a plain read can be stale.
   const Transaction poll{.id = hash_pair(raw(options_.incarnation), now.time_since_epoch().count()),
                          .expected_head = ""};
-  Transaction transaction = claiming_ ? claim(seen_, *claiming_) : poll;
-  awaited_id_ = transaction.id;
-  etcd_.submit(now, std::move(transaction));
+  awaited_id_ = poll.id;
+  if (claiming_) {
+    submit_claim(now);
+  } else if (reading_) {
+    etcd_.read_ahead(now, poll.id, raw(options_.id) + reads_++);
+  } else {
+    etcd_.submit(now, poll);
+  }
   return send_at_ = kNever;
+}
+
+void Standby::submit_claim(Instant now) {
+  Transaction transaction = claim(seen_, *claiming_);
+  if (copy_) transaction.read_from = key_prefix("log", successor(copy_head_.position.index));
+  awaited_id_ = transaction.id;
+  etcd_.submit_claim(now, std::move(transaction), unread_bytes(*claiming_), copy_);
+}
+
+void Standby::keep_copy(Instant now, const TransactionResult& result) {
+  const bool failed = result.outcome == TransactionResult::Outcome::unknown;
+  // A poll in between would succeed, and hide the obstacle from the operator.
+  reading_ = failed && !etcd_.obstacle().empty();
+  send_at_ = failed ? now + kAfterFailedRead : now;
+  if (failed) return;
+  copy_ = std::make_shared<const LogCopy>(result.contents);
+  copy_head_ = head_in(result.head).value();
+}
+
+bool Standby::copy_may_lead_to(const Head& head) const {
+  if (copy_head_.base_hash != head.base_hash || copy_head_.log_bytes > head.log_bytes) return false;
+  return copy_head_.position == head.position || copy_head_.position.index < head.position.index;
 }
 
 std::optional<StoredLog> Standby::handle(Instant now, const TransactionResult& result) {
   if (result.id != awaited_id_) return std::nullopt;
   send_at_ = now + kPollEvery;
-  if (result.outcome == TransactionResult::Outcome::unknown) return std::nullopt;
+  if (reading_) {
+    keep_copy(now, result);
+    return std::nullopt;
+  }
+  if (result.outcome == TransactionResult::Outcome::unknown) {
+    // The copy may be of another history, and then the same claim would never have a result.
+    if (claiming_ && std::exchange(copy_, nullptr)) claiming_.reset();
+    return std::nullopt;
+  }
   if (claiming_ && result.head == encode_head(*claiming_)) return StoredLog(now, *claiming_, result.contents);
   claiming_.reset();
   consider(now, result.head);
@@ -46,14 +84,22 @@ void Standby::consider(Instant now, const std::optional<std::string>& seen) {
     throw UserError("etcd holds a run of another scenario; use that one, or a new cluster");
   const bool silent = silent_.persists(now, std::exchange(seen_, seen) == seen);
   const bool deaf = deaf_.persists(now, roll_.heard_lately() > head.heard);
+  if (!copy_may_lead_to(head)) copy_.reset();
   // The head may name an earlier process with this id, which cannot be alive.
   if (!silent && !deaf && head.leader != options_.id) return;
+  if (unread_bytes(head) > kMostClaimBytes) {
+    effects_.info("reading_log", fmt::format("{} KiB", head.log_bytes / KiB));
+    reading_ = true;
+    send_at_ = now;
+    return;
+  }
 
   effects_.info("claiming", fmt::format("term {} {}", raw(head.term), deaf ? "hears too few" : "is over"));
   claiming_ = Head{.term = successor(std::max(head.term, roll_.highest_term())),
                    .leader = options_.id,
                    .incarnation = options_.incarnation,
                    .heard = roll_.heard_lately(),
+                   .log_bytes = head.log_bytes,
                    .position = head.position,
                    .base = head.base,
                    .base_hash = head.base_hash,

@@ -29,6 +29,12 @@ class Standby {
 
   void consider(Instant now, const std::optional<std::string>& seen);
 
+  /// How much a claim of this head would have to read.
+  u64 unread_bytes(const Head& head) const { return head.log_bytes - (copy_ ? copy_head_.log_bytes : 0); }
+  bool copy_may_lead_to(const Head& head) const;
+  void submit_claim(Instant now);
+  void keep_copy(Instant now, const TransactionResult& result);
+
   const CoordinatorOptions& options_;
   u64 scenario_;
   const Roll& roll_;
@@ -38,6 +44,12 @@ class Standby {
   std::optional<std::string> seen_;
   Grievance silent_;
   Grievance deaf_;
+  /// A large log is read before it is claimed, since a claimant that was still reading would be taken for dead.
+  bool reading_ = false;
+  u32 reads_ = 0;
+  /// What was read, and the head that it leads to.
+  std::shared_ptr<const LogCopy> copy_;
+  Head copy_head_;
   std::optional<Head> claiming_;
   Instant send_at_ = Instant::min();
   u64 awaited_id_ = 0;

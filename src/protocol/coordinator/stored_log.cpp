@@ -7,7 +7,8 @@
 namespace tickgrid {
 namespace {
 
-constexpr std::size_t kPartBytes = 512 * KiB;
+/// A part holds up the next entry, and the head stands still meanwhile, so it must be quick even on a slow link.
+constexpr std::size_t kPartBytes = 128 * KiB;
 
 std::pair<std::string, std::string> through(std::string_view folder, LogIndex index) {
   return {key_prefix(folder, LogIndex{}), key_prefix(folder, successor(index))};
@@ -30,14 +31,18 @@ Transaction claim(const std::optional<std::string>& seen, const Head& head) {
 }
 
 StoredLog::StoredLog(Instant now, const Head& head, const LogCopy& contents) : head_(head), confirmed_at_(now) {
-  if (head.base != LogIndex{}) base_ = decode<RunImage>(joined_parts(contents, key_prefix("base", head.base)));
+  if (head.base != LogIndex{}) {
+    const std::string encoded = joined_parts(contents, key_prefix("base", head.base));
+    base_ = decode<RunImage>(encoded);
+    base_bytes_ = encoded.size();
+  }
   state_ = RunState(base_);
   while (state_.position().index < head.position.index) {
     const std::string encoded = joined_parts(contents, key_prefix("log", successor(state_.position().index)));
     bytes_after_base_ += encoded.size();
     auto entry = decode<Entry>(encoded);
     state_.apply(entry);
-    links_.push_back({std::move(entry), state_.position(), Instant::min()});
+    links_.push_back({std::move(entry), state_.position(), Instant::min(), encoded.size()});
   }
   ensure(state_.position() == head.position, "the log in etcd does not lead to its head");
 }
@@ -53,29 +58,48 @@ void StoredLog::append(Entry entry, std::optional<RunImage> new_base) {
   entry.term = head_.term;
   entry.previous_hash = head_.position.hash;
   const std::string encoded = encode(entry);
-  const std::string image = new_base ? encode(*new_base) : "";
-  if (new_base) stage("base", new_base->position.index, image);
-  stage("log", entry.index, encoded);
+  if (new_base) prepare_base(*new_base);
+  while (new_base && preparing_base()) stage_base_part();
+  if (new_base || preparing_base()) stage_base_part();
+  for (std::size_t part = 0; part * kPartBytes < encoded.size(); ++part) stage("log", entry.index, encoded, part);
 
   Step& last = steps_.back();
   last.head.position = {entry.index, hash_text(encoded)};
+  last.head.log_bytes = base_bytes_ + bytes_after_base_ + encoded.size();
   if (new_base) {
     last.head.base = new_base->position.index;
-    last.head.base_hash = hash_text(image);
+    last.head.base_hash = hash_text(next_base_->encoded);
     last.transaction.delete_ranges = {through("base", head_.base), through("log", last.head.base)};
     bytes_after_base_ = 0;
+    for (const Link& link : links_after(last.head.base)) bytes_after_base_ += link.bytes;
+    last.head.log_bytes = next_base_->encoded.size() + bytes_after_base_ + encoded.size();
   }
   bytes_after_base_ += encoded.size();
   entry_ = std::move(entry);
+  entry_bytes_ = encoded.size();
   new_base_ = std::move(new_base);
 }
 
-void StoredLog::stage(std::string_view folder, LogIndex index, std::string_view value) {
-  for (std::size_t part = 0; part * kPartBytes < value.size(); ++part) {
-    touch();
-    steps_.back().transaction.puts.emplace_back(fmt::format("{}{:04x}", key_prefix(folder, index), part),
-                                                value.substr(part * kPartBytes, kPartBytes));
-  }
+void StoredLog::touch() {
+  if (preparing_base()) return stage_base_part();
+  steps_.push_back({.head = head_});
+}
+
+void StoredLog::prepare_base(const RunImage& image) {
+  if (!next_base_) next_base_ = {image.position.index, encode(image)};
+  ensure(next_base_->index == image.position.index, "two bases are written at once");
+}
+
+bool StoredLog::preparing_base() const {
+  return next_base_ && (next_base_->staged_parts + 1) * kPartBytes < next_base_->encoded.size();
+}
+
+void StoredLog::stage_base_part() { stage("base", next_base_->index, next_base_->encoded, next_base_->staged_parts++); }
+
+void StoredLog::stage(std::string_view folder, LogIndex index, std::string_view value, std::size_t part) {
+  steps_.push_back({.head = head_});
+  steps_.back().transaction.puts.emplace_back(fmt::format("{}{:04x}", key_prefix(folder, index), part),
+                                              value.substr(part * kPartBytes, kPartBytes));
 }
 
 std::optional<Transaction> StoredLog::next_transaction(const Roll& roll) {
@@ -107,9 +131,10 @@ StoredLog::Progress StoredLog::handle(Instant now, const TransactionResult& resu
 
 void StoredLog::commit(Instant now) {
   state_.apply(*entry_);
-  links_.push_back({*std::exchange(entry_, std::nullopt), state_.position(), now});
+  links_.push_back({*std::exchange(entry_, std::nullopt), state_.position(), now, entry_bytes_});
   if (!new_base_) return;
   base_ = *std::exchange(new_base_, std::nullopt);
+  base_bytes_ = std::exchange(next_base_, std::nullopt)->encoded.size();
   links_.erase(links_.cbegin(), links_after(base_.position.index).begin());
 }
 

@@ -22,6 +22,7 @@ class StoredLog {
     Entry entry;
     LogPosition position;
     Instant committed_at;
+    u64 bytes = 0;
   };
 
   enum class Progress : u8 { none, confirmed, committed, deposed };
@@ -32,6 +33,7 @@ class StoredLog {
   const RunState& state() const { return state_; }
   Term term() const { return head_.term; }
   const RunImage& base() const { return base_; }
+  u64 base_bytes() const { return base_bytes_; }
   /// The entries after the base.
   const std::deque<Link>& links() const { return links_; }
   /// Those of them after this index.
@@ -52,7 +54,13 @@ class StoredLog {
   bool appending() const { return entry_.has_value(); }
   /// Each needs !writing(). With a new base, the entries up to it leave etcd.
   void append(Entry entry, std::optional<RunImage> new_base);
-  void touch() { steps_.push_back({.head = head_}); }
+  void touch();
+
+  /// Names the next new base in advance. A base holds every input, and would hold up its entry for long, so one part of
+  /// it is written with each append and each touch from now on.
+  void prepare_base(const RunImage& image);
+  /// Whether more of it is left than the last part, which goes with the entry that moves the base.
+  bool preparing_base() const;
 
   /// The transaction to send next, unless there is none or the result of one is awaited.
   std::optional<Transaction> next_transaction(const Roll& roll);
@@ -64,12 +72,20 @@ class StoredLog {
     Transaction transaction;
   };
 
+  struct NextBase {
+    LogIndex index{};
+    std::string encoded;
+    std::size_t staged_parts = 0;
+  };
+
   static LogIndex index_of(const Link& link) { return link.position.index; }
-  void stage(std::string_view folder, LogIndex index, std::string_view value);
+  void stage(std::string_view folder, LogIndex index, std::string_view value, std::size_t part);
+  void stage_base_part();
   void commit(Instant now);
 
   Head head_;
   RunImage base_;
+  u64 base_bytes_ = 0;
   std::deque<Link> links_;
   u64 bytes_after_base_ = 0;
   RunState state_;
@@ -78,7 +94,9 @@ class StoredLog {
   std::deque<Step> steps_;
   bool awaits_result_ = false;
   std::optional<Entry> entry_;
+  u64 entry_bytes_ = 0;
   std::optional<RunImage> new_base_;
+  std::optional<NextBase> next_base_;
 };
 
 }  // namespace tickgrid

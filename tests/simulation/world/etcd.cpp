@@ -19,9 +19,21 @@ std::optional<std::string> head_of(const Etcd::Contents& contents) {
   return found == contents.end() ? std::nullopt : std::optional(found->second);
 }
 
+Duration Etcd::time_to_carry(NodeId node, const auto& pairs) {
+  if (!bytes_per_s) return {};
+  u64 bytes = 0;
+  for (const auto& [key, value] : pairs) bytes += key.size() + value.size();
+  carried_bytes += bytes;
+  Duration& free_at = link_free_at_[node];
+  free_at =
+      std::max(free_at, timeline_.now()) + std::chrono::duration_cast<Duration>(1s * (double(bytes) / *bytes_per_s));
+  return free_at - timeline_.now();
+}
+
 void Etcd::submit(std::shared_ptr<const Endpoint> writer, Transaction transaction,
                   std::function<void(TransactionResult)> done) {
-  timeline_.after(random_.scale(200us, slowest_answer / 2), [=, this] {
+  const Duration sending = time_to_carry(writer->node, transaction.puts);
+  timeline_.after(sending + random_.scale(200us, slowest_answer / 2), [=, this] {
     const auto answer = [&](Duration delay, TransactionResult result) {
       timeline_.after(delay, [done, result = std::move(result)] { done(result); });
     };
@@ -43,7 +55,8 @@ void Etcd::submit(std::shared_ptr<const Endpoint> writer, Transaction transactio
     // A request may be evaluated twice, and either time may be the one that is answered.
     if (moody()) result = apply(*writer, transaction);
     if (moody()) apply_late();
-    answer(random_.scale(200us, slowest_answer / 2), std::move(result));
+    const Duration receiving = time_to_carry(writer->node, result.contents);
+    answer(receiving + random_.scale(200us, slowest_answer / 2), std::move(result));
   });
 }
 
@@ -63,8 +76,9 @@ TransactionResult Etcd::apply(const Endpoint& writer, const Transaction& transac
   for (Member& member : members) {
     if (evaluate(transaction, member.contents) && &member == &asked) outcome = TransactionResult::Outcome::applied;
   }
-  return {transaction.id, outcome, head_of(asked.contents), transaction.read_all ? asked.contents : Contents{},
-          asked.identity};
+  Contents read = transaction.read_all ? asked.contents : Contents{};
+  std::erase_if(read, [&](const auto& pair) { return pair.first < transaction.read_from && pair.first != "head"; });
+  return {transaction.id, outcome, head_of(asked.contents), std::move(read), asked.identity};
 }
 
 }  // namespace tickgrid::sim

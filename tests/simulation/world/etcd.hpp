@@ -39,9 +39,15 @@ class Etcd {
   /// While above 0, answers are lost, and transactions apply late or twice.
   int moods = 0;
   Duration slowest_answer = 4ms;
+  /// If set, the values that a node writes and reads wait their turn on a link of this speed.
+  std::optional<double> bytes_per_s;
+  /// All that those links have been given.
+  u64 carried_bytes = 0;
   std::function<void(const Endpoint& writer, const Transaction&)> on_commit = [](const auto&...) {};
 
  private:
+  /// How long it will be until the node's link has carried these keys and values.
+  Duration time_to_carry(NodeId node, const auto& pairs);
   TransactionResult apply(const Endpoint& writer, const Transaction& transaction);
 
   Timeline& timeline_;
@@ -49,6 +55,7 @@ class Etcd {
   const Network& network_;
   Contents contents_;
   Traffic written_;
+  std::map<NodeId, Duration> link_free_at_;
 };
 
 std::optional<std::string> head_of(const Etcd::Contents& contents);

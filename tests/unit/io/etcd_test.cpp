@@ -152,6 +152,36 @@ TEST(Etcd, ReadsBackMoreThanOneRequestCouldHold) {
   EXPECT_TRUE(result.contents.at("9") == value);
 }
 
+TEST(Etcd, AReadMayLeaveOutEarlierKeysButNotTheHead) {
+  const EtcdCluster etcd(1);
+  Puppet client({.etcd = etcd.options()});
+  transact(client, {.puts = {{"base/1", "b"}, {"head", "a"}, {"log/1", "1"}, {"log/2", "2"}}});
+  for (const std::string expected : {"wrong", "a"}) {
+    const auto result = transact(client, {.expected_head = expected, .read_all = true, .read_from = "log/2"});
+    EXPECT_EQ(result.head, "a");
+    EXPECT_EQ(result.contents, (std::map<std::string, std::string>{{"head", "a"}, {"log/2", "2"}}));
+  }
+}
+
+TEST(Etcd, AnAnswerThatIsStillArrivingIsWaitedFor) {
+  asio::io_context context;
+  Tcp::acceptor member(context, {asio::ip::address_v4::loopback(), 0});
+  Puppet client({.etcd = EtcdOptions{.endpoints = {fmt::format("127.0.0.1:{}", member.local_endpoint().port())}}});
+  const Transaction poll{.expected_head = ""};
+  client.act([&](Effects& effects) { effects.transactions.push_back(poll); });
+
+  Tcp::socket socket = member.accept();
+  const std::string body = R"({"header":{},"responses":[{"response_range":{}}]})";
+  const std::string answer = fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n ", body.size() + 1);
+  ErrorCode ignored;
+  socket.write_some(asio::buffer(answer), ignored);
+  for (const char& letter : body) {
+    std::this_thread::sleep_for(poll.timeout() * 3 / 2 / body.size());
+    socket.write_some(asio::buffer(&letter, 1), ignored);
+  }
+  EXPECT_EQ(client.next<TransactionResult>().outcome, Outcome::refused);
+}
+
 TEST(Etcd, CarriesOnWithoutAnyOneMemberAndKnowsNothingWithoutAQuorum) {
   EtcdCluster etcd(3);
   Puppet client({.etcd = etcd.options()});

@@ -1,0 +1,171 @@
+// Whole clusters with a nearly full input log, on links of 100 Mbit/s, in simulated time.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "bundled.hpp"
+#include "cluster.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr double kLinkBytesPerSecond = 12.5e6;
+constexpr u32 kWorkers = 4;
+
+Plan slow_plan() {
+  const std::string text =
+      "model = 'hotspot'\nseed = 1\nticks = 100000\n[hotspot]\nember_rate = 0\nember_reach = 64\n"
+      "[[hotspot.spots]]\nrounds = 1\nkeys = [[0, 1048576, 1048576, 70, 0]]\n";
+  return {.scenario = read_scenario("large-log", text, models::bundled(), {}),
+          .run = {.expected_workers = kWorkers, .ticks = 100000, .use_all_workers = true},
+          .workers = kWorkers,
+          .coordinators = 3,
+          .etcd_members = 3,
+          .network = {.latency = 500us, .node_bytes_per_s = kLinkBytesPerSecond, .patience = 60s}};
+}
+
+class LargeLog : public testing::Test {
+ protected:
+  LargeLog() {
+    // Values travel in base 64.
+    world.etcd.bytes_per_s = kLinkBytesPerSecond * 3 / 4;
+    world.on_note = [this](Process& process, const Note& note) {
+      ++notes[note.event];
+      if (note.event == "leading") leader = &process;
+    };
+    world.on_send = [this](Process&, const Send& send) {
+      if (!std::holds_alternative<Published>(send.message)) return;
+      ++ticks;
+      longest_gap = std::max(longest_gap, now() - std::exchange(last_tick_at, now()));
+    };
+  }
+
+  Duration now() const { return world.timeline.now(); }
+  Post& gateway() { return *cluster.posts_of(Role::gateway).front(); }
+  u64 sent_by_leader() const { return leader->endpoint().sent[raw(Lane::control)].bytes; }
+
+  bool within(Duration limit, const std::function<bool()>& holds) {
+    return world.timeline.run_until(now() + limit, holds);
+  }
+  bool goes_on_within(Duration limit) {
+    return within(limit, [this, before = ticks] { return ticks > before + 20; });
+  }
+  bool happens_within(Duration limit, std::string_view event) {
+    return within(limit, [this, event, before = notes[event]] { return notes[event] > before; });
+  }
+
+  /// With inputs that ignite nothing, one after another.
+  void add_inputs(u64 bytes) {
+    ASSERT_TRUE(goes_on_within(20s));
+    std::vector<std::string> keys;
+    for (int n = 0; n < 2000; ++n) keys.push_back(fmt::format("[{},1000000,1000000,0,0]", 10'000'000 + n));
+    const std::string json = fmt::format(R"({{"spot":{{"rounds":1,"keys":[{}]}}}})", fmt::join(keys, ","));
+    for (u64 n = 1; log_bytes < bytes; ++n, log_bytes += json.size()) {
+      Post& post = gateway();
+      post.process.post([&](Instant at) {
+        post.gateway->ask(at, gateway::RequestId{n}, Command::AddInput{std::to_string(n), json});
+      });
+      std::vector<gateway::Answer> answers;
+      ASSERT_TRUE(within(20s, [&] { return !(answers = post.gateway->take_answers()).empty(); }));
+      const auto* refusal = std::get_if<gateway::Refusal>(&answers.front().result);
+      ASSERT_EQ(refusal, nullptr) << refusal->detail;
+    }
+  }
+
+  void fill(u64 bytes = 15 * MiB) {
+    ASSERT_NO_FATAL_FAILURE(add_inputs(bytes));
+    ASSERT_TRUE(happens_within(120s, "archived"));
+    ASSERT_TRUE(goes_on_within(20s));
+  }
+
+  const Plan plan = slow_plan();
+  World world{1, plan.network, {}};
+  Cluster cluster{world, plan};
+  std::map<std::string_view, u32> notes;
+  Process* leader = nullptr;
+  u64 log_bytes = 0;
+  u64 ticks = 0;
+  Duration last_tick_at{};
+  Duration longest_gap{};
+};
+
+TEST_F(LargeLog, ArchivingItDelaysNoTickAndRepeatsNoPart) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  longest_gap = {};
+  const u64 before = world.etcd.carried_bytes;
+  ASSERT_TRUE(happens_within(120s, "archived"));
+  ASSERT_TRUE(goes_on_within(20s));
+  EXPECT_LT(in_ms(longest_gap), 200);
+  EXPECT_LT(world.etcd.carried_bytes - before, 3 * log_bytes);
+  EXPECT_EQ(notes["leading"], 1);
+}
+
+TEST_F(LargeLog, EachStandbyReadsItOnceAndOneLeads) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = world.etcd.carried_bytes;
+  leader->kill();
+  ASSERT_TRUE(happens_within(4s, "leading"));
+  ASSERT_TRUE(goes_on_within(5s));
+  EXPECT_LT(world.etcd.carried_bytes - before, 4 * log_bytes);
+  EXPECT_EQ(notes["leading"], 2);
+}
+
+TEST_F(LargeLog, ItIsPiecedTogetherIfEachMemberHasLostSomething) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  leader->kill();
+  world.etcd.members[0].contents.lower_bound("base/")->second[9] ^= 1;
+  std::prev(world.etcd.members[1].contents.end(), 5)->second[9] ^= 1;
+  world.etcd.members[2].away = true;
+  EXPECT_TRUE(goes_on_within(15s));
+}
+
+TEST_F(LargeLog, NobodyLeadsUntilSomeMemberHasItSound) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  leader->kill();
+  for (Etcd::Member& member : world.etcd.members) member.contents.lower_bound("base/")->second[9] ^= 1;
+  EXPECT_FALSE(happens_within(20s, "leading"));
+  EXPECT_GT(notes["etcd_unreadable"], 0);
+  world.etcd.members[1].contents.lower_bound("base/")->second[9] ^= 1;
+  EXPECT_TRUE(goes_on_within(15s));
+}
+
+TEST_F(LargeLog, ALeaderMayDieWhileItWritesTheBase) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  u32 parts = 0;
+  world.etcd.on_commit = [&](const Endpoint&, const Transaction& transaction) {
+    parts += transaction.puts.front().first.starts_with("base/") ? 1 : 0;
+  };
+  ASSERT_TRUE(within(120s, [&] { return parts == 3; }));
+  leader->kill();
+  ASSERT_TRUE(happens_within(120s, "archived"));
+  ASSERT_TRUE(goes_on_within(5s));
+  leader->kill();
+  EXPECT_TRUE(goes_on_within(10s));
+  EXPECT_EQ(notes["etcd_member_damaged"], 0);
+}
+
+TEST_F(LargeLog, RestartedWorkersAreSentItOnceEach) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = sent_by_leader();
+  for (Post* worker : cluster.posts_of(Role::worker)) worker->process.kill();
+  EXPECT_TRUE(goes_on_within(15s));
+  EXPECT_LT(sent_by_leader() - before, (kWorkers + 1) * log_bytes);
+}
+
+TEST_F(LargeLog, ARestartedGatewayIsSentItOnceAndAgainAfterABreak) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = sent_by_leader();
+  gateway().process.kill();
+  ASSERT_TRUE(within(5s, [&] { return sent_by_leader() > before + log_bytes / 2; }));
+  world.network.break_links(leader->endpoint(), 1);
+  EXPECT_TRUE(within(10s, [&] { return gateway().gateway->overview().tick != kNoTick; }));
+  EXPECT_LT(sent_by_leader() - before, 3 * log_bytes);
+}
+
+TEST_F(LargeLog, AnArchiveIsNotBegunAgainWhileItMakesProgress) {
+  for (Post* store : cluster.posts_of(Role::store)) world.network.impair(store->process.node(), {.bytes_per_s = 100e3});
+  ASSERT_NO_FATAL_FAILURE(add_inputs(3 * MiB));
+  EXPECT_TRUE(happens_within(120s, "archived"));
+}
+
+}  // namespace
+}  // namespace tickgrid::sim
