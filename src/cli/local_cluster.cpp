@@ -60,7 +60,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
       name_(fmt::format("{}/{:016x}", identity_.name, random_word())),
       supervisor_(folder_.path, lock_, notify_) {
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
-  for (u32 id = 0; id < RunFolder::kStores; ++id) create_writable_folder(folder_.store(id));
+  for (u32 id = 0; id < RunFolder::kStores; ++id) create_private_folder(folder_.store(id));
   copy_scenario(scenario, folder_.path);
   std::filesystem::remove(folder_.scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
@@ -79,14 +79,14 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   for (u32 id = 0; id < RunFolder::kStores; ++id) {
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
-  launcher_.start(GatewayArguments{role(0), http_});
+  launcher_.start(GatewayArguments{.role = role(0), .http = http_, .owner_only = true});
 }
 
 Address LocalCluster::reserve_http(const Address& wanted) {
   HostAndPort where = parse_address(wanted);
   if (!is_loopback(where.host) && !up_.insecure) {
     throw UserError(
-        fmt::format("--listen: {} is not on loopback, and `up` has neither TLS nor tokens; "
+        fmt::format("--listen: {} is not on loopback, and `up` has neither HTTPS nor tokens; "
                     "use `init` and `node`, or say --insecure",
                     wanted));
   }
@@ -95,6 +95,8 @@ Address LocalCluster::reserve_http(const Address& wanted) {
   } else {
     ports_.reserve(wanted);
   }
+  // Clients cannot tell who answers, so nobody else may listen there while the gateway is starting.
+  ports_.keep_for_this_user(join_address(where));
   return join_address(where);
 }
 
@@ -106,6 +108,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
           .metrics = ports_.reserve_any(),
           .machine = std::move(machine),
           .coordinators = coordinators_,
+          .credentials = folder_.etcd_credentials(),
           .insecure = up_.insecure};
 }
 
@@ -115,7 +118,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
                              DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
                              const Notify& notify) {
-  std::filesystem::permissions(create_writable_folder(run.path / "etcd"), std::filesystem::perms::owner_all);
+  create_private_folder(run.path / "etcd");
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
   std::vector<EtcdSeat> seats;
