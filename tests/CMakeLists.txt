@@ -26,6 +26,9 @@ tickgrid_unit_tests(models tickgrid_models tickgrid_grid)
 add_executable(faulty_model cluster/faulty_model.cpp)
 target_link_libraries(faulty_model PRIVATE tickgrid_cli)
 
+add_executable(sink_model cluster/sink_model.cpp)
+target_link_libraries(sink_model PRIVATE tickgrid_cli)
+
 add_library(physics SHARED cluster/library_physics.cpp)
 add_executable(library_model cluster/library_model.cpp)
 target_link_libraries(library_model PRIVATE tickgrid_cli physics)
