@@ -162,9 +162,18 @@ TEST_F(LargeLog, ARestartedGatewayIsSentItOnceAndAgainAfterABreak) {
 }
 
 TEST_F(LargeLog, AnArchiveIsNotBegunAgainWhileItMakesProgress) {
-  for (Post* store : cluster.posts_of(Role::store)) world.network.impair(store->process.node(), {.bytes_per_s = 100e3});
-  ASSERT_NO_FATAL_FAILURE(add_inputs(3 * MiB));
+  std::set<ChunkName> archives;
+  world.on_send = [&, others = world.on_send](Process& process, const Send& send) {
+    others(process, send);
+    const auto* part = std::get_if<ChunkPart>(&send.message);
+    if (part != nullptr && &process == leader && archives.insert(part->name).second)
+      world.network.impair(leader->node(), {.bytes_per_s = 200e3});
+  };
+  ASSERT_NO_FATAL_FAILURE(add_inputs(2 * MiB));
+  const Duration began = now();
   EXPECT_TRUE(happens_within(120s, "archived"));
+  EXPECT_EQ(archives.size(), 1);
+  EXPECT_GT(now() - began, 12s) << "the upload is meant to take longer than the leader's patience";
 }
 
 }  // namespace
