@@ -237,6 +237,8 @@ struct PartStored {
 struct Leave {
   Incarnation incarnation{};
   bool now = false;
+  /// A worker that follows a later term does not begin to drain, since that leader may count on it to stay.
+  Term term{};
 };
 
 /// From the leader to an evicted worker, which sends it back. It tests the worker's link without risking a tick.
@@ -351,6 +353,8 @@ struct Status {
   /// The workers have stopped on `tick` (paused, halted or finished), and no later one is sealed for them to run.
   bool at_rest = false;
   Tick last_tick = 0;
+  /// If not 0, the run cannot end on `last_tick`, since this many ticks may have been published already.
+  Tick ticks_needed = 0;
   Duration period{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
@@ -403,6 +407,11 @@ struct Command {
     WorkerId worker{};
   };
   struct Save {};
+  /// Pauses a run that is running. With `lifts`, it resumes the run, unless somebody has given another order since.
+  struct Hold {
+    u64 holder = 0;  ///< never 0
+    bool lifts = false;
+  };
   /// Lets the cluster's build take over a run that another has computed.
   struct Upgrade {
     bool force = false;
@@ -411,10 +420,12 @@ struct Command {
     u64 fingerprint = 0;
   };
   /// An Alarm says that the gateway saw a tick published twice with different tallies.
-  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Alarm, Upgrade>;
+  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;
+  /// How far the gateway had the log when it sent this.
+  LogIndex log_end{};
 };
 
 inline constexpr std::size_t kMaxInputBytes = 64 * KiB;
@@ -423,6 +434,7 @@ struct CommandReply {
   enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable };
 
   u64 request = 0;
+  Term term{};
   Outcome outcome = Outcome::done;
   /// An input's tick; the tick that was saved; the tick on which a pause or a stop will come to rest.
   Tick tick = kNoTick;

@@ -20,16 +20,14 @@ Leader::Leader(LeaderContext context, Instant now)
       notary_(context_),
       custodian_(context_),
       model_(context_),
-      inputs_(context_, model_),
+      inputs_(context_, notary_, model_),
       sealer_(context_, publisher_, model_, now),
       recovery_(context_, context_.quarantine, model_, cutter_),
       rollback_limit_(context_, now),
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
       herald_(context_, publisher_, sealer_),
-      intent_(context_.books().intent),
       alarm_(context_.books().alarm),
-      intent_entry_(context_.state().position().index),
       next_draft_(now),
       reviewed_at_(now),
       next_review_(now) {
@@ -193,7 +191,8 @@ void Leader::write(Instant now) {
       return log.append(std::move(entry), std::move(new_base));
     }
   }
-  if (now - log.confirmed_at() >= kTouchEvery || herald_.needs_write() || log.preparing_base()) log.touch();
+  const bool is_awaited = herald_.needs_write() || awaited_write_ > log.writes_begun();
+  if (now - log.confirmed_at() >= kTouchEvery || is_awaited || log.preparing_base()) log.touch();
 }
 
 void Leader::draft(Instant now, Entry& entry) {
@@ -205,7 +204,7 @@ void Leader::draft(Instant now, Entry& entry) {
   }
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
     entry.books.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
-  const bool may_compute = !context_.awaits_upgrade();
+  const bool may_compute = !context_.awaits_upgrade() && !context_.ends_too_soon() && !is_stopped_at_start();
   rollback_limit_.count(now, entry);
   const bool halted = alarmed() || rollback_limit_.halts(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
@@ -216,10 +215,11 @@ void Leader::draft(Instant now, Entry& entry) {
     custodian_.propose(entry);
     if (may_compute && context_.begun()) draft_ticks(now, entry);
   }
+  inputs_.propose_refusals(entry);
   notary_.propose(entry);
   rollback_limit_.propose(entry);
   context_.quarantine.propose(context_.books(), entry);
-  if (intent_ != context_.books().intent) entry.books.emplace_back(intent_);
+  intents_.propose(entry, recovery_.may_be_cold());
   if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
 }
 
@@ -229,7 +229,7 @@ void Leader::close_generation() {
   if (!started_cold_) return;
   alarm_.clear();
   rollback_limit_.reset();
-  if (intent_ == Intent::stop) intent_ = Intent::run;
+  intents_.begin_launch();
 }
 
 void Leader::draft_ticks(Instant now, Entry& entry) {
@@ -254,11 +254,16 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
 
 bool Leader::stores_have_quorum() const { return !choose_copysets(context_, 0).empty(); }
 
+bool Leader::is_stopped_at_start() const {
+  return intents_.stops_this_launch() && recovery_.may_be_cold() &&
+         context_.books().witnessed.saved_tick >= std::max(context_.must_reach(), context_.rest_tick());
+}
+
 Tick Leader::seal_limit() const {
   const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));
   if (!stores_have_quorum()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
-  return intent_ == Intent::run ? end : std::min(end, context_.must_reach() + 1);
+  return intents_.intent() == Intent::run ? end : std::min(end, context_.must_reach() + 1);
 }
 
 void Leader::committed(Instant now, const Entry& entry) {
@@ -276,7 +281,6 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   // A pause is not a delay to be caught up with.
   const auto* intent = find_change<Intent>(entry.books);
-  if (intent != nullptr) intent_entry_ = entry.index;
   if (intent != nullptr && *intent == Intent::run && publisher_.metronome().running()) publisher_.set_pace(now);
   if (const auto* build = find_change<Build>(entry.books); build != nullptr && build->basis != Build::Basis::first) {
     effects.warn("upgraded",

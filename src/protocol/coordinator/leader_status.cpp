@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kEtcdSilence = 1500ms;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
+constexpr const char* kStopped = "stopped by the operator";
 
 }  // namespace
 
@@ -20,10 +21,11 @@ Status Leader::status(Instant now) const {
   Status status{.phase = phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
-                .caught_up = !doubt_ && notary_.has_witnesses() &&
-                             publisher_.tick() >= std::min(context_.must_reach(), context_.last_tick()),
-                .at_rest = !recovery_.may_be_cold() && publisher_.tick() == context_.rest_tick() && held,
+                .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
+                .at_rest = recovery_.may_be_cold() ? is_stopped_at_start() && is_intent_witnessed()
+                                                   : publisher_.tick() == context_.rest_tick() && held,
                 .last_tick = context_.last_tick(),
+                .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .slow_machines = context_.quarantine.list(),
@@ -57,6 +59,13 @@ std::string Leader::describe_health() const {
   return slow.size() == 1 ? worst : fmt::format("{}; {} more are in quarantine", worst, slow.size() - 1);
 }
 
+std::string Leader::describe_unrecorded_ticks() const {
+  return fmt::format(
+      "the run was not stopped, so ticks {} to {} may have been published without a record to compare with; start it "
+      "with build {} and stop it first, or use `tickgrid upgrade --force` or `up --force-upgrade`",
+      context_.books().highest_recorded + 1, context_.must_reach(), context_.books().builds.back().id);
+}
+
 std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   using enum RunPhase;
   const Schedule& schedule = context_.schedule();
@@ -68,10 +77,17 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
     return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk",
                                 raw(doubt_->position.index))};
   }
+  if (is_stopped_at_start()) return {halted, kStopped};
+  if (context_.ends_too_soon()) {
+    return {halted, fmt::format("the run may have published tick {0} already, so it cannot end sooner; start it with "
+                                "--ticks {1} or more",
+                                context_.must_reach(), context_.must_reach() + 1)};
+  }
   if (context_.awaits_upgrade()) {
-    return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; "
-                                "run `tickgrid upgrade`, or go back to that build",
-                                context_.books().builds.back().id, context_.options.build)};
+    const std::string mend =
+        context_.lacks_records() ? describe_unrecorded_ticks() : "run `tickgrid upgrade`, or go back to that build";
+    return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; {}",
+                                context_.books().builds.back().id, context_.options.build, mend)};
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
   if (saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
@@ -89,8 +105,8 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (saved == context_.rest_tick()) {
     if (sealer_.workers_needed() > 0)
       return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};
-    if (intent_ != Intent::run && schedule.horizon() >= seal_limit())
-      return {halted, intent_ == Intent::pause ? "paused by the operator" : "stopped by the operator"};
+    if (intents_.intent() != Intent::run && schedule.horizon() >= seal_limit())
+      return {halted, intents_.intent() == Intent::pause ? "paused by the operator" : kStopped};
   }
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
   if (stall && stall->is_blocked) return {halted, stall->reason};
