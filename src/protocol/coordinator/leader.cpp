@@ -215,7 +215,7 @@ void Leader::write(Instant now) {
     }
   }
   const bool is_awaited = herald_.needs_write() || awaited_write_ > log.writes_begun();
-  if (now - log.confirmed_at() >= kTouchEvery || is_awaited) log.touch();
+  if (now - log.confirmed_at() >= kTouchEvery || is_awaited || log.preparing_base()) log.touch();
 }
 
 void Leader::draft(Instant now, Entry& entry) {
