@@ -40,6 +40,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [When a bit flips on an etcd disk](etcd-rot.md), and who may reach a local etcd
 - [What live inputs cost, and who pays](live-inputs.md), and when repeated rollbacks halt a run
 - [Starting a new generation](recovery.md): the pace of a replay, which workers load the grid, and which deaths are counted
+- [Replicas and forwarding were set aside](replicas-set-aside.md)
 - [Doing without a store](lost-stores.md)
 - [A new build must reproduce the run](upgrades.md), and [every data folder names its owner](folder-owners.md)
 - [A tick that stands still is always explained](explaining-stalls.md)
@@ -55,6 +56,102 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
+
+## Bugs
+
+Each file says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The README lists [those that are still open](../README.md#known-issues).
+
+**Lost data**
+
+- [Chunks stayed short of copies, because the leader counted living stores](bug-copies-were-not-counted.md)
+- [A slow store wrote the chunks of a replaced checkpoint before those of the saved one](bug-dead-chunks-written-first.md)
+- [A gateway served a log that the stores had contradicted](bug-doubted-log-served.md)
+- [The files of etcd were neither synced when copied nor checked on the disk](bug-etcd-files-unsynced-and-unchecked.md)
+- [Processes adopted, and emptied, the data of other runs](bug-foreign-data.md)
+- [A minority of old disks made a run diverge in silence](bug-old-witnesses.md)
+- [A passing read error made the run give up its saved tick, and delete it](bug-read-error-deletes-saved-tick.md)
+- [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)
+- [The background check and `verify` read the page cache, and missed rot on the disk](bug-rot-behind-the-page-cache.md)
+- [Chunks whose stores were silent kept all others from being fetched](bug-silent-stores-starve-fetches.md)
+- [A member of etcd with a sound disk gave up its vote](bug-sound-member-gives-up-its-vote.md)
+- [Two lost disks of etcd ended a run whose stores were whole](bug-two-lost-etcd-disks.md)
+- [Four members of etcd out of five started with two old disks](bug-two-old-etcd-disks-of-five.md)
+- [A member of etcd that could not serve kept a sound one out](bug-useless-member-keeps-others-out.md)
+- [Zeros in the middle of an etcd log passed for its end](bug-zeros-in-an-etcd-log.md)
+
+**Wrong answers**
+
+- [Arrival times depend on the length of a tick](bug-arrivals-depend-on-the-tick.md)
+- [Without TLS, bytes that changed on a link were believed](bug-changed-bytes-on-a-link.md)
+- [`check` passed unsound models](bug-check-passes-unsound-models.md)
+- [A checked upgrade could change ticks that had been published](bug-checked-upgrade.md)
+- [An export kept old overviews, and left out fields](bug-export-leaves-stale-files.md)
+- [A fire that was lit in wet fuel never spread](bug-fire-lit-in-wet-fuel.md)
+- [Fire passed between two firebreaks that overlapped](bug-fire-passes-joined-firebreaks.md)
+- [Frequent changes of weather shrank the fire](bug-frequent-weather-shrinks-the-fire.md)
+- [The import cut holes in roads and rivers](bug-import-cuts-roads.md)
+- [The import misread elevations and slopes](bug-import-misreads-heights.md)
+- [The import misread mirrored, turned and transparent rasters, and dates](bug-import-misreads-layouts.md)
+- [The map drew marks, tiles and longitudes in the wrong place](bug-map-misplaces-marks.md)
+- [The map showed an old picture as "running"](bug-map-shows-old-picture.md)
+- [`reduce=max` gave a value that no cell had](bug-maxima-of-nan.md)
+- [A retry from Python applied an input twice](bug-python-applies-input-twice.md)
+- [Python placed a longitude and latitude up to 1.8 km off](bug-python-misplaces-lon-lat.md)
+- [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
+- [An input that was refused could be applied](bug-refused-input-applied.md)
+- [A save could name a tick older than one that the client had seen](bug-save-names-older-tick.md)
+- [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
+- [The cache of imports served old fuel](bug-stale-import-cache.md)
+- [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
+- [`verify` called runs sound that could not resume](bug-verify-vouches-for-lost-runs.md)
+- [Some wildfire settings were misread, refused or silently useless](bug-wildfire-settings-misread.md)
+
+**Strangers, readers and other users**
+
+- [One legal query killed a worker, again after each rollback](bug-answer-too-large-for-a-link.md)
+- [Coarse queries slowed the ticks, and took a worker past its memory](bug-coarse-queries.md)
+- [Any user of the machine could join or command a local run](bug-other-user-joins-up.md)
+- [A run trusted a folder that another user had made](bug-other-users-folder.md)
+- [The Python client printed its token in an error](bug-python-prints-token.md)
+- [One address could keep every other's large window waiting](bug-room-for-answers.md)
+- [A stranger could fill a process's memory, or stall the ticks](bug-strangers-cost.md)
+- [One request with a long trailer aborted the gateway](bug-trailer-aborts-gateway.md)
+
+**Hangs, halts and other broken promises**
+
+- [The commands stayed with a gateway that was cut off](bug-commands-stay-with-cut-off-gateway.md)
+- [A pause, a resume or a stop could be undone after it was acknowledged](bug-commands-undone.md)
+- [Many messages for one block break the memory limit, and cannot be saved](bug-crowded-block.md)
+- [A stall of the stores' disks got the workers evicted](bug-disk-stall-blames-the-workers.md)
+- [A drained worker stayed for as long as a pause lasted](bug-drain-at-a-pause.md)
+- [Drains of all the workers at once were all acknowledged](bug-drains-at-once.md)
+- [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
+- [A full store hid a worker's bad link, and nothing was saved](bug-full-store-hides-a-bad-link.md)
+- [A broken link had frames sent twice that had never been sent](bug-held-frames-sent-twice.md)
+- [An ignition beyond `--ticks` was acknowledged without being weighed](bug-ignition-beyond-ticks.md)
+- [Restarted workers and gateways are sent the input log again at every heartbeat](bug-input-log-never-reaches-workers.md)
+- [`up --json` never exited after a crash just behind the last manifest](bug-json-resume-never-exits.md)
+- [Archiving a large input log stalls the ticks, or never ends](bug-large-base-stalls-ticks.md)
+- [A large input log floods etcd, and nobody can lead again](bug-large-log-floods-etcd.md)
+- [A move of over 4 GiB hangs for ever](bug-large-move-hangs.md)
+- [A long step was blamed on the stores](bug-long-step-blamed-on-the-stores.md)
+- [`min_tick` gave up although ticks kept coming](bug-min-tick-gives-up.md)
+- [After a takeover, a run that stood still gave no reason](bug-new-leader-forgets-the-stall.md)
+- [No alert fired for a run that stood still](bug-no-alert-for-a-standing-run.md)
+- [An old pace froze a run that had got ahead](bug-old-pace.md)
+- [The fault tests' recorder could hang for ever](bug-recorder-hangs.md)
+- [Answers were sent again while they were on their way](bug-repeated-answers.md)
+- [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
+- [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)
+- [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
+- [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
+- [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
+- [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
+- [A tick stream that could not be served stayed alive for ever](bug-stream-that-hangs.md)
+- [A run resumed with too low a `--ticks` said that it had finished, and answered nothing](bug-ticks-below-published.md)
+- [A firebreak that wound around a fire slowed every tick](bug-winding-firebreak-slows-ticks.md)
+- [A worker that could not reach the stores halted the next recovery](bug-worker-cannot-load.md)
+- [A worker that was cut from the other workers halted the run](bug-worker-cut-from-its-peers.md)
 
 ## Targets missed so far
 
