@@ -12,3 +12,7 @@ began after it came has been confirmed.
 
 **Cost.** Just after a takeover a save waits for the old ceiling, which is up to about 4 s of ticks. Every answer waits for a
 write to etcd, so none is given without etcd. `CommandReply` has a term.
+
+**The wait for a write gave a wrong answer of its own.** The answer was worked out afresh until the write succeeded. While etcd
+stalled, a worker that was drained left and was forgotten, and its drain was then refused with "there is no worker". An answer now
+stands once it is known. Transcript `90-drain-while-etcd-stalls` fails without that.

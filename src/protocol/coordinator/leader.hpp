@@ -39,7 +39,9 @@ class Leader {
     LogIndex log_end{};
     /// The answer waits for this write, which shows that there was no later leader either.
     u64 after_write = 0;
+    /// It stands once it is known, since the command's own effect may change what a later look would find.
     std::optional<CommandReply> reply;
+    bool is_told = false;
   };
 
   /// A position that the log contradicts. It may only mean that there is a newer leader, until a later write succeeds.

@@ -18,7 +18,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   const std::pair key{gateway, command.request};
   if (const auto known = requests_.find(key); known != requests_.end()) {
     known->second.asked_at = now;
-    if (known->second.reply) context_.effects.send(gateway, Lane::control, *known->second.reply);
+    if (known->second.is_told) context_.effects.send(gateway, Lane::control, *known->second.reply);
     return;
   }
   if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
@@ -43,10 +43,9 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
 void Leader::serve_requests(Instant now) {
   std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
   for (auto& [key, request] : requests_) {
-    if (request.reply) continue;
-    std::optional<CommandReply> reply = serve(key.second, request);
-    if (!reply || context_.log.writes_confirmed() < request.after_write) continue;
-    request.reply = std::move(reply);
+    if (!request.reply) request.reply = serve(key.second, request);
+    if (!request.reply || request.is_told || context_.log.writes_confirmed() < request.after_write) continue;
+    request.is_told = true;
     request.reply->request = key.second;
     request.reply->term = context_.log.term();
     context_.effects.send(key.first, Lane::control, *request.reply);
@@ -118,8 +117,9 @@ std::optional<CommandReply> Leader::drain(WorkerId worker) {
   if (beat.leaving) return CommandReply{};
   const auto stays = [&](const auto& other) { return other.first != worker && !is_leaving(other.second.beat); };
   if (!is_leaving(beat) && std::ranges::none_of(workers, stays)) {
-    return CommandReply{.outcome = Outcome::conflict,
-                        .detail = "it is the last worker; add another first, or stop the run"};
+    return CommandReply{
+        .outcome = Outcome::conflict,
+        .detail = "it is the last worker that has not been asked to leave; add another, or stop the run"};
   }
   // Until a worker has heard of this term, it may still obey an earlier leader that has asked it to leave.
   const Term term = context_.log.term();
