@@ -17,8 +17,18 @@ constexpr std::size_t kMostWaiting = 256;
 /// A batch goes into one entry of the log, and the next seal waits until etcd has that.
 constexpr u64 kEnoughBatchBytes = 256 * KiB;
 constexpr std::size_t kMostReasonBytes = 600;
+/// Twice the size at which the log is archived.
+constexpr u64 kOverdueLogBytes = 4 * MiB;
+constexpr std::size_t kFewRefusals = 1024;
 
 u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
+
+/// Whether refusals are piling up in etcd, because the stores take no archive of the log.
+bool refusals_fill(const StoredLog& log) {
+  const std::vector<RefusedInput>& refusals = log.state().books().refused_inputs;
+  return log.bytes_after_base() >= kOverdueLogBytes && refusals.size() > kFewRefusals &&
+         refusals.rbegin()[kFewRefusals].entry > log.base().position.index;
+}
 
 }  // namespace
 
@@ -38,6 +48,8 @@ std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, L
   }
   if (!is_waiting(input.key)) {
     if (const RefusedInput* refused = find_refusal(input)) return tell(*refused, log_end);
+    // Any input may be refused, so none is taken while there is nowhere to put that.
+    if (refusing_.size() >= kFewRefusals || refusals_fill(context_.log)) return std::nullopt;
     if (waiting_.size() >= kMostWaiting)
       return CommandReply{.outcome = Outcome::unavailable, .detail = "too many inputs are waiting"};
     waiting_.push_back(input);
