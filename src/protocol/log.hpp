@@ -133,7 +133,7 @@ struct FailedAttempts {
   friend bool operator==(const FailedAttempts&, const FailedAttempts&) = default;
 };
 
-enum class SlowCause : u8 { link, disk, processor, stores_unreachable, workers_unreachable, silences };
+enum class SlowCause : u8 { link, disk, processor, stores_unreachable, workers_unreachable, silences, leader_unheard };
 
 /// A machine that is in quarantine.
 struct SlowMachine {

@@ -48,6 +48,7 @@ const SYMPTOMS = {
   stores_unreachable: "cannot reach the stores",
   workers_unreachable: "is cut off from other workers",
   silences: "keeps falling silent",
+  leader_unheard: "does not hear the leader",
 };
 
 const describeSlow = ({ machine, cause, share }) =>

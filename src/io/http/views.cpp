@@ -114,8 +114,9 @@ std::string_view name_of(RunPhase phase) {
 }
 
 std::string_view name_of(SlowCause cause) {
-  return std::array{"link", "disk", "processor", "stores_unreachable", "workers_unreachable", "silences"}.at(
-      raw(cause));
+  return std::array{"link",     "disk",          "processor", "stores_unreachable", "workers_unreachable",
+                    "silences", "leader_unheard"}
+      .at(raw(cause));
 }
 
 std::string status_json(const gateway::Overview& run, u64 run_id, bool with_workers) {

@@ -13,16 +13,24 @@ constexpr std::size_t kMostLosses = 10'000;
 
 }  // namespace
 
-void Blockage::hear(Instant now, const WorkerBeat& beat) {
+Blockage::Wait Blockage::wait_of(const WorkerBeat& beat) const {
+  if (beat.generation != context_.schedule().generation()) return {.for_leader = true};
   const Activity& activity = beat.activity;
-  Wait wait{activity.received, activity.awaits_stores && stores_can_serve()};
+  Wait wait{.received = activity.received,
+            .for_stores = activity.awaits_stores && stores_can_serve(),
+            .for_leader = beat.needs_load_order && !activity.awaits_stores && stores_can_serve()};
   // A neighbour that has not stepped the tick owes nothing yet.
   std::ranges::copy_if(activity.awaited_workers, std::back_inserter(wait.for_workers), [&](WorkerId id) {
     const Member* sender = member_of(id);
     const WorkerBeat* its_beat = sender != nullptr ? context_.current_beat(*sender) : nullptr;
     return its_beat != nullptr && its_beat->activity.stepped >= activity.stepped;
   });
-  if (!wait.for_stores && wait.for_workers.empty()) {
+  return wait;
+}
+
+void Blockage::hear(Instant now, const WorkerBeat& beat) {
+  Wait wait = wait_of(beat);
+  if (!wait.for_stores && !wait.for_leader && wait.for_workers.empty()) {
     waits_.erase(beat.member.id);
     return;
   }
@@ -49,21 +57,22 @@ bool Blockage::stores_can_serve() const {
 std::optional<Blockage::Verdict> Blockage::judge() const {
   const auto is_overdue = [](const TimedWait& timed) { return timed.length >= kDeadline; };
   if (std::ranges::none_of(waits_ | std::views::values, is_overdue)) return std::nullopt;
-  std::optional<Verdict> verdict = judge_loaders();
+  std::optional<Verdict> verdict = judge_waiters(&Wait::for_leader, SlowCause::leader_unheard);
+  if (!verdict) verdict = judge_waiters(&Wait::for_stores, SlowCause::stores_unreachable);
   if (!verdict) verdict = judge_neighbours();
   // A bad link is usually the whole machine's, and its spares would only block the next generation.
   if (verdict) verdict->remedies.insert(verdict->remedies.begin(), whole_machines_of(verdict->remedies.front()));
   return verdict;
 }
 
-std::optional<Blockage::Verdict> Blockage::judge_loaders() const {
+std::optional<Blockage::Verdict> Blockage::judge_waiters(bool Wait::*waits, SlowCause cause) const {
   Roster stuck;
   for (const TimedWait& timed : waits_ | std::views::values) {
-    if (timed.wait.for_stores && timed.length >= kDeadline / 2) stuck.push_back(timed.worker);
+    if (timed.wait.*waits && timed.length >= kDeadline / 2) stuck.push_back(timed.worker);
   }
-  // If most of all the workers get no answer, spares included, the fault is more likely the stores'.
+  // If most of all the workers get no answer, spares included, the fault is more likely at the other end.
   if (stuck.empty() || 2 * stuck.size() > context_.roll.workers().size()) return std::nullopt;
-  return Verdict{SlowCause::stores_unreachable, {std::move(stuck)}};
+  return Verdict{cause, {std::move(stuck)}};
 }
 
 /// A silent path is the fault of the end that has more of them. With as many at each end, either may be at fault.

@@ -30,6 +30,7 @@ class Blockage {
   struct Wait {
     u64 received = 0;
     bool for_stores = false;
+    bool for_leader = false;
     std::vector<WorkerId> for_workers;
 
     friend bool operator==(const Wait&, const Wait&) = default;
@@ -41,9 +42,10 @@ class Blockage {
     Duration length{};
   };
 
+  Wait wait_of(const WorkerBeat& beat) const;
   const Member* member_of(WorkerId worker) const;
   bool stores_can_serve() const;
-  std::optional<Verdict> judge_loaders() const;
+  std::optional<Verdict> judge_waiters(bool Wait::*waits, SlowCause cause) const;
   std::optional<Verdict> judge_neighbours() const;
   /// The workers, with all others on their machines.
   Roster whole_machines_of(const Roster& workers) const;

@@ -38,9 +38,10 @@ void Recovery::restart() {
 
 void Recovery::hear(Instant now, const WorkerBeat& beat) {
   if (blockage_.catch_flapping(beat.member)) quarantine_.add_unable_to_save(now, beat.member, SlowCause::silences);
-  const Generation generation = context_.schedule().generation();
-  if (beat.generation != generation || !context_.is_needed(beat.member)) return;
+  if (!context_.is_needed(beat.member)) return;
   blockage_.hear(now, beat);
+  const Generation generation = context_.schedule().generation();
+  if (beat.generation != generation) return;
   if (beat.needs_load_order) send_load_order(beat.member);
   chunk_lost_ |= beat.chunk_lost;
   if (!beat.overflow) return;
