@@ -244,3 +244,20 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | The trial that destroys every copy of a chunk. | Restored. It waives only `saved_ticks_are_never_lost`, and the new check has a test that shows it failing. |
 | `AWorkerThatNeverWaits...` | Restored. It asserts that the worker has no time to spare, that it never calls its stores silent, and that a tick is saved. |
 | The one-thread worker's share. | **Still narrower**, as the previous section says. |
+
+## The tests that the fixes of answers and stalls changed
+
+A second reader compared each with its original.
+
+| test | verdict |
+| --- | --- |
+| `test_a_difference_that_shows_only_after_a_live_input_is_found` | As strict. The original was wrong to demand that a build be verified straight after a crash, when published ticks may lack their records. Both of its demands are still made, after a stop. |
+| `test_nodes_of_another_build_halt_until_it_is_checked` | The original was wrong for the same reason. The replacement paused the run and resumed it by hand, so it no longer showed that an upgrade alone lets the run go on. It now stops the run instead, and shows that again. No test on real processes has a verified build replay unsaved ticks any more. |
+| Transcript 15 | As strict. The answer now waits for a write, so two printed lines have changed places. |
+| The fixture of `vetting_test.cpp` | As strict. It passes the same last tick in a new field. |
+| `test_some_links_fail_while_the_rest_work` | Stricter. The original accepted any halt. |
+| The changes for `TICKGRID_FAULT_DEFAULTS` | As strict. Without that variable, the trials have the same faults and demands; a victim is now chosen among the workers in use. |
+| `late-worker` | Stricter, in the limit on pings and in how long a repeat is excused. |
+| `explained` | The original was wrong only about a leader whose clock had stopped. The replacement excused any leader that had sent nothing for 2.5 s. It now measures the 10 s on the leader's own clock, and has no other excuse. |
+| `healthy` | It had come to accept an eviction for silences in any weather. Of the evictions of single workers, it again accepts only `stores_unreachable` in mild weather. |
+| `bar_worker` | It gained two faults, but lost the original one, in which only a worker's chunks are lost on their way to the stores. That is drawn again. |

@@ -158,9 +158,9 @@ def test_nodes_of_another_build_halt_until_it_is_checked(machines, tmp_path, sam
     cluster = machines(scenario, 3, tick_ms=10, checkpoint_every=0.2)
     cluster.start(0, 1, 2)
     cluster.await_tick(20, "saved_tick")
-    # A pause leaves no tick without its record, so that only the comparison can refuse a build.
-    rest = cluster.gateway.post("/v1/pause").json()["tick"]
-    cluster.await_tick(rest, "saved_tick")
+    # A stop leaves no tick without its record, so that only the comparison can refuse a build.
+    cluster.order("stop")
+    cluster.await_exit()
 
     halted = restart_with(other_model)
     ticks = halted["pending_upgrade"]["through_tick"] + 1
@@ -173,7 +173,6 @@ def test_nodes_of_another_build_halt_until_it_is_checked(machines, tmp_path, sam
     assert restart_with(same_model)["generation"] == halted["generation"]
     result = same_model("upgrade", "--cluster", cluster.cluster)
     assert result.returncode == 0, result.stderr
-    cluster.order("resume")
     records = cluster.stream(ticks + 20)
     assert_published(records, golden.reference(scenario, "--ticks", len(records)))
     assert [(build["id"], build["basis"]) for build in cluster.gateway.status()["builds"][1:]] == [

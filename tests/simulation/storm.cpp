@@ -225,10 +225,13 @@ bool Storm::bar_worker() {
   if (world_.network.swallows || plan_.scarce_memory_bytes > 0) return false;
   Post& worker = any(Role::worker);
   const auto peers = random_.pick<std::string_view>({"store", "coordinator", "worker"});
-  world_.timeline.trace(worker.process.name(), "is barred from the {}s", peers);
-  world_.network.swallows = [this, &worker, peers](const Endpoint& from, const Send& send) {
+  // A path may carry a worker's short questions to the stores, and lose its chunks.
+  const bool only_chunks = peers == "store" && random_.one_in(2);
+  world_.timeline.trace(worker.process.name(), "is barred from {}the {}s", only_chunks ? "writing to " : "", peers);
+  world_.network.swallows = [this, &worker, peers, only_chunks](const Endpoint& from, const Send& send) {
     if (!worker.process.alive() || &from != &worker.process.endpoint()) return false;
     if (cluster_.staying_workers().size() < 3) cluster_.add_worker(false);
+    if (only_chunks) return std::holds_alternative<ChunkPart>(send.message);
     return send.to.starts_with(peers) && (peers != "worker" || send.lane == Lane::tick);
   };
   return true;

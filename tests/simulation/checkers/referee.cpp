@@ -12,7 +12,7 @@ Referee::Referee(World& world, Cluster& cluster, const Plan& plan)
       truth_(plan.scenario),
       copies_(cluster, log_.state()),
       balance_(cluster) {
-  world.on_send = [this](Process& process, const Send& send) { see_send(process.endpoint().address, send); };
+  world.on_send = [this](Process& process, const Send& send) { see_send(process, send); };
   world.on_event = [this](Process& process, const Event& event) { see_event(process.endpoint().address, event); };
   world.etcd.on_commit = [this](const Endpoint& writer, const Transaction& transaction) {
     if (const auto entry = log_.commit(transaction)) see_entry(*entry, writer.open);
@@ -71,38 +71,28 @@ void Referee::see_event(const Address& at, const Event& event) {
   }
 }
 
-void Referee::see_send(const Address& from, const Send& send) {
-  late_worker_.see_send(world_.timeline.now(), from, send);
+void Referee::see_send(const Process& from, const Send& send) {
+  late_worker_.see_send(world_.timeline.now(), from.endpoint().address, send);
   if (const auto* frame = std::get_if<Frame>(&send.message); frame && log()) log_.check_frame(*frame, send.to);
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
-  see_activity(from);
-  if (const auto* feed = std::get_if<Feed>(&send.message)) see_status(from, *feed);
+  if (const auto* feed = std::get_if<Feed>(&send.message)) see_status(from.clock(), *feed);
 }
 
-/// A leader whose machine was suspended cannot know for how long. By then its gateways give a reason of their own.
-void Referee::see_activity(const Address& process) {
-  constexpr Duration kGatewaysPatience = 2500ms;
-  const Duration now = world_.timeline.now();
-  auto& [last_sent_at, woke_at] = activity_[process];
-  if (now - std::exchange(last_sent_at, now) > kGatewaysPatience) woke_at = now;
-}
-
-void Referee::see_status(const Address& from, const Feed& feed) {
+/// It goes by the leader's own clock, since one whose machine was suspended cannot know for how long.
+void Referee::see_status(Instant now, const Feed& feed) {
   constexpr Duration kLongestUnexplained = 10s;
   const Status& status = feed.status;
   if (status.reason.starts_with("etcd has lost")) see_alarm(status.reason);
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
-  const Duration now = world_.timeline.now();
   auto& [tick, since] = standing_.try_emplace(feed.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
-  since = std::max(since, activity_[from].woke_at);
   demand(!status.reason.empty() || status.phase == RunPhase::finished || now - since < kLongestUnexplained, "explained",
          "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick, in_ms(now - since));
 }
 
 void Referee::see_quarantine(const SlowMachine& slow) const {
   const auto is_named = [&](NodeId node) { return slow.machine == fmt::format("node{}", node); };
-  if (slow.cause == SlowCause::workers_unreachable)
+  if (slow.worker && slow.cause != SlowCause::stores_unreachable)
     demand(plan_.weather >= Weather::rough, "healthy", "{} is called cut off for passing faults", slow.machine);
   if (slow.worker || std::ranges::any_of(slow_nodes, is_named)) return;
   demand(plan_.weather != Weather::calm, "healthy", "{} is called slow, though nothing is wrong with it", slow.machine);

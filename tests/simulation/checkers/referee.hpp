@@ -44,12 +44,11 @@ class Referee {
   std::set<NodeId> slow_nodes;
 
  private:
-  void see_send(const Address& from, const Send& send);
+  void see_send(const Process& from, const Send& send);
   void see_event(const Address& at, const Event& event);
   void see_entry(const Entry& entry, bool writer_lives);
   void see_published(const Published& published);
-  void see_activity(const Address& process);
-  void see_status(const Address& from, const Feed& feed);
+  void see_status(Instant now, const Feed& feed);
   void see_quarantine(const SlowMachine& slow) const;
   void see_alarm(std::string_view text);
 
@@ -73,12 +72,7 @@ class Referee {
   Tick called_saved_ = kNoTick;
   Duration published_at_{};
   /// For each leader, the tick in its status, and since when.
-  std::map<Term, std::pair<Tick, Duration>> standing_;
-  struct SendTimes {
-    Duration last_sent_at{};
-    Duration woke_at{};
-  };
-  std::unordered_map<Address, SendTimes> activity_;
+  std::map<Term, std::pair<Tick, Instant>> standing_;
   /// By key: the entry that logged each input, and how many stores the log had then.
   std::map<std::string, std::pair<LogIndex, std::size_t>> logged_;
 };

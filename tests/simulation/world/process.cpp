@@ -65,6 +65,8 @@ Duration Process::spend(Duration length) {
   return time = std::max(time, world_.timeline.now()) + length;
 }
 
+Instant Process::clock() const { return clock_at(world_.timeline.now()); }
+
 Instant Process::clock_at(Duration time) const {
   return origin_ + Duration(static_cast<i64>(static_cast<double>(time.count()) * rate_));
 }

@@ -46,6 +46,8 @@ class Process {
   /// takes the time of the job's thread, and not that of the state machine. On a shared core only jobs pay for
   /// reading it, since the state machine's work is charged by the packet.
   Instant stopwatch();
+  /// The same clock, read from outside and at no cost.
+  Instant clock() const;
   /// Takes this much time from the thread that is running, and returns the true time that it has then.
   Duration spend(Duration length);
   /// All that `stolen_share` has taken from its jobs.
