@@ -54,6 +54,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       workers_(own_workers(node, cluster, name_)),
       etcd_program_(place_of(name_, cluster.etcd) ? find_etcd() : Path()),
       trusts_etcd_disk_(node.trust_etcd_disk),
+      may_refound_etcd_(node.refound_etcd),
       data_{create_writable_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
@@ -78,6 +79,7 @@ void MachineRoles::reserve_ports() {
     ports_.reserve(listen(Port::etcd_peer));
     ports_.reserve(listen(Port::etcd_beacon));
     for (const Port port : {Port::local_etcd_client, Port::local_etcd_peer}) ports_.reserve(on_loopback(port));
+    if (cluster_.open_metrics) ports_.reserve(on_loopback(Port::local_etcd_client, kMetricsOffset));
   }
   if (place_of(name_, cluster_.gateways)) {
     reserve_role(Port::gateway);
@@ -172,6 +174,7 @@ void MachineRoles::start_etcd(u32 seat) {
                          .listen_metrics = metrics(Port::etcd_client),
                          .credentials = tls_from(cluster_.credentials()),
                          .trusts_disk = trusts_etcd_disk_,
+                         .may_refound = may_refound_etcd_,
                          .remembers_disk = true,
                          .notify = notify_};
   if (options.credentials) {
@@ -179,6 +182,10 @@ void MachineRoles::start_etcd(u32 seat) {
     options.listen_peer_url = scheme + on_loopback(Port::local_etcd_peer);
     etcd_client_proxy_.emplace(listen(Port::etcd_client), options.listen_client, *options.credentials);
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), on_loopback(Port::local_etcd_peer), *options.credentials);
+  }
+  if (cluster_.open_metrics) {
+    options.listen_metrics = on_loopback(Port::local_etcd_client, kMetricsOffset);
+    etcd_metrics_relay_.emplace(metrics(Port::etcd_client), options.listen_metrics);
   }
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),

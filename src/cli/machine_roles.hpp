@@ -6,6 +6,7 @@
 #include "cli/worker_layout.hpp"
 #include "io/process/folder_owner.hpp"
 #include "io/process/member_proxy.hpp"
+#include "io/process/metrics_relay.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -49,11 +50,13 @@ class MachineRoles {
   WorkerLayout workers_;
   Path etcd_program_;
   bool trusts_etcd_disk_;
+  bool may_refound_etcd_;
   DataFolder data_;
   FolderLock lock_;
   PortBook ports_;
   std::optional<MemberProxy> etcd_client_proxy_;
   std::optional<MemberProxy> etcd_peer_proxy_;
+  std::optional<MetricsRelay> etcd_metrics_relay_;
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;

@@ -2,6 +2,7 @@
 // published in the same generation.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "protocol/gateway/client.hpp"
@@ -20,7 +21,8 @@ struct RunView {
 class Queries {
  public:
   /// Numbers start at `first_number`, which must be far from those of any earlier incarnation.
-  Queries(std::size_t row_bytes, u64 first_number) : row_bytes_(row_bytes), next_number_(first_number) {}
+  Queries(std::size_t row_bytes, u64 first_number)
+      : row_bytes_(row_bytes), most_cells_(most_cells_in_answer(row_bytes)), next_number_(first_number) {}
 
   void ask(Instant now, RequestId request, const AskCells& query, Answers& answers);
   void cancel(RequestId request);
@@ -87,6 +89,14 @@ class Queries {
   };
   using Flights = std::map<Place, Flight>;
 
+  /// Memory for the answers of bound queries. It goes to waiters strictly by priority, which shares it among sources.
+  struct Room {
+    u64 reserved_bytes = 0;
+    /// A waiter has found too little of it in this round of binding, and no later one may pass that waiter.
+    bool has_queue = false;
+  };
+
+  Room& room_for(u64 bytes);
   std::optional<Tick> choose_tick(const Waiter& waiter, const RunView& run) const;
   void bind_all(Instant now, const RunView& run);
   bool bind(Instant now, const Waiter& waiter, const RunView& run);
@@ -106,6 +116,7 @@ class Queries {
   void send_due(Instant now, Effects& effects);
 
   std::size_t row_bytes_;
+  u64 most_cells_;  ///< in an answer
   u64 next_number_;
   Generation generation_{};
   std::vector<Waiter> unbound_;
@@ -116,7 +127,7 @@ class Queries {
   Tick published_ = kNoTick;
   /// The earliest tick of each owner that has said that it is beyond the next tick to be published.
   std::map<WorkerId, Tick> ahead_;
-  u64 reserved_bytes_ = 0;
+  std::array<Room, 2> rooms_;
   Instant next_send_ = kNever;
   Instant next_expiry_;
   /// No large window is bound before this, because the last ones delayed a tick.
