@@ -68,7 +68,7 @@ def test_one_machine_vouches_for_its_own_copies_alone(machines, tmp_path):
 
     # A running store would fetch its chunks again, so they are taken from a copy of its folder.
     copy = tmp_path / "copy"
-    shutil.copytree(cluster.data(0), copy, ignore=shutil.ignore_patterns("etcd", "logs", "*.chunk", "*.*"))
+    shutil.copytree(cluster.data(0), copy, ignore=shutil.ignore_patterns("etcd", "logs", "probe", "*.*"))
     assert verdict(*on, copy) == (3, "UNKNOWN")
 
     cluster.crash()
