@@ -261,3 +261,16 @@ A second reader compared each with its original.
 | `explained` | The original was wrong only about a leader whose clock had stopped. The replacement excused any leader that had sent nothing for 2.5 s. It now measures the 10 s on the leader's own clock, and has no other excuse. |
 | `healthy` | It had come to accept an eviction for silences in any weather. Of the evictions of single workers, it again accepts only `stores_unreachable` in mild weather. |
 | `bar_worker` | It gained two faults, but lost the original one, in which only a worker's chunks are lost on their way to the stores. That is drawn again. |
+
+## A second reader, on the tests of the wildfire model, the importer and the map
+
+| test | verdict |
+| --- | --- |
+| `AFireThatHasStoodStillNeverReadsTheOldWindsAgain`, now `AFireThatStandsStill...` | **The original was wrong, and the replacement is narrower.** To demand that the morning ignore the winds of the day before is to demand that trails be lost, which shrank fires. The night is tested as before. The morning's cost is now bounded only for the readings of the night, by the next test. |
+| `TheWindsOfAWetNightCostNothingInTheMorning` | **It compared processor times, and is rewritten.** It now demands that a path reads exactly as many periods, and arrives at the same time, after 4,000 readings as after one. Without the shortcut it reads 4,007 instead of 8. |
+| `KeepTheRoundingOfAPathThatIsInLineWithOne`, now `DoNotBlockADistantPath...` | Sound. The original demanded that a break block some paths that are over 17 cells from it. The same cases are still compared with testing every edge. |
+| `BlockWhatTestingEveryEdgeGives` | The rule changed, and the seeds and bounds are the same. But it came to take its expected answer from `comes_within`, the very function that the model uses. `ComesWithinJustTheDistanceOfItsNearestPoint` now checks that by another method. |
+| Wildfire's digests in `live_inputs_test.cpp` and `test_threads.py`, and `golden/santa-ana.jsonl` | They had to change with the rules, and equality is demanded as before. They no longer tie the model to an older implementation. Those of the other models are unchanged. No test reads the Santa Ana file, and it was not made again for this reading. |
+| `check_test.cpp` | Stricter. It has more flaws, and the old ones must give the same messages. |
+| `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bug-import-cuts-roads.md). |
+| `test_map.py` | Only its helper has more arguments. |
