@@ -23,11 +23,16 @@ struct Head {
   u64 beat = 0;
   /// How many processes the leader hears. A standby that hears more takes over.
   u32 heard = 0;
+  /// The size of the base and the entries together, by which a standby chooses how to read them.
+  u64 log_bytes = 0;
   LogPosition position;
   /// The entry after which the stored image was taken; 0 if there is none yet.
   LogIndex base{};
   u64 base_hash = 0;
   u64 scenario = 0;  ///< its fingerprint
+  /// Both are set by the first claim, and never change.
+  std::string run_name;
+  RunId run{};
 };
 
 /// A message's bulk data travels after its head, so that it is never copied.

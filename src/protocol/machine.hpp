@@ -43,10 +43,12 @@ struct Transaction {
   std::vector<std::pair<std::string, std::string>> puts;
   std::vector<std::pair<std::string, std::string>> delete_ranges;  ///< from <= key < end
   bool read_all = false;
+  /// With `read_all`: keys before this one are left out, except for the head.
+  std::string read_from;
   /// The place, among etcd's endpoints, of the one member that is asked and answers from its own database.
   u32 member = 0;
 
-  /// After this long, the outcome is unknown.
+  /// After this long, the outcome is unknown, unless the answer is still arriving.
   Duration timeout() const { return read_all ? 5s : 2s; }
 };
 
@@ -163,8 +165,11 @@ struct JobDone {
   std::exception_ptr error;  ///< what one of its functions threw, if any did
 };
 
-/// SIGTERM.
-struct Terminate {};
+/// SIGTERM, or SIGUSR1.
+struct Terminate {
+  /// SIGUSR1: the machine is being removed, so a store first waits until others hold its chunks.
+  bool for_good = false;
+};
 
 using Event =
     std::variant<Received, LinkBroken, LinkStalled, TransactionResult, DiskResult, JobOutput, JobDone, Terminate>;

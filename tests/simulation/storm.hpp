@@ -20,7 +20,7 @@ class Storm {
 
   const EtcdRot& etcd_rot() const { return etcd_rot_; }
 
-  /// No fault lasts longer, but for the stranding of a chunk, the barring of a worker, and a slow machine.
+  /// No fault lasts longer, but for the stranding of a chunk, a dead disk, the barring of a worker, and a slow machine.
   static constexpr Duration kLongestFault = 6s;
 
  private:
@@ -43,6 +43,8 @@ class Storm {
   void cut(std::span<const NodeId> from, std::span<const NodeId> to, bool both_ways);
   std::vector<NodeId> nodes();
   void cut_power(Post& post);
+  /// How often a store's disk has been damaged, swapped or destroyed.
+  u64 spoiled_disks() const;
   bool may_lose(const Post& store, const Drive::Files& remaining) const;
 
   // Each returns whether it fired, which it has not if it found nothing to strike. One that strikes later returns
@@ -68,6 +70,8 @@ class Storm {
   bool upset_etcd();
   bool stop_etcd();
   void turn_etcd_back();
+  void turn_etcd_and_stores_back();
+  void restore_etcd(const LogCopy& contents, const LogChecker& log);
   bool rot_etcd_value();
   bool rot_etcd_key();
   bool rot_etcd_head();
@@ -78,6 +82,9 @@ class Storm {
   bool damage_file();
   bool swap_disk();
   bool destroy_store();
+  bool kill_disk();
+  bool fail_reads();
+  bool remove_store();
   bool destroy_checkpoint();
   bool strand_chunk();
 
@@ -93,6 +100,7 @@ class Storm {
   std::optional<u64> ambush_;
   Duration next_stall_at_{};
   bool has_stranded_ = false;
+  bool has_killed_disk_ = false;
 };
 
 }  // namespace tickgrid::sim

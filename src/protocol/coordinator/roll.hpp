@@ -30,12 +30,17 @@ class Roll {
   bool hear(const WorkerBeat& beat);
   /// A worker whose report arrives is alive, even if its own link is stalled. If that lasts, it cannot be led.
   void hear(const Report& report);
-  void hear(const StoreBeat& beat) { stores_[beat.location.id] = {beat, now_}; }
+  /// Returns false for a stranger.
+  bool hear(const StoreBeat& beat);
   void hear(const Address& from, const GatewayBeat& beat) { gateways_[from] = {beat, now_}; }
+
+  /// From now on a store that holds the data of any other run is a stranger, and is not among the stores.
+  void belong_to(RunId run);
 
   /// These hold only the living.
   const std::map<WorkerId, Heard<WorkerBeat>>& workers() const { return workers_; }
   const std::map<StoreId, Heard<StoreBeat>>& stores() const { return stores_; }
+  const std::map<Address, Heard<StoreBeat>>& strangers() const { return strangers_; }
   const std::map<Address, Heard<GatewayBeat>>& gateways() const { return gateways_; }
 
   /// The last beat of this very process, or null.
@@ -53,10 +58,16 @@ class Roll {
 
   /// Alive, at this address, and able to write.
   bool is_usable(const StoreLocation& store) const;
+  bool is_leaving(StoreId store) const { return stores_.contains(store) && stores_.at(store).beat.leaving; }
   /// Whether the store is up and its disk keeps up, so that a worker which it does not answer has a bad link.
   bool is_prompt(StoreId store) const;
   /// Whether the store has been silent for so long that the run carries on without it.
   bool has_given_up_on(StoreId store) const;
+  /// Whether it lives, but its disk has failed or hung for as long.
+  bool has_dead_disk(StoreId store) const;
+
+  /// Whether a quorum of stores is leaving, and no living store or worker stays.
+  bool everyone_is_leaving() const;
 
   /// The highest term that a living worker or gateway follows. It ignores a leader of any lower one.
   Term highest_term() const;
@@ -66,6 +77,7 @@ class Roll {
  private:
   void forgive(Duration frozen);
   void strike_off_the_dead();
+  bool enrol(const Heard<StoreBeat>& heard);
   void update_message_share();
 
   /// Nobody's silence counts from before this. It moves on while no quorum of stores is heard, for then it may be this
@@ -77,10 +89,13 @@ class Roll {
   std::optional<double> message_share_;
   std::map<WorkerId, Heard<WorkerBeat>> workers_;
   std::map<StoreId, Heard<StoreBeat>> stores_;
+  std::optional<RunId> run_;
+  std::map<Address, Heard<StoreBeat>> strangers_;
   std::map<Address, Heard<GatewayBeat>> gateways_;
   /// Workers that were replaced, or fell silent and have not come back.
   std::set<Incarnation> gone_;
   std::map<StoreId, Instant> stores_last_heard_;
+  std::map<StoreId, Instant> disks_failing_since_;
 };
 
 }  // namespace tickgrid

@@ -29,6 +29,9 @@ class Drive {
   void overwrite(Files files);
 
   Health health = Health::good;
+  /// Reads of chunks fail, and on a dead disk every change too. The files are none the worse for it.
+  bool dead = false;
+  bool unreadable = false;
   Duration slowest_request = 5ms;
   /// Every request takes this much longer.
   Duration added_delay{};

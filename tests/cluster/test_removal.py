@@ -1,0 +1,68 @@
+"""Machines are removed one at a time, as the guide says, and their disks go with them."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+
+from cluster import assert_published
+from harness import golden
+from hotspot import steady_fire
+from machines import machine_name
+
+
+def chunks_of(cluster, number):
+    return {path.name for path in (cluster.data(number) / "store").glob("*.chunk")}
+
+
+def test_a_paused_run_outlives_every_machine_that_held_its_tick(machines, tmp_path):
+    scenario = steady_fire(ticks=1_000_000).write(tmp_path)
+    heads, first, later = (0, 1, 2), (3, 4, 5), (6, 7, 8)
+    options = {"no_store": ",".join(map(machine_name, heads)), "no_workers": ",".join(map(machine_name, first))}
+    cluster = machines(scenario, 6, tick_ms=50, checkpoint_every=0, threads=1, **options)
+    cluster.start(*heads, *first)
+    cluster.await_tick(5)
+    tick = int(cluster.order("pause").split()[-1])
+    cluster.await_tick(tick, "saved_tick")
+    saved = set.union(*(chunks_of(cluster, number) for number in first))
+    cluster.start(*later, workers=0)
+
+    for number in first:
+        cluster.nodes[number].terminate()
+        cluster.await_exit(number)
+        assert "drained; this machine stops" in cluster.said(number)
+        shutil.rmtree(cluster.data(number))
+    assert sum(saved <= chunks_of(cluster, number) for number in later) >= 2
+
+    assert cluster.order("save") == f"saved tick {tick}\n"
+    cluster.order("resume")
+    assert_published(cluster.stream(tick + 5), golden.reference(scenario, "--ticks", tick + 6))
+
+
+def test_sigterm_to_all_saves_though_a_worker_has_just_died(machines, tmp_path):
+    heads = ",".join(map(machine_name, range(3)))
+    cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 6, checkpoint_every=0, threads=1, no_workers=heads)
+    cluster.start(*range(6))
+    cluster.await_workers(3)
+    reached = cluster.await_tick(10)["tick"]
+    processes = json.loads((cluster.data(5) / "processes.json").read_text())
+    cluster.nodes[5].terminate()
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(next(each["pid"] for each in processes if each["role"] == "worker"), signal.SIGKILL)
+    for number in range(5):
+        cluster.nodes[number].terminate()
+    cluster.await_exit()
+    cluster.start(*range(6))
+    assert cluster.await_tick(reached + 5)["saved_tick"] >= reached
+
+
+def test_sigterm_to_all_ends_a_run_that_has_no_workers(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 4, checkpoint_every=0.5, threads=1)
+    cluster.start(0, 1, 2, workers=0)
+    cluster.start(3)
+    cluster.await_tick(0, "saved_tick")
+    cluster.kill(3)
+    for node in cluster.nodes.values():
+        node.terminate()
+    cluster.await_exit()
