@@ -11,7 +11,10 @@ creates the next. [operating.md](../docs/operating.md#whose-folders) has the rul
 cache and the output of `export`. Logs and locks are opened with `O_NOFOLLOW`, and only the owner can open what is locked. The Slurm job
 takes a name in `/var/tmp` that cannot be foreseen, and notes it in `slurm-disk`. The stamp in `/dev/shm` already checked its owner.
 
-**Test.** `tests/cluster/test_own_folders.py`.
+At first a job that could not read `slurm-disk` fell back on the old name, and so started its nodes on empty disks, in a folder whose name
+could be foreseen. It now ends, and says why.
 
-**Cost.** A folder that a team may write in is refused, as is one on a file system that shows everything as writable by all. Root can no longer
+**Tests.** `tests/cluster/test_own_folders.py`; `tests/cluster/test_slurm_disk.py`.
+
+**Cost.** A folder that a team may write in is refused, and so is a private folder below it unless the team's is sticky, as is one on a file system that shows everything as writable by all. Root can no longer
 resume, or read with `verify --dir`, the stopped run of another user, unless that user owns the program. A cache that is refused makes each import run again.

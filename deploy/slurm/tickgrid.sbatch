@@ -29,7 +29,9 @@ if [ ! -e "$dir/cluster.toml" ]; then
   (umask 077 && mktemp --dry-run "/var/tmp/tickgrid-$UID-XXXXXXXXXXXX" >"$dir/slurm-disk")
 fi
 [ -O "$dir" ] || { echo "$dir belongs to another user; use a folder of your own." >&2 && exit 2; }
-export TICKGRID_DISK=${TICKGRID_DISK:-$(cat "$dir/slurm-disk" 2>/dev/null || echo "/var/tmp/tickgrid-$UID")}
+export TICKGRID_DISK=${TICKGRID_DISK:-$(cat "$dir/slurm-disk")}
+# In any other folder the nodes would find empty disks.
+[ -n "$TICKGRID_DISK" ] || { echo "$dir/slurm-disk does not name the run's disks; set TICKGRID_DISK." >&2 && exit 2; }
 
 # The saved tick is on the nodes that the run began on, so a job that was given others goes back to wait for those.
 home=$(cat "$dir/slurm-nodes")
