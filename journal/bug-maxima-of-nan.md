@@ -9,3 +9,6 @@
 **The test.** `tests/unit/grid/maxima_test.cpp`.
 
 **The cost.** One more comparison for each float that is read. It was not measured.
+
+**Two zeros.** A patch whose greatest values were 0 and -0 had the sign of whichever tile or owner came last. The positive one now wins between
+tiles, and within a tile the order is fixed. `Maxima.OfZerosDoNotDependOnWhichPartCameFirst` shows it.

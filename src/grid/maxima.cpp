@@ -98,8 +98,12 @@ T raised(T most, T value) {
   }
 }
 
+/// Tiles and owners come in any order, so of the two zeros, which compare as equal, the positive one always wins.
 template <class T>
 void raise_value(std::byte* place, T value) {
+  if constexpr (std::is_floating_point_v<T>) {
+    if (value == read_value<T>(place) && std::signbit(value)) return;
+  }
   const T most = raised(read_value<T>(place), value);
   std::memcpy(place, &most, sizeof most);
 }

@@ -40,5 +40,13 @@ TEST(Maxima, AreAlwaysTheValueOfSomeCell) {
   }
 }
 
+TEST(Maxima, OfZerosDoNotDependOnWhichPartCameFirst) {
+  for (const u32 distance : {kTileSide, kBlockSide}) {
+    EXPECT_FALSE(std::signbit(maximum_of(0.0F, -0.0F, distance)));
+    EXPECT_FALSE(std::signbit(maximum_of(-0.0F, 0.0F, distance)));
+    EXPECT_TRUE(std::signbit(maximum_of(-0.0F, -0.0F, distance)));
+  }
+}
+
 }  // namespace
 }  // namespace tickgrid
