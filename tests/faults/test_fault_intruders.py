@@ -5,7 +5,6 @@ import json
 import random
 import resource
 import socket
-import struct
 import subprocess
 import tempfile
 import time
@@ -13,6 +12,7 @@ import tomllib
 
 import pytest
 
+from faultlab import wire
 from faultlab.machine import LIMIT_S, crash_together, wait_until
 from faultlab.network import HUB_ADDRESS, Namespace
 from faultlab.program import HOTSPOT, TICKGRID, json_lines
@@ -111,8 +111,8 @@ def talk(address, tls, payload, then=b""):
 
 def garbage(chance):
     noise = chance.randbytes(chance.choice((1, 7, 600, 70000)))
-    framed = struct.pack("<II", len(noise), 0) + noise
-    huge = struct.pack("<II", 2**32 - 1, 2**32 - 1) + noise
+    framed = wire.framed(len(noise), 0, noise)
+    huge = wire.framed(2**32 - 1, 2**32 - 1, noise)
     return chance.choice((noise, framed, huge, b"GET /" + noise + b" HTTP/1.1\r\n\r\n", b"tickgrid 1 " + noise))
 
 
@@ -125,7 +125,7 @@ def test_garbage_at_every_port(tmp_path, mode):
         chance, pids = random.Random(4), [machine.network.pids() for machine in trial.machines]
         version = talk((trial.leader().address, PORT + 2), tls, b"tickgrid 99999 0 0 0 control a:1\n")
         assert version.startswith(b"tickgrid ")
-        hello = version.rsplit(b" ", 1)[0] + f" {HUB_ADDRESS}:9\n".encode()
+        hello = wire.hello_like(version, f"control {HUB_ADDRESS}:9")
         offsets = {"gateway": (0, 1), "coordinator": (2,), "store": (3,), "etcd": (4, 5), "worker": (10,)}
         for machine in trial.machines:
             with trial.fault(f"{machine} gets garbage"):

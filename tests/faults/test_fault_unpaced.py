@@ -5,12 +5,12 @@ import random
 import signal
 import socket
 import ssl
-import struct
 import subprocess
 import time
 
 import pytest
 
+from faultlab import wire
 from faultlab.machine import LIMIT_S, wait_until
 from faultlab.network import send
 from faultlab.program import HEAVY, tickgrid
@@ -88,7 +88,7 @@ def test_a_hostile_member_breaks_only_its_own_link(tmp_path):
         tls.check_hostname = False
         pids, question = machine.pids("worker"), b"tickgrid 99999 0 0 0 tick a:1\n"
         version = wait_until("a worker says hello", lambda: talk((machine.address, PORT + 10), tls, question))
-        hello = " ".join(version.decode().split()[:5]) + f" tick {machine.address}:9"
+        hello = wire.hello_like(version, f"tick {machine.address}:9")
 
         def connect():
             with machine.network.entered():
@@ -105,20 +105,20 @@ def test_a_hostile_member_breaks_only_its_own_link(tmp_path):
             words = ["/", "//", "-1/-1/-1", "self/1/0", "../../dev/zero", "1/2/3/4", "9" * 99 + "/0/0", "a b c"]
             for word in words + [f"{pids[0]}/{descriptor}/0" for descriptor in range(40)]:
                 with connect() as link:
-                    link.sendall(f"{hello} {word}\n".encode())
+                    link.sendall(wire.hello_like(version, f"tick {machine.address}:9 {word}"))
                     await_hang_up(link)
         with trial.fault("links full of garbage"):
             with connect() as link:  # a hello that is refused is answered too, and the garbage would then go unread
-                link.sendall(f"{hello}\n".encode())
+                link.sendall(hello)
                 link.settimeout(2)
                 with pytest.raises(TimeoutError):
                     await_hang_up(link)
-            for written in (1, 7, 8, 5000, 2**18, 2**18 + 1, 2**20):
+            for written in (1, 7, 8, 23, 24, 5000, 2**18, 2**18 + 1, 2**20):
                 for sizes in ((0, 0), (100, 0), (1, 2**18), (2**28, 2**28), (2**32 - 1, 2**32 - 1)):
                     with connect() as link:
-                        link.sendall(f"{hello}\n".encode())
+                        link.sendall(hello)
                         assert link.recv(512).startswith(b"tickgrid "), "a good hello was not answered"
                         with contextlib.suppress(OSError):
-                            link.sendall((struct.pack("<II", *sizes) + chance.randbytes(2**20))[:written])
+                            link.sendall(wire.framed(*sizes, chance.randbytes(2**20))[:written])
                         time.sleep(0.03)
         assert pids == machine.pids("worker"), "a worker died"

@@ -22,15 +22,18 @@ void require_hello(bool holds) {
   if (!holds) throw Refusal("it does not speak tickgrid's protocol, or only one end uses TLS");
 }
 
+std::string with_checksum(std::string_view words) { return fmt::format("{} {:016x}", words, hash_text(words)); }
+
 Hello parse_hello(const std::string& line) {
   std::istringstream words(line.substr(kMagic.size()));
   Hello hello;
   require_hello(static_cast<bool>(words >> hello.version));
   if (hello.version != kWireVersion) return hello;
-  std::string lane;
-  words >> hello.build >> std::hex >> hello.cluster >> hello.scenario >> lane >> hello.address;
+  std::string lane, checksum;
+  words >> hello.build >> std::hex >> hello.cluster >> hello.scenario >> lane >> hello.address >> checksum;
   const auto* named = std::ranges::find(kLaneNames, lane);
   require_hello(!words.fail() && words.eof() && named != kLaneNames.end());
+  if (line != with_checksum(line.substr(0, line.rfind(' ')))) throw Refusal("its hello was damaged on its way");
   hello.lane = static_cast<Lane>(named - kLaneNames.begin());
   return hello;
 }
@@ -51,8 +54,9 @@ void require_intact(bool holds) {
 }  // namespace
 
 std::string hello_line(const Hello& hello) {
-  return fmt::format("{}{} {} {:x} {:x} {} {}\n", kMagic, hello.version, hello.build, hello.cluster, hello.scenario,
-                     kLaneNames.at(raw(hello.lane)), hello.address);
+  const std::string words = fmt::format("{}{} {} {:x} {:x} {} {}", kMagic, hello.version, hello.build, hello.cluster,
+                                        hello.scenario, kLaneNames.at(raw(hello.lane)), hello.address);
+  return with_checksum(words) + "\n";
 }
 
 void require_alike(const Hello& ours, const Hello& theirs) {

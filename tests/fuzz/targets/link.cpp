@@ -1,8 +1,30 @@
-// A hello and then messages, as a link's listener reads them. The first byte says how they are cut into reads.
+// A hello and then messages, as a link's listener reads them. The first byte says how they are cut into reads,
+// and whether their checksums are put right first.
+#include "base/hash.hpp"
 #include "fuzz/fuzz.hpp"
 #include "io/links/wire.hpp"
 
 namespace tickgrid::fuzz {
+namespace {
+
+/// Hardly any mutation would get past the checksums by itself.
+std::string with_right_checksums(std::string_view messages) {
+  std::string mended;
+  for (Envelope envelope; messages.size() >= sizeof envelope;) {
+    std::memcpy(&envelope, messages.data(), sizeof envelope);
+    messages.remove_prefix(sizeof envelope);
+    const std::string_view head = messages.substr(0, envelope.head_bytes);
+    const std::string_view body = messages.substr(head.size(), envelope.body_bytes);
+    messages.remove_prefix(head.size() + body.size());
+    const std::array both{hash_text(head), hash_text(body)};
+    envelope.contents_checksum = hash_bytes(std::as_bytes(std::span(both)));
+    envelope.own_checksum = hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(Envelope, own_checksum)));
+    mended.append(reinterpret_cast<const char*>(&envelope), sizeof envelope).append(head).append(body);
+  }
+  return mended.append(messages);
+}
+
+}  // namespace
 
 std::vector<std::string> seeds() {
   SendQueue queue;
@@ -23,6 +45,8 @@ void try_input(std::string_view input) try {
 
   const std::optional<Hello> hello = HelloReader().feed(rest);
   if (!hello || hello->version != kWireVersion) return;
+  const std::string mended = with_right_checksums(input.substr(input.size() - rest.size()));
+  if (read_size % 4 != 1) rest = std::as_bytes(std::span(mended));
   for (MessageReader reader; !rest.empty();) {
     const std::span<std::byte> space = reader.space();
     ensure(!space.empty(), "a reader has no space");

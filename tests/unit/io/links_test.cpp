@@ -192,6 +192,27 @@ TEST(Links, NoChangedBitOfAMessageIsPassedOnOrWaitedFor) {
   }
 }
 
+TEST(Links, NoChangedBitOfAHelloGivesAMemberAnotherAddressOrLane) {
+  const Hello ours{.build = "0123abcd", .cluster = 1, .scenario = 2, .address = "10.0.0.2:8710"};
+  const std::string intact = hello_line(ours);
+  for (std::size_t bit = 0; bit < 8 * intact.size(); ++bit) {
+    std::string changed = intact;
+    changed[bit / 8] = char(changed[bit / 8] ^ 1 << bit % 8);
+    changed += put_in_envelope(Receipt{}).head;
+    std::span<const std::byte> bytes = std::as_bytes(std::span(changed));
+    EXPECT_THROW(require_alike(ours, HelloReader().feed(bytes).value()), Refusal) << bit;
+  }
+}
+
+TEST(Links, AnImpossibleSizeIsRefusedUnderARightChecksum) {
+  for (Envelope envelope : {Envelope{0, 0}, Envelope{kMaxPartBytes + 1, 0}, Envelope{1, kMaxPartBytes + 1}}) {
+    envelope.own_checksum = hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(Envelope, own_checksum)));
+    MessageReader reader;
+    std::memcpy(reader.space().data(), &envelope, sizeof envelope);
+    EXPECT_THROW(reader.filled(sizeof envelope), Refusal);
+  }
+}
+
 TEST(Links, APeerOutOfReachIsDialledAtMostTenTimesASecond) {
   Puppet sender;
   for (const Address& nowhere : {free_address(), Address("no port")}) {
