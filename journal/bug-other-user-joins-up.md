@@ -10,7 +10,11 @@ through `sock_diag` whose socket is at the other end of each connection, and ans
 reports a closed socket as root's, so one without an inode counts as a stranger's. Other users share one allowance of connections, apart from
 the owner's. `up` keeps the gateway's port bound, so that no other user can answer in its place while it is starting.
 
-**Tests.** `tests/cluster/test_other_users.py`; `tests/unit/io/local_user_test.cpp`.
+Another user could still use up the share that a links' port gives to 127.0.0.1, with handshakes that lead nowhere. A worker that had been
+killed then stayed out of the run for as long as the flood lasted. So the links ask the kernel too, for each connection from their own
+machine, and give the other users one share of their own.
+
+**Tests.** `tests/cluster/test_other_users.py`; `tests/cluster/test_crowded_ports.py`; `tests/unit/io/local_user_test.cpp`.
 
 **Cost.** Unpaced, with three workers on three cores of a busy machine, from the first tick to the last, three runs each:
 

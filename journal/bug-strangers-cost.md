@@ -9,11 +9,15 @@ its limit on headers to each piece, and OpenSSL sets aside whatever a ClientHell
 
 **The fix.** Every port holds a stranger to an `Intake`: 64 KiB, a hello of 8 KiB and a short chain. Every port charges the thread's real
 processor time, the links in `Inbound` and the rest through a `TolledSocket`. A links' port keeps no TLS state for a silent connection, keeps
-192 handshakes, and gives unknown addresses half of its thread. The gateway feeds its parser itself, and the metrics ports parse nothing. `node`
+only so many handshakes, and gives unknown addresses half of its thread. The gateway feeds its parser itself, and the metrics ports parse nothing. `node`
 serves a copy of etcd's metrics. The gateway offers the same three groups as the links. [bounds.md](../docs/bounds.md) lists every port and route.
 
 Under 4,000 unfinished handshakes from eight addresses, a worker then grew by 10 MiB, and a gateway and a `node` by about 95 MiB each. The ticks kept their pace.
 etcd's own ports on loopback still have no guard against the machine's users: `tests/known_issues/test_etcd_on_loopback.py`.
+
+**Honest crowds.** At first every links' port kept 192 handshakes, and members that dialled together pushed each other out. 3,000 links to one store
+needed 5,250 tries and 10.4 s, where they had needed 3,000 and 3.6 s. Coordinators, stores and gateways, which every worker dials, now keep 2,048.
+By the worker's figure, a stranger can then make one of those grow by about 100 MiB. `tests/cluster/test_crowded_ports.py` shows it.
 
 **The tests.** `tests/cluster/test_bounds.py`, which reads that list, and `tests/unit/io/toll_test.cpp`.
 

@@ -49,6 +49,13 @@ HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
   return options;
 }
 
+/// For a role that every worker dials, and all of them at the same moment after it has started or taken over.
+HostOptions crowded_host_options(const RoleArguments& role, const Scenario& scenario) {
+  HostOptions options = host_options(role, scenario);
+  options.most_handshakes = 2048;
+  return options;
+}
+
 std::string machine_of(const RoleArguments& role) { return role.machine.empty() ? host_name() : role.machine; }
 
 Incarnation new_incarnation() { return Incarnation{random_word()}; }
@@ -88,7 +95,7 @@ int run(const CoordinatorArguments& coordinator, Models models) {
   for (const Address& endpoint : coordinator.etcd) {
     refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
   }
-  HostOptions hosting = host_options(role, scenario);
+  HostOptions hosting = crowded_host_options(role, scenario);
   hosting.threads = kCoordinatorThreads;
   hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials)};
   Host host(hosting);
@@ -104,7 +111,7 @@ int run(const CoordinatorArguments& coordinator, Models models) {
 
 int run(const StoreArguments& store, Models models) {
   const RoleArguments& role = store.role;
-  HostOptions hosting = host_options(role, become("store", role, models));
+  HostOptions hosting = crowded_host_options(role, become("store", role, models));
   const FolderOwner owner = store_owner(role.id, RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
   check_store_folder(store.data, owner);
   hosting.folder = create_private_folder(store.data);
@@ -130,7 +137,7 @@ int run(const GatewayArguments& gateway, Models models) {
     http.operator_token = read_token(secrets.operator_token());
   }
   http.run = hash_pair(hash_text(RunIdentity::of_cluster(role.cluster, 0).name), scenario.fingerprint);
-  Host host(host_options(role, scenario));
+  Host host(crowded_host_options(role, scenario));
   return run_gateway(host, scenario,
                      {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)},
                      http);

@@ -29,6 +29,8 @@ struct HostOptions {
   u64 scenario_fingerprint = 0;
   /// For mutual TLS on every link. Without them, links are plain TCP.
   std::optional<Credentials> credentials;
+  /// How many connections may be in the middle of a TLS handshake, which takes about 50 KiB.
+  std::size_t most_handshakes = 192;
   /// How many threads run the machine's jobs.
   u32 threads = 0;
   /// The cores that this process can count on. Threads busy-poll only as far as that leaves each of them one.

@@ -2,11 +2,20 @@
 
 #include <boost/asio/post.hpp>
 
+#include "io/http/local_user.hpp"
+
 namespace tickgrid {
 namespace {
 
 constexpr std::size_t kMostStrangers = 4096;
-constexpr std::size_t kMostHandshakes = 192;
+
+/// Other users of this machine can dial from the members' address, and must not use up its share.
+Source source_or_other_users(const Tcp::socket& socket) {
+  ErrorCode gone;
+  const asio::ip::address theirs = socket.remote_endpoint(gone).address();
+  const bool is_local = theirs.is_loopback() || theirs == socket.local_endpoint(gone).address();
+  return is_local && http::local_user_of(socket) != ::geteuid() ? "other users" : source_of(socket);
+}
 
 HostAndPort remote_end(const Tcp::socket& socket) {
   ErrorCode gone;
@@ -35,8 +44,8 @@ struct Inbound::Connection {
   MessageReader messages;
 };
 
-Inbound::Inbound(LinkCommon& common, Listener& listener)
-    : common_(common), admission_(kMostStrangers), handshakes_(kMostHandshakes) {
+Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handshakes)
+    : common_(common), admission_(kMostStrangers), handshakes_(most_handshakes) {
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
     return std::max(admission_.accept_at(), pace_.ready_at()) - clock_now();
@@ -51,7 +60,7 @@ void Inbound::accept(Tcp::socket socket) {
   const Duration began = thread_time();
   const auto connection = std::make_shared<Connection>(std::move(socket));
   Connection& stranger = *connection;
-  stranger.ticket = admission_.admit(clock_now(), source_of(stranger.socket),
+  stranger.ticket = admission_.admit(clock_now(), source_or_other_users(stranger.socket),
                                      [this, &stranger] { strangers_.erase(stranger.place); });
   if (!stranger.ticket) return;
   tune_accepted(stranger.socket);

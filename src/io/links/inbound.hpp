@@ -9,11 +9,11 @@
 namespace tickgrid {
 
 /// The connections that others have made to this process. Each is a stranger until its hello has been accepted, and
-/// strangers are bounded in age and, by an Admission, in number and in their share of the thread. Only a few
+/// strangers are bounded in age and, by an Admission, in number and in their share of the thread. Only so many
 /// may be in the middle of a TLS handshake, which takes far more memory than a silent connection does.
 class Inbound {
  public:
-  Inbound(LinkCommon& common, Listener& listener);
+  Inbound(LinkCommon& common, Listener& listener, std::size_t most_handshakes);
 
   /// To be called every second or so.
   void turn_away_late_strangers(Instant now);

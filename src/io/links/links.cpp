@@ -26,7 +26,7 @@ Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOp
     : listener_(context, options.listen),
       common_{context, events, hello_of(options, listener_.bound()),
               options.credentials ? load_credentials(*options.credentials) : nullptr, std::max(options.threads, 1U)},
-      inbound_(common_, listener_),
+      inbound_(common_, listener_, options.most_handshakes),
       poll_timer_(context),
       sweep_timer_(context) {
   sweep();
