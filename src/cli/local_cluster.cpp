@@ -23,6 +23,28 @@ WorkerLayout local_workers(const WorkerLayout::Wishes& wishes) {
   return WorkerLayout::choose(wishes, usable_cores() - usable_cores() / 4, usable_numa_nodes());
 }
 
+/// In each data folder, the path of the run's folder that last used it.
+constexpr const char* kHomeFile = "home";
+
+/// A copy of a run's folder has the original's owners, and a link in it leads to the original's data. A folder that has
+/// been moved, or copied with its data, leaves nothing behind that still leads there.
+void refuse_shared_folder(const Path& run, const Path& part) {
+  namespace fs = std::filesystem;
+  std::error_code absent;
+  if (!fs::exists(run / part / kHomeFile, absent)) return;
+  const Path home = read_file(run / part / kHomeFile).value_or(run);
+  if (fs::equivalent(home, run, absent) || !fs::equivalent(home / part, run / part, absent)) return;
+  throw UserError(
+      fmt::format("{}: is also the data of the run in {}; a copy of a run needs copies of what its links "
+                  "lead to, as `cp -aL` makes",
+                  (run / part).string(), home.string()));
+}
+
+void record_home(const Path& run, const Path& part) {
+  const Path file = create_writable_folder(run / part) / kHomeFile;
+  if (read_file(file) != run.string()) replace_file(file, run.string(), Keeping::durable);
+}
+
 }  // namespace
 
 void RunFolder::require_running() const {
@@ -43,7 +65,15 @@ RunIdentity RunFolder::identify(const Scenario& scenario) const {
                   scenario.fingerprint};
   for (u32 id = 0; id < kEtcdMembers; ++id) refuse_other_owner(etcd(id), etcd_owner(id, run));
   for (u32 id = 0; id < kStores; ++id) check_store_folder(store(id), store_owner(id, run));
+  for (const Path& part : data_folders()) refuse_shared_folder(path, part);
   return run;
+}
+
+std::vector<Path> RunFolder::data_folders() const {
+  std::vector<Path> parts;
+  for (u32 id = 0; id < kEtcdMembers; ++id) parts.push_back(etcd(id).lexically_relative(path));
+  for (u32 id = 0; id < kStores; ++id) parts.push_back(store(id).lexically_relative(path));
+  return parts;
 }
 
 LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Notify notify)
@@ -61,12 +91,13 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
       supervisor_(folder_.path, lock_, notify_) {
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
   for (u32 id = 0; id < RunFolder::kStores; ++id) create_private_folder(folder_.store(id));
+  for (const Path& part : folder_.data_folders()) record_home(folder_.path, part);
   copy_scenario(scenario, folder_.path);
   std::filesystem::remove(folder_.scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
 
-  const EtcdOptions etcd =
-      start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_, supervisor_, notify_);
+  const EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_,
+                                            supervisor_, notify_, up_.refound_etcd);
   for (u32 id = 0; id < kCoordinators; ++id) {
     const CoordinatorArguments coordinator{.role = role(id),
                                            .etcd = etcd.endpoints,
@@ -117,7 +148,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 // every local user and to any web page, so they need a certificate.
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
                              DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
-                             const Notify& notify) {
+                             const Notify& notify, bool may_refound) {
   create_private_folder(run.path / "etcd");
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
@@ -140,6 +171,7 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .listen_beacon = seats[id].beacon,
                                 .listen_metrics = ports.reserve_any(),
                                 .credentials = credentials.tls(),
+                                .may_refound = may_refound,
                                 .damaged_member = damaged_member,
                                 .notify = notify};
     supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));

@@ -32,6 +32,8 @@ class MachineRoles {
 
   void drain_workers();
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
+  /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
+  bool drain_store() { return supervisor_.drain_store(); }
 
  private:
   std::optional<u32> number();
@@ -50,6 +52,7 @@ class MachineRoles {
   WorkerLayout workers_;
   Path etcd_program_;
   bool trusts_etcd_disk_;
+  bool may_refound_etcd_;
   DataFolder data_;
   FolderLock lock_;
   PortBook ports_;

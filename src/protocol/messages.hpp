@@ -233,7 +233,7 @@ struct PartStored {
   Ledger pending;
 };
 
-/// The leader asks a worker to drain, and later tells it that it may exit.
+/// The leader asks a worker to drain, and later tells it, or a store that is leaving, that it may exit.
 struct Leave {
   Incarnation incarnation{};
   bool now = false;
@@ -259,6 +259,14 @@ struct PageReply {
 
 // ---- Stores ----
 
+/// A chunk that a store should hold, and cannot vouch for.
+struct Shortfall {
+  enum class Cause : u8 { unchecked, unreadable, absent };
+
+  ChunkName name;
+  Cause cause{};
+};
+
 /// To every coordinator, four times a second, and to the leader at once when `witnessed` advances on request.
 struct StoreBeat {
   StoreLocation location;
@@ -272,12 +280,27 @@ struct StoreBeat {
   std::string trouble;
   /// For how long its oldest request to the disk has been waiting, to within a heartbeat.
   Duration disk_backlog{};
+  /// The chunks that `missing_chunks` counts.
+  std::vector<Shortfall> shortfalls;
+  /// The last Keep::inspection that it has begun. What it has not read again since is unchecked.
+  u64 inspection = 0;
+  /// It has been asked to drain, and waits for a Leave.
+  bool leaving = false;
+  /// Of `witnessed`.
+  Provenance provenance;
+  /// This process has caught up with a leader. Until then its disk may be old, and lack what it once witnessed.
+  bool is_current = false;
 };
 
 /// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
 struct Witness {
   LogPosition position;
   bool urgent = false;
+  Provenance provenance;
+  /// The process whose own witness the leader has checked. Another may hold evidence that this would overwrite.
+  Incarnation store{};
+  /// The sender still led after that process had started, so the position covers all that its disk may have forgotten.
+  bool is_current = false;
 };
 
 /// What a store should hold. It states only facts from the log, so a stale one does no harm, and the saved tick that
@@ -290,6 +313,10 @@ struct Keep {
   /// Checkpoints that were ordered before `dead_before` and are not in `live` will never be read again.
   LogIndex dead_before{};
   std::vector<LogIndex> live;
+  /// Each time that this rises, the store reads its chunks of checkpoints again before it vouches for them.
+  u64 inspection = 0;
+  /// A store follows it only after a Witness of this run.
+  RunId run{};
 };
 
 /// Part of a chunk on its way to a store, or on its way from one in answer to a ChunkRequest.
@@ -323,6 +350,8 @@ struct ChunkRequest {
 struct ChunkMissing {
   ChunkName name;
   StoreId store{};
+  /// Or else its disk has failed to read the file, which may yet be sound.
+  bool unreadable = false;
 };
 
 // ---- Gateways ----
@@ -335,6 +364,9 @@ struct GatewayBeat {
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
+
+/// What the stores say of a leader's log. Gateways are sent none of it unless it is confirmed.
+enum class LogCredit : u8 { confirmed, unconfirmed, contradicted };
 
 struct Status {
   struct Spare {
@@ -361,9 +393,20 @@ struct Status {
   std::vector<Spare> spare;
   /// The endpoints of the members that the leader has found damaged, and reads around.
   std::vector<Address> damaged_etcd_members;
+  /// Those that have long served none of its requests: they are down, cut off, or have no vote.
+  std::vector<Address> missing_etcd_members;
   std::vector<SlowMachine> slow_machines;
   /// If not 0, the cluster is too small to keep the pace, and needs this many stepping threads in all.
   u32 cores_needed = 0;
+  /// How many copies the chunks of the saved tick and the archives lack, of three each on separate machines.
+  u64 missing_copies = 0;
+  /// Whether the stores that are up hold two copies of every chunk of the tick that clients are told is saved.
+  bool saved_tick_is_held = true;
+  /// The highest saved tick that the run has ever had to give up.
+  Tick given_up_tick = kNoTick;
+  /// Every store and worker that is up has been asked to drain, so there is nowhere to drain to.
+  bool everyone_is_leaving = false;
+  LogCredit credit = LogCredit::confirmed;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

@@ -122,6 +122,7 @@ std::string status_json(const gateway::Overview& run, u64 run_id, bool with_work
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
+  const std::vector<Address>& missing = run.status.missing_etcd_members;
   return json_text(
       {{"state", name_of(run.status.phase)},
        {"reason", run.status.reason},
@@ -139,6 +140,11 @@ std::string status_json(const gateway::Overview& run, u64 run_id, bool with_work
        {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
        {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
        {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
+       {"missing_etcd_members", json::array(missing.begin(), missing.end())},
+       {"missing_copies", run.status.missing_copies},
+       {"saved_tick_is_held", run.status.saved_tick_is_held},
+       {"given_up_tick", json_tick(run.status.given_up_tick)},
+       {"everyone_is_leaving", run.status.everyone_is_leaving},
        {"builds", array_of(run.builds, build_of)},
        {"pending_upgrade", pending_upgrade_of(run)},
        {"slow_machines", array_of(run.status.slow_machines, slow_machine_of)},

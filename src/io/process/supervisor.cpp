@@ -5,6 +5,7 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <boost/json.hpp>
 #include <condition_variable>
 #include <csignal>
@@ -51,6 +52,11 @@ void bound_log(const Path& log) {
   std::ignore = ::ftruncate(full.get(), 0);
 }
 
+std::string read_log_from(const Path& log, off_t start) {
+  const UniqueFd file = open_to_read(log);
+  return ::lseek(file.get(), start, SEEK_SET) == start ? read_file(file).value_or("") : "";
+}
+
 }  // namespace
 
 /// One job, and the thread that runs it over and over. Its public members are guarded by the supervisor's mutex.
@@ -75,6 +81,7 @@ class Supervisor::Keeper {
   const Listing listing;
   const Child* child = nullptr;
   bool retired = false;
+  std::atomic<bool> draining = false;
 
  private:
   void keep(const std::stop_token& stop) {
@@ -96,12 +103,14 @@ class Supervisor::Keeper {
     bound_log(log_);
     UniqueFd output = open_log(log_, O_WRONLY | O_APPEND);
     if (!output) output = UniqueFd(::open("/dev/null", O_WRONLY | O_CLOEXEC));  // a full disk must not stop a run
+    const off_t log_start = ::lseek(output.get(), 0, SEEK_END);
     const Child process(invocation, output.get(), supervisor_.lock_descriptor_);
     if (!list(&process)) process.signal(SIGKILL);
     std::optional<Exit> exit;
     while (!(exit = process.wait(kTendEvery))) tend(process);
+    if (exit->status.value_or(0) != 0) exit->output = read_log_from(log_, log_start);
     job_->ended(*exit);
-    if (!list(nullptr, is_worker() && exit->status == 0)) return false;
+    if (!list(nullptr, (is_worker() || draining) && exit->status == 0)) return false;
     report(fmt::format("{}, and is started again; see {}", exit->description, log_.string()));
     return true;
   }
@@ -180,6 +189,19 @@ void Supervisor::drain(u32 worker) {
 bool Supervisor::any_worker_runs() const {
   const std::lock_guard guard(mutex_);
   return std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper->is_worker() && keeper->child; });
+}
+
+bool Supervisor::drain_store() {
+  const std::lock_guard guard(mutex_);
+  for (const auto& keeper : keepers_) {
+    if (keeper->listing.role != "store") continue;
+    if (keeper->child != nullptr) {
+      keeper->draining = true;
+      keeper->child->signal(SIGUSR1);
+    }
+    return keeper->retired;
+  }
+  return true;
 }
 
 void Supervisor::write_listings() {

@@ -33,6 +33,7 @@ void Roll::forgive(Duration frozen) {
     heard.directly_at += frozen;
   }
   for (auto& [id, heard] : stores_) heard.at += frozen;
+  for (auto& [address, heard] : strangers_) heard.at += frozen;
   for (auto& [address, heard] : gateways_) heard.at += frozen;
 }
 
@@ -46,6 +47,7 @@ void Roll::strike_off_the_dead() {
   };
   strike_off(workers_, [&](const auto& heard) { gone_.insert(heard.beat.member.incarnation); });
   strike_off(stores_, [&](const auto& heard) { stores_last_heard_[heard.beat.location.id] = heard.at; });
+  strike_off(strangers_, [](const auto&) {});
   strike_off(gateways_, [](const auto&) {});
 }
 
@@ -69,6 +71,31 @@ bool Roll::hear(const WorkerBeat& beat) {
   }
   workers_[beat.member.id] = {beat, now_};
   return true;
+}
+
+bool Roll::hear(const StoreBeat& beat) { return enrol({beat, now_}); }
+
+bool Roll::enrol(const Heard<StoreBeat>& heard) {
+  const StoreLocation& store = heard.beat.location;
+  const RunId run = heard.beat.provenance.run;
+  if (run_ && run != RunId{} && run != run_) {
+    strangers_[store.address] = heard;
+    return false;
+  }
+  strangers_.erase(store.address);
+  stores_[store.id] = heard;
+  if (heard.beat.trouble.empty())
+    disks_failing_since_.erase(store.id);
+  else
+    disks_failing_since_.try_emplace(store.id, now_);
+  return true;
+}
+
+void Roll::belong_to(RunId run) {
+  if (std::exchange(run_, run) == run) return;
+  const auto stores = std::exchange(stores_, {});
+  for (const auto& [address, heard] : std::exchange(strangers_, {})) enrol(heard);
+  for (const auto& [id, heard] : stores) enrol(heard);
 }
 
 void Roll::hear(const Report& report) {
@@ -97,7 +124,8 @@ u64 Roll::capacity_bytes() const {
 
 bool Roll::is_usable(const StoreLocation& store) const {
   const auto known = stores_.find(store.id);
-  return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty();
+  return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty() &&
+         !has_dead_disk(store.id);
 }
 
 bool Roll::is_prompt(StoreId store) const {
@@ -111,6 +139,19 @@ bool Roll::has_given_up_on(StoreId store) const {
   return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_) >= kGiveUpOnStoreAfter;
 }
 
+bool Roll::has_dead_disk(StoreId store) const {
+  const auto known = stores_.find(store);
+  if (known == stores_.end()) return false;
+  const auto failing = disks_failing_since_.find(store);
+  return known->second.beat.disk_backlog >= kGiveUpOnStoreAfter ||
+         (failing != disks_failing_since_.end() && now_ - failing->second >= kGiveUpOnStoreAfter);
+}
+
+bool Roll::everyone_is_leaving() const {
+  const auto leaves = [](const auto& entry) { return entry.second.beat.leaving; };
+  return stores_.size() >= kQuorum && std::ranges::all_of(stores_, leaves) && std::ranges::all_of(workers_, leaves);
+}
+
 Term Roll::highest_term() const {
   Term highest{};
   for (const auto& [id, heard] : workers_) highest = std::max(highest, heard.beat.term);
@@ -121,7 +162,7 @@ Term Roll::highest_term() const {
 u32 Roll::heard_lately() const {
   const auto lately = [&](const auto& entry) { return now_ - entry.second.at < kLately; };
   return std::ranges::count_if(workers_, lately) + std::ranges::count_if(stores_, lately) +
-         std::ranges::count_if(gateways_, lately);
+         std::ranges::count_if(strangers_, lately) + std::ranges::count_if(gateways_, lately);
 }
 
 }  // namespace tickgrid

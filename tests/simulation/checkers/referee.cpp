@@ -77,6 +77,10 @@ void Referee::see_send(const Address& from, const Send& send) {
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
   see_activity(from);
   if (const auto* feed = std::get_if<Feed>(&send.message)) see_status(from, *feed);
+  if (const auto* beat = std::get_if<StoreBeat>(&send.message)) {
+    current_stores_.erase(beat->location.id);
+    if (beat->is_current) current_stores_.insert(beat->location.id);
+  }
 }
 
 /// A leader whose machine was suspended cannot know for how long. By then its gateways give a reason of their own.

@@ -152,6 +152,36 @@ TEST(Etcd, ReadsBackMoreThanOneRequestCouldHold) {
   EXPECT_TRUE(result.contents.at("9") == value);
 }
 
+TEST(Etcd, AReadMayLeaveOutEarlierKeysButNotTheHead) {
+  const EtcdCluster etcd(1);
+  Puppet client({.etcd = etcd.options()});
+  transact(client, {.puts = {{"base/1", "b"}, {"head", "a"}, {"log/1", "1"}, {"log/2", "2"}}});
+  for (const std::string expected : {"wrong", "a"}) {
+    const auto result = transact(client, {.expected_head = expected, .read_all = true, .read_from = "log/2"});
+    EXPECT_EQ(result.head, "a");
+    EXPECT_EQ(result.contents, (std::map<std::string, std::string>{{"head", "a"}, {"log/2", "2"}}));
+  }
+}
+
+TEST(Etcd, AnAnswerThatIsStillArrivingIsWaitedFor) {
+  asio::io_context context;
+  Tcp::acceptor member(context, {asio::ip::address_v4::loopback(), 0});
+  Puppet client({.etcd = EtcdOptions{.endpoints = {fmt::format("127.0.0.1:{}", member.local_endpoint().port())}}});
+  const Transaction poll{.expected_head = ""};
+  client.act([&](Effects& effects) { effects.transactions.push_back(poll); });
+
+  Tcp::socket socket = member.accept();
+  const std::string body = R"({"header":{},"responses":[{"response_range":{}}]})";
+  const std::string answer = fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n ", body.size() + 1);
+  ErrorCode ignored;
+  socket.write_some(asio::buffer(answer), ignored);
+  for (const char& letter : body) {
+    std::this_thread::sleep_for(poll.timeout() * 3 / 2 / body.size());
+    socket.write_some(asio::buffer(&letter, 1), ignored);
+  }
+  EXPECT_EQ(client.next<TransactionResult>().outcome, Outcome::refused);
+}
+
 TEST(Etcd, CarriesOnWithoutAnyOneMemberAndKnowsNothingWithoutAQuorum) {
   EtcdCluster etcd(3);
   Puppet client({.etcd = etcd.options()});
@@ -294,6 +324,31 @@ TEST_F(EtcdWal, AWriteThatWasCutShortIsNoDamage) {
     before = padded.position;
   }
   EXPECT_EQ(before, whole_);
+}
+
+TEST_F(EtcdWal, AZeroedSectorBeforeALaterWriteIsDamage) {
+  EXPECT_NE(read(std::string(bytes_).replace(0, 512, 512, '\0')).damage, "");
+  EXPECT_NE(read(std::string(bytes_).replace(512, 512, 512, '\0')).damage, "");
+}
+
+TEST_F(EtcdWal, ASectorMissingFromTheLastWriteIsOnlyAGap) {
+  // A power cut has left the last entry without the sector in which its value begins.
+  const std::size_t sector = (bytes_.rfind(std::string(700, 'x')) + 100) / 512 * 512;
+  const WalReading reading = read(std::string(bytes_).replace(sector, 512, 512, '\0'));
+  EXPECT_EQ(reading.damage, "");
+  EXPECT_LT(reading.position, whole_);
+}
+
+TEST_F(EtcdWal, FollowingALogReadsWhatReadingItAfreshDoes) {
+  WalReading followed = read(bytes_.substr(0, used_ / 2));
+  const WalReading afresh = read(bytes_);
+  follow_wal(folder_.path(), followed);
+  EXPECT_EQ(followed.position, whole_);
+  EXPECT_EQ(followed.committed, afresh.committed);
+  EXPECT_EQ(followed.term_starts, afresh.term_starts);
+  EXPECT_GE(afresh.committed.index + 1, whole_.index);
+  EXPECT_NE(afresh.term_starts.back().mark, 0U);
+  EXPECT_FALSE(afresh.has_gap);
 }
 
 }  // namespace

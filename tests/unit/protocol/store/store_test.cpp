@@ -41,6 +41,8 @@ class StoreTest : public testing::Test {
 
   std::map<std::string, Bytes> files;
   std::string write_error;
+  std::string read_error;
+  std::string witness_read_error;
   std::optional<StoreBeat> beat;
 
  private:
@@ -58,7 +60,9 @@ class StoreTest : public testing::Test {
     if (request.kind == remove) files.erase(request.file);
     if (request.kind == write && write_error.empty()) files[request.file] = request.bytes;
     if (request.kind != read) return {request.id, request.kind == write ? write_error : ""};
+    if (request.file == kWitnessFile && !witness_read_error.empty()) return {request.id, witness_read_error};
     if (!files.contains(request.file)) return {request.id, "no such file", true};
+    if (!read_error.empty()) return {request.id, read_error};
     return {request.id, "", false, files[request.file]};
   }
 
@@ -113,6 +117,18 @@ TEST_F(StoreTest, ReportsAFailedWriteUntilAProbeWorks) {
   EXPECT_TRUE(files.empty());
 }
 
+TEST_F(StoreTest, ReportsADiskThatWritesButCannotRead) {
+  const Chunk chunk("0123456789");
+  files[chunk.file_name()] = chunk.file();
+  read_error = "input/output error";
+  start();
+  wait(3s);
+  EXPECT_EQ(beat->trouble, "input/output error");
+  read_error.clear();
+  wait(2s);
+  EXPECT_EQ(beat->trouble, "");
+}
+
 TEST_F(StoreTest, WithholdsAcknowledgementsWhileTheDiskLags) {
   const Chunk small("0123456789");
   start();
@@ -143,6 +159,13 @@ TEST_F(StoreTest, PrunesOnlyDeadCheckpointsAndIgnoresAnOlderKeep) {
                                                    testing::Key(archive.file_name())));
 }
 
+TEST_F(StoreTest, DoesNotWriteTheQueuedChunksOfADeadCheckpoint) {
+  start();
+  for (u64 entry = 1; entry <= 20; ++entry) receive("w", Chunk("a", entry).whole());
+  receive("leader", Keep{.version = LogIndex{30}, .dead_before = LogIndex{20}});
+  EXPECT_THAT(work_disk(), testing::Contains("w: synced 1").Times(5)) << "four had begun, and the last is alive";
+}
+
 TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
   Chunk chunk("0123456789");
   chunk.ref.stores.pop_back();
@@ -159,6 +182,50 @@ TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
   EXPECT_THAT(wait(40s), testing::Contains("s1: request 0+10")) << "a scrub finds rot that nobody reads";
 }
 
+TEST_F(StoreTest, AWitnessThatCannotBeReadIsNotEmpty) {
+  files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
+  witness_read_error = "input/output error";
+  start();
+  wait(10s);
+  EXPECT_FALSE(beat);
+  witness_read_error.clear();
+  wait(2s);
+  ASSERT_TRUE(beat);
+  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
+}
+
+TEST_F(StoreTest, ChangesNothingUntilALeaderOfItsRunHasCheckedThisVeryProcess) {
+  const Provenance own{RunId{1}}, other{RunId{2}};
+  const Chunk chunk("a", 1);
+  files = {{chunk.file_name(), chunk.file()}, {std::string(kWitnessFile), witness_file({LogIndex{5}, 55}, own)}};
+  start();
+  work_disk();
+  const auto keeps_its_files = [&](Provenance provenance, Incarnation checked) {
+    receive("leader", Witness{{LogIndex{9}, 99}, true, provenance, checked});
+    receive("leader", Keep{.version = LogIndex{9}, .dead_before = LogIndex{9}, .run = provenance.run});
+    wait(1s);
+    EXPECT_EQ(beat->witnessed.index == LogIndex{5}, files.contains(chunk.file_name()));
+    return files.contains(chunk.file_name());
+  };
+  EXPECT_TRUE(keeps_its_files(own, Incarnation{2}));
+  EXPECT_TRUE(keeps_its_files(other, Incarnation{1}));
+  EXPECT_FALSE(keeps_its_files(own, Incarnation{1}));
+}
+
+TEST_F(StoreTest, IsCurrentOnlyOnceItHasSyncedWhatAProvenLeaderSent) {
+  start();
+  receive("deposed", Witness{.position = {LogIndex{6}, 66}, .store = Incarnation{1}});
+  wait(1s);
+  EXPECT_FALSE(beat->is_current);
+  write_error = "no space left on device";
+  receive("leader", Witness{.position = {LogIndex{7}, 77}, .store = Incarnation{1}, .is_current = true});
+  wait(1s);
+  EXPECT_FALSE(beat->is_current);
+  write_error.clear();
+  wait(1s);
+  EXPECT_TRUE(beat->is_current);
+}
+
 TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
   start();
@@ -166,8 +233,8 @@ TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   work_disk();
   EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
 
-  receive("leader", Witness{{LogIndex{7}, 77}, true});
-  receive("deposed", Witness{{LogIndex{6}, 66}, true});
+  receive("leader", Witness{{LogIndex{7}, 77}, true, {}, Incarnation{1}});
+  receive("deposed", Witness{{LogIndex{6}, 66}, true, {}, Incarnation{1}});
   EXPECT_EQ(beat->witnessed.index, LogIndex{5});
   work_disk();
   EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{7}, 77}));
