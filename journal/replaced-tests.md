@@ -257,3 +257,13 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | `check_test.cpp` | Stricter. It has more flaws, and the old ones must give the same messages. |
 | `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bug-import-cuts-roads.md). |
 | `test_map.py` | Only its helper has more arguments. |
+
+## The bounds on ports, and the checksums on links
+
+A second reader compared these with the originals.
+
+| test | verdict |
+| --- | --- |
+| `Links.AMalformedMessageEndsOnlyItsLink` puts its bad byte in an envelope. | Sound. The original's nine bytes are less than an envelope, and would be waited for. The same byte reaches the same decoder, and the demands are the same. |
+| The gateway's `Stage` takes a schema, and `fuzz_http` has three more seeds. | As strict. The default schema is the old one, and no seed is gone. |
+| `fuzz_link`, `test_garbage_at_every_port` and `test_a_hostile_member_breaks_only_its_own_link`. | **They were not changed, and so had become weaker.** Their garbage stopped at the envelope's checksum. They now give it right checksums, with the same seeds and limits, and the last also cuts it after 23 and 24 bytes. In 15 s `fuzz_link` then covered 644 edges, where it had covered 230. |
