@@ -5,6 +5,7 @@ import json
 import random
 import resource
 import socket
+import struct
 import subprocess
 import tempfile
 import time
