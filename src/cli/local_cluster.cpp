@@ -6,6 +6,7 @@
 
 #include "cli/store_folder.hpp"
 #include "io/process/resources.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
@@ -172,6 +173,8 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .listen_metrics = ports.reserve_any(),
                                 .credentials = credentials.tls(),
                                 .may_refound = may_refound,
+                                .stores = RunFolder::kStores,
+                                .witness = run.store(id) / kWitnessFile,
                                 .damaged_member = damaged_member,
                                 .notify = notify};
     supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));

@@ -5,6 +5,7 @@
 #include "cli/store_folder.hpp"
 #include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
@@ -175,6 +176,8 @@ void MachineRoles::start_etcd(u32 seat) {
                          .credentials = tls_from(cluster_.credentials()),
                          .trusts_disk = trusts_etcd_disk_,
                          .may_refound = may_refound_etcd_,
+                         .stores = cluster_.machines.size() - cluster_.no_store.size(),
+                         .witness = place_of(name_, cluster_.no_store) ? Path() : data_.store() / kWitnessFile,
                          .remembers_disk = true,
                          .notify = notify_};
   if (options.credentials) {

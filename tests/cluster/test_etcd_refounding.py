@@ -1,6 +1,7 @@
 """Most of etcd's disks are lost, and the operator has it founded again from the one that is left."""
 
 import os
+import re
 import shutil
 import signal
 import struct
@@ -12,7 +13,7 @@ from cluster import TINY, eventually
 from hotspot import steady_fire
 from test_etcd_members import Etcd, freeze, kill_unnoticed
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, pause
-from test_etcd_votes import await_seated
+from test_etcd_votes import FaultyEtcd, await_seated
 
 
 @pytest.fixture
@@ -47,7 +48,7 @@ def log_in(folder):
 def last_entry(folder):
     """The term and index of the last entry in a member's write-ahead log, and where it ends."""
     with open(log_in(folder), "rb") as log:
-        contents, frame = log.read(16 << 20), 0
+        contents, frame = log.read(16 << 20) + bytes(8), 0
     while word := struct.unpack_from("<Q", contents, frame)[0]:
         record, frame = frame + 8, frame + 8 + (word & (1 << 56) - 1) + (word >> 56 & 7)
         if contents.startswith(b"\x08\x02", record):
@@ -131,3 +132,45 @@ def test_a_survivor_that_lacks_what_the_stores_have_witnessed_halts_the_run(up, 
     cluster = up(endless, 1, tick_ms=20)
     cluster.await_tick(0)
     assert_goes_on_rightly(cluster, endless, inputs)
+
+
+def test_a_survivor_whose_witnesses_are_lost_too_needs_the_operators_word(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    cluster.await_tick(0)
+    pause(cluster)
+    eventually("a witness", (cluster.data(2) / "store" / "witness").exists)
+    cluster.crash()
+    # For all that this one knows, the other two went on without it.
+    for number in (0, 1):
+        shutil.rmtree(cluster.data(number))
+    cluster.start(0, 1, 2, refound_etcd=True)
+    verdict = eventually("its verdict", lambda: re.search("waits for a lost disk|founds the", cluster.said(2)))
+    assert verdict[0] == "waits for a lost disk"
+
+    cluster.crash()
+    cluster.start(0, 1, 2, refound_etcd=True, trust_etcd_disk=True)
+    eventually("the operator's word to count", lambda: "founds the" in cluster.said(2))
+
+
+def test_nobody_founds_a_rival_beside_a_survivor_without_its_stamp(up, tmp_path):
+    etcd = FaultyEtcd(up, tmp_path)
+    etcd.cluster.await_state("finished")
+    etcd.await_whole()
+    await_seated(member["data_dir"] for member in etcd.members())
+    members = etcd.members()
+    etcd.cluster.crash()
+    *lost, survivor = sorted(members, key=lambda member: last_entry(member["data_dir"])[0])
+    lose(lost, tmp_path)
+    (Path(survivor["data_dir"]) / "stamp").unlink()
+    etcd.fail_starts(survivor, "killed")
+    etcd.start(refound_etcd=True)
+
+    def has_failed_often():
+        assert not any((Path(member["data_dir"]) / "member").exists() for member in lost)
+        return etcd.failed_starts() >= 5
+
+    eventually("failed starts", has_failed_often)
+    etcd.mend(survivor)
+    etcd.assert_nothing_lost()

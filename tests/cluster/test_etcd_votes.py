@@ -40,9 +40,9 @@ class FaultyEtcd(Etcd):
         super().__init__(None)
         self.start()
 
-    def start(self):
+    def start(self, **options):
         environment = {"TICKGRID_ETCD": str(self.folder / "etcd")}
-        self.cluster = self.up(TINY, 1, environment=environment, tick_ms=0, ticks=5, stay=True)
+        self.cluster = self.up(TINY, 1, environment=environment, tick_ms=0, ticks=5, stay=True, **options)
 
     def fail_starts(self, member, fault):
         (self.folder / f"fault-{member['id']}").write_text(f"echo >>{self.folder}/starts; {FAULTS[fault]}")

@@ -29,6 +29,8 @@ constexpr u64 kLooksLeftOut = 30;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
+/// The term of the entries that a founder writes before any election.
+constexpr u64 kFoundingTerm = 1;
 
 /// Ours, without what would contradict the flags or send the members' traffic to a proxy.
 std::vector<std::string> environment_for_etcd() {
@@ -48,6 +50,7 @@ class EtcdJob final : public Service {
         disk_(options_.folder),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         scrubber_(every_member(), options_.own_seat, disk_),
+        may_refound_(options_.may_refound),
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
@@ -64,8 +67,7 @@ class EtcdJob final : public Service {
       forget_the_data();
       stamp(Keeping::durable);
     }
-    const bool is_in_doubt =
-        options_.may_refound || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
+    const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
     return cleared_ && has_sound_log() && !is_in_doubt ? start_from_disk() : consult_the_others(stop);
   } catch (const std::exception&) {
     ++failed_starts_;
@@ -113,7 +115,7 @@ class EtcdJob final : public Service {
       cleared_ = cleared_ && is_whole(log_->position);
     } else {
       const std::optional<RaftPosition> remembered = memory_.recall(disk_.stamp_ms());
-      cleared_ = !options_.may_refound && (options_.trusts_disk || (remembered && is_whole(*remembered)));
+      cleared_ = !may_refound_ && (options_.trusts_disk || (remembered && is_whole(*remembered)));
     }
     if (!log.damage.empty() && (!log_ || log_->damage.empty())) say("has a damaged write-ahead log, at " + log.damage);
     log_ = log;
@@ -164,10 +166,14 @@ class EtcdJob final : public Service {
 
   Standing standing() const {
     const WalReading reading = log();
-    return {.blank = !disk_.stamp_ms(),
+    // A survivor may have been put back without its stamp, and the others must not found a cluster beside its own.
+    const bool is_survivor = may_refound_ && reading.position.term > kFoundingTerm;
+    std::error_code unreadable;
+    return {.blank = !disk_.stamp_ms() && !is_survivor,
             .cleared = cleared_,
             .served = served_,
             .joining = is_leaving_ || disk_.is_joining(),
+            .has_empty_store = !options_.witness.empty() && !fs::exists(options_.witness, unreadable),
             .failed_turns = failed_turns_,
             .position = reading.damage.empty() ? reading.position : RaftPosition{},
             .committed = reading.committed,
@@ -227,8 +233,9 @@ class EtcdJob final : public Service {
     if (!disk_.has_data()) {
       if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
-    } else if (options_.may_refound && is_best_survivor(all, options_.own_seat)) {
-      return refound();
+    } else if (may_refound_ && is_best_survivor(all, options_.own_seat)) {
+      if (options_.trusts_disk || !are_most_stores_empty(all, options_.stores)) return refound();
+      wait("may lack what was acknowledged, and waits for a lost disk, since most of the stores are lost too");
     } else if (!has_sound_log() || is_left_out(all, options_.own_seat)) {
       wait("cannot start from its data, and waits until the other members have a quorum");
     } else if (cleared_ || may_start(all, options_.own_seat)) {
@@ -379,7 +386,7 @@ class EtcdJob final : public Service {
       disk_.set_joining(false);
       cleared_ = true;
       failed_starts_ = 0;
-      options_.may_refound = false;
+      may_refound_ = false;
       failed_turns_ = 0;
       failures_on_data_ = 0;
       most_looks_left_out_ = kLooksLeftOut;
@@ -467,6 +474,7 @@ class EtcdJob final : public Service {
   /// The beacon's thread uses the rest.
   mutable std::mutex log_mutex_;
   mutable std::optional<WalReading> log_;
+  std::atomic<bool> may_refound_;
   std::atomic<bool> cleared_ = false;
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;

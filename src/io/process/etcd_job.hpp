@@ -38,6 +38,10 @@ struct EtcdJobOptions {
   bool trusts_disk = false;
   /// The operator says that most of the disks are lost for good, so the best that is left may found the cluster again.
   bool may_refound = false;
+  /// The stores must confirm that disk. These are their number, and the witness file of the one on this machine, if
+  /// any.
+  std::size_t stores = 0;
+  Path witness;
   /// Whether the next supervisor on this machine should know the disk too, and so need not wait for all the others.
   bool remembers_disk = false;
   DamagedMember damaged_member = DamagedMember::rejoins;

@@ -27,9 +27,10 @@ RaftPosition longest_log(Standings all) {
 }  // namespace
 
 std::string to_text(const Standing& standing) {
-  std::string text = fmt::format("{:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared,
-                                 standing.served, standing.joining, standing.failed_turns, standing.position.term,
-                                 standing.position.index, standing.committed.term, standing.committed.index);
+  std::string text =
+      fmt::format("{:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
+                  standing.joining, standing.has_empty_store, standing.failed_turns, standing.position.term,
+                  standing.position.index, standing.committed.term, standing.committed.index);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   return text + "\n";
@@ -38,8 +39,9 @@ std::string to_text(const Standing& standing) {
 std::optional<Standing> parse_standing(const std::string& text) {
   Standing standing;
   std::istringstream words(text);
-  words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.failed_turns >>
-      standing.position.term >> standing.position.index >> standing.committed.term >> standing.committed.index;
+  words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.has_empty_store >>
+      standing.failed_turns >> standing.position.term >> standing.position.index >> standing.committed.term >>
+      standing.committed.index;
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   return to_text(standing) == text ? std::optional(standing) : std::nullopt;
 }
@@ -92,7 +94,7 @@ bool is_majority_cleared(Standings all) {
 }
 
 bool is_best_survivor(Standings all, std::size_t seat) {
-  if (!are_enough_to_compare(all) || !is_voter(all[seat]) || is_an_entry_lost(all)) return false;
+  if (!are_enough_to_compare(all) || !is_voter(all[seat]) || all[seat]->blank || is_an_entry_lost(all)) return false;
   std::size_t survivors = 0;
   for (std::size_t other = 0; other < all.size(); ++other) {
     if (is_voter(all[other]) && std::pair(all[other]->position, other) > std::pair(all[seat]->position, seat))
@@ -100,6 +102,11 @@ bool is_best_survivor(Standings all, std::size_t seat) {
     survivors += all[other]->position != RaftPosition{} ? 1 : 0;
   }
   return survivors <= all.size() / 2;
+}
+
+bool are_most_stores_empty(Standings all, std::size_t stores) {
+  const auto is_empty = [](const auto& member) { return member && member->has_empty_store; };
+  return std::size_t(std::ranges::count_if(all, is_empty)) > stores / 2;
 }
 
 bool has_lost(const Standing& leader, const Standing& member) {

@@ -17,6 +17,8 @@ struct Standing {
   bool served = false;
   /// It has most likely no vote.
   bool joining = false;
+  /// The store on its machine has witnessed nothing.
+  bool has_empty_store = false;
   /// How often it has given up its turn to start since it last served. See is_awaited().
   u32 failed_turns = 0;
   /// Zero if it has no data, or if its log is damaged.
@@ -54,6 +56,8 @@ bool is_majority_cleared(Standings all);
 
 /// Whether too few members have a log for there ever to be a quorum, and this one has the longest.
 bool is_best_survivor(Standings all, std::size_t seat);
+/// Whether a majority of the run's stores is known to be empty, so that all who witnessed some entry may be gone.
+bool are_most_stores_empty(Standings all, std::size_t stores);
 
 /// Whether Raft's leader lacks an entry that the member knows to be committed, which means that etcd has gone back.
 bool has_lost(const Standing& leader, const Standing& member);

@@ -130,6 +130,19 @@ TEST(EtcdStanding, OnlyTheLongestLogOfAMinorityFoundsTheClusterAgain) {
   EXPECT_FALSE(is_best_survivor(Members{waiting(20), empty, waiting(10)}, 0));
 }
 
+TEST(EtcdStanding, AFounderThatHasNeverServedIsNoSurvivor) {
+  Members all{waiting(3), Standing{.blank = true}, Standing{.blank = true}};
+  all[0]->blank = true;
+  EXPECT_FALSE(is_best_survivor(all, 0));
+}
+
+TEST(EtcdStanding, TheLossOfTwoMachinesLeavesNoWitnessOnlyAmongThreeStores) {
+  const std::optional<Standing> lost = parse_standing(to_text({.blank = true, .has_empty_store = true}));
+  EXPECT_TRUE(are_most_stores_empty(Members{waiting(20), lost, lost}, 3));
+  EXPECT_FALSE(are_most_stores_empty(Members{waiting(20), lost, lost}, 4));
+  EXPECT_FALSE(are_most_stores_empty(Members{waiting(20), lost, Standing{.blank = true}}, 3));
+}
+
 TEST(EtcdStanding, HalfAnAnswerIsNone) {
   const std::string text = to_text(running(123));
   EXPECT_EQ(parse_standing(text)->position.index, 123U);
