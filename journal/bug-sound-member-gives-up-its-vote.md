@@ -21,3 +21,6 @@ The status, a metric and an alert name a member that has not served the leader f
 
 **Cost.** Damage that makes etcd hang without a word is no longer repaired by itself: the member is named, and the operator empties its
 folder. `Status` has a new field, and the supervisors tell each other more.
+
+**Found later.** Three real failures of etcd to listen passed for bad data: an address that cannot be bound, a folder in the place of its
+socket, and a missing key. They are now among the machine's troubles (`EtcdExit`). The list is still a heuristic.

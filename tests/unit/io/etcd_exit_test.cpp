@@ -18,5 +18,11 @@ TEST(EtcdExit, OnlyAFailureOnItsDataIsBlamedOnIt) {
 panic: failed to open database)"));
 }
 
+TEST(EtcdExit, AFailureToListenIsNeverBlamedOnItsData) {
+  EXPECT_FALSE(blames_its_data(R"({"level":"fatal","error":"listen tcp [fe80::1]:2380: bind: invalid argument"})"));
+  EXPECT_FALSE(blames_its_data(R"({"level":"fatal","error":"remove peer-0:0: directory not empty"})"));
+  EXPECT_FALSE(blames_its_data(R"({"level":"fatal","msg":"listener failed","error":"open key.pem: no such file"})"));
+}
+
 }  // namespace
 }  // namespace tickgrid
