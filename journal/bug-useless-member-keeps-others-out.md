@@ -14,3 +14,11 @@ and `EtcdStanding`.
 
 **Cost.** A member that hangs may cost two turns. Each supervisor makes one more request of its member every 2 s. A member that
 has ended its turn is treated as if its machine had rebooted.
+
+**A loss that this fix caused.** A member does not know that its last entry is committed. If a second member lagged and the third had an old
+disk, two kills were enough to have the first left out, and etcd lost a write that it had acknowledged. A member whose last start was ended by
+somebody else's signal is now left out only if its log is no longer than the others'. So etcd waits for as long as that member is being
+killed. `test_etcd_last_write.py` failed before.
+
+The same still happens if the member hangs, or exits by itself (`tests/known_issues/test_etcd_hanging_member.py`). That looks just like a bad
+disk, which alone must not keep a run from resuming.

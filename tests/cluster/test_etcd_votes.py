@@ -120,6 +120,9 @@ def test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one(etcd, fault):
     """Of the two that are behind only one may start, and the useless one is the less behind."""
     before, (sound, useless, leader) = etcd.await_whole(), etcd.leader_last()
     freeze(etcd.cluster.up.pid)
+    # Or, if the useless one had come to lead meanwhile, it might die with a write of theirs that nobody else has.
+    for coordinator in etcd.cluster.processes("coordinator"):
+        freeze(coordinator["pid"])
     kill_unnoticed(sound["pid"])
     etcd.write_some(3, leader)
     kill_unnoticed(useless["pid"])
@@ -199,8 +202,11 @@ def test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt(machin
     cluster.crash()
     for number in (0, 1):
         shutil.copytree(folders[number], tmp_path / f"old-{number}", ignore=shutil.ignore_patterns("*.tmp"))
-    cluster.start(0, 2, trust_etcd_disk=True)
+    newest = {"data_dir": folders[2]}
+    old_end = end_of_log(newest)
+    cluster.start(0, 1, 2)
     cluster.await_tick(saved + 200, "saved_tick")
+    eventually("its log to grow", lambda: end_of_log(newest) > old_end + 16384)
     cluster.crash()
     for number in (0, 1):
         shutil.rmtree(folders[number])

@@ -55,6 +55,7 @@ class EtcdJob final : public Service {
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
     served_ = false;
+    is_stopped_ = false;
     stuck_for_ = {};
     looks_left_out_ = 0;
     const bool was_swapped = disk_was_swapped();
@@ -71,24 +72,18 @@ class EtcdJob final : public Service {
     return cleared_ && has_sound_log() && !is_in_doubt ? start_from_disk() : consult_the_others(stop);
   } catch (const std::exception&) {
     ++failed_starts_;
+    was_killed_ = false;
     throw;
   }
 
   bool tend() override {
-    if (disk_was_swapped() || is_rotten_) return false;
-    if (has_had_its_turn()) {
-      failed_starts_ = kMostFailedStarts;
-      return false;
-    }
-    if (!served_) served_ = win_vote();
-    if (stamp_ms_ || served_) stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
-    if (!served_) return looks_left_out_ < most_looks_left_out_;
-    is_rotten_ = must_rejoin();
-    return !is_rotten_;
+    is_stopped_ = is_stopped_ || !may_go_on();
+    return !is_stopped_;
   }
 
   void ended(const Exit& exit) override {
     if (served_) return;
+    was_killed_ = !exit.status && !is_stopped_;
     ++failed_starts_;
     if (blames_its_data(exit.output)) ++failures_on_data_;
     if (looks_left_out_ >= most_looks_left_out_) most_looks_left_out_ *= 2;
@@ -104,6 +99,19 @@ class EtcdJob final : public Service {
     u64 database_bytes = 0;
     std::vector<EtcdMember> members;
   };
+
+  bool may_go_on() {
+    if (disk_was_swapped() || is_rotten_) return false;
+    if (has_had_its_turn()) {
+      failed_starts_ = kMostFailedStarts;
+      return false;
+    }
+    if (!served_) served_ = win_vote();
+    if (stamp_ms_ || served_) stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
+    if (!served_) return looks_left_out_ < most_looks_left_out_;
+    is_rotten_ = must_rejoin();
+    return !is_rotten_;
+  }
 
   /// Only while etcd is not running. It is never started on a damaged log, which it might cut short and then vote with.
   void check_log() {
@@ -173,6 +181,7 @@ class EtcdJob final : public Service {
             .cleared = cleared_,
             .served = served_,
             .joining = is_leaving_ || disk_.is_joining(),
+            .was_killed = was_killed_,
             .has_empty_store = !options_.witness.empty() && !fs::exists(options_.witness, unreadable),
             .failed_turns = failed_turns_,
             .position = reading.damage.empty() ? reading.position : RaftPosition{},
@@ -462,6 +471,8 @@ class EtcdJob final : public Service {
   EtcdScrubber scrubber_;
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
+  /// It was this supervisor that ended the running etcd.
+  bool is_stopped_ = false;
   bool has_refounded_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
   u32 failed_starts_ = 0;
@@ -478,6 +489,7 @@ class EtcdJob final : public Service {
   std::atomic<bool> cleared_ = false;
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;
+  std::atomic<bool> was_killed_ = false;
   std::atomic<u32> failed_turns_ = 0;
   Beacon beacon_;
 };

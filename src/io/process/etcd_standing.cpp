@@ -28,9 +28,9 @@ RaftPosition longest_log(Standings all) {
 
 std::string to_text(const Standing& standing) {
   std::string text =
-      fmt::format("{:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
-                  standing.joining, standing.has_empty_store, standing.failed_turns, standing.position.term,
-                  standing.position.index, standing.committed.term, standing.committed.index);
+      fmt::format("{:d} {:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
+                  standing.joining, standing.was_killed, standing.has_empty_store, standing.failed_turns,
+                  standing.position.term, standing.position.index, standing.committed.term, standing.committed.index);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   return text + "\n";
@@ -39,9 +39,9 @@ std::string to_text(const Standing& standing) {
 std::optional<Standing> parse_standing(const std::string& text) {
   Standing standing;
   std::istringstream words(text);
-  words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.has_empty_store >>
-      standing.failed_turns >> standing.position.term >> standing.position.index >> standing.committed.term >>
-      standing.committed.index;
+  words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.was_killed >>
+      standing.has_empty_store >> standing.failed_turns >> standing.position.term >> standing.position.index >>
+      standing.committed.term >> standing.committed.index;
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   return to_text(standing) == text ? std::optional(standing) : std::nullopt;
 }
@@ -56,6 +56,7 @@ bool is_left_out(Standings all, std::size_t seat) {
     ++better;
     longest = std::max(longest, member->position);
   }
+  if (all[seat]->was_killed && all[seat]->position > longest) return false;
   return !all[seat]->cleared && better > all.size() / 2 && may_hold(longest, all[seat]->committed);
 }
 

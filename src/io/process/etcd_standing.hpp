@@ -17,6 +17,8 @@ struct Standing {
   bool served = false;
   /// It has most likely no vote.
   bool joining = false;
+  /// Its last start was ended from outside, which says nothing against its disk.
+  bool was_killed = false;
   /// The store on its machine has witnessed nothing.
   bool has_empty_store = false;
   /// How often it has given up its turn to start since it last served. See is_awaited().
@@ -39,7 +41,8 @@ using Standings = std::span<const std::optional<Standing>>;
 bool are_enough_to_compare(Standings all);
 
 /// Whether this member has failed more turns than each of a majority, which lacks nothing that it knows to be
-/// committed. It then does not start, and they compare their logs as if its disk were empty.
+/// committed. It then does not start, and they compare their logs as if its disk were empty. Its last entries may have
+/// been acknowledged too, so one that was merely killed is left out only if they lack nothing at all.
 bool is_left_out(Standings all, std::size_t seat);
 
 /// Whether every quorum will still include a member with the longest log, which Raft then elects.

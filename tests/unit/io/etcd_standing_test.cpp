@@ -110,6 +110,15 @@ TEST(EtcdStanding, NoQuorumFormsWithoutAnEntryThatIsKnownToBeCommitted) {
   EXPECT_FALSE(may_start(all, 0) || may_start(all, 1));
 }
 
+TEST(EtcdStanding, AMemberThatWasOnlyKilledIsLeftOutOnlyIfItsLogIsNoLonger) {
+  Members all{waiting(10), waiting(10), parse_standing(to_text({.was_killed = true, .failed_turns = 1}))};
+  all[2]->position = waiting(11).position;
+  EXPECT_FALSE(may_start(all, 0) && may_start(all, 1));
+  EXPECT_TRUE(may_start(all, 2));
+  all[2]->position = all[0]->position;
+  EXPECT_TRUE(is_left_out(all, 2));
+}
+
 TEST(EtcdStanding, ALeaderHasLostAnEntryHoweverFarItsLogHasGrownSince) {
   const Standing leader =
       parse_standing(to_text({.position = {4, 900}, .term_starts = {{2, 5, 77}, {4, 21, 88}}})).value();
