@@ -257,3 +257,16 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | `check_test.cpp` | Stricter. It has more flaws, and the old ones must give the same messages. |
 | `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bug-import-cuts-roads.md). |
 | `test_map.py` | Only its helper has more arguments. |
+
+## A second reader, on the tests of etcd's members
+
+| test | verdict |
+| --- | --- |
+| `EtcdStanding`: four of five may no longer start. | Sound, and stricter. The original demanded the bug, since the write may be on the silent member and on two old disks. |
+| `EtcdStanding`: a failing member must stop before it is left out. | Sound. It demands the same starts once the member has stopped, and a new test forbids them before. It is narrower in that a member with committed entries is no longer left out, which has its own test. |
+| `wait_for_etcd` in faultlab. | As strict. It counts the layout's members where it counted three. |
+| `test_five_members_with_failed_starts_and_bad_disks` spoils one store, where it first spoiled two. | **The original was wrong, and the change hides no broken promise.** We ran it again with seed 8. The saved chunks had two copies each, on just the two disks that were then spoiled, and the run went back to tick 0. A tick is saved with two copies of three, and the loss of every copy is an admitted limit. But five machines do not survive the loss of any two disks, as the operating guide seemed to say, and it is corrected. The trial no longer has two bad witnesses among five. |
+
+The same reader changed `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt`, so that change has had no second reader.
+It prepared its newer disk by running two machines of three, which no longer resume a run after every store has restarted. It now runs all three, and waits
+until that member's log has grown. What it demands is the same.
