@@ -284,3 +284,16 @@ A second reader compared these with the originals.
 | `Links.AMalformedMessageEndsOnlyItsLink` puts its bad byte in an envelope. | Sound. The original's nine bytes are less than an envelope, and would be waited for. The same byte reaches the same decoder, and the demands are the same. |
 | The gateway's `Stage` takes a schema, and `fuzz_http` has three more seeds. | As strict. The default schema is the old one, and no seed is gone. |
 | `fuzz_link`, `test_garbage_at_every_port` and `test_a_hostile_member_breaks_only_its_own_link`. | **They were not changed, and so had become weaker.** Their garbage stopped at the envelope's checksum. They now give it right checksums, with the same seeds and limits, and the last also cuts it after 23 and 24 bytes. In 15 s `fuzz_link` then covered 644 edges, where it had covered 230. |
+
+## A second reader, on the tests of etcd's members
+
+| test | verdict |
+| --- | --- |
+| `EtcdStanding`: four of five may no longer start. | Sound, and stricter. The original demanded the bug, since the write may be on the silent member and on two old disks. |
+| `EtcdStanding`: a failing member must stop before it is left out. | Sound. It demands the same starts once the member has stopped, and a new test forbids them before. It is narrower in that a member with committed entries is no longer left out, which has its own test. |
+| `wait_for_etcd` in faultlab. | As strict. It counts the layout's members where it counted three. |
+| `test_five_members_with_failed_starts_and_bad_disks` spoils one store, where it first spoiled two. | **The original was wrong, and the change hides no broken promise.** We ran it again with seed 8. The saved chunks had two copies each, on just the two disks that were then spoiled, and the run went back to tick 0. A tick is saved with two copies of three, and the loss of every copy is an admitted limit. But five machines do not survive the loss of any two disks, as the operating guide seemed to say, and it is corrected. The trial no longer has two bad witnesses among five. |
+
+The same reader changed `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt`, so that change has had no second reader.
+It prepared its newer disk by running two machines of three, which no longer resume a run after every store has restarted. It now runs all three, and waits
+until that member's log has grown. What it demands is the same.
