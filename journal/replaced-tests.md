@@ -297,3 +297,7 @@ A second reader compared these with the originals.
 The same reader changed `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt`, so that change has had no second reader.
 It prepared its newer disk by running two machines of three, which no longer resume a run after every store has restarted. It now runs all three, and waits
 until that member's log has grown. What it demands is the same.
+
+A further reader checked the two changes to `test_etcd_votes.py`. `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt` now lets all three machines
+run to make one log longer, because two restarted machines of three [no longer resume alone](bug-old-witnesses.md). It also checks that the log has grown, and its
+demands are the same. Freezing the coordinators in `test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one` only keeps them from adding a write that the test did not intend.
