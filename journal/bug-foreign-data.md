@@ -10,11 +10,17 @@
 An etcd that has lost everything draws a new id, and the run's own stores then look like strangers. So strangers that are as many as the
 stores in the log, which for a new log is any, halt the run for as long as they are heard.
 
-**Still open** (`tests/known_issues/test_foreign_data.py`). etcd's members do not know the id, so after a power cut a member's disk from an
-earlier, longer run of the same `cluster/` wins the comparison of logs. A token for etcd that the founders draw would keep it out. And a second
-run of the very same name, with empty stores, is the same to us as the first run after the loss of its stores.
+etcd's members did not know the id at first, so a member's disk from an earlier, longer run of the same `cluster/` won the comparison of logs,
+and the new run's log was lost. Now each supervisor notes the id with its member's data, as soon as there is a head, and tells the others. Where two
+ids meet, a member that no majority agrees with stays out and keeps its data, and its log counts as empty. One that has already started,
+because its machine remembered the disk, stops, and the others wait for that. So a supervisor that knows its disk now asks the others once before
+its first start, which costs a second for each that is silent. A token for etcd that the founders draw would need no supervisor to be reachable,
+but the founders would have to agree on it across their own crashes.
 
-**Tests.** `tests/cluster/test_identity.py`, and `StoreTest`.
+**Still open** (`tests/known_issues/test_foreign_data.py`). A second run of the very same name, with empty stores, is the same to us as the first
+run after the loss of its stores.
+
+**Tests.** `tests/cluster/test_identity.py`, `tests/cluster/test_earlier_run.py`, `StoreTest` and `EtcdStanding`.
 
 **Cost.** The head and the witness have new fields, and data folders have new files. A folder with both of its owner files lost keeps
 `up` or `node` from starting until one is put back or the folder is emptied. An unwiped store that is heard before a new run has begun keeps

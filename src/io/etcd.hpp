@@ -60,6 +60,8 @@ class EtcdAdmin {
 
   /// Makes `value` the head unless there is one already. Returns whether a majority of the members has it as the head.
   bool claim(const std::string& value) const;
+  /// Of one member. It is nothing if that does not answer, or has no head.
+  std::optional<std::string> head(std::size_t member) const;
   /// Reads every member's head and, unless only one `member` is named, every member's keys. Never throws an EtcdError.
   std::vector<std::optional<MemberSample>> sample(std::optional<std::size_t> member = std::nullopt) const;
 

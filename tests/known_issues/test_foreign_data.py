@@ -2,16 +2,13 @@
 
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 from cluster import eventually
-from harness.gateway import UNREACHABLE, Gateway
+from harness.gateway import UNREACHABLE
 from hotspot import steady_fire
-from machines import BASE_PORT, Machines, machine_name
-
-ETCD_CLIENT_PORT = 4
+from machines import Machines
 
 
 @pytest.fixture
@@ -22,17 +19,13 @@ def cluster(tmp_path):
     machines.forget_disks()
 
 
-def run_until_saved(cluster, tick, etcd_writes=0):
+def run_until_saved(cluster, tick):
     cluster.start(0, 1, 2)
     cluster.await_tick(tick)
-    etcd = Gateway(f"http://{machine_name(0)}:{BASE_PORT + ETCD_CLIENT_PORT}")
-    with ThreadPoolExecutor(16) as pool:
-        list(pool.map(lambda _: etcd.request("POST", "/v3/kv/put", '{"key": "eA=="}'), range(etcd_writes)))
-    saved = int(cluster.order("save").split()[-1])
+    cluster.order("save")
     eventually("stamps", lambda: all((cluster.data(number) / "etcd/stamp").exists() for number in range(3)))
     cluster.crash()
     cluster.forget_disks()
-    return saved
 
 
 def comes_to_show(cluster, holds, patience_s=15):
@@ -43,20 +36,6 @@ def comes_to_show(cluster, holds, patience_s=15):
                 return True
         time.sleep(0.1)
     return False
-
-
-@pytest.mark.xfail(strict=False, reason="etcd's members compare their logs without asking which run each belongs to")
-def test_an_etcd_disk_of_an_earlier_run_does_not_outvote_those_of_this_one(cluster, tmp_path):
-    run_until_saved(cluster, 20)
-    run_until_saved(cluster, 20, etcd_writes=8000)
-    earlier = (cluster.data(2) / "etcd").rename(tmp_path / "earlier")
-    for number in range(3):
-        shutil.rmtree(cluster.data(number))
-    saved = run_until_saved(cluster, 20)
-    shutil.rmtree(cluster.data(2) / "etcd")
-    earlier.rename(cluster.data(2) / "etcd")
-    cluster.start(0, 1, 2)
-    assert comes_to_show(cluster, lambda status: (status["saved_tick"] or 0) >= saved)
 
 
 @pytest.mark.xfail(strict=False, reason="a second run of one name looks like the first after the loss of its stores")

@@ -107,6 +107,11 @@ bool EtcdAdmin::claim(const std::string& value) const {
   throw EtcdError("too few of its members answer, or agree");
 }
 
+std::optional<std::string> EtcdAdmin::head(std::size_t member) const {
+  const auto answer = transact(member, {.expected_head = ""});
+  return answer ? answer->head : std::nullopt;
+}
+
 std::vector<std::optional<MemberSample>> EtcdAdmin::sample(std::optional<std::size_t> member) const {
   const Transaction poll{.expected_head = ""};
   std::vector<std::optional<MemberSample>> samples(options_.endpoints.size());

@@ -24,6 +24,10 @@ struct Remembered {
 };
 
 Path database_in(const Path& folder) { return folder / "member" / "snap" / "db"; }
+Path run_file_in(const Path& folder) { return folder / "member" / "run"; }
+
+/// The second number shows damage to the first.
+std::string run_file_contents(u64 run) { return fmt::format("{:016x} {:016x}\n", run, ~run); }
 
 void sync(const Path& path) {
   if (::fsync(open_to_read(path).get()) != 0)
@@ -97,6 +101,15 @@ i64 EtcdDisk::stamp(Keeping keeping) const {
   replace_file(folder_ / "stamp", std::to_string(next_ms), keeping);
   return next_ms;
 }
+
+u64 EtcdDisk::run() const {
+  if (!fs::exists(run_file_in(folder_))) return 0;
+  const std::string text = read_required_file(run_file_in(folder_));
+  const u64 run = std::strtoull(text.c_str(), nullptr, 16);
+  return text == run_file_contents(run) ? run : 0;
+}
+
+void EtcdDisk::note_run(u64 run) const { replace_file(run_file_in(folder_), run_file_contents(run), Keeping::durable); }
 
 bool EtcdDisk::is_joining() const { return fs::exists(folder_ / "joining"); }
 

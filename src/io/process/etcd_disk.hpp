@@ -29,6 +29,10 @@ class EtcdDisk {
   std::optional<i64> stamp_ms() const;
   i64 stamp(Keeping keeping) const;
 
+  /// The id of the run whose log this is, or 0 if that is not known. It is kept inside etcd's data, and goes with that.
+  u64 run() const;
+  void note_run(u64 run) const;
+
   /// From before it gives up its vote until it has another.
   bool is_joining() const;
   void set_joining(bool joining) const;

@@ -9,6 +9,7 @@
 #include "io/process/etcd_exit.hpp"
 #include "io/process/etcd_scrubber.hpp"
 #include "io/process/etcd_standing.hpp"
+#include "protocol/coordinator/log_copy.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid {
@@ -52,6 +53,7 @@ class EtcdJob final : public Service {
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
     served_ = false;
+    has_noted_run_ = false;
     stuck_for_ = {};
     looks_left_out_ = 0;
     const bool was_swapped = disk_was_swapped();
@@ -66,7 +68,10 @@ class EtcdJob final : public Service {
     }
     const bool is_in_doubt =
         options_.may_refound || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
-    return cleared_ && has_sound_log() && !is_in_doubt ? start_from_disk() : consult_the_others(stop);
+    if (!cleared_ || !has_sound_log() || is_in_doubt) return consult_the_others(stop);
+    // A machine that has been away since an earlier run still knows its disk.
+    if (!stamp_ms_ && is_any_foreign_log_cleared(ask_everybody())) return consult_the_others(stop);
+    return start_from_disk();
   } catch (const std::exception&) {
     ++failed_starts_;
     throw;
@@ -81,6 +86,7 @@ class EtcdJob final : public Service {
     if (!served_) served_ = win_vote();
     if (stamp_ms_ || served_) stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
     if (!served_) return looks_left_out_ < most_looks_left_out_;
+    if (!has_noted_run_) note_run();
     is_rotten_ = must_rejoin();
     return !is_rotten_;
   }
@@ -154,6 +160,16 @@ class EtcdJob final : public Service {
     return is_leaving_;
   }
 
+  void note_run() try {
+    const auto stored = EtcdAdmin(every_member(), kCallPatience).head(options_.own_seat);
+    const std::optional<Head> head = stored ? decode_head(*stored) : std::nullopt;
+    if (!head) return;
+    if (disk_.run() != raw(head->run)) disk_.note_run(raw(head->run));
+    has_noted_run_ = true;
+  } catch (const std::exception&) {
+    // The disk may be full. That must not keep the member from being checked, and the next look tries again.
+  }
+
   bool disk_was_swapped() const { return stamp_ms_ && disk_.stamp_ms() != stamp_ms_; }
 
   void stamp(Keeping keeping) {
@@ -171,7 +187,8 @@ class EtcdJob final : public Service {
             .failed_turns = failed_turns_,
             .position = reading.damage.empty() ? reading.position : RaftPosition{},
             .committed = reading.committed,
-            .term_starts = reading.term_starts};
+            .term_starts = reading.term_starts,
+            .run = disk_.run()};
   }
 
   std::optional<Standing> ask(const EtcdSeat& seat) const {
@@ -181,6 +198,7 @@ class EtcdJob final : public Service {
   AllStandings ask_everybody() const {
     AllStandings all;
     for (const EtcdSeat& seat : options_.seats) all.push_back(ask(seat));
+    disregard_foreign_logs(all);
     return all;
   }
 
@@ -190,7 +208,8 @@ class EtcdJob final : public Service {
     return most;
   }
 
-  /// Whether it has long run without a quorum, beside enough others to make one, while another member waits.
+  /// Whether it has long run without a quorum, beside enough others to make one, while another member waits. One
+  /// whose log may be of another run has no turn at all.
   bool has_had_its_turn() {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
@@ -200,6 +219,7 @@ class EtcdJob final : public Service {
       return false;
     }
     const AllStandings all = ask_everybody();
+    if (may_be_foreign(all, options_.own_seat)) return true;
     if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) return false;
     // The time adds up while its partners change, or they might all take their turns beside it for ever.
     stuck_for_ += kWatchEvery;
@@ -221,6 +241,16 @@ class EtcdJob final : public Service {
   /// For a disk that is empty or damaged, that may be old, or on which etcd has not served.
   std::optional<Invocation> consult_the_others(const std::stop_token& stop) {
     const AllStandings all = ask_everybody();
+    if (may_be_foreign(all, options_.own_seat)) {
+      cleared_ = false;
+      memory_.keep(std::nullopt, {});
+      wait("has the log of another run than other members have, and stays out; move away the folder of the wrong run");
+      return std::nullopt;
+    }
+    if (is_any_foreign_log_cleared(all)) {
+      wait("waits for a member with the log of another run to stop");
+      return std::nullopt;
+    }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
     if (may_be_up && others_have_quorum()) return follow_the_quorum();
 
@@ -456,6 +486,7 @@ class EtcdJob final : public Service {
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
   bool has_refounded_ = false;
+  bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
   u32 failed_starts_ = 0;
   u32 failures_on_data_ = 0;

@@ -30,6 +30,7 @@ std::string to_text(const Standing& standing) {
   std::string text = fmt::format("{:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared,
                                  standing.served, standing.joining, standing.failed_turns, standing.position.term,
                                  standing.position.index, standing.committed.term, standing.committed.index);
+  text += fmt::format(" {}", standing.run);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   return text + "\n";
@@ -40,8 +41,29 @@ std::optional<Standing> parse_standing(const std::string& text) {
   std::istringstream words(text);
   words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.failed_turns >>
       standing.position.term >> standing.position.index >> standing.committed.term >> standing.committed.index;
+  words >> standing.run;
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   return to_text(standing) == text ? std::optional(standing) : std::nullopt;
+}
+
+bool may_be_foreign(Standings all, std::size_t seat) {
+  if (!all[seat] || all[seat]->run == 0) return false;
+  const auto agrees = [&](const auto& member) { return member && member->run == all[seat]->run; };
+  const auto differs = [&](const auto& member) { return member && member->run != 0 && !agrees(member); };
+  return std::ranges::any_of(all, differs) && std::size_t(std::ranges::count_if(all, agrees)) <= all.size() / 2;
+}
+
+bool is_any_foreign_log_cleared(Standings all) {
+  for (std::size_t seat = 0; seat < all.size(); ++seat) {
+    if (may_be_foreign(all, seat) && all[seat]->cleared) return true;
+  }
+  return false;
+}
+
+void disregard_foreign_logs(std::span<std::optional<Standing>> all) {
+  for (std::size_t seat = 0; seat < all.size(); ++seat) {
+    if (may_be_foreign(all, seat)) all[seat]->position = all[seat]->committed = {};
+  }
 }
 
 bool are_enough_to_compare(Standings all) { return std::ranges::all_of(all, &std::optional<Standing>::has_value); }

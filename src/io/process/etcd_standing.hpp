@@ -24,6 +24,8 @@ struct Standing {
   /// As in WalReading. Even a damaged log tells these.
   RaftPosition committed;
   std::vector<TermStart> term_starts;
+  /// The id of the run whose log it has, or 0 if it does not know.
+  u64 run = 0;
 };
 
 std::string to_text(const Standing& standing);
@@ -31,6 +33,14 @@ std::optional<Standing> parse_standing(const std::string& text);
 
 /// One for each seat, with nothing for those that have not answered.
 using Standings = std::span<const std::optional<Standing>>;
+
+/// Whether another member has the log of another run than this one has, and no majority shares this one's. Two runs of
+/// one cluster file look alike to etcd, and the longer log would replace the other.
+bool may_be_foreign(Standings all, std::size_t seat);
+/// Whether such a member runs, or may start. It could be elected.
+bool is_any_foreign_log_cleared(Standings all);
+/// Makes the logs of such members count as empty.
+void disregard_foreign_logs(std::span<std::optional<Standing>> all);
 
 /// An acknowledged write is on a majority, of which all but one may have forgotten it. So it takes every member to be
 /// sure of meeting it.

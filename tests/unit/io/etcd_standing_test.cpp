@@ -24,6 +24,21 @@ TEST(EtcdStanding, TwoOfThreeCannotTellThatNeitherIsOld) {
   EXPECT_FALSE(may_start(Members{waiting(46), std::nullopt, running(46)}, 0));
 }
 
+TEST(EtcdStanding, ALogOfAnotherRunCountsAsEmptyHoweverLongItIs) {
+  const auto of_run = [](u64 run, u64 index) {
+    return parse_standing(to_text({.position = {2, index}, .committed = {2, index}, .run = run}));
+  };
+  Members all{of_run(1, 40), of_run(1, 46), of_run(2, 9000)};
+  disregard_foreign_logs(all);
+  EXPECT_TRUE(may_start(all, 0) && may_start(all, 1));
+  EXPECT_FALSE(may_be_foreign(all, 0));
+  EXPECT_TRUE(may_be_foreign(all, 2));
+
+  const Members undecided{of_run(0, 40), of_run(1, 46), of_run(2, 9000)};
+  EXPECT_TRUE(may_be_foreign(undecided, 1) && may_be_foreign(undecided, 2));
+  EXPECT_FALSE(may_be_foreign(Members{of_run(0, 40), of_run(1, 46), std::nullopt}, 1));
+}
+
 TEST(EtcdStanding, FourOfFiveCannotTellThatTwoAreNotOld) {
   EXPECT_FALSE(may_start(Members{waiting(46), waiting(46), std::nullopt, waiting(46), waiting(46)}, 0));
   EXPECT_TRUE(may_start(Members(5, waiting(46)), 0));
