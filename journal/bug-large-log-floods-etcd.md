@@ -16,3 +16,7 @@ With real processes, 14 MiB of inputs and 100 Mbit/s, the run had made 20 more t
 
 The head has a new field, `log_bytes`. A large entry takes four times as many transactions. A lost request for a whole part is repeated
 after 500 ms instead of 100. A takeover of a large log examines only the members that it reads, and leaves damage in the others to the scrub.
+
+The simulator's usual logs are too small to reach these paths. So we once built it with parts of 700 bytes, a limit of 2 KiB for a claim, and
+limits of 100 to 200 bytes for repeats and broadcasts. About half of the seeds then read the log ahead. None of 2,000 seeds failed, and none of
+1,200 with `--amnesia`.

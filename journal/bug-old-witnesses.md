@@ -25,3 +25,9 @@ resume a run by themselves, with or without `--trust-etcd-disk`, until a store i
 the two has restarted and the leader is lost before it has caught up. In 2,000 seeds the simulated operator had to replace lost stores in
 128; before, it was 15 in 500. Adding machines no longer revives a run that has lost most of its stores: they must take the lost ids.
 An entry grows by 9 bytes, the witness by 16, and the base by about 15 for each leader that has written.
+
+**What that breaks.** "A majority of etcd's machines is enough, unless one has just rebooted" no longer holds where those three machines have
+the only stores. `tests/known_issues/test_two_of_three.py` shows it, and passes without this fix. The two machines that are left cannot tell their
+case from the one above, so only a word from outside can end the wait. We did not let `--trust-etcd-disk` be that word, since giving it by mistake was
+one of the ways to lose the input. An empty store under the missing id says the same thing, and [the guide](../docs/operating.md#etcds-disks)
+shows how to start one without a third machine.

@@ -257,3 +257,14 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | `check_test.cpp` | Stricter. It has more flaws, and the old ones must give the same messages. |
 | `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bug-import-cuts-roads.md). |
 | `test_map.py` | Only its helper has more arguments. |
+
+## A second reader, on the tests of witnesses and of large transfers
+
+| test | verdict |
+| --- | --- |
+| The `crashed` fixture in `test_machines.py`, which has a fourth machine | **Weaker, and the original was not wrong.** What it demands of etcd is unchanged. But three of its tests also showed that two restarted machines of three resume, and they [no longer do](bug-old-witnesses.md). That demand is now in `tests/known_issues/test_two_of_three.py`. The fixture also waits for a later save now, so that the fourth store is sure to be listed. |
+| `test_a_stopped_cluster_resumes_though_its_workers_come_last` | As strict. It took a saved tick that no store had confirmed as its sign that the heads were up, and to show that was a bug. One case keeps the old placement with another sign, and the other keeps the old sign. Both must resume. |
+| The simulated operator, who replaces lost stores | **Weaker, by the same cost.** It now also steps in when a store is lost for good and too many others have restarted. It works that out by the leader's own formula, so it would not notice a formula that waits too often. It still needs a lost store, and a reason that names the stores. |
+| The planted bug `amnesia-unnoticed` | As strict. There are now two comparisons, and it removes both, as its description says. The same checker must catch it. |
+| `BeatsOnlyWithWhatItHasWitnessedOnDisk` | As strict. Its messages only name the store's process now. |
+| The simulated etcd | As strict. It can limit a link's speed, and leaves out the keys that a claim did not ask for. |

@@ -150,7 +150,8 @@ def crashed(machines, endless):
     cluster = machines(endless, 4, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1, 2, 3)
     eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(4)))
-    cluster.await_tick(10, "saved_tick")
+    # A store is listed a moment after it is first asked to witness.
+    await_saving(cluster, 10)
     for stamp in (cluster.data(number) / "etcd" / "stamp" for number in range(3)):
         eventually("a stamp", stamp.exists)
         first = stamp.read_text()

@@ -1,0 +1,39 @@
+"""Two machines of three hold a majority of everything, but cannot show that neither has an old store."""
+
+import time
+from contextlib import suppress
+
+import pytest
+from cluster import eventually
+from harness.gateway import UNREACHABLE
+from hotspot import steady_fire
+from machines import Machines
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    scenario = steady_fire(ticks=1_000_000, radius=30).write(tmp_path)
+    machines = Machines(scenario, 3, tmp_path, tick_ms=20, checkpoint_every=0.2)
+    yield machines
+    machines.crash()
+    machines.forget_disks()
+
+
+@pytest.mark.xfail(strict=False, reason="a store that has restarted may have an old disk, so the third is awaited")
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_two_restarted_machines_of_three_resume(cluster, rebooted):
+    cluster.start(0, 1, 2)
+    eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(3)))
+    eventually("stamps", lambda: all((cluster.data(number) / "etcd/stamp").exists() for number in range(3)))
+    tick = cluster.await_tick(20, "saved_tick")["tick"]
+    cluster.crash()
+    if rebooted:
+        cluster.forget_disks()
+    cluster.start(0, 1, **({"trust_etcd_disk": True} if rebooted else {}))
+
+    status, deadline = {}, time.monotonic() + 12
+    while (status.get("saved_tick") or 0) < tick + 20:
+        assert time.monotonic() < deadline, status
+        time.sleep(0.1)
+        with suppress(*UNREACHABLE):
+            status = cluster.gateway.request("GET", "/v1/status").json()
