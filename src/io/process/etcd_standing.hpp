@@ -17,6 +17,10 @@ struct Standing {
   bool served = false;
   /// It has most likely no vote.
   bool joining = false;
+  /// Its last start was ended from outside, which says nothing against its disk.
+  bool was_killed = false;
+  /// The store on its machine has witnessed nothing.
+  bool has_empty_store = false;
   /// How often it has given up its turn to start since it last served. See is_awaited().
   u32 failed_turns = 0;
   /// Zero if it has no data, or if its log is damaged.
@@ -47,7 +51,8 @@ void disregard_foreign_logs(std::span<std::optional<Standing>> all);
 bool are_enough_to_compare(Standings all);
 
 /// Whether this member has failed more turns than each of a majority, which lacks nothing that it knows to be
-/// committed. It then does not start, and they compare their logs as if its disk were empty.
+/// committed. It then does not start, and they compare their logs as if its disk were empty. Its last entries may have
+/// been acknowledged too, so one that was merely killed is left out only if they lack nothing at all.
 bool is_left_out(Standings all, std::size_t seat);
 
 /// Whether every quorum will still include a member with the longest log, which Raft then elects.
@@ -64,6 +69,8 @@ bool is_majority_cleared(Standings all);
 
 /// Whether too few members have a log for there ever to be a quorum, and this one has the longest.
 bool is_best_survivor(Standings all, std::size_t seat);
+/// Whether a majority of the run's stores is known to be empty, so that all who witnessed some entry may be gone.
+bool are_most_stores_empty(Standings all, std::size_t stores);
 
 /// Whether Raft's leader lacks an entry that the member knows to be committed, which means that etcd has gone back.
 bool has_lost(const Standing& leader, const Standing& member);

@@ -125,6 +125,15 @@ TEST(EtcdStanding, NoQuorumFormsWithoutAnEntryThatIsKnownToBeCommitted) {
   EXPECT_FALSE(may_start(all, 0) || may_start(all, 1));
 }
 
+TEST(EtcdStanding, AMemberThatWasOnlyKilledIsLeftOutOnlyIfItsLogIsNoLonger) {
+  Members all{waiting(10), waiting(10), parse_standing(to_text({.was_killed = true, .failed_turns = 1}))};
+  all[2]->position = waiting(11).position;
+  EXPECT_FALSE(may_start(all, 0) && may_start(all, 1));
+  EXPECT_TRUE(may_start(all, 2));
+  all[2]->position = all[0]->position;
+  EXPECT_TRUE(is_left_out(all, 2));
+}
+
 TEST(EtcdStanding, ALeaderHasLostAnEntryHoweverFarItsLogHasGrownSince) {
   const Standing leader =
       parse_standing(to_text({.position = {4, 900}, .term_starts = {{2, 5, 77}, {4, 21, 88}}})).value();
@@ -143,6 +152,19 @@ TEST(EtcdStanding, OnlyTheLongestLogOfAMinorityFoundsTheClusterAgain) {
   for (std::size_t seat = 0; seat < 5; ++seat) EXPECT_EQ(is_best_survivor(two_of_five, seat), seat == 2);
   EXPECT_FALSE(is_best_survivor(Members{waiting(20), empty, std::nullopt}, 0));
   EXPECT_FALSE(is_best_survivor(Members{waiting(20), empty, waiting(10)}, 0));
+}
+
+TEST(EtcdStanding, AFounderThatHasNeverServedIsNoSurvivor) {
+  Members all{waiting(3), Standing{.blank = true}, Standing{.blank = true}};
+  all[0]->blank = true;
+  EXPECT_FALSE(is_best_survivor(all, 0));
+}
+
+TEST(EtcdStanding, TheLossOfTwoMachinesLeavesNoWitnessOnlyAmongThreeStores) {
+  const std::optional<Standing> lost = parse_standing(to_text({.blank = true, .has_empty_store = true}));
+  EXPECT_TRUE(are_most_stores_empty(Members{waiting(20), lost, lost}, 3));
+  EXPECT_FALSE(are_most_stores_empty(Members{waiting(20), lost, lost}, 4));
+  EXPECT_FALSE(are_most_stores_empty(Members{waiting(20), lost, Standing{.blank = true}}, 3));
 }
 
 TEST(EtcdStanding, HalfAnAnswerIsNone) {
