@@ -17,11 +17,17 @@ because its machine remembered the disk, stops, and the others wait for that. So
 its first start, which costs a second for each that is silent. A token for etcd that the founders draw would need no supervisor to be reachable,
 but the founders would have to agree on it across their own crashes.
 
+The refusal of a folder without an owner then broke another promise: if it was etcd's, the whole `node` exited, and after a power cut the other
+two waited for it for ever. Now the `node` runs. Its supervisor starts nothing on that folder and changes nothing in it, but tells the others how far
+the log goes, and they go on without it (`tests/cluster/test_lost_owner.py`). Both owner files are also synced at each start, since a power cut once
+took both copies that had just been restored by hand. That has no test. A store's folder without an owner still stops its `node`, and `up` refuses
+either kind.
+
 **Still open** (`tests/known_issues/test_foreign_data.py`). A second run of the very same name, with empty stores, is the same to us as the first
-run after the loss of its stores.
+run after the loss of its stores. And after a power cut, one of three machines whose store has lost both owner files keeps the run from resuming.
 
 **Tests.** `tests/cluster/test_identity.py`, `tests/cluster/test_earlier_run.py`, `StoreTest` and `EtcdStanding`.
 
 **Cost.** The head and the witness have new fields, and data folders have new files. A folder with both of its owner files lost keeps
-`up` or `node` from starting until one is put back or the folder is emptied. An unwiped store that is heard before a new run has begun keeps
+its process from starting until one is put back or the folder is emptied. An unwiped store that is heard before a new run has begun keeps
 it from beginning, and the status names that store.

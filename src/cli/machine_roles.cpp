@@ -97,7 +97,8 @@ bool MachineRoles::start() {
   const std::optional<u32> seat = place_of(name_, cluster_.etcd);
   const bool has_store = !place_of(name_, cluster_.no_store);
   // They would refuse these folders themselves, but again and again, and the store only in its log.
-  if (seat) refuse_other_owner(data_.etcd(), etcd_owner(*seat, run_));
+  // An etcd folder that names nobody is left to its supervisor, which starts nothing on it, but answers the others.
+  if (seat && read_owner(data_.etcd())) refuse_other_owner(data_.etcd(), etcd_owner(*seat, run_));
   if (has_store) check_store_folder(data_.store(), store_owner(*machine, run_));
 
   if (seat) start_etcd(*seat);

@@ -41,8 +41,7 @@ def test_it_stays_out_and_keeps_its_data(machines, tmp_path, remembers_its_disk)
     run_until_saved(cluster)
     lengthen_etcds_log()
     cluster.crash()
-    (memory,) = Path("/dev/shm").glob(f"tickgrid-*-{machine_name(2)}")
-    remembered = memory.read_bytes()
+    memories = {path: path.read_bytes() for path in Path("/dev/shm").glob(f"tickgrid-*-{machine_name(2)}")}
     earlier = folder.rename(tmp_path / "earlier")
     before = log_files(earlier)
 
@@ -56,7 +55,8 @@ def test_it_stays_out_and_keeps_its_data(machines, tmp_path, remembers_its_disk)
     earlier.rename(folder)
 
     if remembers_its_disk:
-        memory.write_bytes(remembered)
+        for path, remembered in memories.items():
+            path.write_bytes(remembered)
     cluster.start(2, 0, 1)
     assert cluster.await_tick(0, "saved_tick")["saved_tick"] >= saved
     eventually("it to say why it waits", lambda: "has the log of another run" in cluster.said(2))

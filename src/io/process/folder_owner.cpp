@@ -1,6 +1,7 @@
 #include "io/process/folder_owner.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -82,7 +83,11 @@ void claim_folder(const Path& folder, const FolderOwner& owner, const Notify& no
   refuse_other_owner(folder, owner);
   const std::string contents = file_contents(owner);
   for (const char* name : kOwnerFiles) {
-    if (read_file(folder / name) == contents) continue;
+    if (read_file(folder / name) == contents) {
+      // Both may just have been put back by hand, and one power cut would then take both.
+      ::fsync(open_to_read(folder / name).get());
+      continue;
+    }
     if (std::error_code unknown; std::filesystem::exists(folder / name, unknown))
       notify(fmt::format("{} is damaged, and is written anew for {}", (folder / name).string(), describe(owner)));
     try {
