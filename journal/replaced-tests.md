@@ -301,3 +301,15 @@ until that member's log has grown. What it demands is the same.
 A further reader checked the two changes to `test_etcd_votes.py`. `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt` now lets all three machines
 run to make one log longer, because two restarted machines of three [no longer resume alone](bug-old-witnesses.md). It also checks that the log has grown, and its
 demands are the same. Freezing the coordinators in `test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one` only keeps them from adding a write that the test did not intend.
+
+## A second reader, on the tests of witnesses and of large transfers
+
+| test | verdict |
+| --- | --- |
+| The `crashed` fixture in `test_machines.py`, which has a fourth machine | **Weaker, and the original was not wrong.** What it demands of etcd is unchanged. But three of its tests also showed that two restarted machines of three resume, and they [no longer do](bug-old-witnesses.md). That demand is now in `tests/known_issues/test_two_of_three.py`. The fixture also waits for a later save now, so that the fourth store is sure to be listed. |
+| `test_a_stopped_cluster_resumes_though_its_workers_come_last` | As strict. It took a saved tick that no store had confirmed as its sign that the heads were up, and to show that was a bug. One case keeps the old placement with another sign, and the other keeps the old sign. Both must resume. |
+| The simulated operator, who replaces lost stores | **Weaker, by the same cost.** It now also steps in when a store is lost for good and too many others have restarted. It works that out by the leader's own formula, so it would not notice a formula that waits too often. It still needs a lost store, and a reason that names the stores. |
+| The planted bug `amnesia-unnoticed` | As strict. There are now two comparisons, and it removes both, as its description says. The same checker must catch it. |
+| `BeatsOnlyWithWhatItHasWitnessedOnDisk` | As strict. Its messages only name the store's process now. |
+| The simulated etcd | As strict. It can limit a link's speed, and leaves out the keys that a claim did not ask for. |
+| `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt`, as changed above | As strict. The third member still has entries that the two old disks lack, and must still stay out. Before that change it hung, for the reason in the first row. |
