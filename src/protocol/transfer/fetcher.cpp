@@ -119,11 +119,15 @@ bool Fetcher::stuck() const {
 }
 
 /// Chunks that have been asked for in vain come last, and take turns, so that they cannot keep the others waiting.
+/// Of the rest, those of the saved tick come before those of the checkpoint that it has replaced.
 void Fetcher::begin_more(Instant now, std::size_t places) {
   std::vector<Wanted*> ready;
   for (auto& [name, wanted] : wanted_)
     if (!wanted.source && now >= wanted.due) ready.push_back(&wanted);
-  std::ranges::stable_sort(ready, {}, [](const Wanted* one) { return one->stuck ? one->due : Instant::min(); });
+  std::ranges::stable_sort(ready, {}, [](const Wanted* one) {
+    const ChunkName& name = one->ref.name;
+    return std::tuple(one->stuck ? one->due : Instant::min(), name.kind, -i64(raw(name.entry)));
+  });
   for (Wanted* wanted : ready) {
     choose_source(now, *wanted);
     if (wanted->source && --places == 0) return;
