@@ -95,6 +95,7 @@ void Custodian::revise_keeps(LogIndex counted) {
 
 void Custodian::propose(Entry& entry, const std::set<StoreId>& receiving) {
   enlist(entry);
+  notary_.hold_back_new_stores(entry);
   // What follows is judged by the chunks that the log lists now.
   if (find_change<Manifest>(entry.books) != nullptr || find_change<ArchiveRef>(entry.books) != nullptr) return;
   if (std::exchange(round_, census_.round()) == census_.round()) return;

@@ -27,6 +27,8 @@ class Notary {
   /// Call when etcd has confirmed a write, unless the log is in doubt.
   void confirmed();
   void committed(const Entry& entry);
+  /// Takes out of the entry the changes of stores that must wait for a majority of the listed ones.
+  void hold_back_new_stores(Entry& entry) const;
   /// Adds what has been witnessed since the last entry to one that has its changes of stores already.
   void propose(Entry& entry) const;
   /// Keeps the ceiling a few seconds beyond the new horizon, and no further than `limit`.
@@ -51,7 +53,6 @@ class Notary {
 
   bool hears_enough() const;
   bool allows_for_old_disks() const;
-  void hold_back_new_stores(Entry& entry) const;
   void note_claims();
   void call_witnesses() const;
   void call_witness(const StoreBeat& beat, bool urgent) const;

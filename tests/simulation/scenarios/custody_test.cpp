@@ -67,6 +67,12 @@ class Custody : public testing::Test {
     store(id).drive->overwrite({});
   }
 
+  /// Starts one of the stores that are away, and no other.
+  void bring_in(StoreId id) {
+    store(id).retired = false;
+    store(id).process.on_end(false);
+  }
+
   void erase_everywhere(const ChunkRef& chunk) {
     for (Post* post : stores_) {
       Drive::Files files = post->drive->durable();
@@ -168,6 +174,15 @@ TEST_F(Custody, StoresThatCannotLeaveYetHelpToReplaceTheLost) {
   for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
   for (const u32 leaver : {3U, 4U}) store(StoreId{leaver}).process.deliver(Terminate{.for_good = true});
   EXPECT_TRUE(within(60s, [&] { return books().stores.size() == kCopies; }));
+  expect_to_go_on();
+}
+
+TEST_F(Custody, ANewStoreDoesNotKeepTheLostFromBeingRetired) {
+  start(7, 1, 6);
+  for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
+  pass(5s);
+  bring_in(StoreId{6});
+  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 4; }));
   expect_to_go_on();
 }
 
