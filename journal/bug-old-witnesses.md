@@ -13,7 +13,7 @@ returned after the next archive, it was not noticed, and its store deleted the l
 | A position before the log's base contradicted nothing. | Each entry names its author, the books keep who wrote which entries, and a witness holds the author of its entry. |
 | A store was told what to prune before the log was confirmed, and could be told to overwrite the very witness that had contradicted it. | A `Witness` goes only to a process whose own witness has been checked, and a store follows no `Keep` before that. |
 | A witness file that could not be read counted as empty. | The store stays silent, and tries again each second. |
-| New stores could make up for a majority that was away, and an older log does not list them. | Once three are listed, others are listed only while a majority of the listed ones is up and can write. |
+| New stores could make up for a majority that was away, and an older log does not list them. | Once three are listed or the run has begun, others are listed only while a majority of the listed ones is up and can write. |
 
 We did not let shared memory vouch for a store, as it does for etcd's members, since a snapshot can hold that too.
 

@@ -5,7 +5,7 @@ Three machines were removed from a paused run, each after the one before had sai
 called saved was never looked at again.
 
 - A `node` drains its store after its workers, by SIGUSR1. The store says in its heartbeats that it is leaving, gets no new chunks, and
-  is retired once three other machines hold each of its own. It exits when that is witnessed. If only two machines stay, it exits once
+  is retired once three other machines hold each of its own. It exits when that is witnessed. If only two machines stay, it is retired once
   both hold its chunks; a second one cannot leave.
 - A `node` does not begin that while half the workers are leaving, or some are during a recovery, since the whole run may be stopping.
   If every store and worker turns out to be leaving, the nodes exit without saying `drained`.

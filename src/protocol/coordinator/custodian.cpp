@@ -108,7 +108,7 @@ void Custodian::propose(Entry& entry, const std::set<StoreId>& receiving) {
     entry.books.emplace_back(std::move(rehome));
   } else if (find_change<StoreLocation>(entry.books) == nullptr) {
     retire(entry, able, receiving);
-    dismiss(able, receiving);
+    dismiss(receiving);
   }
 }
 
@@ -124,7 +124,7 @@ void Custodian::enlist(Entry& entry) const {
   }
 }
 
-bool Custodian::is_needed(StoreId store) const { return keeps_.contains(store) && needed_for(kCopies).contains(store); }
+bool Custodian::is_needed(StoreId store) const { return keeps_.contains(store) && needed_stores().contains(store); }
 
 bool Custodian::saved_has_all_copies() const {
   return std::ranges::all_of(census_.chunks() | std::views::values, [](const Census::Chunk& chunk) {
@@ -145,10 +145,13 @@ Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
   std::map<StoreId, std::string_view> machine_of;
   for (const StoreLocation& store : context_.books().stores) machine_of[store.id] = store.machine;
 
+  const std::size_t left_behind = copies_to_leave_behind(hosts);
   Rehome rehome;
   for (const auto& [name, chunk] : census_.chunks()) {
-    const bool is_whole = chunk.machines(is_lasting) >= kCopies;
-    const bool has_surplus = is_whole && !std::ranges::all_of(chunk.copies, is_home);
+    const auto is_surplus = [&, lasting = chunk.machines(is_lasting)](const Copy& copy) {
+      return !is_home(copy) && lasting >= (copy.standing == Standing::leaving ? left_behind : kCopies);
+    };
+    const bool has_surplus = std::ranges::any_of(chunk.copies, is_surplus);
     const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
     if (!has_surplus && (chunk.machines(is_home) >= kCopies || !has_source)) continue;
 
@@ -156,7 +159,7 @@ Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
     std::set<std::string_view> machines;
     for (const Copy& copy : chunk.copies) {
       if (is_home(copy)) machines.insert(machine_of[copy.store]);
-      if (is_home(copy) || !is_whole) stores.push_back(copy.store);
+      if (!is_surplus(copy)) stores.push_back(copy.store);
     }
     // The chunks of one copyset stay together, and those of different ones go to different stores.
     const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(hosts.size(), 1);
@@ -164,16 +167,23 @@ Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
       const StoreLocation& host = hosts[(first + tried) % hosts.size()];
       if (std::ranges::count(stores, host.id) == 0 && machines.insert(host.machine).second) stores.push_back(host.id);
     }
-    if (stores.size() != chunk.copies.size()) rehome.chunks.push_back({name, std::move(stores)});
+    if (has_surplus || stores.size() != chunk.copies.size()) rehome.chunks.push_back({name, std::move(stores)});
     if (rehome.chunks.size() == kMostRehomedAtOnce) break;
   }
   return rehome;
 }
 
-std::set<StoreId> Custodian::needed_for(std::size_t copies) const {
+/// Two must do if only two machines stay, and their stores are a majority of the witnesses.
+std::size_t Custodian::copies_to_leave_behind(std::span<const StoreLocation> hosts) const {
+  std::set<std::string_view> machines;
+  for (const StoreLocation& host : hosts) machines.insert(host.machine);
+  return machines.size() == kQuorum && 2 * hosts.size() > context_.books().stores.size() ? kQuorum : kCopies;
+}
+
+std::set<StoreId> Custodian::needed_stores() const {
   std::set<StoreId> needed;
   for (const auto& [name, chunk] : census_.chunks()) {
-    if (chunk.machines(is_lasting) >= copies) continue;
+    if (chunk.machines(is_lasting) >= kCopies) continue;
     // An archive that nobody is known to have goes on naming its stores, but does not keep the silent ones witnesses.
     const auto is_missing = [](const Copy& copy) { return copy.state >= State::absent; };
     if (chunk.use == Use::archive && std::ranges::all_of(chunk.copies, is_missing)) continue;
@@ -184,7 +194,6 @@ std::set<StoreId> Custodian::needed_for(std::size_t copies) const {
 
 void Custodian::retire(Entry& entry, std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const {
   const Roll& roll = context_.roll;
-  if (hosts.size() < kCopies) return;
   std::optional<std::set<StoreId>> needed;
   for (const StoreLocation& store : context_.books().stores) {
     const bool is_silent = roll.has_given_up_on(store.id);
@@ -192,7 +201,8 @@ void Custodian::retire(Entry& entry, std::span<const StoreLocation> hosts, const
     const bool may_leave = census_.may_leave(store.id) && notary_.is_witnessed(rearranged_in_);
     if (!is_silent && !roll.has_dead_disk(store.id) && !may_leave) continue;
     if (!is_silent && receiving.contains(store.id)) continue;
-    if (!needed) needed = needed_for(kCopies);
+    if (hosts.size() < (may_leave ? copies_to_leave_behind(hosts) : kCopies)) continue;
+    if (!needed) needed = needed_stores();
     if (needed->contains(store.id)) continue;
     context_.effects.warn("store_retired", fmt::format("the run does without store {}", raw(store.id)));
     entry.books.emplace_back(Retirement{store.id});
@@ -200,17 +210,11 @@ void Custodian::retire(Entry& entry, std::span<const StoreLocation> hosts, const
   }
 }
 
-/// A store that leaves goes once it is retired. If only two machines stay, it goes once both hold its chunks, and the
-/// run can do without it as a witness.
-void Custodian::dismiss(std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const {
-  const std::vector<StoreLocation>& listed = context_.books().stores;
-  std::set<std::string_view> machines;
-  for (const StoreLocation& host : hosts) machines.insert(host.machine);
-  const bool two_must_do = machines.size() == kQuorum && 2 * hosts.size() > listed.size();
+/// A store that leaves goes only once it is retired, or a later leader might wait for it as a witness.
+void Custodian::dismiss(const std::set<StoreId>& receiving) const {
   for (const auto& [id, heard] : context_.roll.stores()) {
     if (!census_.may_leave(id) || receiving.contains(id) || !notary_.is_witnessed(rearranged_in_)) continue;
-    const bool is_retired = std::ranges::count(listed, id, &StoreLocation::id) == 0 && !is_needed(id);
-    if (is_retired || (two_must_do && !needed_for(kQuorum).contains(id)))
+    if (std::ranges::count(context_.books().stores, id, &StoreLocation::id) == 0 && !is_needed(id))
       context_.effects.send(heard.beat.location.address, Lane::control, Leave{heard.beat.incarnation, true});
   }
 }

@@ -25,10 +25,12 @@ class Custodian {
   /// The stores that can be given chunks.
   std::vector<StoreLocation> hosts() const;
   Rehome find_homes(std::span<const StoreLocation> hosts) const;
-  /// The stores without which some chunk would be on fewer machines than this.
-  std::set<StoreId> needed_for(std::size_t copies) const;
+  /// How many of the machines that stay must hold a chunk before one of its stores may leave.
+  std::size_t copies_to_leave_behind(std::span<const StoreLocation> hosts) const;
+  /// The stores of the chunks that are on fewer than three machines that stay.
+  std::set<StoreId> needed_stores() const;
   void retire(Entry& entry, std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const;
-  void dismiss(std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const;
+  void dismiss(const std::set<StoreId>& receiving) const;
 
   const LeaderContext& context_;
   Census& census_;

@@ -145,7 +145,7 @@ void Notary::hold_back_new_stores(Entry& entry) const {
   const std::size_t able = count_stores(context_, [&](const StoreLocation& store) {
     return roll.contains(store.id) && roll.at(store.id).beat.trouble.empty();
   });
-  if (listed.size() < kCopies || 2 * able > listed.size()) return;
+  if ((listed.size() < kCopies && !context_.begun()) || 2 * able > listed.size()) return;
   std::erase_if(entry.books, [&](const BookChange& change) {
     // Nor do they count among the three that may carry on without the rest.
     if (std::holds_alternative<Retirement>(change)) return able < kCopies;

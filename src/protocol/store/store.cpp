@@ -71,7 +71,8 @@ class Store final : public Machine {
   void terminate(const Terminate& asked) {
     if (asked.for_good && !std::exchange(leaving_, true))
       effects_.info("store_leaving", "others must hold its chunks first");
-    const bool is_unused = keeper_.version() == LogIndex{} && shelf_.is_empty();
+    const bool is_witness = witnessed_ != LogPosition{} || heard_.position != LogPosition{};
+    const bool is_unused = !is_witness && keeper_.version() == LogIndex{} && shelf_.is_empty();
     effects_.exit |= !leaving_ || is_unused;
   }
 

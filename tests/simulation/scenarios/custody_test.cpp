@@ -67,6 +67,12 @@ class Custody : public testing::Test {
     store(id).drive->overwrite({});
   }
 
+  void drain_and_remove(StoreId id) {
+    store(id).process.deliver(Terminate{.for_good = true});
+    ASSERT_TRUE(within(15s, [&] { return store(id).retired; }));
+    store(id).drive->overwrite({});
+  }
+
   /// Starts one of the stores that are away, and no other.
   void bring_in(StoreId id) {
     store(id).retired = false;
@@ -184,6 +190,34 @@ TEST_F(Custody, ANewStoreDoesNotKeepTheLostFromBeingRetired) {
   bring_in(StoreId{6});
   EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 4; }));
   expect_to_go_on();
+}
+
+TEST_F(Custody, ARunRestartsWithoutTheOneOfThreeStoresThatHasDrained) {
+  start(3);
+  drain_and_remove(StoreId{0});
+  for (const Role role : {Role::coordinator, Role::store, Role::worker})
+    for (Post* post : cluster().posts_of(role)) post->process.kill();
+  pass(30s);
+  expect_to_go_on();
+}
+
+TEST_F(Custody, NobodyWaitsForAChunkFromAStoreThatHasDrained) {
+  start(3);
+  drain_and_remove(StoreId{0});
+  excuse_lost_checkpoint();
+  erase_everywhere(saved_chunk());
+  roll_back();
+  EXPECT_TRUE(within(20s, [&] { return status().given_up_tick == resting_tick; }));
+}
+
+TEST_F(Custody, NewStoresDoNotStandInForOneOfTheTwoThatStayed) {
+  start(5, 1, 3);
+  drain_and_remove(StoreId{0});
+  store(StoreId{1}).process.pause(40s);
+  pass(5s);
+  for (const u32 late : {3U, 4U}) bring_in(StoreId{late});
+  EXPECT_FALSE(within(30s, [&] { return is_listed(StoreId{3}) || is_listed(StoreId{4}); }));
+  EXPECT_TRUE(within(30s, [&] { return fewest_copies() == kCopies; }));
 }
 
 TEST_F(Custody, ARestingTickIsSavedAgainWhenItsStoresAreGone) {

@@ -20,6 +20,11 @@ class StoreTest : public testing::Test {
     return advance();
   }
 
+  bool exits_when_asked_to_drain() {
+    store_->handle(now_, Terminate{.for_good = true});
+    return store_->take_effects().exit;
+  }
+
   Lines work_disk() {
     Lines lines;
     while (!requests_.empty()) {
@@ -127,6 +132,19 @@ TEST_F(StoreTest, ReportsADiskThatWritesButCannotRead) {
   read_error.clear();
   wait(2s);
   EXPECT_EQ(beat->trouble, "");
+}
+
+TEST_F(StoreTest, DrainsWithoutALeaderOnlyIfItHasWitnessedNothing) {
+  files[std::string(kWitnessFile)] = witness_file({LogIndex{7}, 1}, {});
+  start();
+  EXPECT_FALSE(exits_when_asked_to_drain()) << "it has yet to read its witness";
+  work_disk();
+  EXPECT_FALSE(exits_when_asked_to_drain());
+
+  files.clear();
+  start();
+  work_disk();
+  EXPECT_TRUE(exits_when_asked_to_drain());
 }
 
 TEST_F(StoreTest, WithholdsAcknowledgementsWhileTheDiskLags) {
