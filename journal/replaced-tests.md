@@ -257,3 +257,12 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | `check_test.cpp` | Stricter. It has more flaws, and the old ones must give the same messages. |
 | `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bug-import-cuts-roads.md). |
 | `test_map.py` | Only its helper has more arguments. |
+
+## A second reader, on the tests of the stores and their copies
+
+| test | verdict |
+| --- | --- |
+| The simulator's `progress`. | Stricter: each chunk must also name three stores that have not been lost. A store that was ever asked to leave is not counted as staying, even if it has come back, so in such a seed the new demand may be for two. |
+| The storm. | It has three more faults, so every rough seed tells another story, and each old fault is drawn a little less often. `remove a store` takes the disk away only if no chunk's last sound copy is on it, so it cannot show a drain that ends too early. `custody_test.cpp` checks that. |
+| The simulated drive and `stores_per_node`. | They behave as before unless the new settings are used. |
+| `disk_test.cpp` and `store_test.cpp`. | They only have more cases. `EveryReadGoesToTheDisk` skips if the first read misses the disk, which it would also do if reads and writes both went through the page cache again. |
