@@ -245,6 +245,23 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | `AWorkerThatNeverWaits...` | Restored. It asserts that the worker has no time to spare, that it never calls its stores silent, and that a tick is saved. |
 | The one-thread worker's share. | **Still narrower**, as the previous section says. |
 
+## The tests that the fixes of answers and stalls changed
+
+A second reader compared each with its original.
+
+| test | verdict |
+| --- | --- |
+| `test_a_difference_that_shows_only_after_a_live_input_is_found` | As strict. The original was wrong to demand that a build be verified straight after a crash, when published ticks may lack their records. Both of its demands are still made, after a stop. |
+| `test_nodes_of_another_build_halt_until_it_is_checked` | The original was wrong for the same reason. The replacement paused the run and resumed it by hand, so it no longer showed that an upgrade alone lets the run go on. It now stops the run instead, and shows that again. No test on real processes has a verified build replay unsaved ticks any more. |
+| Transcript 15 | As strict. The answer now waits for a write, so two printed lines have changed places. |
+| The fixture of `vetting_test.cpp` | As strict. It passes the same last tick in a new field. |
+| `test_some_links_fail_while_the_rest_work` | Stricter. The original accepted any halt. |
+| The changes for `TICKGRID_FAULT_DEFAULTS` | As strict. Without that variable, the trials have the same faults and demands; a victim is now chosen among the workers in use. |
+| `late-worker` | Stricter, in the limit on pings and in how long a repeat is excused. |
+| `explained` | The original was wrong only about a leader whose clock had stopped. The replacement excused any leader that had sent nothing for 2.5 s. It now measures the 10 s on the leader's own clock, and has no other excuse. |
+| `healthy` | It had come to accept an eviction for silences in any weather. Of the evictions of single workers, it again accepts only `stores_unreachable` in mild weather. |
+| `bar_worker` | It gained two faults, but lost the original one, in which only a worker's chunks are lost on their way to the stores. That is drawn again. |
+
 ## A second reader, on the tests of the wildfire model, the importer and the map
 
 | test | verdict |
@@ -266,3 +283,26 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | The storm. | It has three more faults, so every rough seed tells another story, and each old fault is drawn a little less often. `remove a store` takes the disk away only if no chunk's last sound copy is on it, so it cannot show a drain that ends too early. `custody_test.cpp` checks that. |
 | The simulated drive and `stores_per_node`. | They behave as before unless the new settings are used. |
 | `disk_test.cpp` and `store_test.cpp`. | They only have more cases. `EveryReadGoesToTheDisk` skips if the first read misses the disk, which it would also do if reads and writes both went through the page cache again. |
+
+## The bounds on ports, and the checksums on links
+
+A second reader compared these with the originals.
+
+| test | verdict |
+| --- | --- |
+| `Links.AMalformedMessageEndsOnlyItsLink` puts its bad byte in an envelope. | Sound. The original's nine bytes are less than an envelope, and would be waited for. The same byte reaches the same decoder, and the demands are the same. |
+| The gateway's `Stage` takes a schema, and `fuzz_http` has three more seeds. | As strict. The default schema is the old one, and no seed is gone. |
+| `fuzz_link`, `test_garbage_at_every_port` and `test_a_hostile_member_breaks_only_its_own_link`. | **They were not changed, and so had become weaker.** Their garbage stopped at the envelope's checksum. They now give it right checksums, with the same seeds and limits, and the last also cuts it after 23 and 24 bytes. In 15 s `fuzz_link` then covered 644 edges, where it had covered 230. |
+
+## A second reader, on the tests of etcd's members
+
+| test | verdict |
+| --- | --- |
+| `EtcdStanding`: four of five may no longer start. | Sound, and stricter. The original demanded the bug, since the write may be on the silent member and on two old disks. |
+| `EtcdStanding`: a failing member must stop before it is left out. | Sound. It demands the same starts once the member has stopped, and a new test forbids them before. It is narrower in that a member with committed entries is no longer left out, which has its own test. |
+| `wait_for_etcd` in faultlab. | As strict. It counts the layout's members where it counted three. |
+| `test_five_members_with_failed_starts_and_bad_disks` spoils one store, where it first spoiled two. | **The original was wrong, and the change hides no broken promise.** We ran it again with seed 8. The saved chunks had two copies each, on just the two disks that were then spoiled, and the run went back to tick 0. A tick is saved with two copies of three, and the loss of every copy is an admitted limit. But five machines do not survive the loss of any two disks, as the operating guide seemed to say, and it is corrected. The trial no longer has two bad witnesses among five. |
+
+The same reader changed `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt`, so that change has had no second reader.
+It prepared its newer disk by running two machines of three, which no longer resume a run after every store has restarted. It now runs all three, and waits
+until that member's log has grown. What it demands is the same.
