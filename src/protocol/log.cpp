@@ -89,6 +89,7 @@ void RunState::apply(const BookChange& change) {
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
                  [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
                  [&](const SlowMachines& slow) { books_.slow_machines = slow.machines; },
+                 [&](Repartition asked) { books_.owes_repartition = asked.is_owed; },
                  [&](const Build& build) { books_.builds.push_back(build); },
                  [&](Reservation reservation) { books_.reservations.push_back(reservation); },
                  [&](const RefusedInput& refused) { remember(refused); },

@@ -166,10 +166,15 @@ struct SlowMachines {
   std::vector<SlowMachine> machines;
 };
 
+/// Whether the operator has asked for a move that no published tick shows yet.
+struct Repartition {
+  bool is_owed = false;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using BookChange =
-    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
-                 Ceiling, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines>;
+using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
+                                Commanded, Alarm, Ceiling, Replay, Witnessed, Build, Reservation, RefusedInput,
+                                FailedAttempts, SlowMachines, Repartition>;
 
 struct Entry {
   LogIndex index{};
@@ -217,6 +222,7 @@ struct Books {
   std::vector<RefusedInput> refused_inputs;
   FailedAttempts failures;
   std::vector<SlowMachine> slow_machines;
+  bool owes_repartition = false;
 };
 
 struct RunImage {

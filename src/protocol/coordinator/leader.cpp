@@ -245,6 +245,8 @@ void Leader::draft(Instant now, Entry& entry) {
   rollback_limit_.propose(entry);
   context_.quarantine.propose(context_.books(), entry);
   intents_.propose(entry, recovery_.may_be_cold());
+  if (sealer_.owes_repartition() != context_.books().owes_repartition)
+    entry.books.emplace_back(Repartition{sealer_.owes_repartition()});
   if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
 }
 

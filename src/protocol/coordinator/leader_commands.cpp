@@ -34,7 +34,9 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
     custodian_.inspect();
   std::visit(Overloaded{
-                 [&](const Command::Repartition&) { sealer_.request_repartition(); },
+                 [&](const Command::Repartition&) {
+                   if (context_.rest_tick() < context_.last_tick()) sealer_.request_repartition();
+                 },
                  [&](const Command::Save&) { checkpoints_.request(published); },
                  [&](Intent intent) {
                    const bool is_new = intents_.obey(command.request, intent, recovery_.may_be_cold());
@@ -63,8 +65,10 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
   using Reply = std::optional<CommandReply>;
   const Tick saved = context_.books().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
-    if (context_.rest_tick() < context_.last_tick()) return CommandReply{};
-    return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
+    if (context_.rest_tick() >= context_.last_tick())
+      return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
+    const bool is_logged = !context_.log.appending() && context_.books().owes_repartition;
+    return is_logged || !sealer_.owes_repartition() ? Reply(CommandReply{}) : std::nullopt;
   };
   const auto save = [&](const Command::Save&) -> Reply {
     // A log that has gone back does not know what was published.

@@ -40,9 +40,12 @@ void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load) {
   surveyed_ = schedule.generation_first_tick();
   surveys_seen_ = 0;
   workers_needed_ = 0;
+  if (owes_repartition_) request_repartition();
 }
 
 void Sealer::request_repartition() {
+  owes_repartition_ = true;
+  repartitioned_at_.reset();
   balancer_->request_repartition();
   plan_if_due();
 }
@@ -53,6 +56,7 @@ void Sealer::handle(const JobDone& done) {
 }
 
 void Sealer::observe(Instant now, const Published& published) {
+  if (repartitioned_at_ && published.record.tick >= *repartitioned_at_) owes_repartition_ = false;
   demand_.observe(now, published.workers);
   budgets_.observe(published.workers, context_.options.period);
 }
@@ -148,6 +152,8 @@ void Sealer::seal_through(Tick wanted, Entry& entry) {
     const std::optional<Cutover> cutover = next_cutover(std::move(joining));
     horizon_ = tick;
     if (!cutover) continue;
+    if (!repartitioned_at_ && std::ranges::count(cutover->moves, MoveReason::requested, &Move::reason) > 0)
+      repartitioned_at_ = tick;
     layout_ = layout_.after(*cutover);
     entry.schedule.emplace_back(*cutover);
     if (cutover->pauses) return;

@@ -18,7 +18,9 @@ class Sealer {
   void restart(std::shared_ptr<const std::vector<RangeLoad>> load);
   void observe(Instant now, const Published& published);
   void observe(ProfileReport report);
+  /// The request stands, through rollbacks too, until a tick with its first move is published.
   void request_repartition();
+  bool owes_repartition() const { return owes_repartition_; }
   void handle(JobOutput& output) { balancer_->handle(output); }
   void handle(const JobDone& done);
 
@@ -62,6 +64,9 @@ class Sealer {
   /// The workers as they were when sealing was last tried, with any that were to join.
   std::vector<WorkerCapacity> workers_;
   bool awaits_plan_ = false;
+  bool owes_repartition_ = context_.books().owes_repartition;
+  /// The first tick that has been sealed with a move for that request.
+  std::optional<Tick> repartitioned_at_;
   LinkBudgets budgets_;
   WorkerDemand demand_{context_.options};
   std::map<Tick, LoadSample> surveys_;

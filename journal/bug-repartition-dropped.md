@@ -1,0 +1,12 @@
+# A repartition that was acknowledged could be dropped
+
+**How it showed.** With the default options, `test_a_standby_takes_over_without_a_rollback` once ended with nothing ever moved. It had asked for a repartition,
+got 200, and killed the leader a moment later.
+
+**Cause.** The request lived only in the leader's balancer, which a takeover or a rollback replaces.
+
+**Fix.** The log says whether a repartition is owed, and the request is acknowledged once it does. It is owed until a tick with its first move is published.
+
+**Test.** Transcript 47 fails without the fix.
+
+**Cost.** The log has a new change, `Repartition`. A takeover or a rollback just after the move can bring a second one.
