@@ -20,6 +20,8 @@ CORES := $(shell nproc)
 JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
 # A local cluster is a dozen processes or more.
 CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Those that force no moves spend most of their time waiting.
+IDLE_CLUSTERS ?= $(shell echo $$(( $(CLUSTERS) * 3 / 2 )))
 
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
@@ -65,11 +67,11 @@ test-cluster: test-build
 	$(PYTHON) -m pytest tests --ignore tests/spec --ignore tests/known_issues -n $(CLUSTERS)
 
 test-faults-defaults: test-build
-	TICKGRID_FAULT_DEFAULTS=1 $(PYTHON) -m pytest tests/faults -n $(CLUSTERS)
+	TICKGRID_FAULT_DEFAULTS=1 $(PYTHON) -m pytest tests/faults -n $(IDLE_CLUSTERS)
 
 # Each of these shows a bug that is still open, and is expected to fail.
 test-known-issues: test-build
-	$(PYTHON) -m pytest tests/known_issues -n $(CLUSTERS)
+	$(PYTHON) -m pytest tests/known_issues -n $(IDLE_CLUSTERS)
 
 tsan: export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
 asan tsan:

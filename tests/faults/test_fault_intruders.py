@@ -40,7 +40,8 @@ def test_clock_jumps_change_nothing(tmp_path, jump_s):
             trial.leader().kill("coordinator")
         with trial.fault("a worker is killed", may_roll_back=True):
             jumping[0].kill("worker")
-        logged_hour = json_lines(jumping[0].logged("worker"))[-1]["time"][:13]
+        latest_log = max(jumping[0].disk.glob("logs/worker-*.log"), key=lambda log: log.stat().st_mtime)
+        logged_hour = json_lines(latest_log.read_text())[-1]["time"][:13]
         hours = {time.strftime("%Y-%m-%dT%H", time.gmtime(time.time() + jump_s - ago_s)) for ago_s in (0, 600)}
         assert logged_hour in hours, "the clock did not jump"
 

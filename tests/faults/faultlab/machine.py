@@ -50,6 +50,7 @@ class Machine:
         self.disk = folder / self.name
         self.memory = folder / f"{self.name}.shm"  # its own /dev/shm, which only a reboot clears
         self.node = None
+        self.has_further_workers = False
         self.dropped = set()  # addresses from which nothing arrives
 
     def __repr__(self):
@@ -91,7 +92,9 @@ class Machine:
         return wait_until(f"{self} runs its {role}", lambda: self.pids(role))[0]
 
     def kill(self, role):
-        send([self.pid(role)], signal.SIGKILL)
+        """Where a trial's one worker has become several, so that there are spares, all of them stand for that one."""
+        first = self.pid(role)
+        send(self.pids(role) if self.has_further_workers else [first], signal.SIGKILL)
 
     @contextlib.contextmanager
     def paused(self, role=None):

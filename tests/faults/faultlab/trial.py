@@ -229,12 +229,15 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50
     `keeps_its_workers` is given no further ones under TICKGRID_FAULT_DEFAULTS.
     """
     skip_without_rights()
+    workers_asked_for = more.get("workers", 1)
     if DEFAULTS and not more.get("defaults"):
         more["defaults"] = True
         if not more.get("keeps_its_workers"):
-            more["workers"] = max(more.get("workers", 1), workers_for_spares(layout))
+            more["workers"] = max(workers_asked_for, workers_for_spares(layout))
     with network.hub():
         trial = Trial(folder, scenario, layout, more.get("workers", 1))
+        for machine in trial.machines:
+            machine.has_further_workers = machine.workers > workers_asked_for
         try:
             options = *(() if more.get("defaults") else RESTLESS_OPTIONS), *more.get("options", ())
             trial.start(mode, tick_ms, options, more.get("threads", ()))
