@@ -124,6 +124,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Many messages for one block break the memory limit, and cannot be saved](bug-crowded-block.md)
 - [A stall of the stores' disks got the workers evicted](bug-disk-stall-blames-the-workers.md)
 - [A drained worker stayed for as long as a pause lasted](bug-drain-at-a-pause.md)
+- [A run waited for a store that had drained](bug-drained-store-is-waited-for.md)
 - [Drains of all the workers at once were all acknowledged](bug-drains-at-once.md)
 - [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
 - [A full store hid a worker's bad link, and nothing was saved](bug-full-store-hides-a-bad-link.md)
@@ -137,9 +138,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A long step was blamed on the stores](bug-long-step-blamed-on-the-stores.md)
 - [`min_tick` gave up although ticks kept coming](bug-min-tick-gives-up.md)
 - [After a takeover, a run that stood still gave no reason](bug-new-leader-forgets-the-stall.md)
+- [Adding a machine kept a run that had lost half its stores halted for good](bug-new-store-blocks-retirement.md)
 - [No alert fired for a run that stood still](bug-no-alert-for-a-standing-run.md)
 - [An old pace froze a run that had got ahead](bug-old-pace.md)
 - [The fault tests' recorder could hang for ever](bug-recorder-hangs.md)
+- [A repartition that was acknowledged could be dropped](bug-repartition-dropped.md)
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
 - [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
 - [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)
@@ -152,6 +155,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A firebreak that wound around a fire slowed every tick](bug-winding-firebreak-slows-ticks.md)
 - [A worker that could not reach the stores halted the next recovery](bug-worker-cannot-load.md)
 - [A worker that was cut from the other workers halted the run](bug-worker-cut-from-its-peers.md)
+- [A worker that did not hear the leader halted the next recovery](bug-worker-misses-the-rollback.md)
 
 ## Targets missed so far
 

@@ -34,5 +34,27 @@ TEST(KnownIssue, FullLinksStarveTheSaving) {
   EXPECT_TRUE(saves_soon(run));
 }
 
+TEST(KnownIssue, AWorkerWhoseReportsAreLostHaltsTheRun) {
+  WatchedRun run(steady_plan(4, 10));
+  run.run_ticks(80);
+  run.plan().weather = Weather::rough;
+  run.world().network.swallows = [](const Endpoint& from, const Send& send) {
+    const bool is_report = std::holds_alternative<Report>(send.message) || std::holds_alternative<Relay>(send.message);
+    return is_report && from.address.starts_with("worker3");
+  };
+  EXPECT_TRUE(saves_soon(run));
+}
+
+TEST(KnownIssue, MostWorkersCannotLoadAndTheRestAreNotTried) {
+  WatchedRun run(steady_plan(5, 10));
+  run.run_ticks(80);
+  run.plan().weather = Weather::rough;
+  run.world().network.swallows = [](const Endpoint& from, const Send& send) {
+    return from.node > 0 && from.address.starts_with("worker") && send.to.starts_with("store");
+  };
+  run.cluster().posts_of(Role::worker).back()->process.kill(true);
+  EXPECT_TRUE(saves_soon(run));
+}
+
 }  // namespace
 }  // namespace tickgrid::sim
