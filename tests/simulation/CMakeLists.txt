@@ -33,7 +33,7 @@ if(NOT TICKGRID_SANITIZE)
 endif()
 
 # Long runs of large or overloaded clusters, likewise.
-add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/one_core_test.cpp
+add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp scenarios/one_core_test.cpp
                               scenarios/refusals_test.cpp)
 target_link_libraries(scenario_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)

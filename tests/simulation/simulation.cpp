@@ -90,7 +90,8 @@ bool Simulation::is_halted_for_memory() {
   const Post& post = *cluster_.posts_of(Role::gateway).front();
   if (plan_.scarce_memory_bytes == 0 || post.gateway == nullptr) return false;
   const Status status = post.gateway->overview().status;
-  return status.phase == RunPhase::halted && status.reason.find("memory") != std::string::npos;
+  const bool stands = status.phase == RunPhase::halted || status.phase == RunPhase::finished;
+  return stands && status.reason.find("memory") != std::string::npos;
 }
 
 }  // namespace tickgrid::sim

@@ -114,7 +114,11 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
                                 context_.books().builds.back().id, context_.options.build, mend)};
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
-  if (is_confirmed && saved >= context_.last_tick()) return {finished, notary_.has_witnesses() ? "" : kTooFewStores};
+  if (is_confirmed && saved >= context_.last_tick()) {
+    if (!notary_.has_witnesses()) return {finished, kTooFewStores};
+    // Queries are not answered until the last tick has been loaded again.
+    return {finished, recovery_.obstacle().lasting ? recovery_.obstacle().reason : ""};
+  }
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
   if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
