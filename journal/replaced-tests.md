@@ -322,3 +322,13 @@ demands are the same. Freezing the coordinators in `test_a_member_that_cannot_se
 | `BeatsOnlyWithWhatItHasWitnessedOnDisk` | As strict. Its messages only name the store's process now. |
 | The simulated etcd | As strict. It can limit a link's speed, and leaves out the keys that a claim did not ask for. |
 | `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt`, as changed above | As strict. The third member still has entries that the two old disks lack, and must still stay out. Before that change it hung, for the reason in the first row. |
+
+## A second reader, on the victims among spares and on the fetcher's order
+
+The fault tests were wrong under `TICKGRID_FAULT_DEFAULTS`, since killing a spare rightly causes no rollback and the last line of several workers' logs may be
+older than the jump; killing all of the machine's workers and reading the newest log make the same demands, and without that variable the same process is killed.
+We read them without running them and found no new race that should fail a trial, though one death that is noticed late could add a rollback where rollbacks are allowed anyway.
+One gap remains: a rollback does not wait for the killed workers, so their machine may come back with only spares, and `test_gateways_never_go_back`, which waits
+only for a generation above 1, would not notice that its second and third kills rolled nothing back.
+`ChunksWhoseStoresAreSilentDoNotStarveAnother` is as strict: the newest chunk is now fetched first, so the original would have passed without showing anything,
+and the replacement puts the reachable chunk at each end of the order, with the same eight silent chunks and the same 60 s.
