@@ -126,6 +126,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A drained worker stayed for as long as a pause lasted](bug-drain-at-a-pause.md)
 - [A run waited for a store that had drained](bug-drained-store-is-waited-for.md)
 - [Drains of all the workers at once were all acknowledged](bug-drains-at-once.md)
+- [A finished run that could not load its last tick gave no reason](bug-finished-run-hides-its-shortage.md)
 - [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
 - [A full store hid a worker's bad link, and nothing was saved](bug-full-store-hides-a-bad-link.md)
 - [A broken link had frames sent twice that had never been sent](bug-held-frames-sent-twice.md)

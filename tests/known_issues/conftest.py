@@ -7,6 +7,8 @@ from contextlib import ExitStack
 
 import pytest
 from cluster import Cluster
+from hotspot import steady_fire
+from machines import Machines
 
 
 @pytest.fixture
@@ -21,3 +23,12 @@ def start(tmp_path):
             return cluster
 
         yield start_cluster
+
+
+@pytest.fixture
+def three_machines(tmp_path):
+    scenario = steady_fire(ticks=1_000_000, radius=30).write(tmp_path)
+    machines = Machines(scenario, 3, tmp_path, tick_ms=20, checkpoint_every=0.2)
+    yield machines
+    machines.crash()
+    machines.forget_disks()

@@ -6,22 +6,12 @@ from contextlib import suppress
 import pytest
 from cluster import eventually
 from harness.gateway import UNREACHABLE
-from hotspot import steady_fire
-from machines import Machines
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    scenario = steady_fire(ticks=1_000_000, radius=30).write(tmp_path)
-    machines = Machines(scenario, 3, tmp_path, tick_ms=20, checkpoint_every=0.2)
-    yield machines
-    machines.crash()
-    machines.forget_disks()
 
 
 @pytest.mark.xfail(strict=False, reason="a store that has restarted may have an old disk, so the third is awaited")
 @pytest.mark.parametrize("rebooted", [False, True])
-def test_two_restarted_machines_of_three_resume(cluster, rebooted):
+def test_two_restarted_machines_of_three_resume(three_machines, rebooted):
+    cluster = three_machines
     cluster.start(0, 1, 2)
     eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(3)))
     eventually("stamps", lambda: all((cluster.data(number) / "etcd/stamp").exists() for number in range(3)))
