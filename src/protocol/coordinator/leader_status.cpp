@@ -11,6 +11,12 @@ constexpr Duration kEtcdSilence = 1500ms;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
 constexpr const char* kStopped = "stopped by the operator";
 
+/// A finished run answers no query while its last tick cannot be loaded again.
+std::string trouble_after_the_end(const Notary& notary, const Recovery& recovery) {
+  if (!notary.has_witnesses()) return kTooFewStores;
+  return recovery.obstacle().lasting ? recovery.obstacle().reason : "";
+}
+
 }  // namespace
 
 Status Leader::status(Instant now) const {
@@ -114,11 +120,7 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
                                 context_.books().builds.back().id, context_.options.build, mend)};
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
-  if (is_confirmed && saved >= context_.last_tick()) {
-    if (!notary_.has_witnesses()) return {finished, kTooFewStores};
-    // Queries are not answered until the last tick has been loaded again.
-    return {finished, recovery_.obstacle().lasting ? recovery_.obstacle().reason : ""};
-  }
+  if (is_confirmed && saved >= context_.last_tick()) return {finished, trouble_after_the_end(notary_, recovery_)};
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
   if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
