@@ -10,3 +10,6 @@ got 503 from then on, and the status was `finished` with no reason, so nobody wa
 **Test.** `FinishedRun.SaysWhyItCannotLoadItsLastTickAgain` fails without the fix.
 
 **Cost.** None.
+
+**Still open.** There is still no reason if the coordinators have restarted and no worker has come. By reading, there is none either if the loading stalls,
+or if workers keep dying in it.

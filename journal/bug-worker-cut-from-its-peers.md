@@ -10,7 +10,7 @@ has stepped the tick, so a long step is never blamed. The fault is laid at the e
 left out, provided that the grid still fits. They return after 20 s, and after twice as long with each relapse.
 
 **Tests.** Transcript 41 fails without the fix. The simulator now also bars a worker from the other workers for good, and demands progress.
-The planted bug `no-resend` no longer hangs a run, since a worker is then left out. It is caught by `healthy` instead of `progress`, and still by transcript 10.
+The planted bug `no-resend` no longer hangs a run that can do without a worker. It is caught by `healthy` instead of `progress`, and still by transcript 10.
 
 **Cost.** Such a cut costs 25 s and a rollback, and again at each relapse. The deadline is that long because relays have taken 14 s to get round
 several cut paths, with no rollback. `slow_machines` has the new cause `workers_unreachable`.

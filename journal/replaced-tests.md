@@ -332,3 +332,6 @@ One gap remains: a rollback does not wait for the killed workers, so their machi
 only for a generation above 1, would not notice that its second and third kills rolled nothing back.
 `ChunksWhoseStoresAreSilentDoNotStarveAnother` is as strict: the newest chunk is now fetched first, so the original would have passed without showing anything,
 and the replacement puts the reachable chunk at each end of the order, with the same eight silent chunks and the same 60 s.
+
+A second reader also checked two changes to the simulator. Its operator now adds a worker when a finished run asks for memory, as it did for a halted one, with
+the same limits. And the planted bug `no-resend` must now be caught by `healthy`, where [the first table](simulator.md) has `progress`. Both are as strict as before.

@@ -56,5 +56,21 @@ TEST(KnownIssue, MostWorkersCannotLoadAndTheRestAreNotTried) {
   EXPECT_TRUE(saves_soon(run));
 }
 
+TEST(KnownIssue, AFinishedRunWithNewCoordinatorsAndNoWorkersGivesNoReason) {
+  Plan plan = steady_plan(2, 4);
+  plan.run.ticks = 10;
+  plan.stores = 3;
+  WatchedRun run(plan);
+  const auto pass = [&](Duration time) { run.world().timeline.run_until(run.now() + time, [] { return false; }); };
+  pass(10s);
+  for (Post* worker : run.cluster().posts_of(Role::worker)) {
+    worker->retired = true;
+    worker->process.kill(true);
+  }
+  for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) coordinator->process.kill(true);
+  pass(20s);
+  EXPECT_NE(run.cluster().posts_of(Role::gateway).front()->gateway->overview().status.reason, "");
+}
+
 }  // namespace
 }  // namespace tickgrid::sim
