@@ -69,6 +69,7 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
     ++sums.reports;
     sums.busy += report.busy;
     sums.stolen += report.stolen;
+    sums.longest_step = std::max(sums.longest_step, report.busy);
     sums.second_slowest += report.link.second_slowest;
     sums.bytes += report.link.bytes;
 
@@ -118,8 +119,7 @@ void HealthMonitor::examine_processors(ClusterHealth& health) const {
       continue;
     MachineHealth& machine = health.machines[name];
     machine.symptom = SlowCause::processor;
-    // The balancer gives a slow processor less to do by itself, so this holds only where that has not been enough.
-    machine.delays_ticks = sums.mean_ms(&Sums::busy) > kLateTick * budget_ms;
+    machine.overran_a_tick = sums.longest_step > health.tick_budget;
   }
 }
 
@@ -202,7 +202,9 @@ void HealthMonitor::confirm(ClusterHealth& health) {
       return count >= kWindowsToConfirm && std::exchange(count, 0) > 0;
     };
     BadWindows count = bad_windows_[name];
-    if (is_confirmed(count.slow, machine.symptom.has_value())) machine.verdict = Verdict::slow;
+    count.overran_a_tick |= machine.overran_a_tick;
+    if (is_confirmed(count.slow, machine.symptom.has_value()))
+      machine.verdict = std::exchange(count.overran_a_tick, false) ? Verdict::delays_ticks : Verdict::slow;
     if (is_confirmed(count.delaying, machine.delays_ticks)) machine.verdict = Verdict::delays_ticks;
     if (count.slow + count.delaying > 0) counts[name] = count;
   }

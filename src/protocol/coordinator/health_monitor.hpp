@@ -16,6 +16,9 @@ struct MachineHealth {
   /// Whether the symptom makes some ticks late, and whether it makes most of them very late.
   bool delays_ticks = false;
   bool delays_most_ticks = false;
+  /// Whether it lost so much processor time that a step took longer than the budget. Time is stolen in lumps, so such
+  /// steps come only now and then, and go on coming however little the balancer gives it to do.
+  bool overran_a_tick = false;
   Verdict verdict = Verdict::none;
   u32 workers = 0;
   u32 threads = 0;
@@ -60,6 +63,7 @@ class HealthMonitor {
     u32 reports = 0;
     Duration busy{};
     Duration stolen{};
+    Duration longest_step{};
     Duration second_slowest{};
     u64 bytes = 0;
 
@@ -86,6 +90,7 @@ class HealthMonitor {
   struct BadWindows {
     u32 slow = 0;
     u32 delaying = 0;
+    bool overran_a_tick = false;  ///< in one of the windows that `slow` counts
   };
   /// For each tick, the longest round trip that is a machine's own fault.
   using Delays = std::map<Tick, Duration>;

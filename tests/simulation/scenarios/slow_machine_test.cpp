@@ -143,6 +143,14 @@ TEST(SlowMachine, HalfAProcessorAndSomeLossAreNamedAndRelieved) {
   EXPECT_THAT(run.status.slow_machines, ElementsAre(Field(&SlowMachine::machine, "node5")));
 }
 
+TEST(SlowMachine, AProcessorThatMakesATickLateNowAndThenIsEvicted) {
+  Plan plan = steady_plan(kMachines, kFewTiles);
+  plan.slowest_step *= 3;
+  Running run(plan);
+  run.post(Role::worker, run.victim()).process.stolen_share = 0.5;
+  EXPECT_TRUE(run.passes_until(5s, [&] { return run.victims_share().value_or(1) < 1; }));
+}
+
 TEST(SlowMachine, ASlowDiskLeavesTheCopysetsAndItsWorkerKeepsItsShare) {
   Running run(steady_plan(kMachines, kFewTiles));
   ASSERT_TRUE(run.passes_until(10s, [&] { return run.status.tick > 120; }) && run.victim_is_in_a_copyset());
