@@ -6,8 +6,8 @@ None of the failures is a wrong answer.
 | scenario | failed at b246a04 | cause | what we did |
 | --- | --- | --- | --- |
 | A capped link must be relieved in 15 s, with few tiles | 16 of 60 | The link is full throughout. The verdict takes 2.5 s, the ticks that are already sealed 1.2 s, and the tiles 8 s. Each tick of the hand-over adds 0.2 s of messages, and slices that were rounded down to whole tiles made 13 such ticks. | A slow link's slices are rounded up. Then 7 of 60 failed, and the latest ended after 15.6 s. |
-| Half a processor and 1% loss leave no gap of 200 ms | 12 of 60 | A frame is lost, and so is its relayed copy, and the slow worker's step comes on top. The machine delays too few ticks to be evicted. | We let any worker relay from the third attempt on. 10 of 60 still failed, so we took that back. |
-| Unequal machines are left alone | 5 of 60 | The test makes a worker three times slower at once. The tile timer takes that for contention, as it is meant to, so the first move comes after 12 ticks, and `balance` allows ten. | We had the timer adopt a twofold slowdown after two ticks. The same five seeds failed, so we took that back. |
+| Half a processor and 1% loss leave no gap of 200 ms | 12 of 60 | A frame is lost, and so is its relayed copy, and the slow worker's step comes on top. The machine delays too few ticks to be evicted. | We let any worker relay from the third attempt on. 10 of 60 still failed, so we took that back. Now [such a machine is evicted](bug-slow-processor-not-evicted.md), and 2 of 60 fail, while it is tried again. |
+| Unequal machines are left alone | 5 of 60 | The test makes a worker three times slower at once, just as a link to the leader stalls. The first move came after 12 ticks, and `balance` allows ten. | [Both causes are fixed](bug-balancer-blinded.md), and 1 of 160 seeds fails, by one tick. |
 
 **Test.** `Balancer.UsesUpTheBudgetOfASlowLinkThatIsBeingEmptied` fails without the rounding.
 

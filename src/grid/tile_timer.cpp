@@ -14,6 +14,8 @@ constexpr double kUsualShare = 0.87;
 constexpr double kDigestStep = 1.03;
 /// Measured: contention that makes digests 10% slower makes steps 8% slower.
 constexpr double kStepsFollowDigests = 0.8;
+/// Contention does not make a whole tick's digests this many times slower.
+constexpr double kBeyondContention = 2;
 /// A change by this factor is the tile's own.
 constexpr double kJump = 2;
 /// A rise beyond this factor is left out of the tile's cost until it is seen twice, since it is usually a preemption.
@@ -59,6 +61,9 @@ void TileTimer::end_tick(const Sums& tick, double busy_ns) {
   const double outside_ns = std::max(busy_ns - tick.step_ns, 0.0) / slowdown_at(digest_ns);
   outside_ns_ += std::min(outside_ns - outside_ns_, tick.cost_ns / 8 + 1e6) / 4;
   spikes_ns_ += (std::min(tick.spike_ns, 2 * tick.cost_ns) - spikes_ns_) / 48;
+  const bool is_slowed = usual_digest_ns_ > 0 && digest_ns > kBeyondContention * usual_digest_ns_;
+  const bool was_slowed = std::exchange(is_slowed_, is_slowed);
+  slowed_ns_ = is_slowed && was_slowed ? std::max(tick.step_ns - tick.spike_ns - tick.cost_ns, 0.0) : 0;
   if (tick.tiles == 0) return;
 
   if (recent_digests_ns_.size() == kRecentTicks) recent_digests_ns_.erase(recent_digests_ns_.begin());

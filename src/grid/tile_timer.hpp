@@ -41,7 +41,7 @@ class TileTimer {
   void end_tick(const Sums& tick, double busy_ns);
 
   /// The usual time for a tick beyond the tiles' costs: messages, preemptions, and costs that come and go.
-  double overhead_ns() const { return outside_ns_ + spikes_ns_; }
+  double overhead_ns() const { return outside_ns_ + spikes_ns_ + slowed_ns_; }
   /// Digests a second on one thread, at the usual speed; 0 until a tick has had one.
   double speed() const { return usual_digest_ns_ > 0 ? 1e9 / usual_digest_ns_ : 0; }
 
@@ -53,6 +53,9 @@ class TileTimer {
   double usual_digest_ns_ = 0;
   double outside_ns_ = 0;
   double spikes_ns_ = 0;
+  /// What a core that has become much slower adds to a tick, until that speed is the usual one and is in the costs.
+  double slowed_ns_ = 0;
+  bool is_slowed_ = false;
 };
 
 }  // namespace tickgrid

@@ -109,13 +109,19 @@ struct Report {
   std::vector<WorkerTick> workers;
 };
 
+struct ProfileReport {
+  Generation generation{};
+  Tick tick = 0;
+  Profile profile;
+};
+
 /// It has no effect, but sending it makes the link, or keeps it from being closed as idle.
 struct Ping {};
 
 /// For any worker to pass on. A link between two machines can stall for a second while their other links are well.
 struct Relay {
   Address to;
-  std::variant<Frame, Report> message;
+  std::variant<Frame, Report, ProfileReport> message;
 };
 
 // ---- Worker and coordinator ----
@@ -215,12 +221,6 @@ struct LoadOrder {
   Generation generation{};
   std::vector<ChunkRef> chunks;
   std::vector<StoreLocation> stores;
-};
-
-struct ProfileReport {
-  Generation generation{};
-  Tick tick = 0;
-  Profile profile;
 };
 
 /// Every chunk of this worker's part of a checkpoint counts.

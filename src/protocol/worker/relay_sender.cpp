@@ -104,6 +104,7 @@ std::vector<Relay> RelaySender::copies_for(const Link& link, u64 bytes) const {
   std::vector<Relay> copies;
   if (lane == Lane::control) {
     for (Report& report : reports_.sent_to(peer)) copies.push_back({peer, std::move(report)});
+    if (const ProfileReport* profile = reports_.profile_sent_to(peer)) copies.push_back({peer, *profile});
   } else {
     for (Frame& frame : frames_.last_sent_to(peer, bytes)) {
       frame.ships_tiles = false;  // Its receipt would time the wrong link.

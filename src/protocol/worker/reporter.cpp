@@ -23,6 +23,15 @@ std::vector<Report> Reporter::sent_to(const Address& peer) const {
   return reports;
 }
 
+void Reporter::send(ProfileReport profile) {
+  profile_ = profile;
+  effects_.send(context_.leader, Lane::control, std::move(profile));
+}
+
+const ProfileReport* Reporter::profile_sent_to(const Address& peer) const {
+  return profile_ && peer == context_.leader && profile_->tick > context_.schedule.recorded() ? &*profile_ : nullptr;
+}
+
 void Reporter::resend_to(const Address& peer) {
   for (Report& report : sent_to(peer)) effects_.send(peer, Lane::control, std::move(report));
 }

@@ -17,6 +17,10 @@ class Reporter {
   void add(Report report);
   /// The sums that it has sent to the peer, and that may still be needed.
   std::vector<Report> sent_to(const Address& peer) const;
+  /// A profile goes straight to the leader, which can balance nothing until it has every worker's.
+  void send(ProfileReport profile);
+  /// The latest, if it went to the peer and may still be needed.
+  const ProfileReport* profile_sent_to(const Address& peer) const;
   void resend_to(const Address& peer);
   void forget_recorded();
 
@@ -35,6 +39,7 @@ class Reporter {
   const WorkerContext& context_;
   Effects& effects_;
   std::map<Tick, Node> ticks_;
+  std::optional<ProfileReport> profile_;
 };
 
 }  // namespace tickgrid

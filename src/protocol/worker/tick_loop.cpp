@@ -122,7 +122,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
   } else if (auto* outcome = shard_job_.output<TickOutcome>(output)) {
     finish_tick(now, std::move(*outcome));
   } else if (auto* profile = survey_job_.output<ProfileReport>(output)) {
-    effects_.send(context_.leader, Lane::control, std::move(*profile));
+    reporter_.send(std::move(*profile));
   }
   page_fetcher_.handle(output);
   checkpoint_.handle(output);

@@ -16,7 +16,9 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
                         [&](const Relay& relay) {
                           if (const auto* frame = std::get_if<Frame>(&relay.message))
                             return see_frame(from, relay.to, *frame, true);
-                          see_relayed(from, relay.to, std::get<Report>(relay.message));
+                          // A profile is for the leader, which is no late worker.
+                          if (const auto* report = std::get_if<Report>(&relay.message))
+                            see_relayed(from, relay.to, *report);
                         },
                         [&](const Report& report) {
                           // What a relay passes on was judged when it was sent to the relay.

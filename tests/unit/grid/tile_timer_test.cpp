@@ -54,6 +54,15 @@ TEST_F(TileTimerTest, ALastingChangeOfSpeedShows) {
   EXPECT_NEAR(total_ms(), 0.8 * 21, 1);
 }
 
+TEST_F(TileTimerTest, ASlowdownBeyondAnyContentionShowsWithinTwoTicks) {
+  run(1, 3);
+  EXPECT_LT(total_ms(), 1.5 * 21);
+  for (const int ticks : {1, 10, 40}) {
+    run(ticks, 3);
+    EXPECT_NEAR(total_ms(), 3 * 21, 4);
+  }
+}
+
 TEST_F(TileTimerTest, ATileThatChangesShowsWithinTwoTicksEvenWhileTheCoreIsFaster) {
   tiles[500].work_ns = 100'000;
   tiles[600].work_ns = 5000;

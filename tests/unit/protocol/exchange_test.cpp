@@ -210,6 +210,17 @@ TEST_F(Exchange, AReportTakesASecondWayOnlyIfItsLinkStallsBeforeItsTickIsRecorde
   EXPECT_EQ(std::get<Report>(copy.message).tick, 1);
 }
 
+TEST_F(Exchange, AProfileTakesASecondWayIfTheLinkToTheLeaderStalls) {
+  finish_and_wait();
+  reporter.send({.tick = 2});
+  take_sends();
+
+  relay.handle({"leader", Lane::control, 1 * KiB});
+  relay.advance(now += kStalledAfter);
+  ASSERT_EQ(effects.sends.size(), 1);
+  EXPECT_EQ(std::get<ProfileReport>(std::get<Relay>(effects.sends.front().message).message).tick, 2);
+}
+
 TEST_F(Exchange, ANewNeighbourIsDialledWhenItsEpochIsSealed) {
   LinkWarmer warmer(context, effects);
   const auto dialled = [&] {
