@@ -129,22 +129,27 @@ void Census::take(Instant now, const Books& books, const Roll& roll) {
       copy.is_overdue = now - std::max(copy.excused_at, progress_[copy.store].at) > kLongestFetch;
     }
   }
-  sum_up(books);
+  sum_up(books, roll);
 }
 
-void Census::sum_up(const Books& books) {
+void Census::sum_up(const Books& books, const Roll& roll) {
   missing_copies_ = 0;
   unproven_.clear();
   danger_.clear();
   has_lost_saved_tick_ = false;
-  for (const auto& [name, chunk] : chunks_) {
+  for (auto& [name, chunk] : chunks_) {
+    chunk.unasked.clear();
     const std::size_t copies = chunk.machines(may_be_held);
     if (chunk.use != Use::previous) missing_copies_ += kCopies - std::min(copies, kCopies);
     if (chunk.use != Use::archive && chunk.machines(is_proven) < kQuorum) unproven_.insert(name.entry);
     if (chunk.use != Use::saved || copies >= kQuorum) continue;
     if (danger_.empty()) danger_ = describe_danger(chunk, books.saved.value().tick);
-    has_lost_saved_tick_ |=
-        std::ranges::all_of(chunk.copies, [](const Copy& one) { return one.state == State::absent; });
+    if (!std::ranges::all_of(chunk.copies, [](const Copy& one) { return one.state == State::absent; })) continue;
+    for (const StoreLocation& store : books.stores) {
+      if (roll.is_usable(store) && std::ranges::count(chunk.copies, store.id, &Copy::store) == 0)
+        chunk.unasked.push_back(store.id);
+    }
+    has_lost_saved_tick_ |= chunk.unasked.empty();
   }
 }
 

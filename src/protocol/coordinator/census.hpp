@@ -45,6 +45,8 @@ class Census {
 
     Use use{};
     std::vector<Copy> copies;
+    /// If it is of the saved tick and all its copies are absent, the other stores. One may have kept it from earlier.
+    std::vector<StoreId> unasked;
 
     /// On how many separate machines there is a copy that passes the test.
     std::size_t machines(auto&& test) const {
@@ -75,7 +77,7 @@ class Census {
   bool vouches_for(LogIndex order) const { return !unproven_.contains(order); }
   /// In words for the operator, if a chunk of the saved tick is known not to be. Otherwise empty.
   const std::string& danger() const { return danger_; }
-  /// Whether each store of some chunk of the saved tick has said that it has no sound copy.
+  /// Whether, for some chunk of the saved tick, its own stores and all others that are up have no sound copy.
   bool has_lost_saved_tick() const { return has_lost_saved_tick_; }
 
  private:
@@ -84,7 +86,7 @@ class Census {
     Instant at = Instant::min();
   };
 
-  void sum_up(const Books& books);
+  void sum_up(const Books& books, const Roll& roll);
 
   std::map<ChunkName, Chunk> chunks_;
   std::map<StoreId, Progress> progress_;

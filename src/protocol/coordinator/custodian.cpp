@@ -15,6 +15,8 @@ using State = Census::State;
 using Use = Census::Chunk::Use;
 
 constexpr std::size_t kMostRehomedAtOnce = 4096;
+/// One that is found nowhere settles the matter.
+constexpr std::size_t kMostSoughtAtOnce = 16;
 
 bool is_held(const Copy& copy) { return copy.state == State::held && copy.standing != Standing::gone; }
 
@@ -103,7 +105,10 @@ void Custodian::propose(Entry& entry, const std::set<StoreId>& receiving) {
     entry.books.emplace_back(Previous::released);
 
   const std::vector<StoreLocation> able = hosts();
-  if (Rehome rehome = find_homes(able); !rehome.chunks.empty()) {
+  if (Rehome search = seek_lost_chunks(); !search.chunks.empty()) {
+    context_.effects.warn("seeking_chunks", fmt::format("all stores look for {} lost chunks", search.chunks.size()));
+    entry.books.emplace_back(std::move(search));
+  } else if (Rehome rehome = find_homes(able); !rehome.chunks.empty()) {
     context_.effects.info("rehoming", fmt::format("{} chunks change their stores", rehome.chunks.size()));
     entry.books.emplace_back(std::move(rehome));
   } else if (find_change<StoreLocation>(entry.books) == nullptr) {
@@ -139,6 +144,20 @@ std::vector<StoreLocation> Custodian::hosts() const {
     return context_.roll.is_usable(store) && !census_.may_leave(store.id);
   });
   return found;
+}
+
+Rehome Custodian::seek_lost_chunks() const {
+  Rehome search;
+  if (census_.has_lost_saved_tick()) return search;
+  for (const auto& [name, chunk] : census_.chunks()) {
+    if (chunk.unasked.empty()) continue;
+    std::vector<StoreId> stores;
+    std::ranges::transform(chunk.copies, std::back_inserter(stores), &Copy::store);
+    std::ranges::copy(chunk.unasked, std::back_inserter(stores));
+    search.chunks.push_back({name, std::move(stores)});
+    if (search.chunks.size() == kMostSoughtAtOnce) break;
+  }
+  return search;
 }
 
 Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {

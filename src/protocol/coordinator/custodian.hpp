@@ -24,6 +24,8 @@ class Custodian {
   bool saved_has_all_copies() const;
   /// The stores that can be given chunks.
   std::vector<StoreLocation> hosts() const;
+  /// Lists a chunk that all its stores lack on every other store, which then looks for it on its disk.
+  Rehome seek_lost_chunks() const;
   Rehome find_homes(std::span<const StoreLocation> hosts) const;
   /// How many of the machines that stay must hold a chunk before one of its stores may leave.
   std::size_t copies_to_leave_behind(std::span<const StoreLocation> hosts) const;

@@ -152,6 +152,24 @@ TEST_F(Custody, ATickThatIsGivenUpKeepsItsFilesUntilItIsSavedAgain) {
   EXPECT_EQ(status().given_up_tick, resting_tick);
 }
 
+TEST_F(Custody, ACopyThatIsNoLongerListedSavesTheTick) {
+  start(5);
+  const ChunkRef chunk = saved_chunk();
+  const StoreId away = chunk.stores.front();
+  store(away).process.pause(40s);
+  ASSERT_TRUE(within(39s, [&] { return std::ranges::count(saved_chunk().stores, away) == 0; }));
+  ASSERT_TRUE(within(40s, [&] { return !is_listed(away); }) && within(40s, [&] { return is_listed(away); }));
+  for (const StoreId holder : saved_chunk().stores) {
+    Drive::Files files = store(holder).drive->durable();
+    files.erase(chunk_file_name(key_of(chunk)));
+    store(holder).drive->overwrite(std::move(files));
+  }
+  ASSERT_EQ(machines_with(chunk), 1);
+  roll_back();
+  expect_to_go_on();
+  EXPECT_EQ(status().given_up_tick, kNoTick);
+}
+
 TEST_F(Custody, AStoreDrainsOnlyOnceItsChunksAreOnThreeOtherMachines) {
   start(7);
   for (int removed = 0; removed < 4; ++removed) {
