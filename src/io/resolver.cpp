@@ -32,10 +32,21 @@ void Resolver::shutdown() {
 void Resolver::resolve(const std::string& host, Done done) {
   Name& name = names_[host];
   const auto waiter = std::make_shared<Waiter>(Waiter{asio::steady_timer(get_io_context()), std::move(done)});
-  waiter->timer.expires_at(name.last_known.empty() ? Instant::max() : clock_now() + kPatience);
-  waiter->timer.async_wait([waiter, &name](ErrorCode) { waiter->done(name.last_known); });
+  await(name, waiter);
   name.waiters.push_back(waiter);
   if (!std::exchange(name.is_under_way, true)) start_lookup(host);
+}
+
+void Resolver::note_caller(const std::string& host, const asio::ip::address& address) {
+  if (Name& name = names_[host]; !name.was_found) name.last_known = {address};
+}
+
+void Resolver::await(const Name& name, const std::shared_ptr<Waiter>& waiter) {
+  waiter->timer.expires_after(kPatience);
+  waiter->timer.async_wait([waiter, &name](ErrorCode is_answered) {
+    if (!is_answered && name.is_under_way && name.last_known.empty()) return await(name, waiter);
+    waiter->done(name.last_known);
+  });
 }
 
 void Resolver::start_lookup(const std::string& host) {
@@ -60,6 +71,7 @@ void Resolver::finish_lookup(const std::string& host, Addresses found) {
   Name& name = names_.at(host);
   name.is_under_way = false;
   std::ranges::stable_partition(found, &asio::ip::address::is_v4);
+  name.was_found |= !found.empty();
   if (!found.empty()) name.last_known = std::move(found);
   for (const std::weak_ptr<Waiter>& each : std::exchange(name.waiters, {})) {
     if (const auto waiter = each.lock()) waiter->timer.cancel();

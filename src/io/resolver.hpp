@@ -23,6 +23,8 @@ class Resolver : public asio::io_context::service {
   /// Calls `done` later. If the lookup fails, or takes over a second, it gets the last addresses that the name had. If
   /// there are none, it waits for the lookup, and may get none.
   void resolve(const std::string& host, Done done);
+  /// A member of the cluster that goes by this name has dialled from there. That serves until a lookup succeeds.
+  void note_caller(const std::string& host, const asio::ip::address& address);
 
   /// It blocks. Tests replace it.
   std::function<Addresses(const std::string& host)> look_up;
@@ -34,6 +36,7 @@ class Resolver : public asio::io_context::service {
   };
   struct Name {
     Addresses last_known;
+    bool was_found = false;
     bool is_under_way = false;
     std::vector<std::weak_ptr<Waiter>> waiters;
   };
@@ -44,6 +47,7 @@ class Resolver : public asio::io_context::service {
   };
 
   void shutdown() override;
+  static void await(const Name& name, const std::shared_ptr<Waiter>& waiter);
   void start_lookup(const std::string& host);
   void finish_lookup(const std::string& host, Addresses found);
 

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "io/http/local_user.hpp"
+#include "io/resolver.hpp"
 
 namespace tickgrid {
 namespace {
@@ -142,6 +143,10 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
 
   if (!theirs.address.empty()) stranger.peer = theirs.address;
   require_alike(ours, theirs);
+  ErrorCode gone;
+  const asio::ip::address origin = stranger.socket.remote_endpoint(gone).address();
+  if (const auto named = split_address(theirs.address); named && !gone)
+    asio::use_service<Resolver>(common_.context).note_caller(named->host, origin);
   stranger.member = true;
   stranger.lane = theirs.lane;
   members_.splice(members_.end(), strangers_, stranger.place);

@@ -71,6 +71,15 @@ TEST_P(LinksTest, AHostMayBeNamed) {
   expect_link_works(sender, receiver);
 }
 
+TEST_P(LinksTest, AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve) {
+  HostOptions nameless = options();
+  nameless.advertised_host = "no..such..name";  // It is refused without a word to any name server.
+  Puppet caller(nameless);
+  Puppet standby(options());
+  expect_link_works(caller, standby);
+  expect_link_works(standby, caller);
+}
+
 TEST_P(LinksTest, AnIdleLinkBreaksWithItsPeerAndIsMadeAgain) {
   Puppet sender(options());
   std::optional<Puppet> receiver(std::in_place, options(free_address()));

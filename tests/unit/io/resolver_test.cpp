@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <boost/asio/post.hpp>
 #include <future>
 
 namespace tickgrid {
@@ -51,6 +52,23 @@ TEST_F(ResolverTest, ANameThatDoesNotAnswerHoldsUpNoOther) {
 
 TEST_F(ResolverTest, TheLastAddressServesWhileALookupHangs) {
   EXPECT_EQ(endpoints_of("lost:80"), expected);
+  server->is_silent = true;
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+}
+
+TEST_F(ResolverTest, ACallersAddressServesThoseWhoWaitForItsName) {
+  server->is_silent = true;
+  asio::post(context, [&] { asio::use_service<Resolver>(context).note_caller("lost", expected.front().address()); });
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+}
+
+TEST_F(ResolverTest, ALookupCountsForMoreThanACallersAddress) {
+  const auto call = [&] {
+    asio::use_service<Resolver>(context).note_caller("lost", asio::ip::make_address("192.0.2.9"));
+  };
+  call();
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  call();
   server->is_silent = true;
   EXPECT_EQ(endpoints_of("lost:80"), expected);
 }
