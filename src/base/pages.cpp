@@ -45,10 +45,13 @@ class Spares {
   /// Up to so many bytes, from the shortest runs.
   std::vector<Pages> take_any(std::size_t size) {
     const std::lock_guard lock(mutex_);
+    std::vector<Runs::iterator> by_length;
+    for (auto run = runs_.begin(); size > 0 && run != runs_.end(); ++run) by_length.push_back(run);
+    std::ranges::stable_sort(by_length, {}, [](Runs::iterator run) { return run->second; });
     std::vector<Pages> taken;
-    for (std::size_t left = size; left > 0 && !runs_.empty(); left -= taken.back().size()) {
-      const auto shortest = std::ranges::min_element(runs_, {}, &Runs::value_type::second);
-      taken.push_back(split_off(shortest, std::min(left, shortest->second)));
+    for (const Runs::iterator run : by_length) {
+      if (size == 0) break;
+      size -= taken.emplace_back(split_off(run, std::min(size, run->second))).size();
     }
     return taken;
   }
@@ -92,13 +95,15 @@ Spares& spares() {
 /// Taken or spare.
 std::atomic<std::size_t> mapped_bytes = 0;
 
+/// Linux maps downwards. Keeping the highest pages leaves no gap to the mapping before, so the two become one, and a
+/// process may have only 65,530.
 Pages map_aligned(std::size_t size) {
   void* mapped = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();
-  const std::size_t before = -reinterpret_cast<std::uintptr_t>(mapped) % kHugePageBytes;
+  const std::size_t before = kHugePageBytes - reinterpret_cast<std::uintptr_t>(mapped) % kHugePageBytes;
   std::byte* start = static_cast<std::byte*>(mapped) + before;
-  if (before > 0) munmap(mapped, before);
-  munmap(start + size, kHugePageBytes - before);
+  munmap(mapped, before);
+  if (before < kHugePageBytes) munmap(start + size, kHugePageBytes - before);
   madvise(start, size, MADV_HUGEPAGE);
   mapped_bytes += size;
   return {start, size};
