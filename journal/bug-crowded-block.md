@@ -7,4 +7,4 @@ A thread now copies at most 2 MiB of a block's far messages at a time, or those 
 whose messages exceed a chunk is laid out tile by tile, over as many chunks as it takes. `tests/unit/grid/crowded_block_test.cpp` shows both.
 
 A block with over 2 MiB of far messages is scanned once more for each such copy. The format of chunks is unchanged. The messages for a single
-tile still go into one chunk, so over 256 MiB for one tile cannot be saved.
+tile still go into one chunk, which [may now be of any size](bug-crowded-tile.md).

@@ -14,6 +14,8 @@ constexpr u64 kSendEarlyBytes = 640 * KiB;
 constexpr u64 kLeastMeanBatchBytes = 128;
 /// Nor may the buckets of very many blocks outweigh their messages.
 constexpr std::size_t kMostBuckets = 16'384;
+/// However many messages one tile sends, a buffer stays far below what a link can carry.
+constexpr std::size_t kMostFarMessagesAtOnce = 1 << 18;
 constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
 
 /// One side or corner of a tile: where its neighbour lies, and which of its own cells face it.
@@ -146,23 +148,27 @@ void Outbox::end_block() {
 }
 
 void Outbox::post_far_messages(const TileStep& step) {
-  if (step.far_sent_words > 0)
-    with_far_message_type(format_.schema(), [&]<class Far>(Far) { post_far_messages_as<Far>(step); });
+  const std::size_t most_words = kMostFarMessagesAtOnce * (2 + format_.schema().far_words);
+  for (std::size_t done = 0; done < step.far_sent_words; done += most_words) {
+    if (done > 0) flush();
+    const std::span<const u32> words(step.far_sent.data() + done, std::min(most_words, step.far_sent_words - done));
+    with_far_message_type(format_.schema(), [&]<class Far>(Far) { post_far_messages_as<Far>(step, words); });
+  }
 }
 
 template <class Far>
-void Outbox::post_far_messages_as(const TileStep& step) {
+void Outbox::post_far_messages_as(const TileStep& step, std::span<const u32> sent_words) {
   constexpr std::size_t kWords = 1 + sizeof(Far) / sizeof(u32);
   const u32 reach = format_.schema().reach;
   const Point corner{step.origin.x - reach, step.origin.y - reach};
   const u64 span = 2 * u64{reach} + kTileSide;
-  const std::size_t most = step.far_sent_words / kWords;
+  const std::size_t most = sent_words.size() / kWords;
   Queue& queue = queue_of(Contents::far_messages);
   Far* const messages = reinterpret_cast<Far*>(queue.items.extend(most * sizeof(Far)));
   u32* const bucket_of_each = reinterpret_cast<u32*>(queue.bucket_of_each.extend(most * sizeof(u32)));
 
   Ledger sent;
-  for (const u32 *words = step.far_sent.data(), *end = words + step.far_sent_words; words < end; words += kWords) {
+  for (const u32 *words = sent_words.data(), *end = words + sent_words.size(); words < end; words += kWords) {
     const Point target{words[0], words[1]};
     if (std::max(target.x - corner.x, target.y - corner.y) >= span) [[unlikely]]
       refuse_flight(step, target, reach);

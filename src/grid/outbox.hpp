@@ -18,7 +18,8 @@ class Outbox {
 
   /// Sends the near fields of the tile's outermost active cells to the tiles around it.
   void post_strips(const TileRecord& tile);
-  /// Sends a step's far messages. Throws a Violation if one flies beyond the model's reach.
+  /// Sends a step's far messages, and flushes if they are very many. Throws a Violation if one flies beyond the model's
+  /// reach.
   void post_far_messages(const TileStep& step);
   /// Must be called before it is given a tile of another block, and before the last flush().
   void end_block();
@@ -70,7 +71,7 @@ class Outbox {
   std::byte* enqueue_strip(Contents kind, const BlockBuckets& buckets, u32 place);
   void post_strip(const TileRecord& tile, Direction towards, u64 senders);
   template <class Far>
-  void post_far_messages_as(const TileStep& step);
+  void post_far_messages_as(const TileStep& step, std::span<const u32> sent_words);
   void scatter(Contents kind, std::span<std::byte*> cursors);
 
   const BatchFormat& format_;

@@ -12,7 +12,8 @@ namespace tickgrid {
 /// A chunk is meant to have this many copies, on different machines, and counts once a majority of them is synced.
 inline constexpr std::size_t kCopies = 3;
 inline constexpr std::size_t kQuorum = 2;
-inline constexpr u64 kMaxChunkBytes = 256 * MiB;
+/// Only the messages for a single tile can make a chunk larger than this. A store takes in one such chunk at a time.
+inline constexpr u64 kLargeChunkBytes = 256 * MiB;
 
 struct ChunkName {
   enum class Kind : u8 { checkpoint, archive };

@@ -66,7 +66,7 @@ std::optional<ChunkKey> parse_chunk_file_name(std::string_view file) {
 }
 
 Buffer begin_chunk_file(const ChunkKey& key, u64 size) {
-  Buffer file(kChunkHeaderBytes + size);
+  Buffer file(kChunkHeaderBytes + std::min(size, kLargeChunkBytes));
   file.append_value(header_of(key, size));
   return file;
 }

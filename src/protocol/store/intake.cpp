@@ -3,11 +3,14 @@
 namespace tickgrid::store {
 namespace {
 
-constexpr u64 kMaxReservedBytes = 2 * kMaxChunkBytes;
+constexpr u64 kMaxReservedBytes = 2 * kLargeChunkBytes;
 constexpr std::size_t kMaxPartials = 4096;
 constexpr Duration kAbandonAfter = 4s;
 
 using State = ChunkAck::State;
+
+/// A chunk that is larger than large leaves too little for a second one, and some room for ordinary ones.
+u64 reservation_for(u64 size) { return size <= kLargeChunkBytes ? size : kMaxReservedBytes * 3 / 4; }
 
 }  // namespace
 
@@ -47,11 +50,12 @@ void Intake::drop_abandoned(Instant now) {
 }
 
 bool Intake::admit(const ChunkPart& part) {
-  if (part.offset != 0 || part.size > kMaxChunkBytes) return false;
-  if (reserved_bytes_ + part.size > kMaxReservedBytes || partials_.size() >= kMaxPartials) return false;
+  if (part.offset != 0) return false;
+  if (reserved_bytes_ + reservation_for(part.size) > kMaxReservedBytes || partials_.size() >= kMaxPartials)
+    return false;
   const ChunkKey key{part.name, part.hash};
   partials_[key] = {.sender = {}, .size = part.size, .file = begin_chunk_file(key, part.size), .heard_at = {}};
-  reserved_bytes_ += part.size;
+  reserved_bytes_ += reservation_for(part.size);
   return true;
 }
 
@@ -67,7 +71,7 @@ void Intake::shelve(const ChunkKey& key, Partial partial) {
 
 Intake::Partial Intake::take(const ChunkKey& key) {
   Partial partial = std::move(partials_.extract(key).mapped());
-  reserved_bytes_ -= partial.size;
+  reserved_bytes_ -= reservation_for(partial.size);
   return partial;
 }
 

@@ -15,7 +15,7 @@ constexpr Duration kAfterFailure = 200ms;
 Uploader::Uploader(u32 sharers) : budget_bytes_(kMachineBulkBytes / std::max(sharers, 1u)) {}
 
 void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset) {
-  ensure(bytes.size() == ref.size && ref.size <= kMaxChunkBytes, "a chunk has the wrong size");
+  ensure(bytes.size() == ref.size, "a chunk has the wrong size");
   const auto upload = uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copyset.size()});
   for (const StoreLocation& store : copyset) {
     Route& route = routes_[store.id];

@@ -2,7 +2,10 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include <numeric>
+
 #include "grid/block_messages.hpp"
+#include "grid/outbox.hpp"
 #include "grid/reference.hpp"
 #include "grid/shard.hpp"
 #include "grid/shard_stepper.hpp"
@@ -78,6 +81,25 @@ TEST_F(CrowdedBlock, AThreadCopiesOnlyAFewOfItsMessagesAtATime) {
   TileStep tile;
   EXPECT_GT(messages.deliver(kBlockTiles - 1, tile).count, 0);
   EXPECT_LT(allocated() - before, i64(3 * MiB));
+}
+
+TEST_F(CrowdedBlock, WhatOneTileSendsLeavesInBuffersOfBoundedSize) {
+  struct Scales : Router {
+    Route route(TileKey /*key*/) const override { return {0, kAllKeys.end}; }
+    void send(SendBuffer buffer) override { sizes.push_back(buffer.batches.size()); }
+    std::vector<u64> sizes;
+  } router;
+  constexpr u64 kMessages = 1'000'000;
+  TileStep tile;
+  tile.far_sent_words = kMessages * (2 + kernel->schema().far_words);
+  tile.far_sent.resize(tile.far_sent_words);
+  Outbox outbox(shard->format(), router);
+  outbox.post_far_messages(tile);
+  outbox.flush();
+  EXPECT_EQ(outbox.take_ledger().count, kMessages);
+  EXPECT_EQ(std::reduce(router.sizes.begin(), router.sizes.end()),
+            kMessages * sizeof(FarMessage<4>) + router.sizes.size() * sizeof(BatchHeader));
+  EXPECT_LE(std::ranges::max(router.sizes), 8 * MiB);
 }
 
 }  // namespace
