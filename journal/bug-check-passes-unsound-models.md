@@ -19,5 +19,4 @@ call compiled, and ignored otherwise.
 
 **The cost.** A model with one of these mistakes no longer compiles, and `check` holds up to two more copies of the grid.
 
-**What is left.** C++20 cannot list a class's members, so a misspelt optional function still compiles. `check` prints which it did not find.
-The only complete cure is to require all four, which every model that leaves one out would have to follow.
+**What was left.** A misspelt optional function still compiled. [That has its own entry](bug-misspelt-function-is-ignored.md).

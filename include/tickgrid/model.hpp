@@ -22,8 +22,8 @@
 //   std::vector<PageNumber> pages(Square) const;   the imported pages that step() may read for tiles in the square
 //   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
-// One of these that cannot be called as shown is a compile error. A misspelt one is, to the compiler, just another
-// member, so `tickgrid check` lists those that it did not find.
+// One of these that cannot be called as shown, or whose name is wrong by a letter, is a compile error. Under any other
+// name it is just another member, so `tickgrid check` lists those that it did not find.
 //
 // Each thread has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.
@@ -35,6 +35,7 @@
 
 #include <concepts>
 #include <memory>
+#include <stdexcept>
 #include <tuple>
 #include <type_traits>
 
@@ -84,18 +85,35 @@ Schema schema_of(const M& model) {
   return schema;
 }
 
+/// Calls a function of a model. Whatever that throws comes out as a std::exception with a message, since the runtime
+/// catches nothing else, and takes an empty alarm for none.
+decltype(auto) explaining(const char* function, auto&& call) {
+  try {
+    return call();
+  } catch (const std::exception& error) {
+    if (*error.what() != '\0') throw;
+    throw std::runtime_error(std::string("the model's ") + function + " threw an exception with no message");
+  } catch (...) {
+    throw std::runtime_error(std::string("the model's ") + function + " threw something that is not a std::exception");
+  }
+}
+
 template <Model M>
 class KernelOf final : public Kernel {
  public:
   explicit KernelOf(const Setup& setup) : model_(setup), schema_(schema_of(model_)) {}
 
   const Schema& schema() const override { return schema_; }
-  std::unique_ptr<Kernel> clone() const override { return std::make_unique<KernelOf>(*this); }
-  bool ignites(Square square, Tick tick) override { return model_.ignites(square, tick); }
+  std::unique_ptr<Kernel> clone() const override {
+    return explaining("copy constructor", [&] { return std::make_unique<KernelOf>(*this); });
+  }
+  bool ignites(Square square, Tick tick) override {
+    return explaining("ignites()", [&] { return model_.ignites(square, tick); });
+  }
 
   Description describe() const override {
     if constexpr (HasDescribe<M>) {
-      return model_.describe();
+      return explaining("describe()", [&] { return model_.describe(); });
     } else {
       return {};
     }
@@ -105,16 +123,16 @@ class KernelOf final : public Kernel {
     if constexpr (!HasAddInput<M>) {
       input.refuse("this model takes no live inputs");
     } else if constexpr (std::is_void_v<decltype(model_.add_input(input, tick))>) {
-      model_.add_input(input, tick);
+      explaining("add_input()", [&] { model_.add_input(input, tick); });
       return IgnitionSite{.tick = tick};
     } else {
-      return model_.add_input(input, tick);
+      return explaining("add_input()", [&] { return model_.add_input(input, tick); });
     }
   }
 
   bool habitable(Square square, Tick tick) override {
     if constexpr (HasHabitable<M>) {
-      return model_.habitable(square, tick);
+      return explaining("habitable()", [&] { return model_.habitable(square, tick); });
     } else {
       return true;
     }
@@ -122,13 +140,18 @@ class KernelOf final : public Kernel {
 
   std::vector<PageNumber> pages(Square square) const override {
     if constexpr (HasPages<M>) {
-      return model_.pages(square);
+      return explaining("pages()", [&] { return model_.pages(square); });
     } else {
       return {};
     }
   }
 
   void step(TileStep& step) override {
+    explaining("step()", [&] { step_at_level(step); });
+  }
+
+ private:
+  void step_at_level(TileStep& step) {
     switch (level_) {
       case simd::Level::avx512:
         return step_avx512(step);
@@ -139,7 +162,6 @@ class KernelOf final : public Kernel {
     }
   }
 
- private:
   // Flattening copies the model's code into each of these, where it is compiled for that instruction set.
   [[TICKGRID_AVX512, gnu::flatten]] void step_avx512(TileStep& step) { step_with(step, simd::Avx512{}); }
   [[TICKGRID_AVX2, gnu::flatten]] void step_avx2(TileStep& step) { step_with(step, simd::Avx2{}); }
@@ -165,8 +187,9 @@ class KernelOf final : public Kernel {
 template <Model M>
 ModelEntry model() {
   detail::check_declarations<M>();
-  return {M::name,
-          [](const Setup& setup) -> std::unique_ptr<Kernel> { return std::make_unique<detail::KernelOf<M>>(setup); }};
+  return {M::name, [](const Setup& setup) -> std::unique_ptr<Kernel> {
+            return detail::explaining("constructor", [&] { return std::make_unique<detail::KernelOf<M>>(setup); });
+          }};
 }
 
 }  // namespace tickgrid

@@ -8,6 +8,7 @@
 #include <type_traits>
 
 #include "tickgrid/kernel.hpp"
+#include "tickgrid/misspellings.hpp"
 
 namespace tickgrid::detail {
 
@@ -86,6 +87,14 @@ constexpr void check_declarations() {
                 "`pages` must be a public `std::vector<PageNumber> pages(Square) const`");
   static_assert(HasDescribe<M> || !TICKGRID_DECLARES(M, describe),
                 "`describe` must be a public `Description describe() const`");
+  static_assert(HasHabitable<M> || !kMisspellsHabitable<M>,
+                "a public function looks like a misspelt `habitable`; correct its name, or make it private");
+  static_assert(HasAddInput<M> || !kMisspellsAddInput<M>,
+                "a public function looks like a misspelt `add_input`; correct its name, or make it private");
+  static_assert(HasPages<M> || !kMisspellsPages<M>,
+                "a public function looks like a misspelt `pages`; correct its name, or make it private");
+  static_assert(HasDescribe<M> || !kMisspellsDescribe<M>,
+                "a public function looks like a misspelt `describe`; correct its name, or make it private");
   static_assert(HasFar<M> || !TICKGRID_DECLARES(M, reach), "a model with `reach` needs a public type `Far`");
 
   if constexpr (HasFar<M>) {

@@ -20,6 +20,10 @@ MISTAKES = {
     "pages without const": (*member("std::vector<PageNumber> pages(Square) { return {}; }"), "`pages` must be"),
     "habitable without a tick": (*member("bool habitable(Square) { return true; }"), "`habitable` must be"),
     "input by reference": ("add_input(const Settings&", "add_input(Settings&", "`add_input` must be"),
+    "a letter left out": (*member("Description descibe() const;"), "misspelt `describe`"),
+    "a letter changed": (*member("bool habitible(Square, Tick) const;"), "misspelt `habitable`"),
+    "a letter added": ("add_input", "add_inputs", "misspelt `add_input`"),
+    "two letters swapped": (*member("std::vector<PageNumber> apges(Square) const;"), "misspelt `pages`"),
     "misspelt Far": ("Far", "Fare", "needs a public type `Far`"),
     "plane missing from fields": ("struct Cells {", "struct Cells { Plane<float> age;", "missing from `fields`"),
     "plane listed twice": ("fields{", 'fields{Field{"again", &Cells::sickness}, ', "listed twice"),
@@ -45,6 +49,12 @@ def compile_model(folder, text):
 def test_a_final_model_with_a_float_in_its_message_compiles(tmp_path):
     text = EXAMPLE.replace("class Blight", "class Blight final").replace("t vigour;", "t vigour; float size = 0;")
     result = compile_model(tmp_path, text)
+    assert result.returncode == 0, result.stderr
+
+
+def test_helpers_whose_names_are_like_those_of_optional_functions_compile(tmp_path):
+    helpers = "int page(Square); int ages; void add_inputs(const Settings&, Tick); private: Description described();"
+    result = compile_model(tmp_path, EXAMPLE.replace(*member(helpers)))
     assert result.returncode == 0, result.stderr
 
 
