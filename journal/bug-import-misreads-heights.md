@@ -13,7 +13,7 @@ name. Arc tangents come from a series, and projected positions are rounded.
 **Test.** `tests/cluster/test_awkward_rasters.py`.
 
 **Cost.** Digests change where any of this applies. Some slope files now need `slope_unit`. Elevations that are smoothed by
-the same factor everywhere still cannot be told from steeper slopes in percent. A projection's last bits still come from the
+the same factor everywhere cannot be told from steeper slopes in percent, so [that is now refused](bug-import-guesses-slope-unit.md). A projection's last bits still come from the
 C library, so rounding makes a difference between processors rare there, not impossible.
 
 **Three more cases.** GDAL gives the unit of a vertical coordinate system to every band, so LANDFIRE's trees of 15 m became trees of

@@ -473,11 +473,16 @@ def unit_that_fits(slopes_deg, measured_deg):
     known = ~np.isnan(measured_deg + slopes_deg["degrees"])
     if not known.any() or (mean_deg := measured_deg[known].mean(dtype="f8")) < 1:
         return None
-    for unit, tolerance in [("degrees", 0.3), ("percent", 0.15)]:
-        misses = (slopes_deg[unit] - measured_deg)[known] / mean_deg
-        if -0.2 < misses.mean(dtype="f8") < 0.25 and np.abs(misses).mean(dtype="f8") < tolerance:
-            return unit
-    return None
+
+    def error(reading_deg):
+        misses = (reading_deg - measured_deg)[known] / mean_deg
+        return np.abs(misses).mean(dtype="f8") if -0.2 < misses.mean(dtype="f8") < 0.25 else math.inf
+
+    # Steep slopes in percent look much like degrees if the elevations are in feet and do not say so.
+    percent_over_feet = arctan2_deg(slopes_deg["degrees"], 100 * METRES["ft"])
+    if error(slopes_deg["degrees"]) < min(0.3, error(percent_over_feet)):
+        return "degrees"
+    return "percent" if error(slopes_deg["percent"]) < 0.15 else None
 
 
 def slope_in_degrees(layer, values, measured_deg, options):
@@ -489,7 +494,9 @@ def slope_in_degrees(layer, values, measured_deg, options):
     if not unit:
         signs = {unit for unit, name in [("percent", "slpp"), ("degrees", "slpd")] if name in layer.name}
         signs |= {"percent"} if np.nanmax(values) > 90 else set()
-        if fitting := unit_that_fits(slopes_deg, measured_deg):
+        fitting = unit_that_fits(slopes_deg, measured_deg)
+        # Degrees over elevations that are 45% too flat fit just as percent does, so that alone proves nothing.
+        if fitting == "degrees" or (fitting and signs):
             signs.add(fitting)
         if len(signs) != 1 and np.nanmax(values) > 0:
             layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent"')

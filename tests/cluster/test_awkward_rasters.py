@@ -152,6 +152,20 @@ def test_smooth_elevations_do_not_make_degrees_percent(land):
     assert "could be in either unit" in refusal(land.scenario(layers))
 
 
+@pytest.mark.parametrize("factor", [0.5, 0.55, 0.6])
+def test_elevations_that_are_too_flat_everywhere_do_not_make_degrees_percent(land, factor):
+    layers = land.layers() | {"elevation": land.write("flat.tif", land.values["elevation"] * factor)}
+    assert "could be in either unit" in refusal(land.scenario(layers))
+
+
+def test_elevations_in_feet_do_not_make_percent_degrees(land):
+    """A slope of 60% is one of 63 degrees if its heights are taken for metres."""
+    percent = land.write("percent.tif", np.full_like(land.values["fuel"], 60))
+    feet = land.write("feet.tif", hillside_m(30) * 0.6 / np.tan(np.radians(20)) / 0.3048)
+    layers = {"fuel": land.layers()["fuel"], "elevation": feet, "slope": percent}
+    assert "could be in either unit" in refusal(land.scenario(layers))
+
+
 def test_an_import_is_the_same_on_any_processor(land):
     """Every aspect is within a rounding error of half a degree."""
     rows, columns = np.indices((256, 3 * 360))
