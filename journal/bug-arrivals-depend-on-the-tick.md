@@ -15,3 +15,13 @@ It also changes arrival times that a forecaster has already seen, and throws a c
 
 **What would work.** Either several exchanges in a tick, until no tile has news, or each tile computing again all the fire that can reach it within the
 tick, from copies of its neighbours' cells and paths. The first is another runtime. The second is another model, and needs a limit on how far a fire runs in a tick.
+
+**Is an exact fix impossible?** Only for tiles that compute nothing but their own cells. Take two runs that differ only in a fire that is about to cross
+into a tile within the tick. That tile has the same cells and messages in both, so it publishes the same, and in one of them that is wrong. The argument
+says nothing against copies of the neighbours, and a fire's run in a tick [now has a limit](bug-fast-fire-falls-behind.md). But a path from a trail may be due
+before the cell that offers it has caught, so that limit does not bound how far a cell's influence goes. Nobody has built it.
+
+**The bound.** A slower path can take a cell only in a tick before the quicker one is heard of. So the fire loses at most a tick at each border,
+and at each flight of an ember, which is also heard of a tick later. It is not true that times are good to one tick. A cell that is lit by another
+path hands on another trail, and the cells beyond get another share of [the grid's own error](fire-spread.md). With cells of 30 m, that moved an
+arrival by 13 s between ticks of 0.25 s and of 1 s.

@@ -17,6 +17,4 @@ demands that of the night alone, and `TheWindsOfAWetNightCostNothingInTheMorning
 **The cost.** Runs whose weather changes have other digests, and more paths wait as messages. A cell that catches takes time for every reading in dry
 weather since the fire was 32 cells away, with no bound. The case above took about 16 s instead of 3.
 
-**What is left.** A path is straight, so the fire cannot tack with a wind whose direction swings faster than it crosses a cell. That made
-fires up to 18% smaller than in a steady wind, where they should be larger. `tests/known_issues/test_wildfire_limits.py` shows it. A path
-would have to carry how far it has strayed from its line, for which its 16 bytes have no room. That has not been tried.
+**What was left.** The fire could not tack with a wind that swings. [It now does](bug-swinging-wind-shrinks-the-fire.md).

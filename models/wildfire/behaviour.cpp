@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace tickgrid::models::fire {
 namespace {
@@ -30,7 +31,50 @@ struct Axis {
 
 bool burns(Ground ground) { return find_fuel_model(ground.fuel) != nullptr; }
 
+/// One coordinate of a ray, in plots.
+struct RayAxis {
+  double until_border_ms(double speed) const {
+    return speed == 0 ? HUGE_VAL : std::max(0.0, (double(plot + (speed > 0 ? 1 : 0)) - at) / speed);
+  }
+  void enter_next(double speed) {
+    at = double(plot + (speed > 0 ? 1 : 0));
+    entered = speed > 0 ? 1 : -1;
+    plot += entered;
+  }
+  void move(double distance) {
+    at += distance;
+    if (distance != 0) entered = 0;
+  }
+  bool would_turn_back(double speed) const { return speed * entered < 0; }
+
+  double at;
+  std::int64_t plot = std::int64_t(std::floor(at));
+  int entered = 0;  ///< the way that it crossed the border on which it stands, if any
+};
+
 }  // namespace
+
+double midflame_ft_min(const Options& options, Ground ground) {
+  if (options.wind_is_midflame) return 60 / kFoot_m;
+  const double shelter =
+      options.wind_to_20ft *
+      wind_adjustment(*find_fuel_model(ground.fuel), ground.canopy_cover_pct / 100.0, ground.canopy_height_m / kFoot_m);
+  return shelter * 60 / kFoot_m;
+}
+
+/// The runs that take `pace` or less are those for which (run - centre)' M (run - centre) <= scale.
+Ellipse::Motion Ellipse::facing(Vector normal) const {
+  const double xx = 1 + gradient.x * gradient.x - lead.x * lead.x;
+  const double xy = gradient.x * gradient.y - lead.x * lead.y;
+  const double yy = 1 + gradient.y * gradient.y - lead.y * lead.y;
+  const double over_determinant = 1 / (xx * yy - xy * xy);
+  const auto solve = [&](Vector v) { return Vector{yy * v.x - xy * v.y, xx * v.y - xy * v.x} * over_determinant; };
+  const Vector centre = solve(lead);
+  const Vector outwards = solve(normal);
+  const double over_depth = 1 / dot(normal, outwards);
+  const double stretch = std::sqrt((1 + dot(lead, centre)) * over_depth) / pace;
+  return {centre * (1 / pace) + outwards * stretch, stretch * over_depth * over_determinant};
+}
 
 Behaviour::Behaviour(Landscape landscape, const Options& options)
     : landscape_(std::move(landscape)),
@@ -55,7 +99,7 @@ void Behaviour::forget() {
   fuel_beds_.clear();
 }
 
-std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms, double progress) {
+std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms) {
   constexpr double kTie = 1e-9;
   Axis x(in_plots(line.from.x), in_plots(line.to.x));
   Axis y(in_plots(line.from.y), in_plots(line.to.y));
@@ -65,7 +109,7 @@ std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms, d
     const Ground ground = landscape_.at(x.plot, y.plot);
     if (!burns(ground)) return std::nullopt;
     if (const double from = std::max(done, progress); until > from) {
-      const Timing plot = cross(ground, (line.to - line.from) * (until - from), timing.due_ms);
+      const Timing plot = cross(ground, (line.to - line.from) * (until - from), timing.due_ms, crossing_ms);
       timing = {plot.due_ms, timing.progress + plot.progress * (until - from)};
     }
     if (until == 1) return timing;
@@ -83,13 +127,13 @@ std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms, d
   }
 }
 
-Timing Behaviour::cross(Ground ground, Vector run, double left_ms) {
+Timing Behaviour::cross(Ground ground, Vector run, double left_ms, const auto& crossing_ms) {
   double time_ms = left_ms;
   double share_left = 1;
   bool arrives = false;
   const auto stops_in = [&](const Period& period, double end_ms) {
     ++periods_read_;
-    const double needed_ms = ellipse(ground, period).crossing_ms(run);
+    const double needed_ms = crossing_ms(ellipse(ground, period), run);
     // No wind moves a fire in wet fuel, so the readings of a whole night can be passed over.
     if (needed_ms == HUGE_VAL && period.moisture_ends_ms > end_ms) {
       time_ms = std::min(period.moisture_ends_ms, present_.start_ms);
@@ -109,12 +153,87 @@ Timing Behaviour::cross(Ground ground, Vector run, double left_ms) {
     weather_->any_past_period(Milliseconds(time_ms), present_.start_ms, stops_in);
   }
   if (arrives) return {time_ms, 1};
-  return {time_ms + ellipse(ground, present_).crossing_ms(run), 1 - share_left};
+  return {time_ms + crossing_ms(ellipse(ground, present_), run), 1 - share_left};
+}
+
+std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
+  return walk(line, at_ms, 0, [](const Ellipse& shape, Vector run) { return shape.crossing_ms(run); });
+}
+
+std::optional<Timing> Behaviour::time_front(const Segment& line, Vector normal, double at_ms, double progress) {
+  return walk(line, at_ms, progress, [&](const Ellipse& shape, Vector run) {
+    return shape.pace == HUGE_VAL ? HUGE_VAL : dot(normal, run) / dot(normal, shape.facing(normal).velocity);
+  });
+}
+
+Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distance, const RayFilter& may_run) {
+  constexpr double kStretch = 0.5;
+  Ray ray{.at = from, .time_ms = left_ms, .present_at = from};
+  RayAxis x{in_plots(from.x)};
+  RayAxis y{in_plots(from.y)};
+  Vector checked = from;
+  int borders_left = 256;  // Four plots can hand a ray round their corner for ever.
+  bool stopped = false;
+
+  // Runs to the end of the period, of the plot or of a stretch, whichever is first.
+  const auto run_on = [&](const Ellipse& shape, double end_ms) {
+    auto [velocity, radius] = shape.facing(normal);
+    if (x.would_turn_back(velocity.x) || y.would_turn_back(velocity.y)) {
+      // Two plots drive it towards each other, so it runs along their border.
+      const Vector along{x.would_turn_back(velocity.x) ? 0 : velocity.x,
+                         y.would_turn_back(velocity.y) ? 0 : velocity.y};
+      if (dot(along, normal) <= 0) return false;
+      velocity = along * (1 / shape.crossing_ms(along));
+    }
+    const Vector plots = velocity * plots_per_cell_;
+    const double across_ms = x.until_border_ms(plots.x);
+    const double down_ms = y.until_border_ms(plots.y);
+    const double arrives_ms = std::max(0.0, distance - dot(ray.at - from, normal)) / dot(velocity, normal);
+    const double stretch_ms = 2 * kStretch / (std::abs(velocity.x) + std::abs(velocity.y));
+    const double step_ms = std::min({end_ms - ray.time_ms, across_ms, down_ms, arrives_ms, stretch_ms});
+
+    ray.at = ray.at + velocity * step_ms;
+    ray.radius += radius * step_ms;
+    ray.time_ms = step_ms == end_ms - ray.time_ms ? end_ms : ray.time_ms + step_ms;
+    x.move(plots.x * step_ms);
+    y.move(plots.y * step_ms);
+    if (const Vector stretch = ray.at - checked; step_ms == arrives_ms || dot(stretch, stretch) > kStretch * kStretch) {
+      if (!may_run({std::exchange(checked, ray.at), ray.at})) return false;
+    }
+    ray.arrived = step_ms == arrives_ms;
+    if (ray.arrived || (step_ms != across_ms && step_ms != down_ms)) return !ray.arrived;
+    step_ms == across_ms ? x.enter_next(plots.x) : y.enter_next(plots.y);
+    return --borders_left > 0;
+  };
+  const auto stops_in = [&](const Period& period, double end_ms) {
+    ++periods_read_;
+    while (!stopped && ray.time_ms < end_ms) {
+      const Ground ground = landscape_.at(x.plot, y.plot);
+      if (!burns(ground)) return stopped = true;
+      const Ellipse& shape = ellipse(ground, period);
+      if (shape.pace == HUGE_VAL) {
+        ray.time_ms = std::max<double>(end_ms, std::min(period.moisture_ends_ms, present_.start_ms));
+        return ray.time_ms > end_ms;
+      }
+      stopped = !run_on(shape, end_ms);
+    }
+    return stopped;
+  };
+  while (!stopped && ray.time_ms < present_.start_ms) {
+    weather_->any_past_period(Milliseconds(ray.time_ms), present_.start_ms, stops_in);
+  }
+  ray.present_at = ray.at;
+  stops_in(present_, HUGE_VAL);
+  return ray;
+}
+
+const Ellipse& Behaviour::ellipse_at(Vector at, Milliseconds at_ms) {
+  return ellipse(ground(at), at_ms < present_.start_ms ? weather_->at(at_ms) : present_);
 }
 
 double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms) {
   if (!burns(ground(at))) return 0;
-  const Ellipse& shape = ellipse(ground(at), at_ms < present_.start_ms ? weather_->at(at_ms) : present_);
+  const Ellipse& shape = ellipse_at(at, at_ms);
   if (direction == Vector{}) return shape.heat_kj_m2 * shape.head_m_s;
   return shape.heat_kj_m2 * shape.length_on_slope(direction) * options_.cell_m * 1000 / shape.crossing_ms(direction);
 }
@@ -135,11 +254,7 @@ Ellipse Behaviour::work_out(Ground ground, const Period& period) {
   const std::uint64_t bed_key = std::uint64_t{period.moisture_ends_ms} << 8 | ground.fuel;
   const FuelBed& bed = fuel_beds_.try_emplace(bed_key, fuel, period.moisture_pct).first->second;
 
-  const double shelter = options_.wind_is_midflame
-                             ? 1
-                             : options_.wind_to_20ft * wind_adjustment(fuel, ground.canopy_cover_pct / 100.0,
-                                                                       ground.canopy_height_m / kFoot_m);
-  const Vector wind_ft_min = period.wind_m_s * (shelter * 60 / kFoot_m);
+  const Vector wind_ft_min = period.wind_m_s * midflame_ft_min(options_, ground);
   const Vector uphill = heading(ground.aspect_deg + 180);
   const Vector sideways{-uphill.y, uphill.x};
   const double stretch = 1 / maths::cos_degrees(ground.slope_deg);

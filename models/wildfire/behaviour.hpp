@@ -2,6 +2,7 @@
 // ground in each period of weather.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <unordered_map>
 
@@ -24,7 +25,23 @@ struct Ellipse {
     return std::sqrt(dot(run, run) + dot(gradient, run) * dot(gradient, run));
   }
   double crossing_ms(Vector run) const { return pace * (length_on_slope(run) - dot(lead, run)); }
+
+  /// Which way the front faces where the fire runs in this direction. It is not a unit vector.
+  Vector normal_at(Vector run) const {
+    return (run + gradient * dot(gradient, run)) * (1 / length_on_slope(run)) - lead;
+  }
+
+  /// How a point of the outline moves, in cells a millisecond.
+  struct Motion {
+    Vector velocity;
+    double radius = 0;  ///< of the outline's curve there
+  };
+  /// That of the point which faces along this unit vector. No other gets as far in that direction.
+  Motion facing(Vector normal) const;
 };
+
+/// The wind at the flames, for each metre a second that the weather has. The ground must be able to burn.
+double midflame_ft_min(const Options& options, Ground ground);
 
 /// How fire runs along a line.
 struct Timing {
@@ -33,6 +50,18 @@ struct Timing {
   /// The share of the line that it had run when the present period of weather began.
   double progress = 0;
 };
+
+/// Where a point of the front has got to that always faces the same way, which is Huygens's principle.
+struct Ray {
+  Vector at;
+  double time_ms = 0;
+  double radius = 0;  ///< how far sideways it would be if it faced a radian further round
+  Vector present_at;  ///< where it was when the present period of weather began
+  bool arrived = false;
+};
+
+/// Sees each stretch of a ray, of about half a cell, and returns whether it may go on.
+using RayFilter = std::function<bool(const Segment&)>;
 
 class Behaviour {
  public:
@@ -51,14 +80,22 @@ class Behaviour {
 
   Ground ground(Vector at) { return landscape_.at(plot_of(at.x), plot_of(at.y)); }
 
-  /// Times fire that has run the share `progress` of a line at `at_ms`. Nothing if some fuel on the line can never
+  /// Times fire that sets out along a line at `at_ms`. Nothing if some fuel on the line can never
   /// burn. This takes time for each change of weather between then and the arrival, but for those in wet fuel.
-  std::optional<Timing> time_along(const Segment& line, double at_ms, double progress = 0);
+  std::optional<Timing> time_along(const Segment& line, double at_ms);
+  /// The same for a straight front that faces along the unit vector `normal`, and had got the share `progress` of the
+  /// way at `at_ms`. No fire on such ground is quicker than that, however it tacks.
+  std::optional<Timing> time_front(const Segment& line, Vector normal, double at_ms, double progress = 0);
+  /// Follows a ray over the ground that it really meets, until it is `distance` further along `normal` or is stopped.
+  Ray follow(Vector from, double left_ms, Vector normal, double distance, const RayFilter& may_run);
+
+  /// The ground there must be able to burn.
+  const Ellipse& ellipse_at(Vector at, Milliseconds at_ms);
 
   /// Byram's intensity where a fire runs in this direction, or at its head if that is zero. Zero if it cannot burn.
   double intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms);
 
-  /// How many past periods of weather time_along() has looked at, which is what it costs.
+  /// How many past periods of weather the timing of paths has looked at, which is what it costs.
   std::uint64_t periods_read() const { return periods_read_; }
 
  private:
@@ -71,7 +108,8 @@ class Behaviour {
   /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
   double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
   std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(in_plots(cells))); }
-  Timing cross(Ground ground, Vector run, double left_ms);
+  std::optional<Timing> walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms);
+  Timing cross(Ground ground, Vector run, double left_ms, const auto& crossing_ms);
   const Ellipse& ellipse(Ground ground, const Period& period);
   Ellipse work_out(Ground ground, const Period& period);
 

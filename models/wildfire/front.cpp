@@ -15,13 +15,15 @@ Vector start_of(const Letter& letter) {
          Vector{double(letter.path.from_x), double(letter.path.from_y)} * (1 / Path::kStepsInCell);
 }
 
-Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(std::llround(time_ms)) : kNeverMs; }
+Segment line_of(const Letter& letter) { return {start_of(letter), centre_of(letter.to)}; }
 
-Path timed(Path path, Timing timing) {
-  path.due_ms = rounded(timing.due_ms);
-  path.progress = std::uint32_t(std::floor(std::min(timing.progress, 1.0) * Path::kWholeWay + 0.5));
-  return path;
+double degrees_of(std::uint32_t bearing) { return bearing * 360.0 / Path::kBearings; }
+
+std::uint32_t nearest_bearing(double degrees) {
+  return std::uint32_t(std::llround(degrees / 360 * Path::kBearings)) % Path::kBearings;
 }
+
+Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(std::llround(time_ms)) : kNeverMs; }
 
 double on_step(double cells) { return std::floor(cells * Path::kStepsInCell + 0.5) / Path::kStepsInCell; }
 
@@ -58,7 +60,6 @@ Front::Front(const Options& options, Behaviour& behaviour, const Events& events,
              Point origin, Cells& cells)
     : options_(options),
       behaviour_(behaviour),
-      weather_(weather),
       present_(weather.at(options.start_of(tick))),
       progress_ms_(weather.at(options.start_of(std::max<Tick>(tick - 1, 0))).start_ms),
       tick_(tick),
@@ -108,33 +109,78 @@ void Front::advance() {
   while (!due_.empty()) {
     const Letter letter = due_.top();
     due_.pop();
-    if (!has_burnt(letter.to) && can_ever_burn(letter.to)) catch_fire(letter);
+    if (has_burnt(letter.to) || !can_ever_burn(letter.to)) continue;
+    letter.path.course == Course::open ? settle(letter) : catch_fire(letter);
   }
   // A path that another will beat is kept, as the weather may yet change in its favour.
   std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
 }
 
-void Front::offer(Point cell, Vector from, Milliseconds left_ms) {
+void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Path& parent) {
   const Segment line{from, centre_of(cell)};
   if (line.from == line.to || firebreaks_.block(line)) return;
-  const std::optional<Timing> timing = behaviour_.time_along(line, left_ms);
-  if (!timing) return;
   const Vector steps = (line.from - line.to) * Path::kStepsInCell;
-  route({cell, timed({std::int16_t(steps.x), std::int16_t(steps.y), left_ms}, *timing)});
+  Path path{std::int16_t(steps.x), std::int16_t(steps.y), left_ms};
+  std::optional<Timing> timing;
+  if (left_ms >= present_.start_ms) {
+    timing = behaviour_.time_along(line, left_ms);
+  } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
+    path.course = Course::open;
+    path.bearing = guess_bearing(line, left_ms, parent);
+    timing = behaviour_.time_front(line, heading(degrees_of(path.bearing)), left_ms);
+  }
+  if (timing) route({cell, timed(path, *timing)});
+}
+
+/// Progress is rounded up in some ticks and down in others, so that the errors of many small steps do not add up.
+Path Front::timed(Path path, Timing timing) const {
+  const double dither = std::uint32_t(tick_) * 0x9e3779b9U / 0x1p32;
+  path.due_ms = rounded(timing.due_ms);
+  path.progress = std::uint32_t(std::clamp(timing.progress * Path::kWholeWay + dither, 0.0, Path::kWholeWay - 1));
+  return path;
+}
+
+/// Any bearing that leads along the line will do, but a good one puts off the settling of the path for longer.
+std::uint32_t Front::guess_bearing(const Segment& line, Milliseconds left_ms, const Path& like) {
+  const Vector run = line.to - line.from;
+  const auto leads_on = [&](std::uint32_t bearing) { return dot(heading(degrees_of(bearing)), run) > 0; };
+  if (like.course != Course::steady && leads_on(like.bearing)) return like.bearing;
+  const std::uint32_t straight = nearest_bearing(bearing_of(behaviour_.ellipse_at(line.to, left_ms).normal_at(run)));
+  return leads_on(straight) ? straight : nearest_bearing(bearing_of(run));
 }
 
 void Front::time_again(Letter letter) {
-  const Segment line{start_of(letter), centre_of(letter.to)};
+  const Segment line = line_of(letter);
   if (firebreaks_.block(line)) return;
+  Path& path = letter.path;
+  // A new firebreak may lie across a tack.
+  if (path.course == Course::tacking) path.course = Course::open;
   // A path from another tile may have been due before the weather changed.
-  if (Path& path = letter.path; present_.start_ms > progress_ms_ && path.due_ms > present_.start_ms) {
-    const bool from_start = weather_.changes_between(path.left_ms, present_.start_ms) <= kMostChangesFromStart;
-    const std::optional<Timing> timing =
-        from_start ? behaviour_.time_along(line, path.left_ms)
-                   : behaviour_.time_along(line, progress_ms_, path.progress / Path::kWholeWay);
-    path = timed(path, timing.value());
+  if (present_.start_ms > progress_ms_ && path.due_ms > present_.start_ms) {
+    const bool was_steady = path.course == Course::steady;
+    if (was_steady) path.bearing = guess_bearing(line, path.left_ms, path);
+    path.course = Course::open;
+    const Vector normal = heading(degrees_of(path.bearing));
+    const Milliseconds from_ms = was_steady ? path.left_ms : progress_ms_;
+    path = timed(path, behaviour_.time_front(line, normal, from_ms, path.progress / Path::kWholeWay).value());
   }
   route(letter);
+}
+
+/// Finds the quickest way for a path, from its start, and sends it on with the time that this takes.
+void Front::settle(Letter letter) {
+  const Segment line = line_of(letter);
+  Path& path = letter.path;
+  Tacking::Way way =
+      Tacking(behaviour_, firebreaks_, line, path.left_ms).quickest(degrees_of(path.bearing), path.due_ms);
+  path.course = way.tacks ? Course::tacking : Course::straight;
+  path.bearing = nearest_bearing(way.bearing_deg);
+  if (!way.tacks && way.timing.due_ms >= options_.start_of(tick_ + 1) - 1) {
+    // A later wind may yet make a tack pay. But where the ground forbids that, the front says nothing once it is past.
+    const Timing front = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms).value();
+    if (front.due_ms > present_.start_ms) way.timing.progress = front.progress;
+  }
+  route({letter.to, timed(path, way.timing)});
 }
 
 void Front::route(const Letter& letter) {
@@ -157,9 +203,12 @@ void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity
 
 void Front::catch_fire(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
-  const Vector run = centre - start_of(letter);
+  Vector run = centre - start_of(letter);
   // A path that is due just as the weather changes has run in the weather before.
   const Milliseconds burns_ms = run == Vector{} ? letter.path.due_ms : std::max(letter.path.due_ms, 1U) - 1;
+  if (letter.path.course == Course::tacking) {
+    run = behaviour_.ellipse_at(centre, burns_ms).facing(heading(degrees_of(letter.path.bearing))).velocity;
+  }
   record(letter.to, kFlaming, letter.path.due_ms, behaviour_.intensity_kw_m(centre, run, burns_ms));
   caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);
@@ -173,6 +222,14 @@ std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
   if (start == centre) return std::nullopt;
   const Vector back = start - centre;
   if (length(back) <= kTrail) return Trail{start, left_ms};
+  if (letter.path.course == Course::tacking) {
+    Tacking tacking(behaviour_, firebreaks_, {start, centre}, left_ms);
+    if (const std::optional<Ray> ray = tacking.approach(degrees_of(letter.path.bearing), kTrail)) {
+      const Vector nearer{on_step(ray->at.x), on_step(ray->at.y)};
+      // Rounding must not take it across the corner of a road.
+      if (behaviour_.time_along({ray->at, nearer}, present_.start_ms)) return Trail{nearer, rounded(ray->time_ms)};
+    }
+  }
   const Vector exact = centre + back * (kTrail / length(back));
   const Vector nearer{on_step(exact.x), on_step(exact.y)};
   const std::optional<Timing> timing = behaviour_.time_along({start, nearer}, left_ms);
@@ -187,13 +244,14 @@ void Front::spread_from(const Letter& letter) {
     for (int dx = -1; dx <= 1; ++dx) {
       const Point next{letter.to.x + dx, letter.to.y + dy};
       if (has_burnt(next) || (next.x | next.y) >= kMapSide) continue;
-      offer(next, centre, letter.path.due_ms);
-      if (trail) offer(next, trail->start, trail->left_ms);
+      offer(next, centre, letter.path.due_ms, letter.path);
+      if (trail) offer(next, trail->start, trail->left_ms, letter.path);
     }
   }
   if (!trail) return;
   const Vector ahead = centre + nearest_leap(centre - trail->start);
-  if (ahead.x > 0 && ahead.y > 0) offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms);
+  if (ahead.x <= 0 || ahead.y <= 0) return;
+  offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms, letter.path);
 }
 
 /// An ember rises in proportion to the flames, and is carried by the wind while it falls.

@@ -5,6 +5,9 @@
 // cell to cell let the fire turn. Trails and leaps keep it straight in any direction, without which a long ellipse
 // would lose most of its area (journal/fire-spread.md).
 //
+// A path that has seen the weather change may tack (tacking.hpp). Finding that way is slow, so it is put off until the
+// path could be due, and most paths are beaten before then.
+//
 // Paths are taken in order of time, so the fire may cross many cells in a tick. One that enters another tile may be a
 // tick late, but keeps its time, and the fire catches up.
 #pragma once
@@ -14,6 +17,7 @@
 #include "wildfire/behaviour.hpp"
 #include "wildfire/events.hpp"
 #include "wildfire/state.hpp"
+#include "wildfire/tacking.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -28,11 +32,8 @@ class Front {
   /// In cells: how far behind a burning cell its paths may start, and how far ahead of it they may end.
   static constexpr int kTrail = 32;
   static constexpr int kLongestLeap = 12;
-  /// A waiting path is timed again from its start until it has seen so many changes of weather. After that it is timed
-  /// on from its progress, which is rounded but takes constant time.
-  static constexpr int kMostChangesFromStart = 64;
   /// It reads the ground no further than this from its tile.
-  static constexpr int kMargin = kTrail + kLongestLeap + 2;
+  static constexpr int kMargin = kTrail + kLongestLeap + Tacking::kWidestTack + 4;
 
   Front(const Options& options, Behaviour& behaviour, const Events& events, const Weather& weather, Tick tick,
         Point origin, Cells& cells);
@@ -62,8 +63,11 @@ class Front {
   }
   bool goes_out(Point cell, Milliseconds lands_ms);
   bool can_ever_burn(Point cell);
-  void offer(Point cell, Vector from, Milliseconds left_ms);
+  void offer(Point cell, Vector from, Milliseconds left_ms, const Path& parent);
+  Path timed(Path path, Timing timing) const;
+  std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, const Path& like);
   void time_again(Letter letter);
+  void settle(Letter letter);
   void route(const Letter& letter);
   void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
   void catch_fire(const Letter& letter);
@@ -73,7 +77,6 @@ class Front {
 
   const Options& options_;
   Behaviour& behaviour_;
-  const Weather& weather_;
   Period present_;
   /// When the period of the tick before began, which is what the paths that arrive have their progress for.
   Milliseconds progress_ms_;

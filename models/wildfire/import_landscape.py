@@ -702,6 +702,12 @@ def overview_of(ground, elevation):
     return facts, heights.astype("<i2").tobytes() + ground["fuel"][step // 2 :: step, step // 2 :: step].tobytes()
 
 
+def steepest_of(ground):
+    """[fuel, slope in degrees] for each fuel that burns. The model limits the length of a tick by them."""
+    codes = np.flatnonzero(np.bincount(ground["fuel"].ravel()))
+    return [[int(code), int(ground["slope"][ground["fuel"] == code].max())] for code in codes[burnable(codes)]]
+
+
 def pages_of(ground):
     for row in range(0, ground.shape[0], PAGE_SIDE):
         for column in range(0, ground.shape[1], PAGE_SIDE):
@@ -779,7 +785,8 @@ def contents(options):
     ignitions = read_ignitions(options["ignitions"], grid) if "ignitions" in options else []
     warn_of_barren_ignitions(ignitions, ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
-    yield from (json.dumps(facts_of(grid) | overview_facts | {"ignitions": ignitions}).encode(), overview)
+    facts = facts_of(grid) | overview_facts | {"ignitions": ignitions, "steepest": steepest_of(ground)}
+    yield from (json.dumps(facts).encode(), overview)
     yield from pages_of(ground)
 
 

@@ -91,8 +91,10 @@ Landscape::Landscape(const Settings& table, std::uint32_t seed) {
   const Settings kind = table["generate"];
   if (kind.text() == "valleys") {
     source_ = Valleys(seed);
+    fastest_ = Valleys::fastest();
   } else if (kind.text() == "uniform") {
-    source_ = read_uniform_ground(table);
+    fastest_ = {read_uniform_ground(table)};
+    source_ = fastest_.front();
   } else {
     kind.refuse(R"(must be "valleys" or "uniform")");
   }
@@ -109,6 +111,10 @@ Landscape::Landscape(const Imported& imported) {
     place_.lon_lat.push_back({any(point.list().at(0)), any(point.list().at(1))});
   }
   true_north_deg_ = any(facts["true_north_deg"]);
+  for (const Settings& steepest : facts["steepest"].list()) {
+    const std::vector<Settings> pair = steepest.list();
+    fastest_.push_back({std::uint8_t(pair.at(0).integer(1, 255)), std::uint8_t(pair.at(1).integer(0, 80))});
+  }
 
   Overview overview{count("plots_per_pixel"), count("overview_width"), count("overview_height")};
   const std::size_t pixels = std::size_t(overview.width) * overview.height;

@@ -24,6 +24,8 @@ class Landscape {
   /// Where north lies, clockwise from the top of the map.
   double true_north_deg() const { return true_north_deg_; }
   Overview overview() const;
+  /// For each fuel, ground on which it burns as fast as anywhere in the landscape.
+  const std::vector<Ground>& fastest() const { return fastest_; }
 
   /// The imported pages that hold these plots. The bounds are inclusive, and may lie outside the landscape.
   std::vector<PageNumber> pages(std::int64_t west, std::int64_t north, std::int64_t east, std::int64_t south) const;
@@ -61,6 +63,7 @@ class Landscape {
   std::variant<Rasters, Valleys, Uniform> source_;
   Georeference place_;
   double true_north_deg_ = 0;
+  std::vector<Ground> fastest_;
   std::shared_ptr<SharedPages> shared_ = std::make_shared<SharedPages>();
 
   const Pages* pages_ = nullptr;

@@ -21,20 +21,32 @@ struct Cells {
 
 enum class Kind : std::uint32_t { path, puff };
 
-/// Fire that is running in a straight line to the centre of a cell. It is sent to that cell again in each tick until
-/// it is due. One that starts where it ends is an ember.
+/// What is known of how a path runs.
+enum class Course : std::uint32_t {
+  steady,    ///< It runs straight, and the weather has not changed since it left.
+  open,      ///< The weather has changed. It is due no sooner than it says, and its course is settled then.
+  straight,  ///< It is settled, until the next change.
+  tacking,   ///< Likewise, and it leaves its line to go with each wind.
+};
+
+/// Fire that is running to the centre of a cell. It is sent to that cell again in each tick until it is due. One that
+/// starts where it ends is an ember.
 struct Path {
   static constexpr double kStepsInCell = 256;
-  static constexpr double kWholeWay = (1U << 31) - 1;
+  static constexpr std::uint32_t kBearings = 1U << 10;
+  static constexpr double kWholeWay = 1U << 19;
 
   std::int16_t from_x = 0;  ///< relative to the cell, in steps
   std::int16_t from_y = 0;
   Milliseconds left_ms = 0;
   Milliseconds due_ms = 0;  ///< if the weather holds
   Kind kind : 1;            ///< zero, which is Kind::path
-  /// How far it had got when the present period of weather began, out of kWholeWay. At the next change of weather it
-  /// can be timed on from there, so that the cost of a change does not grow with the number of earlier ones.
-  std::uint32_t progress : 31 = 0;
+  Course course : 2;        ///< zero, which is Course::steady
+  /// Unless it is steady: which way its piece of the front faces, out of kBearings, and how far that had got when the
+  /// present period of weather began, out of kWholeWay. At the next change of weather the front is timed on from there,
+  /// so that the cost of a change does not grow with the number of earlier ones.
+  std::uint32_t bearing : 10 = 0;
+  std::uint32_t progress : 19 = 0;
 };
 
 /// Smoke for one node of a tile's air.

@@ -12,6 +12,8 @@ class Valleys {
   explicit Valleys(std::uint32_t seed) : seed_(seed) {}
 
   Ground ground(std::int64_t column, std::int64_t row) const;
+  /// See Landscape::fastest().
+  static std::vector<Ground> fastest();
   double elevation_m(std::int64_t column, std::int64_t row) const;
 
  private:

@@ -25,6 +25,8 @@ inline double length(Vector a) { return std::sqrt(dot(a, a)); }
 /// The unit vector at an angle clockwise from the top of the map.
 inline Vector heading(double degrees) { return {maths::sin_degrees(degrees), -maths::cos_degrees(degrees)}; }
 
+inline double bearing_of(Vector direction) { return maths::atan2_degrees(direction.x, -direction.y); }
+
 inline Vector centre_of(Point cell) { return {cell.x + 0.5, cell.y + 0.5}; }
 
 }  // namespace tickgrid::models::fire

@@ -105,17 +105,7 @@ std::map<Milliseconds, Weather::Row> Weather::read_csv(const Settings& path, con
 
 void Weather::turn_wind(const Settings& input, Milliseconds from_ms) {
   const Wind wind{input["speed_m_s"].number(0, strongest_wind_m_s_), input["from_deg"].number(0, 360)};
-  live_winds_.replace({.first = from_ms, .last = from_ms},
-                      {from_ms, on_map(wind), live_winds_by(Tick{from_ms} - 1) + 1});
-}
-
-std::int64_t Weather::live_winds_by(Tick time_ms) const {
-  const LiveWind* latest = live_winds_.latest_by(time_ms);
-  return latest != nullptr ? latest->number : 0;
-}
-
-std::int64_t Weather::changes_between(Milliseconds from_ms, Milliseconds until_ms) const {
-  return forecast_after(until_ms) - forecast_after(from_ms) + live_winds_by(until_ms) - live_winds_by(from_ms);
+  live_winds_.replace({.first = from_ms, .last = from_ms}, {from_ms, on_map(wind)});
 }
 
 Period Weather::at(Milliseconds time_ms) const {

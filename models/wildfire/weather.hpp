@@ -45,13 +45,12 @@ class Weather {
   /// The period that is under way at that time.
   Period at(Milliseconds time_ms) const;
 
-  /// How many lines of the forecast and live winds take effect after `from_ms` and no later than `until_ms`.
-  std::int64_t changes_between(Milliseconds from_ms, Milliseconds until_ms) const;
-
   /// Calls ends_in(period, end_ms) for the period at `from_ms` and each after it, until that returns true or the next
   /// is the one at `now_ms`. Later periods are kept from the fire, as a live input may yet change them.
   bool any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& ends_in) const;
 
+  /// Its periods in order, without the live winds.
+  const std::vector<Period>& forecast() const { return *forecast_; }
   /// No wind in the run is stronger.
   double strongest_wind_m_s() const { return strongest_wind_m_s_; }
   /// The date and time at which the run starts, as parse_time() gives them, if the scenario has dates.
@@ -62,7 +61,6 @@ class Weather {
   struct LiveWind {
     Milliseconds start_ms = 0;
     Vector wind_m_s;
-    std::int64_t number = 0;  ///< from 1, in order of time
   };
   struct Row {
     Wind wind;
@@ -73,7 +71,6 @@ class Weather {
   Forecast::const_iterator forecast_after(Milliseconds time_ms) const {
     return std::ranges::upper_bound(*forecast_, time_ms, {}, &Period::start_ms);
   }
-  std::int64_t live_winds_by(Tick time_ms) const;
   Vector on_map(Wind wind) const { return heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s; }
 
   double true_north_deg_;

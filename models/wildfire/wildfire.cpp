@@ -1,10 +1,13 @@
 // A surface fire and its smoke on a real landscape. docs/wildfire.md says what is modelled and what is not.
+#include <sstream>
+
 #include "bundled.hpp"
 #include "tickgrid/model.hpp"
 #include "wildfire/appearance.hpp"
 #include "wildfire/burning.hpp"
 #include "wildfire/front.hpp"
 #include "wildfire/smoke.hpp"
+#include "wildfire/speed_limit.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -79,8 +82,7 @@ class Wildfire {
     if (kind == "firebreak") {
       events_.cut_firebreak(input, tick);
     } else if (kind == "wind") {
-      weather_.turn_wind(input, options_.start_of(tick));
-      behaviour_.forget();
+      turn_wind(input, tick);
     } else {
       input["kind"].refuse(R"(must be "ignite", "firebreak" or "wind")");
     }
@@ -126,7 +128,8 @@ class Wildfire {
         weather_(setup, options_, site.landscape.true_north_deg()),
         events_(grid_, options_.tick_ms, weather_.start_time()),
         behaviour_(site.landscape, options_),
-        smoke_(options_, grid_, setup.settings["tick_s"]) {
+        smoke_(options_, grid_, setup.settings["tick_s"]),
+        strongest_live_wind_m_s_(limit_speed(setup, options_, site.landscape, weather_)) {
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     const double cells_per_unit = ignitions->is_text() ? site.landscape.place().cell_m / options_.cell_m : 1;
@@ -134,6 +137,18 @@ class Wildfire {
       const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit);
       if (setup.warn) warn_if_idle(scheduled, setup);
     }
+  }
+
+  void turn_wind(const Settings& input, Tick tick) {
+    const Settings speed = input["speed_m_s"];
+    if (speed.number(0, weather_.strongest_wind_m_s()) > strongest_live_wind_m_s_) {
+      std::ostringstream mend;
+      mend << "could drive the fire further in a tick than the model can follow; send " << strongest_live_wind_m_s_
+           << " or less, or start a run with a shorter tick_s";
+      speed.refuse(mend.str());
+    }
+    weather_.turn_wind(input, options_.start_of(tick));
+    behaviour_.forget();
   }
 
   void warn_if_idle(const Ignition& ignition, const Setup& setup) const {
@@ -240,6 +255,7 @@ class Wildfire {
   Events events_;
   Behaviour behaviour_;
   Smoke smoke_;
+  double strongest_live_wind_m_s_;
 };
 
 }  // namespace

@@ -169,3 +169,26 @@ def test_santa_ana_is_the_same_on_a_cluster(up, tmp_path):
     records = up(scenario, 3, tick_ms=0, ticks=300, repartition_every=0.5).finish()
     assert_complete(records, golden.reference(scenario, "--ticks", 300))
     assert records[-1]["totals"]["burnt_cells"] > 1000
+
+
+def test_a_wind_that_swings_quickly_burns_no_less_than_a_steady_one(tmp_path):
+    """The fire is a sum of ellipses, and turning some of those cannot make it smaller (Brunn and Minkowski)."""
+
+    def burnt_cells(swing_deg):
+        headings = "hour,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n"
+        lines = [f"{tick / 3600},10,{270 + swing_deg * (-1) ** tick},4,5,6,30,60\n" for tick in range(400)]
+        (tmp_path / "wind.csv").write_text(headings + "".join(lines))
+        scenario = write_scenario(
+            tmp_path,
+            400,
+            tick_s=1,
+            wind_height="midflame",
+            landscape=dict(generate="uniform", fuel=4, side_m=9000),
+            weather="wind.csv",
+            ignitions=[dict(x=20, y=150)],
+            embers=dict(per_hectare=0),
+            smoke=dict(g_per_kg=0),
+        )
+        return golden.reference(scenario)[-1]["totals"]["burnt_cells"]
+
+    assert burnt_cells(15) >= 0.97 * burnt_cells(0)

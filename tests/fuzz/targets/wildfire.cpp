@@ -49,6 +49,7 @@ models::fire::GroundPage ground_of(const std::string& pattern) {
 ImportFiles import_of(const std::string& ignitions, const std::string& ground) {
   const std::string facts = fmt::format(
       R"({{"crs": "EPSG:32611", "west_m": 0, "north_m": 0, "plot_m": 30, "columns": 30, "rows": 30, "true_north_deg": 2,
+      "steepest": [[4, 80]],
       "lon_lat": [], "plots_per_pixel": 30, "overview_width": 1, "overview_height": 1, "ignitions": {}}})",
       ignitions);
   const models::fire::GroundPage page = ground_of(ground);

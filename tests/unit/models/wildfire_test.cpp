@@ -151,6 +151,35 @@ TEST(Wildfire, TheEllipseLiesOnTheSlope) {
 
 TEST(Wildfire, TheFireMayCrossManyCellsInATick) { expect_ellipse({7, 112}, 20); }
 
+TEST(Wildfire, ATickInWhichTheFireWouldFallBehindIsRefused) {
+  Plan plan{.wind_m_s = 1, .slope_deg = 60, .aspect_deg = 270};
+  const double longest_s = 64 / std::numbers::sqrt2 / plan.head_cells_s() / maths::cos_degrees(60);
+  plan.tick_s = longest_s + 1;
+  plan.ticks = 1000;
+  const std::string mend = fmt::format("lower tick_s to {} or less", std::floor(longest_s));
+  EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr(mend)));
+  plan.weather_csv = kCsvHeadings + std::string("0,0,270,4,5,6,30,60\n9,1,270,4,5,6,30,60\n10,0,270,4,5,6,30,60\n");
+  EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr(mend)));
+}
+
+TEST(Wildfire, ALiveWindInWhichTheFireWouldFallBehindIsRefused) {
+  Fire fire({.tick_s = 45 / Plan{7}.head_cells_s()});
+  fire.input(wind_input(7, 0));
+  EXPECT_THAT([&] { fire.input(wind_input(7.1, 0)); }, ThrowsMessage<UserError>(HasSubstr("send 7 or less")));
+}
+
+TEST(Wildfire, AtTheLongestTickTheFireIsNeverMoreThanTwoTicksBehind) {
+  constexpr Tick kTicks = 20;
+  for (const double from_deg : {270, 225, 203}) {
+    Plan plan{7, from_deg};
+    plan.tick_s = 45 / plan.head_cells_s();
+    Fire fire(plan);
+    for (Tick tick = 5; tick <= kTicks; tick += 5) {
+      EXPECT_GT(fire.run(5).extent(heading(from_deg + 180)), 45 * (tick - 2)) << from_deg;
+    }
+  }
+}
+
 TEST(Wildfire, AReadingInEveryTickLeavesTheEllipseAsItIs) { expect_ellipse({7, 112}, 300, true); }
 
 TEST(Wildfire, FlamesAtTheHeadAreByrams) {
@@ -325,6 +354,69 @@ TEST(Wildfire, LullsDoNotShrinkAFire) {
   const auto windy = [](Tick) { return "10,247,4,5,6,30,60"; };
   const auto lulls = [&](Tick tick) { return tick % 2 == 0 ? windy(tick) : "0,247,4,5,6,30,60"; };
   EXPECT_GE(cells_of_long_fire(30, 60, lulls), cells_of_long_fire(30, 30, windy));
+}
+
+/// Winds from `plan.from_deg`, `swing_deg` to either side in turn, each for `spell` ticks.
+Plan swinging(Plan plan, double swing_deg, Tick spell, Tick ticks) {
+  plan.weather_csv = kCsvHeadings;
+  for (Tick tick = 0; tick < ticks; tick += spell) {
+    const double from_deg = plan.from_deg + (tick / spell % 2 == 0 ? swing_deg : -swing_deg);
+    plan.weather_csv +=
+        fmt::format("{},{},{},4,5,6,30,60\n", double(tick) * plan.tick_s / 3600, plan.wind_m_s, from_deg);
+  }
+  return plan;
+}
+
+/// The area of the sum of two such ellipses, turned to either side, in each of which the head runs `run` cells.
+double area_of_sum(const Spread& spread, double swing_deg, double run) {
+  const double half_length = run / (1 + spread.eccentricity());
+  const double half_width = half_length / spread.length_to_width;
+  const auto outline = [&](double normal_deg) {
+    Vector sum;
+    for (const double turn_deg : {swing_deg, -swing_deg}) {
+      const Vector along = heading(turn_deg) * half_length;
+      const Vector across = heading(turn_deg + 90) * half_width;
+      const Vector parts{dot(along, heading(normal_deg)), dot(across, heading(normal_deg))};
+      sum = sum + (along * parts.x + across * parts.y) * (1 / length(parts));
+    }
+    return sum;
+  };
+  double area = 0;
+  for (int step = 0; step < 3600; ++step) area += cross(outline(step / 10.0), outline((step + 1) / 10.0)) / 2;
+  return area;
+}
+
+/// By Huygens's principle a fire on uniform ground is the sum of the ellipses of all its winds.
+TEST(Wildfire, AWindThatSwingsBurnsTheSumOfItsEllipses) {
+  constexpr double kRun = 80;
+  constexpr Tick kTicks = 160;
+  for (const auto& [wind_m_s, from_deg, swing_deg] : {std::tuple{3., 270., 15.}, {10., 270., 15.}, {7., 203., 45.}}) {
+    for (const Tick spell : {1, 4, 20, 80}) {
+      Plan plan{wind_m_s, from_deg};
+      plan.tick_s = std::round(kRun / plan.head_cells_s() / kTicks * 1000) / 1000;
+      const u64 cells = Fire(swinging(plan, swing_deg, spell, kTicks)).run(kTicks).total("burnt_cells");
+      EXPECT_NEAR(double(cells) / area_of_sum(plan.spread(), swing_deg, kRun / 2), 1, 0.03)
+          << wind_m_s << " m/s, in spells of " << spell;
+    }
+  }
+}
+
+TEST(Wildfire, AFireDoesNotTackOverAFirebreak) {
+  // In spells this long a tack would stray by some three cells.
+  constexpr Tick kSpell = 8;
+  constexpr Tick kTicks = 320;
+  Plan plan{7, 270};
+  plan.tick_s = 0.5 / plan.head_cells_s();
+  const auto run_between_breaks = [&](double half_gap) {
+    Fire fire(swinging(plan, 45, kSpell, kTicks));
+    for (const double y : {1000.5 - half_gap - 0.75, 1000.5 + half_gap + 0.75}) {
+      fire.input(fmt::format(R"({{"kind":"firebreak","width_m":0,"line":[[0,{0}],[1999,{0}]]}})", y));
+    }
+    return fire.run(kTicks).extent({1, 0});
+  };
+  const double in_the_open = run_between_breaks(100);
+  EXPECT_NEAR(in_the_open, 0.5 * kTicks * maths::cos_degrees(45), 3);
+  EXPECT_LT(run_between_breaks(0.1), in_the_open / 4);
 }
 
 TEST(Wildfire, ThousandsOfReadingsForEachCellDoNotShrinkAFire) {
