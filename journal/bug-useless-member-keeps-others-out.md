@@ -20,5 +20,5 @@ disk, two kills were enough to have the first left out, and etcd lost a write th
 somebody else's signal is now left out only if its log is no longer than the others'. So etcd waits for as long as that member is being
 killed. `test_etcd_last_write.py` failed before.
 
-The same still happens if the member hangs, or exits by itself (`tests/known_issues/test_etcd_hanging_member.py`). That looks just like a bad
-disk, which alone must not keep a run from resuming.
+The same still happened if the member hung, or exited by itself. [A later fix](bug-last-write-of-a-failing-member.md) covers all three, and
+has replaced that rule.

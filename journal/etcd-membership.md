@@ -118,7 +118,6 @@ after 150 s and 2.9 MiB after 480 s. Between those times it was resident in 67 t
 - We read etcd's write-ahead log ourselves, in one file, and refuse versions other than 3.4 and 3.5. We have run only 3.4.23; for 3.5 we
   compared the source of its decoder.
 - Zeros at the very end of a log that was written in the last 0.2 s before its member died look like a write that never happened.
-- A member that is left out guards against another's old disk only as far as it knew its entries to be committed. Beyond that the witness would halt the run.
 - While an empty or damaged disk rejoins there are two voters. If one dies then, the run halts until it is back; if its disk is
   lost too, that counts as two lost disks.
 - A copy taken less than one stamp (0.2 s) before the member died passes for the disk itself.

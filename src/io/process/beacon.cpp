@@ -10,7 +10,7 @@ namespace tickgrid {
 namespace {
 
 constexpr Duration kPatience = 1s;
-constexpr std::size_t kMostBytes = 4 * KiB;
+constexpr std::size_t kMostBytes = 64 * MiB;
 
 TlsContext tls_of(const std::optional<Credentials>& credentials) {
   return credentials ? load_credentials(*credentials) : nullptr;

@@ -14,6 +14,7 @@ class EtcdDisk {
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
   WalReading read_log() const { return read_wal(folder_); }
   void follow_log(WalReading& reading) const { follow_wal(folder_, reading); }
+  void append_to_log(std::span<const RaftEntry> entries) const { append_to_wal(folder_, entries); }
   void commit_whole_log() const { commit_whole_wal(folder_); }
 
   /// Reads the log and the database from the disk itself, and not from the system's cache. etcd may be running. The

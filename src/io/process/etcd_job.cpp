@@ -71,13 +71,13 @@ class EtcdJob final : public Service {
       stamp(Keeping::durable);
     }
     const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
-    if (!cleared_ || !has_sound_log() || is_in_doubt) return consult_the_others(stop);
+    if (std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt)
+      return consult_the_others(stop);
     // A machine that has been away since an earlier run still knows its disk.
     if (!stamp_ms_ && is_any_foreign_log_cleared(ask_everybody())) return consult_the_others(stop);
     return start_from_disk();
   } catch (const std::exception&) {
     ++failed_starts_;
-    was_killed_ = false;
     throw;
   }
 
@@ -87,8 +87,7 @@ class EtcdJob final : public Service {
   }
 
   void ended(const Exit& exit) override {
-    if (served_) return;
-    was_killed_ = !exit.status && !is_stopped_;
+    if (served_ || is_taker_) return;
     ++failed_starts_;
     if (blames_its_data(exit.output)) ++failures_on_data_;
     if (looks_left_out_ >= most_looks_left_out_) most_looks_left_out_ *= 2;
@@ -108,7 +107,7 @@ class EtcdJob final : public Service {
   bool may_go_on() {
     if (disk_was_swapped() || is_rotten_) return false;
     if (has_had_its_turn()) {
-      failed_starts_ = kMostFailedStarts;
+      if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
     }
     if (!served_) served_ = win_vote();
@@ -197,13 +196,13 @@ class EtcdJob final : public Service {
             .cleared = cleared_,
             .served = served_,
             .joining = is_leaving_ || disk_.is_joining(),
-            .was_killed = was_killed_,
             .has_empty_store = !options_.witness.empty() && !fs::exists(options_.witness, unreadable),
             .failed_turns = failed_turns_,
             .position = reading.damage.empty() ? reading.position : RaftPosition{},
             .committed = reading.committed,
             .term_starts = reading.term_starts,
-            .run = disk_.run()};
+            .run = disk_.run(),
+            .tail = failed_turns_ > 0 && !cleared_ ? reading.tail : std::vector<RaftEntry>()};
   }
 
   std::optional<Standing> ask(const EtcdSeat& seat) const {
@@ -224,7 +223,7 @@ class EtcdJob final : public Service {
   }
 
   /// Whether it has long run without a quorum, beside enough others to make one, while another member waits. One
-  /// whose log may be of another run has no turn at all.
+  /// whose log may be of another run has no turn at all, and one that must take over entries stops for that.
   bool has_had_its_turn() {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
@@ -235,6 +234,8 @@ class EtcdJob final : public Service {
     }
     const AllStandings all = ask_everybody();
     if (may_be_foreign(all, options_.own_seat)) return true;
+    is_taker_ = !is_majority_cleared(all) && !tail_to_take_over(all, options_.own_seat).empty();
+    if (is_taker_) return true;
     if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) return false;
     // The time adds up while its partners change, or they might all take their turns beside it for ever.
     stuck_for_ += kWatchEvery;
@@ -255,7 +256,7 @@ class EtcdJob final : public Service {
 
   /// For a disk that is empty or damaged, that may be old, or on which etcd has not served.
   std::optional<Invocation> consult_the_others(const std::stop_token& stop) {
-    const AllStandings all = ask_everybody();
+    AllStandings all = ask_everybody();
     if (may_be_foreign(all, options_.own_seat)) {
       cleared_ = false;
       memory_.keep(std::nullopt, {});
@@ -269,6 +270,7 @@ class EtcdJob final : public Service {
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
     if (may_be_up && others_have_quorum()) return follow_the_quorum();
 
+    take_over_tail(all);
     if (!disk_.has_data()) {
       if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
@@ -288,6 +290,16 @@ class EtcdJob final : public Service {
       wait("is behind, and lets the other members elect a leader without it");
     }
     return std::nullopt;
+  }
+
+  /// A member that cannot start may be the only one that still has an acknowledged write.
+  void take_over_tail(AllStandings& all) {
+    const std::span<const RaftEntry> tail = tail_to_take_over(all, options_.own_seat);
+    if (tail.empty()) return;
+    disk_.append_to_log(tail);
+    say("has taken over the last entries of a member that cannot start");
+    check_log();
+    all[options_.own_seat] = standing();
   }
 
   std::vector<std::string> silent_in(const AllStandings& all) const {
@@ -503,6 +515,8 @@ class EtcdJob final : public Service {
   bool is_rotten_ = false;
   /// It was this supervisor that ended the running etcd.
   bool is_stopped_ = false;
+  /// It did so for take_over_tail().
+  bool is_taker_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
@@ -520,7 +534,6 @@ class EtcdJob final : public Service {
   std::atomic<bool> cleared_ = false;
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;
-  std::atomic<bool> was_killed_ = false;
   std::atomic<u32> failed_turns_ = 0;
   Beacon beacon_;
 };

@@ -24,27 +24,55 @@ RaftPosition longest_log(Standings all) {
   return longest;
 }
 
+bool has_whole_tail(const Standing& member) {
+  return !member.tail.empty() && member.tail.back().position == member.position &&
+         member.tail.size() == member.position.index - member.committed.index;
+}
+
+/// Whether the giver's tail would make the taker's log the same as its own.
+bool can_take_over(const Standing& taker, const Standing& giver) {
+  return giver.position > taker.position && has_whole_tail(giver) && !has_lost(taker, giver) && !has_lost(giver, taker);
+}
+
+/// As many entries as have arrived whole.
+std::vector<RaftEntry> parse_tail(const std::string& text) {
+  std::vector<RaftEntry> tail;
+  std::istringstream words(text);
+  RaftPosition position;
+  for (std::size_t size = 0; words >> position.term >> position.index >> size && size < text.size();) {
+    std::string data(size, '\0');
+    if (words.ignore().read(data.data(), std::ssize(data))) tail.push_back({position, std::move(data)});
+  }
+  return tail;
+}
+
 }  // namespace
 
 std::string to_text(const Standing& standing) {
   std::string text =
-      fmt::format("{:d} {:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
-                  standing.joining, standing.was_killed, standing.has_empty_store, standing.failed_turns,
-                  standing.position.term, standing.position.index, standing.committed.term, standing.committed.index);
+      fmt::format("{:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
+                  standing.joining, standing.has_empty_store, standing.failed_turns, standing.position.term,
+                  standing.position.index, standing.committed.term, standing.committed.index);
   text += fmt::format(" {}", standing.run);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
-  return text + "\n";
+  text += "\n";
+  for (const RaftEntry& entry : standing.tail)
+    text += fmt::format("{} {} {} {}", entry.position.term, entry.position.index, entry.data.size(), entry.data);
+  return text;
 }
 
 std::optional<Standing> parse_standing(const std::string& text) {
   Standing standing;
-  std::istringstream words(text);
-  words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.was_killed >>
-      standing.has_empty_store >> standing.failed_turns >> standing.position.term >> standing.position.index >>
-      standing.committed.term >> standing.committed.index >> standing.run;
+  const std::string line = text.substr(0, text.find('\n') + 1);
+  std::istringstream words(line);
+  words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.has_empty_store >>
+      standing.failed_turns >> standing.position.term >> standing.position.index >> standing.committed.term >>
+      standing.committed.index >> standing.run;
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
-  return to_text(standing) == text ? std::optional(standing) : std::nullopt;
+  if (to_text(standing) != line) return std::nullopt;
+  standing.tail = parse_tail(text.substr(line.size()));
+  return standing;
 }
 
 bool may_be_foreign(Standings all, std::size_t seat) {
@@ -72,13 +100,23 @@ bool are_enough_to_compare(Standings all) { return std::ranges::all_of(all, &std
 bool is_left_out(Standings all, std::size_t seat) {
   std::size_t better = 0;
   RaftPosition longest;
+  bool has_taker = false;
   for (const std::optional<Standing>& member : all) {
     if (!is_voter(member) || member->failed_turns >= all[seat]->failed_turns) continue;
     ++better;
     longest = std::max(longest, member->position);
+    has_taker |= can_take_over(*member, *all[seat]);
   }
-  if (all[seat]->was_killed && all[seat]->position > longest) return false;
+  if (all[seat]->position > longest && !has_taker) return false;
   return !all[seat]->cleared && better > all.size() / 2 && may_hold(longest, all[seat]->committed);
+}
+
+std::span<const RaftEntry> tail_to_take_over(Standings all, std::size_t seat) {
+  if (!are_enough_to_compare(all) || !may_vote(all, seat)) return {};
+  for (const std::optional<Standing>& giver : all) {
+    if (is_voter(giver) && giver->position > longest_log(all) && can_take_over(*all[seat], *giver)) return giver->tail;
+  }
+  return {};
 }
 
 bool is_an_entry_lost(Standings all) {
@@ -91,7 +129,10 @@ bool is_an_entry_lost(Standings all) {
 
 bool may_start(Standings all, std::size_t seat) {
   if (!are_enough_to_compare(all) || is_left_out(all, seat) || is_an_entry_lost(all)) return false;
-  const RaftPosition longest = longest_log(all);
+  RaftPosition longest;
+  for (const std::optional<Standing>& member : all) {
+    if (is_voter(member)) longest = std::max(longest, member->position);
+  }
   if (all[seat]->position >= longest) return true;
 
   // Those that are behind must stay a minority. All rank them alike, so that they need not agree on who goes.

@@ -17,8 +17,6 @@ struct Standing {
   bool served = false;
   /// It has most likely no vote.
   bool joining = false;
-  /// Its last start was ended from outside, which says nothing against its disk.
-  bool was_killed = false;
   /// The store on its machine has witnessed nothing.
   bool has_empty_store = false;
   /// How often it has given up its turn to start since it last served. See is_awaited().
@@ -30,6 +28,8 @@ struct Standing {
   std::vector<TermStart> term_starts;
   /// The id of the run whose log it has, or 0 if it does not know.
   u64 run = 0;
+  /// As in WalReading, but only from a member that has failed its turn. It may be incomplete.
+  std::vector<RaftEntry> tail;
 };
 
 std::string to_text(const Standing& standing);
@@ -51,9 +51,12 @@ void disregard_foreign_logs(std::span<std::optional<Standing>> all);
 bool are_enough_to_compare(Standings all);
 
 /// Whether this member has failed more turns than each of a majority, which lacks nothing that it knows to be
-/// committed. It then does not start, and they compare their logs as if its disk were empty. Its last entries may have
-/// been acknowledged too, so one that was merely killed is left out only if they lack nothing at all.
+/// committed. It then does not start, and they do not allow for its vote. Its last entries may have been acknowledged
+/// too, so one of them must have those, or be able to take them over.
 bool is_left_out(Standings all, std::size_t seat);
+
+/// The entries that this member should add to its log, since only one that is left out has them. Mostly there are none.
+std::span<const RaftEntry> tail_to_take_over(Standings all, std::size_t seat);
 
 /// Whether every quorum will still include a member with the longest log, which Raft then elects.
 bool may_start(Standings all, std::size_t seat);

@@ -237,6 +237,7 @@ void note_last_entry(RaftPosition entry, WalReading& reading) {
   if (starts.empty() || starts.back().term != entry.term)
     starts.push_back({.term = entry.term, .index = entry.index, .awaits_mark = !starts.empty()});
   if (starts.size() > kMostTermStarts) starts.erase(starts.begin());
+  while (!reading.tail.empty() && reading.tail.back().position.index >= entry.index) reading.tail.pop_back();
   reading.position = entry;
 }
 
@@ -245,6 +246,7 @@ void note(const Record& record, WalReading& reading) {
   if (record.type == RecordType::metadata) reading.member = first;
   if (record.type == RecordType::entry) {
     note_last_entry({.term = second, .index = third}, reading);
+    reading.tail.push_back({reading.position, std::string(record.data)});
     TermStart& start = reading.term_starts.back();
     if (record.data.size() > kMostEmptyEntryBytes && std::exchange(start.awaits_mark, false))
       start.mark = extend_crc32c(0, record.data);
@@ -254,10 +256,14 @@ void note(const Record& record, WalReading& reading) {
     for (const TermStart& start : reading.term_starts) {
       if (start.index <= index) reading.committed = {.term = start.term, .index = index};
     }
+    std::erase_if(reading.tail, [&](const RaftEntry& entry) { return entry.position.index <= index; });
+    reading.current_term = first;
+    reading.commit_index = third;
   }
   // A snapshot that is not of this log has come from the leader, and replaces it.
   if (record.type == RecordType::snapshot && (first > reading.position.index || second > reading.position.term)) {
     reading.term_starts.clear();
+    reading.tail.clear();
     note_last_entry({.term = second, .index = first}, reading);
   }
 }
@@ -302,6 +308,48 @@ void examine_end(FileWindow& file, bool is_newest, WalReading& reading) {
     reading.damage = fmt::format("byte {} of {}", frame, reading.end.file.string());
 }
 
+/// Adds records to a sound log, in one write.
+class WalWriter {
+ public:
+  explicit WalWriter(const WalReading& log) : end_(log.end) {
+    if (!log.damage.empty()) throw UserError("its log is damaged, at " + log.damage);
+  }
+
+  void add(RecordType type, const std::string& data) {
+    end_.checksum = extend_crc32c(end_.checksum, data);
+    const std::string record =
+        varints({kTypeTag, u64(type), kChecksumTag, end_.checksum, kDataTag, data.size()}) + data;
+    const u64 length_word = length_word_for(record.size());
+    frames_.append(reinterpret_cast<const char*>(&length_word), sizeof length_word);
+    frames_.append(record).append(padding_after(record.size()), '\0');
+  }
+
+  /// Its fields are the term, the vote and the commit index.
+  void begin_term(u64 term, u64 commit_index) {
+    add(RecordType::hard_state, varints({0x08, term, 0x10, 0, 0x18, commit_index}));
+  }
+
+  void write() const {
+    const UniqueFd file(::open(end_.file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+    if (::ftruncate(file.get(), off_t(end_.frame)) != 0 ||
+        ::write(file.get(), frames_.data(), frames_.size()) != std::ssize(frames_) || ::fsync(file.get()) != 0)
+      throw UserError(fmt::format("{}: cannot write it", end_.file.string()));
+  }
+
+ private:
+  WalReading::Place end_;
+  std::string frames_;
+};
+
+/// Entries from before the terms that are known are taken to be there.
+bool has_entry(const WalReading& log, RaftPosition entry) {
+  u64 term = entry.term;
+  for (const TermStart& start : log.term_starts) {
+    if (start.index <= entry.index) term = start.term;
+  }
+  return entry.index <= log.position.index && term == entry.term;
+}
+
 }  // namespace
 
 bool has_wal(const Path& data_dir) { return fs::exists(wal_folder(data_dir)); }
@@ -339,19 +387,20 @@ void follow_wal(const Path& data_dir, WalReading& reading) {
 
 void commit_whole_wal(const Path& data_dir) {
   const WalReading log = read_wal(data_dir);
-  if (!log.damage.empty()) throw UserError("its log is damaged, at " + log.damage);
-  // Its fields are the term, the vote and the commit index.
-  const std::string state = varints({0x08, log.position.term + kTermsOfAnEra, 0x10, 0, 0x18, log.position.index});
-  const u32 checksum = extend_crc32c(log.end.checksum, state);
-  const std::string record =
-      varints({kTypeTag, u64(RecordType::hard_state), kChecksumTag, checksum, kDataTag, state.size()}) + state;
-  const u64 length_word = length_word_for(record.size());
-  const std::string frame = std::string(reinterpret_cast<const char*>(&length_word), sizeof length_word) + record +
-                            std::string(padding_after(record.size()), '\0');
-  const UniqueFd file(::open(log.end.file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (::ftruncate(file.get(), off_t(log.end.frame)) != 0 ||
-      ::write(file.get(), frame.data(), frame.size()) != std::ssize(frame) || ::fsync(file.get()) != 0)
-    throw UserError(fmt::format("{}: cannot write it", log.end.file.string()));
+  WalWriter writer(log);
+  writer.begin_term(log.position.term + kTermsOfAnEra, log.position.index);
+  writer.write();
+}
+
+void append_to_wal(const Path& data_dir, std::span<const RaftEntry> entries) {
+  const WalReading log = read_wal(data_dir);
+  // An entry replaces the one with its index, and all that follow, so none is written that is there already.
+  while (!entries.empty() && has_entry(log, entries.front().position)) entries = entries.subspan(1);
+  if (entries.empty()) return;
+  WalWriter writer(log);
+  if (const u64 term = entries.back().position.term; term > log.current_term) writer.begin_term(term, log.commit_index);
+  for (const RaftEntry& entry : entries) writer.add(RecordType::entry, entry.data);
+  writer.write();
 }
 
 void remove_spare_wal_files(const Path& data_dir) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <span>
 #include <vector>
 
 #include "io/process/files.hpp"
@@ -29,13 +30,24 @@ struct TermStart {
   friend bool operator==(const TermStart&, const TermStart&) = default;
 };
 
+struct RaftEntry {
+  RaftPosition position;
+  /// All of it, as etcd encodes it.
+  std::string data;
+};
+
 struct WalReading {
-  /// From the records that are sound, as are the next three.
+  /// From the records that are sound, as is all down to `member`.
   RaftPosition position;
   /// The last entry that the member knew a majority to have.
   RaftPosition committed;
   /// Of the last few terms.
   std::vector<TermStart> term_starts;
+  /// The entries after `committed`. Any of them may have been acknowledged.
+  std::vector<RaftEntry> tail;
+  /// As Raft last noted them.
+  u64 current_term = 0;
+  u64 commit_index = 0;
   /// etcd's id for the member that wrote it.
   u64 member = 0;
   /// Where the log is damaged, or empty. A write that a crash cut short is not damage: etcd discards it, as this does.
@@ -64,6 +76,10 @@ std::vector<Path> wal_files(const Path& data_dir);
 /// Marks every entry of a sound log as committed, in a term that no other member has come near. etcd must not be
 /// running.
 void commit_whole_wal(const Path& data_dir);
+
+/// Makes a sound log end in these entries of a greater log, as Raft's leader would. It must have the entry before them.
+/// etcd must not be running.
+void append_to_wal(const Path& data_dir, std::span<const RaftEntry> entries);
 
 /// Deletes the large, empty files that etcd has allocated for later use. etcd must not be running.
 void remove_spare_wal_files(const Path& data_dir);

@@ -17,7 +17,18 @@ Standing running(u64 index) { return {.cleared = true, .position = {.term = 2, .
 
 /// Each takes its turn, and sees what those before it did.
 void start_in_turn(Members& all, std::span<const std::size_t> order) {
-  for (const std::size_t seat : order) all[seat]->cleared |= may_start(all, seat);
+  for (const std::size_t seat : order) {
+    if (const auto tail = tail_to_take_over(all, seat); !tail.empty()) all[seat]->position = tail.back().position;
+    all[seat]->cleared |= may_start(all, seat);
+  }
+}
+
+void end_turn(Standing& member) {
+  member.cleared = false;
+  ++member.failed_turns;
+  member.tail.clear();
+  for (u64 index = member.committed.index + 1; index <= member.position.index; ++index)
+    member.tail.push_back({{2, index}, "1 2\n"});
 }
 
 TEST(EtcdStanding, TwoOfThreeCannotTellThatNeitherIsOld) {
@@ -80,9 +91,9 @@ TEST(EtcdStanding, AMemberThatCannotStartKeepsNoSoundOneWaiting) {
     Members all{waiting(10), waiting(20), running(index)};
     // While it may be running it can vote, so it must end its turn first.
     EXPECT_TRUE(is_awaited(all, 2));
-    all[2]->cleared = false;
-    all[2]->failed_turns = 1;
-    EXPECT_TRUE(may_start(all, 0) && may_start(all, 1));
+    end_turn(*all[2]);
+    start_in_turn(all, std::array<std::size_t, 3>{0, 1, 2});
+    EXPECT_TRUE(all[0]->cleared && all[1]->cleared);
     EXPECT_FALSE(may_start(all, 2));
   }
 }
@@ -102,8 +113,11 @@ TEST(EtcdStanding, TheTurnsComeRoundToAQuorumWithoutAMemberThatHangs) {
       for (int round = 0; start_in_turn(all, std::array<std::size_t, 3>{0, 1, 2}), !serve(); ++round) {
         ASSERT_LT(round, 3) << lengths << ", " << hanging;
         ASSERT_TRUE(is_majority_cleared(all) && is_awaited(all, hanging));
-        for (auto& member : all) member->failed_turns += std::exchange(member->cleared, false) ? 1 : 0;
+        for (auto& member : all) {
+          if (member->cleared) end_turn(*member);
+        }
       }
+      EXPECT_LE(all[hanging]->position, std::max(all[(hanging + 1) % 3]->position, all[(hanging + 2) % 3]->position));
     }
   }
 }
@@ -125,13 +139,27 @@ TEST(EtcdStanding, NoQuorumFormsWithoutAnEntryThatIsKnownToBeCommitted) {
   EXPECT_FALSE(may_start(all, 0) || may_start(all, 1));
 }
 
-TEST(EtcdStanding, AMemberThatWasOnlyKilledIsLeftOutOnlyIfItsLogIsNoLonger) {
-  Members all{waiting(10), waiting(10), parse_standing(to_text({.was_killed = true, .failed_turns = 1}))};
-  all[2]->position = waiting(11).position;
-  EXPECT_FALSE(may_start(all, 0) && may_start(all, 1));
-  EXPECT_TRUE(may_start(all, 2));
-  all[2]->position = all[0]->position;
-  EXPECT_TRUE(is_left_out(all, 2));
+TEST(EtcdStanding, NoQuorumFormsWithoutTheLastEntriesOfAMemberThatCannotStart) {
+  Standing failing{.position = {2, 12}, .committed = {2, 10}};
+  end_turn(failing);
+  const std::string text = to_text(failing);
+  for (std::size_t size = text.find('\n') + 1; size <= text.size(); ++size) {
+    const Members all{waiting(9), waiting(10), parse_standing(text.substr(0, size))};
+    const bool is_whole = size == text.size();
+    EXPECT_FALSE(may_start(all, 0) && may_start(all, 1));
+    EXPECT_EQ(may_start(all, 2), !is_whole);
+    EXPECT_TRUE(tail_to_take_over(all, 0).empty());
+    EXPECT_EQ(tail_to_take_over(all, 1).size(), is_whole ? 2U : 0U);
+  }
+  EXPECT_EQ(parse_standing(text)->tail.back().data, failing.tail.back().data);
+  EXPECT_TRUE(is_left_out(Members{waiting(9), waiting(12), failing}, 2));
+}
+
+TEST(EtcdStanding, NoEntriesAreAddedToALogThatHasForked) {
+  Standing failing{.position = {2, 12}, .committed = {2, 10}, .term_starts = {{2, 4, 77}}};
+  end_turn(failing);
+  const Standing forked{.position = {2, 10}, .term_starts = {{2, 4, 88}}};
+  EXPECT_TRUE(tail_to_take_over(Members{forked, forked, failing}, 0).empty());
 }
 
 TEST(EtcdStanding, ALeaderHasLostAnEntryHoweverFarItsLogHasGrownSince) {

@@ -339,6 +339,26 @@ TEST_F(EtcdWal, ASectorMissingFromTheLastWriteIsOnlyAGap) {
   EXPECT_LT(reading.position, whole_);
 }
 
+/// Its fields are its kind, term, index and command.
+RaftEntry entry_at(u64 term, u64 index, std::size_t command_bytes = 0) {
+  const std::string head{0x08, 0, 0x10, char(term), 0x18, char(index), 0x22, char(command_bytes)};
+  return {{term, index}, head + std::string(command_bytes, 'y')};
+}
+
+TEST_F(EtcdWal, AddedEntriesReplaceOnlyThoseThatDiffer) {
+  const auto [term, index] = whole_;
+  append_to_wal(folder_.path(),
+                std::array{entry_at(term, index + 1, 1), entry_at(term, index + 2), entry_at(term, index + 3)});
+  append_to_wal(folder_.path(), std::array{entry_at(term, index + 1, 2), entry_at(term + 5, index + 2)});
+  const WalReading log = read_wal(folder_.path());
+  EXPECT_EQ(log.damage, "");
+  EXPECT_EQ(log.position, (RaftPosition{term + 5, index + 2}));
+  EXPECT_EQ(log.current_term, term + 5);
+  EXPECT_LE(log.committed, whole_);
+  ASSERT_EQ(log.tail.size(), log.position.index - log.committed.index);
+  EXPECT_EQ(log.tail.end()[-2].data, entry_at(term, index + 1, 1).data);
+}
+
 TEST_F(EtcdWal, FollowingALogReadsWhatReadingItAfreshDoes) {
   WalReading followed = read(bytes_.substr(0, used_ / 2));
   const WalReading afresh = read(bytes_);
