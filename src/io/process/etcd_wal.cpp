@@ -279,8 +279,7 @@ void read_to_end(FileWindow& file, WalReading& reading) {
 
 /// Whether the records from here on span a sync, which means that all before them was once on the disk. One write is
 /// some entries and then perhaps the state, and etcd syncs it before it begins the next.
-bool spans_a_sync(FileWindow& file, u64 from) {
-  bool has_entries = false;
+bool spans_a_sync(FileWindow& file, u64 from, bool has_entries) {
   bool is_whole = false;
   for (std::optional<u64> frame = file.next_word(from); frame;) {
     const std::optional<Record> record = read_frame(file, *frame, std::nullopt);
@@ -297,13 +296,17 @@ bool spans_a_sync(FileWindow& file, u64 from) {
 void examine_end(FileWindow& file, bool is_newest, WalReading& reading) {
   const u64 frame = reading.end.frame;
   const u64 length_word = file.word_at(frame);
-  // etcd may take a sound record with a wrong length word for the end of the log, and forget all that follows.
-  const bool looks_torn = !read_record(file, frame + sizeof(u64), reading.end.checksum) &&
-                          (length_word == 0 || is_torn(file, frame + sizeof(u64), length_word));
+  const u64 body = frame + sizeof(u64);
+  const std::optional<Record> record = read_record(file, body, reading.end.checksum);
+  // etcd may take a sound record with a wrong length word for the end of the log, and forget all that follows. A power
+  // cut can part the two only if they are in different sectors.
+  const bool looks_torn =
+      record ? length_word == 0 && body % kSectorBytes == 0 : length_word == 0 || is_torn(file, body, length_word);
+  const bool is_entry = record && record->type == RecordType::entry;
   reading.has_gap = looks_torn && file.next_word(frame_after(frame, length_word & kSizeMask));
   // A file is synced before the next is begun.
   const bool was_synced =
-      is_newest ? reading.has_gap && spans_a_sync(file, frame_after(frame, 0)) : reading.has_gap || length_word != 0;
+      is_newest ? reading.has_gap && spans_a_sync(file, body, is_entry) : reading.has_gap || length_word != 0;
   if (!looks_torn || was_synced || file.has_failed())
     reading.damage = fmt::format("byte {} of {}", frame, reading.end.file.string());
 }

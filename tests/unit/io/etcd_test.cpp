@@ -359,6 +359,33 @@ TEST_F(EtcdWal, AddedEntriesReplaceOnlyThoseThatDiffer) {
   EXPECT_EQ(log.tail.end()[-2].data, entry_at(term, index + 1, 1).data);
 }
 
+TEST_F(EtcdWal, ALengthWordThatAPowerCutKeptFromItsSectorIsOnlyAGap) {
+  const auto add = [&](u64 later_terms, std::size_t command_bytes) {
+    const RaftPosition last = read_wal(folder_.path()).position;
+    append_to_wal(folder_.path(), std::array{entry_at(last.term + later_terms, last.index + 1, command_bytes)});
+  };
+  const auto without_word_at = [&](u64 frame) { return read(read_required_file(copy_).replace(frame, 8, 8, '\0')); };
+  // Entries are added until the next length word is the last of a sector.
+  WalReading before = read(bytes_);
+  while (before.end.frame % 512 != 504) {
+    ASSERT_LT(before.position.index, 120U);
+    const u64 room = (1016 - before.end.frame % 512) % 512;
+    add(0, room >= 32 && room <= 144 ? room - 28 : 64);
+    before = read_wal(folder_.path());
+  }
+  add(0, 50);
+  const std::string last_write = read_required_file(copy_);
+  const WalReading torn = without_word_at(before.end.frame);
+  EXPECT_EQ(torn.damage, "");
+  EXPECT_TRUE(torn.has_gap);
+  EXPECT_EQ(torn.position, before.position);
+
+  // The state ends that write, so it had been synced if anything follows.
+  read(last_write);
+  add(1, 50);
+  EXPECT_NE(without_word_at(before.end.frame).damage, "");
+}
+
 TEST_F(EtcdWal, FollowingALogReadsWhatReadingItAfreshDoes) {
   WalReading followed = read(bytes_.substr(0, used_ / 2));
   const WalReading afresh = read(bytes_);
