@@ -20,11 +20,10 @@ but the founders would have to agree on it across their own crashes.
 The refusal of a folder without an owner then broke another promise: if it was etcd's, the whole `node` exited, and after a power cut the other
 two waited for it for ever. Now the `node` runs. Its supervisor starts nothing on that folder and changes nothing in it, but tells the others how far
 the log goes, and they go on without it (`tests/cluster/test_lost_owner.py`). Both owner files are also synced at each start, since a power cut once
-took both copies that had just been restored by hand. That has no test. A store's folder without an owner still stops its `node`, and `up` refuses
-either kind.
+took both copies that had just been restored by hand. That has no test. [A later fix](bug-both-owner-files-lost.md) lets such a folder be used again.
 
 **Still open** (`tests/known_issues/test_foreign_data.py`). A second run of the very same name, with empty stores, is the same to us as the first
-run after the loss of its stores. And after a power cut, one of three machines whose store has lost both owner files keeps the run from resuming.
+run after the loss of its stores.
 
 **Tests.** `tests/cluster/test_identity.py`, `tests/cluster/test_earlier_run.py`, `StoreTest` and `EtcdStanding`.
 

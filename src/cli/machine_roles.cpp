@@ -97,9 +97,15 @@ bool MachineRoles::start() {
   const std::optional<u32> seat = place_of(name_, cluster_.etcd);
   const bool has_store = !place_of(name_, cluster_.no_store);
   // They would refuse these folders themselves, but again and again, and the store only in its log.
-  // An etcd folder that names nobody is left to its supervisor, which starts nothing on it, but answers the others.
+  // One that names nobody may be one damaged disk. It is left to its role, so that the rest of the machine is not
+  // missed.
   if (seat && read_owner(data_.etcd())) refuse_other_owner(data_.etcd(), etcd_owner(*seat, run_));
-  if (has_store) check_store_folder(data_.store(), store_owner(*machine, run_));
+  if (has_store && is_nameless(data_.store(), store_owner(*machine, run_))) {
+    notify_(data_.store().string() +
+            ": nothing says whose its data is, so the store waits for an `owner` or an empty folder");
+  } else if (has_store) {
+    check_store_folder(data_.store(), store_owner(*machine, run_));
+  }
 
   if (seat) start_etcd(*seat);
   if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);

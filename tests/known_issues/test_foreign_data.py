@@ -45,12 +45,3 @@ def test_a_run_with_empty_stores_does_not_take_over_a_log_of_its_name(cluster):
         shutil.rmtree(cluster.data(number) / "store")
     cluster.start(0, 1, 2)
     assert not comes_to_show(cluster, lambda status: status["state"] == "running")
-
-
-@pytest.mark.xfail(strict=False, reason="the node refuses a store's folder that names nobody, and the others await it")
-def test_one_store_that_has_lost_both_owner_files_does_not_keep_the_run_from_resuming(cluster):
-    run_until_saved(cluster, 20)
-    for path in (cluster.data(2) / "store").glob("owner*"):
-        path.write_text("rot")
-    cluster.start(0, 1, 2)
-    assert comes_to_show(cluster, lambda status: status["state"] == "running")

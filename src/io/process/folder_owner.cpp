@@ -14,6 +14,7 @@ namespace tickgrid {
 namespace {
 
 constexpr std::array kOwnerFiles{"owner", "owner-copy"};
+constexpr std::string_view kMarkPrefix = "belongs-to-";
 
 std::string file_contents(const FolderOwner& owner) {
   const std::string lines =
@@ -31,6 +32,35 @@ std::optional<FolderOwner> parse_owner(const std::string& contents) {
   };
   const FolderOwner owner{next_value(), {next_value(), std::strtoull(next_value().c_str(), nullptr, 16)}};
   return file_contents(owner) == contents ? std::optional(owner) : std::nullopt;
+}
+
+/// An empty file whose name stands for the owner. What takes the contents of both owner files, as a power cut does
+/// after they were copied, leaves the names in a folder.
+Path mark_of(const Path& folder, const FolderOwner& owner) {
+  return folder / fmt::format("{}{:016x}", kMarkPrefix, hash_text(file_contents(owner)));
+}
+
+std::vector<Path> marks_in(const Path& folder) {
+  std::vector<Path> marks;
+  std::error_code absent;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, absent)) {
+    if (entry.path().filename().string().starts_with(kMarkPrefix)) marks.push_back(entry.path());
+  }
+  return marks;
+}
+
+bool is_marked_for(const Path& folder, const FolderOwner& owner) {
+  return marks_in(folder) == std::vector{mark_of(folder, owner)};
+}
+
+void leave_mark(const Path& folder, const FolderOwner& owner) try {
+  const Path mark = mark_of(folder, owner);
+  for (const Path& other : marks_in(folder)) {
+    if (other != mark) std::filesystem::remove(other);
+  }
+  if (!std::filesystem::exists(mark)) replace_file(mark, "", Keeping::durable);
+} catch (const std::exception&) {
+  // The disk may be full, and the owner files are enough to start.
 }
 
 /// A store's or an etcd member's.
@@ -64,16 +94,19 @@ std::optional<FolderOwner> read_owner(const Path& folder) {
   return std::nullopt;
 }
 
-void refuse_other_owner(const Path& folder, const FolderOwner& owner) {
+bool is_nameless(const Path& folder, const FolderOwner& owner) {
   // The owner is written before any data, so this order is safe while the folder is being claimed.
-  const bool has_data = holds_data(folder);
-  const std::optional<FolderOwner> found = read_owner(folder);
-  if (!found && has_data) {
+  return holds_data(folder) && !read_owner(folder) && !is_marked_for(folder, owner);
+}
+
+void refuse_other_owner(const Path& folder, const FolderOwner& owner) {
+  if (is_nameless(folder, owner)) {
     throw UserError(
         fmt::format("{}: holds data, but neither `owner` nor `owner-copy` says whose; put one of them back, or give "
                     "{} an empty folder",
                     folder.string(), describe(owner)));
   }
+  const std::optional<FolderOwner> found = read_owner(folder);
   if (!found || *found == owner) return;
   throw UserError(fmt::format("{}: belongs to {}, not to {}; give each its own folder, or an empty one",
                               folder.string(), describe(*found), describe(owner)));
@@ -94,9 +127,10 @@ void claim_folder(const Path& folder, const FolderOwner& owner, const Notify& no
       replace_file(create_writable_folder(folder) / name, contents, Keeping::durable);
     } catch (const UserError&) {
       // One of them is enough to start on a disk that is full.
-      if (read_owner(folder) != owner) throw;
+      if (read_owner(folder) != owner && !is_marked_for(folder, owner)) throw;
     }
   }
+  leave_mark(folder, owner);
 }
 
 }  // namespace tickgrid

@@ -27,12 +27,14 @@ struct FolderOwner {
 /// neither is sound and one cannot be read.
 std::optional<FolderOwner> read_owner(const Path& folder);
 
-/// Throws a UserError if the folder says that it is somebody else's, or holds data and does not say whose. Changes
-/// nothing.
+/// Whether the folder holds data, and neither its owner files say whose, nor its mark that it is this owner's.
+bool is_nameless(const Path& folder, const FolderOwner& owner);
+
+/// Throws a UserError if the folder says that it is somebody else's, or is nameless. Changes nothing.
 void refuse_other_owner(const Path& folder, const FolderOwner& owner);
 
-/// Does the same, and then makes sure that the folder exists and names this owner. If one of the two files is damaged
-/// it is written anew, since one rotten sector must not take a replica out of service. The caller must have the folder
+/// Does the same, and then makes sure that the folder exists and names this owner. A file that is damaged
+/// is written anew, since one rotten sector must not take a replica out of service. The caller must have the folder
 /// to itself.
 void claim_folder(const Path& folder, const FolderOwner& owner, const Notify& notify);
 
