@@ -14,8 +14,7 @@ etcd's members did not know the id at first, so a member's disk from an earlier,
 and the new run's log was lost. Now each supervisor notes the id with its member's data, as soon as there is a head, and tells the others. Where two
 ids meet, a member that no majority agrees with stays out and keeps its data, and its log counts as empty. One that has already started,
 because its machine remembered the disk, stops, and the others wait for that. So a supervisor that knows its disk now asks the others once before
-its first start, which costs a second for each that is silent. A token for etcd that the founders draw would need no supervisor to be reachable,
-but the founders would have to agree on it across their own crashes.
+its first start, which costs a second for each that is silent. [A token that the founders draw](bug-earlier-member-joins.md) needs no supervisor to be reachable.
 
 The refusal of a folder without an owner then broke another promise: if it was etcd's, the whole `node` exited, and after a power cut the other
 two waited for it for ever. Now the `node` runs. Its supervisor starts nothing on that folder and changes nothing in it, but tells the others how far

@@ -1,14 +1,18 @@
 """A `cluster/` folder is used again, and a disk of etcd's from the earlier, longer run comes back."""
 
+import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from cluster import eventually
-from harness.gateway import Gateway
+from harness.gateway import UNREACHABLE, Gateway
 from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
+from test_etcd_members import freeze
 
 ETCD_CLIENT_PORT = 4
 
@@ -30,10 +34,13 @@ def log_files(folder):
     return {path.name: hash(path.read_bytes()) for path in folder.glob("member/wal/*.wal")}
 
 
+@pytest.fixture
+def cluster(machines, tmp_path):
+    return machines(steady_fire(ticks=1_000_000, radius=30).write(tmp_path), 3, tick_ms=20, insecure=True)
+
+
 @pytest.mark.parametrize("remembers_its_disk", [False, True])
-def test_it_stays_out_and_keeps_its_data(machines, tmp_path, remembers_its_disk):
-    scenario = steady_fire(ticks=1_000_000, radius=30).write(tmp_path)
-    cluster = machines(scenario, 3, tick_ms=20, insecure=True)
+def test_it_stays_out_and_keeps_its_data(cluster, tmp_path, remembers_its_disk):
     folder = cluster.data(2) / "etcd"
     run_until_saved(cluster)
     cluster.crash()
@@ -63,3 +70,41 @@ def test_it_stays_out_and_keeps_its_data(machines, tmp_path, remembers_its_disk)
     cluster.await_tick(saved + 20)
     # One that remembers may have run for a moment, before the others were there to ask.
     assert remembers_its_disk or log_files(folder) == before
+
+
+def call(number, path, body="{}"):
+    """The member's answer, or None."""
+    with suppress(*UNREACHABLE):
+        member = Gateway(f"http://{machine_name(number)}:{BASE_PORT + ETCD_CLIENT_PORT}", patience_s=2)
+        reply = member.request("POST", f"/v3/{path}", body)
+        return reply.json() if reply.status == 200 else None
+
+
+def test_it_does_not_join_while_no_supervisor_can_be_asked(cluster, tmp_path):
+    folder = cluster.data(2) / "etcd"
+    run_until_saved(cluster)
+    lengthen_etcds_log()
+    cluster.crash()
+    earlier = folder.rename(tmp_path / "earlier")
+    cluster.forget_disks()
+    for number in range(3):
+        shutil.rmtree(cluster.data(number))
+    run_until_saved(cluster)
+    cluster.kill(2)
+    eventually("its member's end", lambda: not call(2, "maintenance/status"))
+    eventually("a write", lambda: call(0, "kv/put", '{"key": "eQ=="}'))
+    for number in (0, 1):
+        freeze(cluster.nodes[number].pid)
+    folder.rename(tmp_path / "later")
+    earlier.rename(folder)
+
+    log = cluster.data(2) / "logs/etcd-2.log"
+    logged = len(log.read_text())
+    cluster.start(2, trust_etcd_disk=True)  # so that it starts at once, as on a machine that remembers the disk
+    eventually("it to meet the others", lambda: re.search("ID mismatch|established", log.read_text()[logged:]))
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        assert not call(2, "kv/put", '{"key": "eg=="}')
+    assert "established" not in log.read_text()[logged:]
+    for number in (0, 1):
+        assert "kvs" in eventually("a read", lambda: call(number, "kv/range", '{"key": "eQ=="}'))

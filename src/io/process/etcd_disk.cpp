@@ -9,6 +9,8 @@
 #include <array>
 #include <system_error>
 
+#include "io/process/resources.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -110,6 +112,16 @@ u64 EtcdDisk::run() const {
 }
 
 void EtcdDisk::note_run(u64 run) const { replace_file(run_file_in(folder_), run_file_contents(run), Keeping::durable); }
+
+u64 EtcdDisk::lot() const {
+  const u64 kept = std::strtoull(read_file(folder_ / "lot").value_or("").c_str(), nullptr, 10);
+  return kept != 0 ? kept : random_word();
+}
+
+void EtcdDisk::keep_lot(u64 lot) const {
+  const std::string text = std::to_string(lot);
+  if (read_file(folder_ / "lot") != text) replace_file(folder_ / "lot", text, Keeping::durable);
+}
 
 bool EtcdDisk::is_joining() const { return fs::exists(folder_ / "joining"); }
 

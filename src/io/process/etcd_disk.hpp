@@ -34,6 +34,11 @@ class EtcdDisk {
   u64 run() const;
   void note_run(u64 run) const;
 
+  /// A random number that makes the cluster which it founds differ from every other. It is drawn now, unless one is
+  /// kept.
+  u64 lot() const;
+  void keep_lot(u64 lot) const;
+
   /// From before it gives up its vote until it has another.
   bool is_joining() const;
   void set_joining(bool joining) const;

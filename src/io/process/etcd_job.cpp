@@ -49,6 +49,7 @@ class EtcdJob final : public Service {
       : options_(std::move(options)),
         seat_(options_.seats[options_.own_seat]),
         disk_(options_.folder),
+        lot_(disk_.lot()),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         scrubber_(every_member(), options_.own_seat, disk_),
         may_refound_(options_.may_refound),
@@ -66,6 +67,7 @@ class EtcdJob final : public Service {
     if (failed_starts_ >= kMostFailedStarts) end_turn_if_awaited();
     claim_folder(options_.folder, etcd_owner(options_.own_seat, options_.run), options_.notify);
     fs::permissions(options_.folder, fs::perms::owner_all);
+    if (!disk_.stamp_ms()) disk_.keep_lot(lot_);
     if (was_swapped) {
       forget_the_data();
       stamp(Keeping::durable);
@@ -202,6 +204,7 @@ class EtcdJob final : public Service {
             .committed = reading.committed,
             .term_starts = reading.term_starts,
             .run = disk_.run(),
+            .lot = lot_,
             .tail = failed_turns_ > 0 && !cleared_ ? reading.tail : std::vector<RaftEntry>()};
   }
 
@@ -272,7 +275,7 @@ class EtcdJob final : public Service {
 
     take_over_tail(all);
     if (!disk_.has_data()) {
-      if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
+      if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(all, stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
     } else if (may_refound_ && is_best_survivor(all, options_.own_seat)) {
       if (options_.trusts_disk || !are_most_stores_empty(all, options_.stores)) return refound();
@@ -383,9 +386,15 @@ class EtcdJob final : public Service {
 
   bool others_have_quorum() const { return others().healthy(); }
 
-  Invocation found(const std::stop_token& stop) const {
+  /// etcd derives the cluster's id from the token, and takes no message from a member that has another. So the disk of
+  /// an earlier run of the same name can do no harm, even while no supervisor sees it.
+  Invocation found(const AllStandings& all, const std::stop_token& stop) const {
+    u64 lots = 0;
+    for (const auto& member : all) lots += member.value().lot;
     sleep_for(options_.own_seat * kFounderStagger, stop);
-    return as_seated("new");
+    Invocation founder = as_seated("new");
+    founder.arguments.push_back(fmt::format("--initial-cluster-token={}-{:016x}", options_.cluster, lots));
+    return founder;
   }
 
   /// It becomes the only member, and the others rejoin. The stores halt the run if they have witnessed more than it
@@ -474,8 +483,7 @@ class EtcdJob final : public Service {
         "--listen-client-urls=" + scheme + options_.listen_client, "--advertise-client-urls=" + scheme + seat_.client,
         "--listen-metrics-urls=http://" + options_.listen_metrics,
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-state=" + state,
-        "--initial-cluster-token=" + options_.cluster, "--heartbeat-interval=50", "--election-timeout=300",
-        "--pre-vote", "--logger=zap", "--log-level=warn",
+        "--heartbeat-interval=50", "--election-timeout=300", "--pre-vote", "--logger=zap", "--log-level=warn",
         // That check refuses any change for five seconds after a member reconnects. Ours never cost a quorum.
         "--strict-reconfig-check=false",
         // Nobody reads old revisions. Dropping them, and old logs, keeps memory and disk flat.
@@ -507,6 +515,7 @@ class EtcdJob final : public Service {
   EtcdJobOptions options_;
   const EtcdSeat& seat_;
   EtcdDisk disk_;
+  const u64 lot_;
   /// What this process last wrote. If the disk says anything else, it is not the disk that the member was running on.
   std::optional<i64> stamp_ms_;
   StampMemory memory_;

@@ -53,7 +53,7 @@ std::string to_text(const Standing& standing) {
       fmt::format("{:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
                   standing.joining, standing.has_empty_store, standing.failed_turns, standing.position.term,
                   standing.position.index, standing.committed.term, standing.committed.index);
-  text += fmt::format(" {}", standing.run);
+  text += fmt::format(" {} {}", standing.run, standing.lot);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   text += "\n";
@@ -68,7 +68,7 @@ std::optional<Standing> parse_standing(const std::string& text) {
   std::istringstream words(line);
   words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.has_empty_store >>
       standing.failed_turns >> standing.position.term >> standing.position.index >> standing.committed.term >>
-      standing.committed.index >> standing.run;
+      standing.committed.index >> standing.run >> standing.lot;
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   if (to_text(standing) != line) return std::nullopt;
   standing.tail = parse_tail(text.substr(line.size()));

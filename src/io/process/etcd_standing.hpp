@@ -28,6 +28,8 @@ struct Standing {
   std::vector<TermStart> term_starts;
   /// The id of the run whose log it has, or 0 if it does not know.
   u64 run = 0;
+  /// Its share of the token of a cluster that is yet to be founded.
+  u64 lot = 0;
   /// As in WalReading, but only from a member that has failed its turn. It may be incomplete.
   std::vector<RaftEntry> tail;
 };
