@@ -17,9 +17,6 @@ enum class Port : u32 {
   etcd_client,
   etcd_peer,
   etcd_beacon,
-  /// Under TLS, etcd itself listens on these, on loopback, and its supervisor passes on the members' connections.
-  local_etcd_client,
-  local_etcd_peer,
   first_worker = 10,
 };
 /// A role's metrics are this far above its own port.

@@ -161,6 +161,7 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
         {fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back(), ports.reserve_any()});
   }
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
+    const Address metrics = ports.reserve_any();
     const EtcdJobOptions member{.program = program,
                                 .seats = seats,
                                 .own_seat = id,
@@ -168,16 +169,17 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .run = identity,
                                 .cluster = "local",
                                 .listen_peer_url = seats[id].peer_url,
-                                .listen_client = endpoints[id],
+                                .listen_client_url = "https://" + endpoints[id],
                                 .listen_beacon = seats[id].beacon,
-                                .listen_metrics = ports.reserve_any(),
+                                .listen_metrics_url = "http://" + metrics,
+                                .socket_folder = run.path / "etcd",
                                 .credentials = credentials.tls(),
                                 .may_refound = may_refound,
                                 .stores = RunFolder::kStores,
                                 .witness = run.store(id) / kWitnessFile,
                                 .damaged_member = damaged_member,
                                 .notify = notify};
-    supervisor.start({"etcd", id, member.folder, member.listen_client, member.listen_metrics}, etcd_job(member));
+    supervisor.start({"etcd", id, member.folder, endpoints[id], metrics}, etcd_job(member));
   }
   return {.endpoints = endpoints, .credentials = credentials.tls()};
 }

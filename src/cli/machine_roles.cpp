@@ -79,8 +79,6 @@ void MachineRoles::reserve_ports() {
     reserve_role(Port::etcd_client);
     ports_.reserve(listen(Port::etcd_peer));
     ports_.reserve(listen(Port::etcd_beacon));
-    for (const Port port : {Port::local_etcd_client, Port::local_etcd_peer}) ports_.reserve(on_loopback(port));
-    if (cluster_.open_metrics) ports_.reserve(on_loopback(Port::local_etcd_client, kMetricsOffset));
   }
   if (place_of(name_, cluster_.gateways)) {
     reserve_role(Port::gateway);
@@ -177,9 +175,10 @@ void MachineRoles::start_etcd(u32 seat) {
                          .cluster = cluster_.name,
                          .prefix = cluster_.etcd_options().prefix,
                          .listen_peer_url = scheme + listen(Port::etcd_peer),
-                         .listen_client = listen(Port::etcd_client),
+                         .listen_client_url = scheme + listen(Port::etcd_client),
                          .listen_beacon = listen(Port::etcd_beacon),
-                         .listen_metrics = metrics(Port::etcd_client),
+                         .listen_metrics_url = "unix://metrics:0",
+                         .socket_folder = data_.sockets(),
                          .credentials = tls_from(cluster_.credentials()),
                          .trusts_disk = trusts_etcd_disk_,
                          .may_refound = may_refound_etcd_,
@@ -187,21 +186,19 @@ void MachineRoles::start_etcd(u32 seat) {
                          .witness = place_of(name_, cluster_.no_store) ? Path() : data_.store() / kWitnessFile,
                          .remembers_disk = true,
                          .notify = notify_};
+  // etcd has no bound on what strangers may cost it, and even loopback is open to the machine's other users.
   if (options.credentials) {
-    options.listen_client = on_loopback(Port::local_etcd_client);
-    options.listen_peer_url = scheme + on_loopback(Port::local_etcd_peer);
-    etcd_client_proxy_.emplace(listen(Port::etcd_client), options.listen_client, *options.credentials);
-    etcd_peer_proxy_.emplace(listen(Port::etcd_peer), on_loopback(Port::local_etcd_peer), *options.credentials);
+    options.listen_client_url = "unixs://clients:0";
+    options.listen_peer_url = "unixs://peers:0";
+    etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
+    etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials);
   }
-  if (cluster_.open_metrics) {
-    options.listen_metrics = on_loopback(Port::local_etcd_client, kMetricsOffset);
-    etcd_metrics_relay_.emplace(metrics(Port::etcd_client), options.listen_metrics);
-  }
+  etcd_metrics_relay_.emplace(metrics(Port::etcd_client), data_.sockets() / "metrics:0");
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
                              cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});
   }
-  supervisor_.start({"etcd", seat, data_.etcd(), options.seats[seat].client, options.listen_metrics},
+  supervisor_.start({"etcd", seat, data_.etcd(), options.seats[seat].client, metrics(Port::etcd_client)},
                     etcd_job(options));
 }
 

@@ -17,6 +17,7 @@ struct DataFolder {
 
   Path store() const { return path / "store"; }
   Path etcd() const { return path / "etcd"; }
+  Path sockets() const { return path / "sockets.tmp"; }
 
   /// The machine that the folder belongs to. Throws a UserError if it does not say.
   std::string machine() const;

@@ -82,7 +82,7 @@ def status_for(request):
 def test_every_port_is_listed_and_keeps_a_stranger_within_bounds(cluster, tmp_path):
     eventually("every listed port", lambda: listening_offsets(machine_name(0)) >= set(PORTS))
     assert listening_offsets(machine_name(0)) == set(PORTS)
-    assert set(PORTS.values()) == {"https", "members", "metrics", "loopback"}
+    assert set(PORTS.values()) == {"https", "members", "metrics"}
 
     for offset in ports_with("metrics"):
         with closed_before_its_time(offset) as link:

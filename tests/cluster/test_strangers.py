@@ -1,5 +1,6 @@
 """A stranger without credentials keeps no member of a TLS cluster out of any port."""
 
+import json
 import socket
 import ssl
 import subprocess
@@ -10,13 +11,12 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 from cluster import PATIENCE_S, assert_published, eventually
 from harness import golden
+from harness.gateway import Gateway
 from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
 from test_http_overload import MORE_THAN_FIT, MOST_CONNECTIONS, is_closed
 
 ETCD_CLIENT, ETCD_PEER, ETCD_BEACON = 4, 5, 6
-# etcd's own ports, which a real machine has on loopback alone.
-BEHIND_THE_SUPERVISOR = {7, 8, 1004}
 
 
 @pytest.fixture
@@ -69,6 +69,17 @@ def listening_offsets(host):
     return {int(line.split()[3].rpartition(":")[2]) - BASE_PORT for line in listing.splitlines()}
 
 
+def test_etcd_itself_is_out_of_the_reach_of_the_machines_other_users(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(0)
+    metrics = Gateway(f"http://{machine_name(0)}:{BASE_PORT + 1004}")
+    eventually("etcd's metrics", lambda: b"etcd_server_has_leader 1" in metrics.get("/metrics").body)
+    [etcd] = [each for each in json.loads((cluster.data(0) / "processes.json").read_text()) if each["role"] == "etcd"]
+    assert f"pid={etcd['pid']}," not in subprocess.check_output(["ss", "-Hltnp"], text=True)
+    assert (cluster.data(0) / "sockets.tmp").stat().st_mode & 0o077 == 0
+
+
 def test_a_flood_of_handshakes_does_not_keep_the_machines_from_comparing_their_disks(machines, endless):
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1, 2)
@@ -86,8 +97,8 @@ def test_every_port_bounds_a_strangers_connections(machines, endless, sockets):
     cluster = machines(endless, 3, tick_ms=20, coordinators=machine_name(0))
     cluster.start(0, 1, 2)
     cluster.await_tick(0)
-    offsets = listening_offsets(machine_name(0)) - BEHIND_THE_SUPERVISOR
-    assert offsets >= {0, 1, 2, 3, ETCD_CLIENT, ETCD_PEER, ETCD_BEACON, 10, 1010}
+    offsets = listening_offsets(machine_name(0))
+    assert offsets >= {0, 1, 2, 3, ETCD_CLIENT, ETCD_PEER, ETCD_BEACON, 10, 1004, 1010}
     for offset in sorted(offsets):
         with sockets:
             links = [sockets.enter_context(strangers_socket()) for _ in range(MORE_THAN_FIT)]

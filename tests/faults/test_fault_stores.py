@@ -159,13 +159,13 @@ def small_disk(machine):
     machine.disk.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "small", machine.disk], check=True)
     try:
-        shutil.copytree(aside, machine.disk, dirs_exist_ok=True)
+        shutil.copytree(aside, machine.disk, dirs_exist_ok=True, ignore=shutil.ignore_patterns("sockets.tmp"))
         machine.start()
         yield
     finally:
         machine.crash()
         shutil.rmtree(aside)
-        shutil.copytree(machine.disk, aside, ignore=shutil.ignore_patterns("filler"))
+        shutil.copytree(machine.disk, aside, ignore=shutil.ignore_patterns("filler", "sockets.tmp"))
         subprocess.run(["umount", "--lazy", machine.disk], check=True)
         aside.rename(machine.disk)
     machine.start()

@@ -12,12 +12,25 @@ constexpr std::array kFailures{R"("level":"fatal")", R"("level":"panic")", "pani
 
 /// The system's errors, as Go words them, and etcd's for a file that another process holds or a port that it
 /// cannot open.
-constexpr std::array kTroublesOfTheMachine{
-    "no space left",          "quota exceeded",          "file too large", "read-only file system",
-    "input/output error",     "permission denied",       "not permitted",  "too many open files",
-    "cannot allocate memory", "temporarily unavailable", "already in use", "cannot assign requested address",
-    "no such host",           "already locked",          "tls: ",          "listen tcp",
-    "listener failed",        "directory not empty"};
+constexpr std::array kTroublesOfTheMachine{"no space left",
+                                           "quota exceeded",
+                                           "file too large",
+                                           "read-only file system",
+                                           "input/output error",
+                                           "permission denied",
+                                           "not permitted",
+                                           "too many open files",
+                                           "cannot allocate memory",
+                                           "temporarily unavailable",
+                                           "already in use",
+                                           "cannot assign requested address",
+                                           "no such host",
+                                           "already locked",
+                                           "tls: ",
+                                           "listen tcp",
+                                           "listen unix",
+                                           "listener failed",
+                                           "directory not empty"};
 
 bool has_any(std::string_view line, const auto& phrases) {
   return std::ranges::any_of(phrases, [&](const char* phrase) { return line.find(phrase) != std::string_view::npos; });

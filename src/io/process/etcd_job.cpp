@@ -480,8 +480,8 @@ class EtcdJob final : public Service {
     std::vector<std::string> arguments{
         "--name=" + seat_.name, "--data-dir=" + options_.folder.string(),
         "--listen-peer-urls=" + options_.listen_peer_url, "--initial-advertise-peer-urls=" + seat_.peer_url,
-        "--listen-client-urls=" + scheme + options_.listen_client, "--advertise-client-urls=" + scheme + seat_.client,
-        "--listen-metrics-urls=http://" + options_.listen_metrics,
+        "--listen-client-urls=" + options_.listen_client_url, "--advertise-client-urls=" + scheme + seat_.client,
+        "--listen-metrics-urls=" + options_.listen_metrics_url,
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-state=" + state,
         "--heartbeat-interval=50", "--election-timeout=300", "--pre-vote", "--logger=zap", "--log-level=warn",
         // That check refuses any change for five seconds after a member reconnects. Ours never cost a quorum.
@@ -493,7 +493,15 @@ class EtcdJob final : public Service {
     return {.program = options_.program,
             .arguments = std::move(arguments),
             .environment = environment_for_etcd(),
-            .working_folder = options_.folder.parent_path()};
+            .working_folder = prepare_socket_folder()};
+  }
+
+  /// etcd replaces the other sockets that a crash has left, but would take its clients' one to be in use.
+  Path prepare_socket_folder() const {
+    Path folder = create_private_folder(options_.socket_folder);
+    const std::string& url = options_.listen_client_url;
+    if (url.starts_with("unix")) fs::remove(folder / Path(url).filename());
+    return folder;
   }
 
   static void add_tls(std::vector<std::string>& arguments, const Credentials& credentials) {

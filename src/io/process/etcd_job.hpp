@@ -10,7 +10,7 @@ namespace tickgrid {
 
 struct EtcdSeat {
   std::string name;
-  /// "unix://NAME:0" names a socket beside the folder.
+  /// "unix://NAME:0" names a socket.
   std::string peer_url;
   Address client;
   /// Where its supervisor says how it stands.
@@ -30,9 +30,11 @@ struct EtcdJobOptions {
   /// Of the run's keys, which are checked for damage.
   std::string prefix = EtcdOptions().prefix;
   std::string listen_peer_url;
-  Address listen_client;
+  std::string listen_client_url;
   Address listen_beacon;
-  Address listen_metrics;
+  std::string listen_metrics_url;
+  /// Where etcd makes the sockets that its URLs name. Only the owner can enter it.
+  Path socket_folder;
   std::optional<Credentials> credentials;
   /// The operator vouches that the disk is not an old one.
   bool trusts_disk = false;

@@ -6,7 +6,7 @@
 
 #include <boost/asio/write.hpp>
 
-#include "io/process/ports.hpp"
+#include "io/process/socket_file.hpp"
 
 namespace tickgrid {
 namespace {
@@ -19,19 +19,20 @@ constexpr int kKeepAliveSeconds = 30;
 /// One member's connection, and ours to the target. When either ends, so does the other.
 class Tunnel : public std::enable_shared_from_this<Tunnel> {
  public:
-  Tunnel(std::shared_ptr<MemberStream> member, TlsContext tls)
+  Tunnel(std::shared_ptr<MemberStream> member, const Path& target, TlsContext tls)
       : member_(std::move(member)),
-        target_(Tcp::socket(member_->socket().get_executor()), std::move(tls)),
+        target_(connect_to_socket_file(member_->socket().get_executor(), target), std::move(tls)),
         deadline_(member_->socket().get_executor(), kConnectTimeout) {}
 
-  void open(const Tcp::endpoint& target) {
+  void open() {
+    if (!target_.socket().is_open()) return close();
     set_option(member_->socket(), SOL_SOCKET, SO_KEEPALIVE, 1);
     for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
       set_option(member_->socket(), IPPROTO_TCP, option, kKeepAliveSeconds);
     deadline_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
       if (!cancelled) self->close();
     });
-    target_.socket().async_connect(target, then([this](std::size_t) { shake_hands(); }));
+    shake_hands();
   }
 
  private:
@@ -81,12 +82,10 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
 }  // namespace
 
-MemberProxy::MemberProxy(const Address& listen, const Address& target, const Credentials& credentials) {
-  const HostAndPort where = parse_address(target);
-  const Tcp::endpoint endpoint(asio::ip::make_address(where.host), where.port);
+MemberProxy::MemberProxy(const Address& listen, const Path& target, const Credentials& credentials) {
   const TlsContext tls = load_credentials(credentials);
-  server_ = std::make_unique<MemberServer>(listen, tls, [endpoint, tls](std::shared_ptr<MemberStream> member) {
-    std::make_shared<Tunnel>(std::move(member), tls)->open(endpoint);
+  server_ = std::make_unique<MemberServer>(listen, tls, [target, tls](std::shared_ptr<MemberStream> member) {
+    std::make_shared<Tunnel>(std::move(member), target, tls)->open();
   });
 }
 

@@ -3,18 +3,19 @@
 #include <memory>
 
 #include "io/address.hpp"
+#include "io/process/files.hpp"
 #include "io/tls.hpp"
 
 namespace tickgrid {
 
 class MemberServer;
 
-/// Stands in front of a port of etcd, which has no limit on what strangers may cost it. It passes on the connections
+/// Stands in front of a socket of etcd, which has no limit on what strangers may cost it. It passes on the connections
 /// of members, again under TLS, and holds all others under an Admission.
 class MemberProxy {
  public:
-  /// The host of `target` is an IP address. Throws a UserError if it cannot listen.
-  MemberProxy(const Address& listen, const Address& target, const Credentials& credentials);
+  /// `target` is a Unix socket. Throws a UserError if it cannot listen.
+  MemberProxy(const Address& listen, const Path& target, const Credentials& credentials);
   ~MemberProxy();
 
  private:

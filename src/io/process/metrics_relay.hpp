@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/address.hpp"
+#include "io/process/files.hpp"
 
 namespace tickgrid {
 
@@ -10,8 +11,8 @@ namespace tickgrid {
 /// thread of its own, so that etcd is asked a few times a second at most, and sees no byte of anybody else's.
 class MetricsRelay {
  public:
-  /// Throws a UserError if it cannot listen.
-  MetricsRelay(const Address& listen, const Address& target);
+  /// `target` is a Unix socket. Throws a UserError if it cannot listen.
+  MetricsRelay(const Address& listen, const Path& target);
   ~MetricsRelay();
 
  private:
