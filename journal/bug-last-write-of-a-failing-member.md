@@ -17,3 +17,4 @@ it was run once before the fix and once after. `EtcdStanding` and `EtcdWal.Added
 
 **Cost.** The supervisors tell each other more, and we write to etcd's log in a second place. The entries must arrive within a second, and be under
 64 MiB. A member that is being killed again and again no longer makes the others wait.
+What a supervisor says now begins with the name of its format, so those of this build and of earlier ones count each other as silent.

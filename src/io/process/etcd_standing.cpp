@@ -8,6 +8,9 @@
 namespace tickgrid {
 namespace {
 
+/// It changes with the fields, so that a supervisor of another build counts as silent, and is not misread.
+constexpr std::string_view kFormat = "standing-2";
+
 bool is_voter(const std::optional<Standing>& member) {
   return member && !member->joining && member->position != RaftPosition{};
 }
@@ -50,9 +53,9 @@ std::vector<RaftEntry> parse_tail(const std::string& text) {
 
 std::string to_text(const Standing& standing) {
   std::string text =
-      fmt::format("{:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
-                  standing.joining, standing.has_empty_store, standing.failed_turns, standing.position.term,
-                  standing.position.index, standing.committed.term, standing.committed.index);
+      fmt::format("{} {:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", kFormat, standing.blank, standing.cleared,
+                  standing.served, standing.joining, standing.has_empty_store, standing.failed_turns,
+                  standing.position.term, standing.position.index, standing.committed.term, standing.committed.index);
   text += fmt::format(" {} {}", standing.run, standing.lot);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
@@ -66,6 +69,7 @@ std::optional<Standing> parse_standing(const std::string& text) {
   Standing standing;
   const std::string line = text.substr(0, text.find('\n') + 1);
   std::istringstream words(line);
+  words.ignore(kFormat.size());
   words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.has_empty_store >>
       standing.failed_turns >> standing.position.term >> standing.position.index >> standing.committed.term >>
       standing.committed.index >> standing.run >> standing.lot;

@@ -155,6 +155,10 @@ TEST(EtcdStanding, NoQuorumFormsWithoutTheLastEntriesOfAMemberThatCannotStart) {
   EXPECT_TRUE(is_left_out(Members{waiting(9), waiting(12), failing}, 2));
 }
 
+TEST(EtcdStanding, WhatAnEarlierBuildSaysIsNotMisread) {
+  EXPECT_FALSE(parse_standing("0 1 1 0 0 0 0 2 12 2 10 77 2 4 88\n"));
+}
+
 TEST(EtcdStanding, NoEntriesAreAddedToALogThatHasForked) {
   Standing failing{.position = {2, 12}, .committed = {2, 10}, .term_starts = {{2, 4, 77}}};
   end_turn(failing);
