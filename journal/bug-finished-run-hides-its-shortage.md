@@ -11,5 +11,4 @@ got 503 from then on, and the status was `finished` with no reason, so nobody wa
 
 **Cost.** None.
 
-**Still open.** There is still no reason if the coordinators have restarted and no worker has come. By reading, there is none either if the loading stalls,
-or if workers keep dying in it.
+**Since then.** It gives [every other reason](bug-finished-run-gives-no-reason.md) too.

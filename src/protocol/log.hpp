@@ -147,7 +147,16 @@ struct FailedAttempts {
   friend bool operator==(const FailedAttempts&, const FailedAttempts&) = default;
 };
 
-enum class SlowCause : u8 { link, disk, processor, stores_unreachable, workers_unreachable, silences, leader_unheard };
+enum class SlowCause : u8 {
+  link,
+  disk,
+  processor,
+  stores_unreachable,
+  workers_unreachable,
+  silences,
+  leader_unheard,
+  reports_lost
+};
 
 /// A machine that is in quarantine.
 struct SlowMachine {

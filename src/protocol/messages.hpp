@@ -175,8 +175,11 @@ struct Activity {
   /// Whose data that is, if it is the stores' or other workers'.
   bool awaits_stores = false;
   std::vector<WorkerId> awaited_workers;
-  /// It rises whenever a store answers, or a frame comes that is not a repeat.
+  bool awaits_pages = false;
+  /// It rises whenever a store answers, a request for pages is answered, or a frame comes that is not a repeat.
   u64 received = 0;
+  /// Its children in the tree, if it has stepped a tick and cannot pass the report on without theirs.
+  std::vector<WorkerId> awaited_reporters;
 };
 
 /// To every coordinator, four times a second, and to the leader at once when there is news.
@@ -472,6 +475,12 @@ struct Command {
 };
 
 inline constexpr std::size_t kMaxInputBytes = 64 * KiB;
+
+/// Whether a gateway full of such commands could fill a slow link by repeating them.
+inline bool is_large(const Command::Action& action) {
+  const auto* input = std::get_if<Command::AddInput>(&action);
+  return input != nullptr && input->json.size() > 4 * KiB;
+}
 
 struct CommandReply {
   enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable };

@@ -26,19 +26,6 @@ def test_slow_links_do_not_stop_the_saving(scenario):
     assert_passes("known_issue_scenarios", scenario)
 
 
-@pytest.mark.xfail(strict=False, reason="no worker is blamed for these stalls")
-@pytest.mark.parametrize(
-    "scenario", ["AWorkerWhoseReportsAreLostHaltsTheRun", "MostWorkersCannotLoadAndTheRestAreNotTried"]
-)
-def test_the_run_does_without_workers_that_hold_it_up(scenario):
-    assert_passes("known_issue_scenarios", scenario)
-
-
-@pytest.mark.xfail(strict=False, reason="a finished run names only a lasting shortage of workers, memory or stores")
-def test_a_finished_run_that_cannot_answer_says_why():
-    assert_passes("known_issue_scenarios", "AFinishedRunWithNewCoordinatorsAndNoWorkersGivesNoReason")
-
-
 @pytest.mark.xfail(strict=False, reason="the targets are met with little margin")
 @pytest.mark.parametrize("scenario", SLOW_MACHINE_SCENARIOS)
 def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):

@@ -49,6 +49,7 @@ const SYMPTOMS = {
   workers_unreachable: "is cut off from other workers",
   silences: "keeps falling silent",
   leader_unheard: "does not hear the leader",
+  reports_lost: "cannot get its reports to the leader",
 };
 
 const describeSlow = ({ machine, cause, share }) =>

@@ -13,30 +13,43 @@ constexpr std::size_t kMostLosses = 10'000;
 
 }  // namespace
 
-Blockage::Wait Blockage::wait_of(const WorkerBeat& beat) const {
-  if (beat.generation != context_.schedule().generation()) return {.for_leader = true};
+std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerBeat& beat) const {
+  std::map<Need, Wait> waits;
+  if (beat.position.index < context_.state().position().index) waits[Need::schedule] = {raw(beat.position.index)};
+  if (beat.generation != context_.schedule().generation()) return waits;
+
   const Activity& activity = beat.activity;
-  Wait wait{.received = activity.received,
-            .for_stores = activity.awaits_stores && stores_can_serve(),
-            .for_leader = beat.needs_load_order && !activity.awaits_stores && stores_can_serve()};
-  // A neighbour that has not stepped the tick owes nothing yet.
-  std::ranges::copy_if(activity.awaited_workers, std::back_inserter(wait.for_workers), [&](WorkerId id) {
-    const Member* sender = member_of(id);
-    const WorkerBeat* its_beat = sender != nullptr ? context_.current_beat(*sender) : nullptr;
-    return its_beat != nullptr && its_beat->activity.stepped >= activity.stepped;
-  });
-  return wait;
+  if ((activity.awaits_stores || beat.needs_load_order) && stores_can_serve())
+    waits[activity.awaits_stores ? Need::chunks : Need::load_order] = {activity.received};
+  if (activity.awaits_pages) waits[Need::pages] = {activity.received};
+
+  // A worker owes nothing for a tick that it has not stepped, and no report while it lacks those of its own branch.
+  const auto add_debtors = [&](Need need, u64 progress, std::span<const WorkerId> awaited) {
+    for (const WorkerId id : awaited) {
+      const Member* sender = member_of(id);
+      const WorkerBeat* its = sender != nullptr ? context_.current_beat(*sender) : nullptr;
+      if (its == nullptr || its->activity.stepped < activity.stepped) continue;
+      if (need == Need::frames || its->activity.awaited_reporters.empty())
+        waits.try_emplace(need, Wait{progress}).first->second.senders.push_back(id);
+    }
+  };
+  add_debtors(Need::frames, activity.received, activity.awaited_workers);
+  add_debtors(Need::branch_reports, u64(publisher_.tick()), activity.awaited_reporters);
+  if (activity.stepped > publisher_.tick() && activity.awaited_reporters.empty() && publisher_.awaits(beat.member.id))
+    waits[Need::own_report] = {u64(publisher_.tick())};
+  return waits;
 }
 
 void Blockage::hear(Instant now, const WorkerBeat& beat) {
-  Wait wait = wait_of(beat);
-  if (!wait.for_stores && !wait.for_leader && wait.for_workers.empty()) {
-    waits_.erase(beat.member.id);
-    return;
+  const WorkerId id = beat.member.id;
+  std::map<Need, Wait> waits = waits_of(beat);
+  for (auto at = waits_.lower_bound({id, Need{}}); at != waits_.end() && at->first.first == id;)
+    at = waits.contains(at->first.second) ? std::next(at) : waits_.erase(at);
+  for (auto& [need, wait] : waits) {
+    TimedWait& known = waits_.try_emplace({id, need}, TimedWait{.heard_at = now}).first->second;
+    const Duration length = known.wait == wait ? known.length + std::min(now - known.heard_at, kLongestBeatGap) : 0s;
+    known = {beat.member, std::move(wait), now, length};
   }
-  TimedWait& known = waits_[beat.member.id];
-  const Duration length = known.wait == wait ? known.length + std::min(now - known.heard_at, kLongestBeatGap) : 0s;
-  known = {beat.member, std::move(wait), now, length};
 }
 
 const Member* Blockage::member_of(WorkerId worker) const {
@@ -57,22 +70,45 @@ bool Blockage::stores_can_serve() const {
 std::optional<Blockage::Verdict> Blockage::judge() const {
   const auto is_overdue = [](const TimedWait& timed) { return timed.length >= kDeadline; };
   if (std::ranges::none_of(waits_ | std::views::values, is_overdue)) return std::nullopt;
-  std::optional<Verdict> verdict = judge_waiters(&Wait::for_leader, SlowCause::leader_unheard);
-  if (!verdict) verdict = judge_waiters(&Wait::for_stores, SlowCause::stores_unreachable);
+  std::optional<Verdict> verdict =
+      judge_links_to_leader(stuck_for({Need::schedule, Need::load_order, Need::pages}), SlowCause::leader_unheard);
+  if (!verdict) verdict = judge_links_to_leader(stuck_for({Need::own_report}), SlowCause::reports_lost);
+  if (!verdict) verdict = judge_loaders();
   if (!verdict) verdict = judge_neighbours();
   // A bad link is usually the whole machine's, and its spares would only block the next generation.
   if (verdict) verdict->remedies.insert(verdict->remedies.begin(), whole_machines_of(verdict->remedies.front()));
   return verdict;
 }
 
-std::optional<Blockage::Verdict> Blockage::judge_waiters(bool Wait::*waits, SlowCause cause) const {
+Roster Blockage::stuck_for(std::initializer_list<Need> needs) const {
   Roster stuck;
-  for (const TimedWait& timed : waits_ | std::views::values) {
-    if (timed.wait.*waits && timed.length >= kDeadline / 2) stuck.push_back(timed.worker);
+  for (const auto& [key, timed] : waits_) {
+    const bool counts = timed.length >= kDeadline / 2 && std::ranges::count(needs, key.second) > 0;
+    if (counts && find_member(stuck, key.first) == nullptr) stuck.push_back(timed.worker);
   }
-  // If most of all the workers get no answer, spares included, the fault is more likely at the other end.
-  if (stuck.empty() || 2 * stuck.size() > context_.roll.workers().size()) return std::nullopt;
+  return stuck;
+}
+
+/// If most workers are stuck, the fault may be the leader's, unless another shows that it can be heard.
+std::optional<Blockage::Verdict> Blockage::judge_links_to_leader(Roster stuck, SlowCause cause) const {
+  const auto hears_leader = [&](const auto& worker) {
+    const WorkerBeat& beat = worker.second.beat;
+    return find_member(stuck, worker.first) == nullptr && beat.position == context_.state().position();
+  };
+  if (stuck.empty() || !(are_few(stuck) || std::ranges::any_of(context_.roll.workers(), hears_leader)))
+    return std::nullopt;
   return Verdict{cause, {std::move(stuck)}};
+}
+
+std::optional<Blockage::Verdict> Blockage::judge_loaders() const {
+  Roster stuck = stuck_for({Need::chunks});
+  if (stuck.empty()) return std::nullopt;
+  const auto was_served = [&](const Member& member) {
+    const WorkerBeat* beat = context_.current_beat(member);
+    return beat != nullptr && beat->whole_tick && beat->tile_bytes > 0;
+  };
+  const bool blames = are_few(stuck) && std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served);
+  return Verdict{SlowCause::stores_unreachable, {std::move(stuck)}, blames};
 }
 
 /// A silent path is the fault of the end that has more of them. With as many at each end, either may be at fault.
@@ -82,7 +118,7 @@ std::optional<Blockage::Verdict> Blockage::judge_neighbours() const {
   Roster ends;
   for (const TimedWait& timed : waits_ | std::views::values) {
     if (timed.length < kDeadline / 2) continue;
-    for (const WorkerId id : timed.wait.for_workers) {
+    for (const WorkerId id : timed.wait.senders) {
       const Member* sender = member_of(id);
       if (sender == nullptr) continue;
       for (const Member* end : {sender, &timed.worker}) {

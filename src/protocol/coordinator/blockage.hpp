@@ -1,7 +1,7 @@
 // Finds the workers that are alive, but whose links keep the run from finishing a tick or a checkpoint.
 #pragma once
 
-#include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/publisher.hpp"
 
 namespace tickgrid {
 
@@ -11,9 +11,11 @@ class Blockage {
     SlowCause cause{};
     /// Sets of workers that the run might do without, the likeliest to end the blockage first. None is empty.
     std::vector<Roster> remedies;
+    /// If not, the fault may as well be the stores'. Other workers are tried, but these are not evicted.
+    bool blames = true;
   };
 
-  explicit Blockage(const LeaderContext& context) : context_(context) {}
+  Blockage(const LeaderContext& context, const Publisher& publisher) : context_(context), publisher_(publisher) {}
 
   void restart() { waits_.clear(); }
   void hear(Instant now, const WorkerBeat& beat);
@@ -26,12 +28,13 @@ class Blockage {
   bool catch_flapping(const Member& worker);
 
  private:
-  /// What a worker is waiting for, and should have had at once.
+  /// Each is timed by itself, since one that comes and goes must not hide another that lasts.
+  enum class Need : u8 { schedule, load_order, pages, chunks, frames, branch_reports, own_report };
+  /// What a worker is waiting for, and should have had at once. For its own report it is the leader that waits.
   struct Wait {
-    u64 received = 0;
-    bool for_stores = false;
-    bool for_leader = false;
-    std::vector<WorkerId> for_workers;
+    /// It changes whenever some of that arrives.
+    u64 progress = 0;
+    std::vector<WorkerId> senders;
 
     friend bool operator==(const Wait&, const Wait&) = default;
   };
@@ -42,16 +45,21 @@ class Blockage {
     Duration length{};
   };
 
-  Wait wait_of(const WorkerBeat& beat) const;
+  std::map<Need, Wait> waits_of(const WorkerBeat& beat) const;
   const Member* member_of(WorkerId worker) const;
   bool stores_can_serve() const;
-  std::optional<Verdict> judge_waiters(bool Wait::*waits, SlowCause cause) const;
+  /// Those that have long waited for any of these.
+  Roster stuck_for(std::initializer_list<Need> needs) const;
+  bool are_few(const Roster& stuck) const { return 2 * stuck.size() <= context_.roll.workers().size(); }
+  std::optional<Verdict> judge_links_to_leader(Roster stuck, SlowCause cause) const;
+  std::optional<Verdict> judge_loaders() const;
   std::optional<Verdict> judge_neighbours() const;
   /// The workers, with all others on their machines.
   Roster whole_machines_of(const Roster& workers) const;
 
   const LeaderContext& context_;
-  std::map<WorkerId, TimedWait> waits_;
+  const Publisher& publisher_;
+  std::map<std::pair<WorkerId, Need>, TimedWait> waits_;
   /// The generations that each process was lost in, while this tick was the saved one.
   std::map<Incarnation, std::set<Generation>> losses_;
   Tick losses_saved_tick_ = kNoTick;

@@ -25,6 +25,20 @@ u64 total_capacity_bytes(std::span<const WorkerCapacity> capacities) {
   return bytes;
 }
 
+void ration_leaving(std::span<WorkerCapacity> workers, const std::function<bool(WorkerId)>& is_urgent,
+                    const std::function<bool()>& fits) {
+  const bool somebody_stays = !std::ranges::all_of(workers, &WorkerCapacity::leaving);
+  std::vector<WorkerCapacity*> leavers;
+  for (WorkerCapacity& worker : workers) {
+    if (std::exchange(worker.leaving, false) && (somebody_stays || is_urgent(worker.id))) leavers.push_back(&worker);
+  }
+  std::ranges::stable_partition(leavers, [&](const WorkerCapacity* worker) { return is_urgent(worker->id); });
+  for (WorkerCapacity* worker : leavers) {
+    worker->leaving = true;
+    worker->leaving = total_capacity_bytes(workers) > 0 && fits();
+  }
+}
+
 std::string describe_shortage(u32 workers_needed, std::size_t workers) {
   return fmt::format("out of memory: the grid needs {} workers, and has {}; it goes on when they join", workers_needed,
                      workers);

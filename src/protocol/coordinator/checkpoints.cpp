@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace tickgrid {
 namespace {
 
@@ -151,8 +153,10 @@ Roster Checkpoints::stuck_writers(Instant now) const {
 void Checkpoints::blame(Instant now, const Roster& stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most of all the workers cannot, spares included, the fault is more likely the stores'.
-  if (2 * stuck.size() > context_.roll.workers().size()) return;
+  // If most of all the workers cannot, spares included, the fault is more likely the stores', unless they have
+  // taken another's part even in a second attempt.
+  const bool stores_work = failures_ > 0 && std::ranges::any_of(current_->parts | std::views::values, has_bytes);
+  if (2 * stuck.size() > context_.roll.workers().size() && !stores_work) return;
   for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
 

@@ -22,7 +22,7 @@ Leader::Leader(LeaderContext context, Instant now)
       model_(context_),
       inputs_(context_, notary_, model_),
       sealer_(context_, publisher_, model_, now),
-      recovery_(context_, context_.quarantine, model_, cutter_),
+      recovery_(context_, context_.quarantine, publisher_, model_, cutter_),
       rollback_limit_(context_, now),
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
@@ -104,6 +104,10 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   herald_.answer(now, beat);
   recovery_.hear(now, beat);
   rollback_limit_.hear(beat);
+  // It is counted on to leave, so it is asked until it has heard.
+  if (!beat.leaving && is_leaving(beat))
+    context_.effects.send(beat.member.address, Lane::control,
+                          Leave{beat.member.incarnation, false, context_.log.term()});
   // An entry under way might call on it.
   const bool free =
       !context_.log.appending() && !context_.is_needed(beat.member) && !checkpoints_.awaits(beat.member.id);

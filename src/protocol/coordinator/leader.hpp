@@ -24,6 +24,7 @@ class Leader {
   void handle(Instant now, const LinkBroken& broken) {
     archiver_.handle(now, broken);
     herald_.handle(broken);
+    if (broken.lane == Lane::control) answer_again(broken.peer);
   }
   void handle(Instant now, JobOutput& output);
   void handle(Instant now, const JobDone& done);
@@ -80,6 +81,7 @@ class Leader {
   // leader_commands.cpp
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
+  void answer_again(const Address& gateway);
   std::optional<CommandReply> serve(u64 number, const Request& request);
   /// Whether the intent, as it is now, can no longer be lost.
   bool is_intent_witnessed() const;
@@ -91,6 +93,7 @@ class Leader {
   // leader_status.cpp
   Status status(Instant now) const;
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
+  std::pair<RunPhase, std::string> diagnose_progress(Instant now) const;
   LogCredit credit() const;
   std::string describe_strangers() const;
   std::string describe_health() const;

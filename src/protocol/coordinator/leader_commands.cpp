@@ -61,6 +61,13 @@ void Leader::serve_requests(Instant now) {
   }
 }
 
+/// The gateway does not repeat a large command, so it cannot ask for an answer that was lost.
+void Leader::answer_again(const Address& gateway) {
+  for (auto at = requests_.lower_bound({gateway, 0}); at != requests_.end() && at->first.first == gateway; ++at) {
+    if (is_large(at->second.action)) at->second.is_told = false;
+  }
+}
+
 std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
   using Reply = std::optional<CommandReply>;
   const Tick saved = context_.books().witnessed.saved_tick;

@@ -11,12 +11,6 @@ constexpr Duration kEtcdSilence = 1500ms;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
 constexpr const char* kStopped = "stopped by the operator";
 
-/// A finished run answers no query while its last tick cannot be loaded again.
-std::string trouble_after_the_end(const Notary& notary, const Recovery& recovery) {
-  if (!notary.has_witnesses()) return kTooFewStores;
-  return recovery.obstacle().lasting ? recovery.obstacle().reason : "";
-}
-
 }  // namespace
 
 Status Leader::status(Instant now) const {
@@ -95,11 +89,6 @@ std::string Leader::describe_unrecorded_ticks() const {
 
 std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   using enum RunPhase;
-  const Schedule& schedule = context_.schedule();
-  const Tick saved = context_.books().witnessed.saved_tick;
-  const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
-                                              : recovery_.may_be_cold();
-
   if (credit() == LogCredit::contradicted) {
     const std::string strangers = describe_strangers();
     return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk{}",
@@ -120,7 +109,20 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
                                 context_.books().builds.back().id, context_.options.build, mend)};
   }
   if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
-  if (is_confirmed && saved >= context_.last_tick()) return {finished, trouble_after_the_end(notary_, recovery_)};
+  if (!is_confirmed || context_.books().witnessed.saved_tick < context_.last_tick()) return diagnose_progress(now);
+  // A finished run answers no query while its last tick cannot be loaded again.
+  const bool can_answer = notary_.has_witnesses() && recovery_.cause().empty() && !recovery_.may_be_cold() &&
+                          explain_missing_state(now, context_, publisher_).empty();
+  return {finished, can_answer ? "" : diagnose_progress(now).second};
+}
+
+std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
+  using enum RunPhase;
+  const Schedule& schedule = context_.schedule();
+  const Tick saved = context_.books().witnessed.saved_tick;
+  const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
+                                              : recovery_.may_be_cold();
+
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
   if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
@@ -141,8 +143,12 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (saved == context_.rest_tick()) {
     if (sealer_.workers_needed() > 0)
       return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};
-    if (intents_.intent() != Intent::run && schedule.horizon() >= seal_limit())
-      return {halted, intents_.intent() == Intent::pause ? "paused by the operator" : kStopped};
+    const std::string missing = explain_missing_state(now, context_, publisher_);
+    if (intents_.intent() != Intent::run && schedule.horizon() >= seal_limit()) {
+      const std::string order = intents_.intent() == Intent::pause ? "paused by the operator" : kStopped;
+      return {halted, missing.empty() ? order : fmt::format("{}; {}", order, missing)};
+    }
+    if (saved >= context_.last_tick() && !missing.empty()) return {halted, missing};
   }
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
   if (stall && stall->is_blocked) return {halted, stall->reason};

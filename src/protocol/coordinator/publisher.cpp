@@ -44,11 +44,15 @@ std::optional<Published> Publisher::take_next(Instant now) {
   return Published{context_.log.term(), unrecorded_.back(), lateness, sum.workers};
 }
 
-WorkerId Publisher::awaited_reporter() const {
+bool Publisher::awaits(WorkerId worker) const {
   const auto next = reports_.find(tick_ + 1);
+  if (next != reports_.end() && next->second.has(worker)) return false;
+  return std::ranges::count(top_of_tree(*context_.schedule().layout_at(tick_ + 1).roster), worker, &Member::id) > 0;
+}
+
+WorkerId Publisher::awaited_reporter() const {
   const std::vector<const Member*> top = top_of_tree(*context_.schedule().layout_at(tick_ + 1).roster);
-  const auto is_awaited = [&](const Member* one) { return next == reports_.end() || !next->second.has(one->id); };
-  const auto awaited = std::ranges::find_if(top, is_awaited);
+  const auto awaited = std::ranges::find_if(top, [&](const Member* one) { return awaits(one->id); });
   return (awaited != top.end() ? *awaited : top.front())->id;
 }
 

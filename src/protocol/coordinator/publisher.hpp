@@ -28,6 +28,8 @@ class Publisher {
   Tick ticks_to_replay() const { return std::max<Tick>(context_.books().replay_through - tick_, 0); }
   const Tally& tally() const { return tally_; }
   Instant published_at() const { return published_at_; }
+  /// Whether the next tick lacks a report that this worker is to send straight to the leader.
+  bool awaits(WorkerId worker) const;
   /// A worker at the top of the tree whose report the next tick still lacks.
   WorkerId awaited_reporter() const;
   /// The recent time from one tick to the next.

@@ -197,7 +197,8 @@ std::string describe(const SlowMachine& slow) {
                                  "could not reach the stores",
                                  "was cut off from other workers",
                                  "kept falling silent",
-                                 "did not hear the leader"};
+                                 "did not hear the leader",
+                                 "could not get its reports to the leader"};
   const std::string who = slow.worker ? fmt::format("worker {}", raw(*slow.worker)) : "machine " + slow.machine;
   const std::string remedy = slow.share == 0  ? "is evicted for a while"
                              : slow.share < 1 ? fmt::format("gets {:.0f}% of its share of the work", 100 * slow.share)

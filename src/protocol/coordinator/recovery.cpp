@@ -105,13 +105,26 @@ void Recovery::examine(Instant now, bool outgrown) {
 
 /// A worker that blocks a tick cannot hand over its tiles, so it takes a new generation to do without it.
 void Recovery::evict_blockers(Instant now) {
+  const auto has_loaded = [&](const Member& member) {
+    const WorkerBeat* beat = context_.current_beat(member);
+    return beat != nullptr && beat->whole_tick;
+  };
+  if (!passed_over_.empty() && std::ranges::all_of(*context_.schedule().layouts().front().roster, has_loaded))
+    passed_over_.clear();
   const std::optional<Blockage::Verdict> verdict = blockage_.judge();
-  if (!verdict) return;
+  if (!verdict || !size_up(Leavers::excused)) return;
   const auto remedy =
-      std::ranges::find_if(verdict->remedies, [&](const Roster& workers) { return fits_without_leavers(workers); });
-  if (remedy == verdict->remedies.end()) return;
-  for (const Member& worker : *remedy) quarantine_.add_unable_to_save(now, worker, verdict->cause);
-  blocked_by_ = describe({.worker = verdict->remedies.back().front().id, .cause = verdict->cause, .share = 0});
+      std::ranges::find_if(verdict->remedies, [&](const Roster& workers) { return can_do_without(workers); });
+  // Once all have had their turn, the first may have theirs again.
+  if (remedy == verdict->remedies.end()) return passed_over_.clear();
+  const WorkerId first = verdict->remedies.back().front().id;
+  if (verdict->blames) {
+    for (const Member& worker : *remedy) quarantine_.add_unable_to_save(now, worker, verdict->cause);
+    blocked_by_ = describe({.worker = first, .cause = verdict->cause, .share = 0});
+  } else {
+    for (const Member& worker : *remedy) passed_over_.insert(worker.incarnation);
+    blocked_by_ = fmt::format("the stores do not answer worker {}, so other workers are tried", raw(first));
+  }
 }
 
 std::string Recovery::find_cause() const {
@@ -135,12 +148,13 @@ std::string Recovery::find_cause() const {
   if (outgrown_ || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
   const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest) return {};
-  const auto asks_to_leave = [](const WorkerCapacity& worker) { return worker.leaving && worker.capacity_bytes > 0; };
-  // One that is not in the next tick's roster is still needed for the tick on which the run rests.
-  const auto has_leaver = [&](const Roster* roster) {
-    return std::ranges::any_of(capacities_of(*roster, context_.roll), asks_to_leave);
+  const auto can_leave = [&](const Member& member) {
+    const WorkerBeat* beat = context_.roll.beat_of(member);
+    return beat != nullptr && beat->leaving && would_leave_out(member);
   };
-  return std::ranges::any_of(schedule.rosters(), has_leaver) && fits_without_leavers() ? "a worker is leaving" : "";
+  // One that is not in the next tick's roster is still needed for the tick on which the run rests.
+  const auto has_leaver = [&](const Roster* roster) { return std::ranges::any_of(*roster, can_leave); };
+  return std::ranges::any_of(schedule.rosters(), has_leaver) ? "a worker is leaving" : "";
 }
 
 /// While ticks run, a worker that cannot save hands over its tiles. At rest they can only be computed again.
@@ -149,9 +163,9 @@ std::string Recovery::find_unsavable() const {
   const bool stays_at_rest = context_.books().intent != Intent::run || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
   const Roster& roster = *schedule.newest().roster;
-  const auto held =
-      std::ranges::find_if(roster, [&](const Member& one) { return context_.quarantine.is_unable_to_save(one); });
-  if (held == roster.end() || !fits_without_leavers()) return {};
+  const auto held = std::ranges::find_if(
+      roster, [&](const Member& one) { return context_.quarantine.is_unable_to_save(one) && would_leave_out(one); });
+  if (held == roster.end()) return {};
   return fmt::format("worker {} is evicted for its links, and cannot save its part", raw(held->id));
 }
 
@@ -170,8 +184,9 @@ Roster Recovery::volunteers(Leavers leavers) const {
   for (const auto& [id, heard] : context_.roll.workers()) {
     // One that has never heard a leader may not be able to, and exits at once if it is told to stop.
     if (heard.beat.term == Term{} || !context_.can_hold_inputs(heard.beat)) continue;
-    if (leavers == Leavers::called || !(heard.beat.leaving || context_.quarantine.is_evicted(heard.beat.member)))
-      roster.push_back(heard.beat.member);
+    const Member& member = heard.beat.member;
+    const bool is_leaver = heard.beat.leaving || context_.quarantine.is_evicted(member) || is_blocker(member);
+    if (leavers == Leavers::called || !is_leaver) roster.push_back(member);
   }
   return roster;
 }
@@ -214,13 +229,53 @@ bool Recovery::could_use_more_workers() const {
   return WorkerDemand(context_.options).workers_that_help(next->load->total, next->capacities) > next->roster.size();
 }
 
-bool Recovery::fits_without_leavers(const Roster& further_leavers) const {
+bool Recovery::is_blocker(const Member& worker) const {
+  return context_.quarantine.is_unable_to_save(worker) || passed_over_.contains(worker.incarnation);
+}
+
+bool Recovery::can_do_without(const Roster& workers) const {
   std::optional<Prospect> next = size_up(Leavers::excused);
-  if (!next || further_leavers.empty()) return next && next->fit().fits();
-  Roster staying = volunteers(Leavers::excused);
-  std::erase_if(staying, [&](const Member& one) { return std::ranges::count(further_leavers, one.id, &Member::id); });
-  next->capacities = capacities_of(staying, context_.roll);
-  return !staying.empty() && next->fit().fits();
+  if (!next) return false;
+  Roster staying = volunteers(Leavers::called);
+  std::erase_if(staying, [&](const Member& one) {
+    return is_blocker(one) || std::ranges::count(workers, one.id, &Member::id) > 0;
+  });
+  next->capacities = capacities_in(staying, next->first_tick);
+  return next->fit().fits();
+}
+
+bool Recovery::would_leave_out(const Member& worker) const {
+  const std::optional<Prospect> next = size_up_best();
+  return next && next->fit().fits() && find_member(next->roster, worker.id) == nullptr;
+}
+
+std::optional<Recovery::Prospect> Recovery::size_up_best() const {
+  std::optional<Prospect> next = size_up(Leavers::excused);
+  if (!next || next->fit().fits()) return next;
+  // A drain waits while the others have no room for its tiles.
+  next = size_up(Leavers::called);
+  const Roster staying = volunteers(Leavers::excused);
+  for (WorkerCapacity& worker : next->capacities) worker.leaving = find_member(staying, worker.id) == nullptr;
+  ration_leaving(
+      next->capacities, [&](WorkerId id) { return is_blocker(*find_member(next->roster, id)); },
+      [&] { return next->fit().fits(); });
+  std::erase_if(next->capacities, [](const WorkerCapacity& worker) { return worker.leaving; });
+  std::erase_if(next->roster, [&](const Member& one) {
+    return std::ranges::count(next->capacities, one.id, &WorkerCapacity::id) == 0;
+  });
+  return next;
+}
+
+std::vector<WorkerCapacity> Recovery::capacities_in(const Roster& roster, Tick first_tick) const {
+  std::vector<WorkerCapacity> capacities = capacities_of(roster, context_.roll);
+  // If cuts from this very tick have overflowed before, the capacities count for less, until it needs more workers.
+  const double trusted = overflow_ && overflow_->first_tick == first_tick ? std::pow(0.9, attempts_) : 1;
+  for (WorkerCapacity& worker : capacities) {
+    worker.share = context_.quarantine.share_of(*find_member(roster, worker.id));
+    worker.leaving = false;
+    worker.capacity_bytes = u64(double(worker.capacity_bytes) * trusted);
+  }
+  return capacities;
 }
 
 std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
@@ -231,18 +286,10 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   const auto added = added_loads_.find(next.first_tick);
   next.load = cutter_.load(saved, ignitions, added != added_loads_.end() ? added->second : OverflowReports{});
   if (!next.load) return std::nullopt;
-  next.capacities = capacities_of(next.roster, context_.roll);
-  for (WorkerCapacity& worker : next.capacities)
-    worker.share = context_.quarantine.share_of(*find_member(next.roster, worker.id));
-  // If cuts from this very tick have overflowed before, the capacities count for less, until it needs more workers.
-  const double trusted = overflow_ && overflow_->first_tick == next.first_tick ? std::pow(0.9, attempts_) : 1;
-  for (WorkerCapacity& worker : next.capacities) {
-    worker.leaving = false;
-    worker.capacity_bytes = u64(double(worker.capacity_bytes) * trusted);
-  }
+  next.capacities = capacities_in(next.roster, next.first_tick);
 
   // A generation that is started for want of memory keeps nobody in reserve.
-  if (outgrown_ || overflow_) return next;
+  if (outgrown_ || overflow_ || leavers == Leavers::called) return next;
   const std::size_t worth = WorkerDemand(context_.options).workers_worth_using(next.load->total, next.capacities);
   Prospect fewer = next;
   fewer.roster = choose_spares(next.roster, {}, worth);
@@ -262,9 +309,7 @@ u32 Recovery::workers_to_ask_for(const MemoryFit& fit) {
 
 bool Recovery::propose(Instant now, Entry& entry) {
   if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
-  std::optional<Prospect> prospect = size_up(Leavers::excused);
-  // A drain waits while the others have no room for its tiles.
-  if (prospect && !prospect->fit().fits()) prospect = size_up(Leavers::called);
+  std::optional<Prospect> prospect = size_up_best();
   if (!prospect) {
     const std::string wait = model_.describe_wait();
     obstacle_ = {wait.empty() ? kCuttingTable : wait};
@@ -277,7 +322,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
     return false;
   }
   if (overflow_) share_headroom(next.fit(), next.capacities);
-  const std::shared_ptr<const Table> table = cutter_.table(next.load, next.capacities);
+  const std::shared_ptr<const Table> table = cutter_.table(next.load, next.roster, next.capacities);
   if (!table) {
     obstacle_ = {kCuttingTable};
     return false;

@@ -17,8 +17,9 @@ class Recovery {
     bool lasting = false;
   };
 
-  Recovery(const LeaderContext& context, Quarantine& quarantine, LeaderModel& model, TableCutter& cutter)
-      : context_(context), quarantine_(quarantine), model_(model), cutter_(cutter), blockage_(context) {}
+  Recovery(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, LeaderModel& model,
+           TableCutter& cutter)
+      : context_(context), quarantine_(quarantine), model_(model), cutter_(cutter), blockage_(context, publisher) {}
 
   void restart();
   void hear(Instant now, const WorkerBeat& beat);
@@ -61,6 +62,7 @@ class Recovery {
 
     MemoryFit fit() const { return {double(load->total.bytes), capacities}; }
   };
+  /// Leavers are the workers that have asked to leave, are evicted, or are passed over.
   enum class Leavers : u8 { excused, called };
 
   void evict_blockers(Instant now);
@@ -71,7 +73,14 @@ class Recovery {
   const std::optional<Manifest>& starting_point() const;
   /// Nothing while jobs have yet to find what ignites in its first tick, and to sum up its load.
   std::optional<Prospect> size_up(Leavers leavers) const;
-  bool fits_without_leavers(const Roster& further_leavers = {}) const;
+  /// Likewise, with only as many of the leavers as the grid needs.
+  std::optional<Prospect> size_up_best() const;
+  std::vector<WorkerCapacity> capacities_in(const Roster& roster, Tick first_tick) const;
+  /// Whether a new generation would fit, and would do without this worker.
+  bool would_leave_out(const Member& worker) const;
+  /// Whether the grid fits without these workers, and without those that were found to block it before.
+  bool can_do_without(const Roster& workers) const;
+  bool is_blocker(const Member& worker) const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;
   u32 workers_to_ask_for(const MemoryFit& fit);
@@ -84,6 +93,8 @@ class Recovery {
   Blockage blockage_;
   /// Set once workers have been evicted for blocking this generation.
   std::string blocked_by_;
+  /// Workers that could not load, perhaps by the stores' fault. Others are preferred until a generation has loaded.
+  std::set<Incarnation> passed_over_;
   std::string cause_;
   Instant cause_since_;
   Instant next_attempt_ = Instant::min();

@@ -247,7 +247,11 @@ void Sealer::check_memory(Tick tick, bool has_joiners) {
   // A drain waits while the others have no room for its tiles.
   MemoryFit fit = balancer_->plan().memory_fit(tick, workers_);
   if (!fit.fits() || total_capacity_bytes(workers_) == 0) {
-    for (WorkerCapacity& worker : workers_) worker.leaving = false;
+    const auto cannot_save = [&](WorkerId id) {
+      const Member* member = find_member(*layout_.roster, id);
+      return member != nullptr && context_.quarantine.is_unable_to_save(*member);
+    };
+    ration_leaving(workers_, cannot_save, [&] { return balancer_->plan().memory_fit(tick, workers_).fits(); });
     fit = balancer_->plan().memory_fit(tick, workers_);
   }
   // Forecasts waver, so without newcomers it takes a margin to go on.

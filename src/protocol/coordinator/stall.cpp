@@ -66,4 +66,14 @@ std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const
   return Stall{explain_missing_seal(context, notary, checkpoints, model, sealer)};
 }
 
+std::string explain_missing_state(Instant now, const LeaderContext& context, const Publisher& publisher) {
+  if (now - publisher.published_at() <= kStall) return {};
+  for (const Member& member : *context.schedule().newest().roster) {
+    const WorkerBeat* beat = context.current_beat(member);
+    if (beat == nullptr) return fmt::format("worker {} does not hear the leader", raw(member.id));
+    if (beat->whole_tick < context.rest_tick()) return fmt::format("worker {} {}", raw(member.id), beat->activity.text);
+  }
+  return {};
+}
+
 }  // namespace tickgrid

@@ -20,4 +20,7 @@ std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const
                                 const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model,
                                 const Sealer& sealer);
 
+/// Why the workers of a run at rest still do not hold its tick, so that queries fail. Empty if they do, or may soon.
+std::string explain_missing_state(Instant now, const LeaderContext& context, const Publisher& publisher);
+
 }  // namespace tickgrid

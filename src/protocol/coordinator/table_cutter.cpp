@@ -49,11 +49,11 @@ std::shared_ptr<const StartingLoad> TableCutter::load(const std::optional<Manife
   });
 }
 
-std::shared_ptr<const Table> TableCutter::table(const std::shared_ptr<const StartingLoad>& load,
+std::shared_ptr<const Table> TableCutter::table(const std::shared_ptr<const StartingLoad>& load, const Roster& roster,
                                                 std::span<const WorkerCapacity> workers) {
-  std::vector<WorkerId> ids;
-  for (const WorkerCapacity& worker : workers) ids.push_back(worker.id);
-  return table_.get({load, std::move(ids)}, [&] {
+  std::map<WorkerId, Incarnation> processes;
+  for (const Member& member : roster) processes[member.id] = member.incarnation;
+  return table_.get({load, std::move(processes)}, [&] {
     return serial_job("cut_table",
                       [load, copy = std::vector(workers.begin(), workers.end())] { return cut_table(*load, copy); });
   });

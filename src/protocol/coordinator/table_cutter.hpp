@@ -26,8 +26,8 @@ class TableCutter {
   std::shared_ptr<const StartingLoad> load(const std::optional<Manifest>& saved,
                                            const std::shared_ptr<const IgnitedTiles>& ignitions,
                                            const OverflowReports& overflows);
-  /// The workers are told apart by their ids alone, since their capacities may change with every heartbeat.
-  std::shared_ptr<const Table> table(const std::shared_ptr<const StartingLoad>& load,
+  /// The workers are told apart by their processes alone, since their capacities may change with every heartbeat.
+  std::shared_ptr<const Table> table(const std::shared_ptr<const StartingLoad>& load, const Roster& roster,
                                      std::span<const WorkerCapacity> workers);
   /// A generation has begun, and the next one will need answers of its own.
   void clear();
@@ -64,7 +64,7 @@ class TableCutter {
 
   /// The key is the checkpoint's order, the hash of the ignitions, and the number of overflows.
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> load_;
-  Cached<std::pair<std::shared_ptr<const StartingLoad>, std::vector<WorkerId>>, Table> table_;
+  Cached<std::pair<std::shared_ptr<const StartingLoad>, std::map<WorkerId, Incarnation>>, Table> table_;
 };
 
 }  // namespace tickgrid

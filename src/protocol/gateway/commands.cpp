@@ -75,7 +75,7 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
     if (now >= pending.next_send) {
       if (!leader.empty() && !pending.done)
         effects.send(leader, Lane::control, Command{number, pending.action, log.position().index});
-      pending.next_send = now + kSendEvery;
+      pending.next_send = is_large(pending.action) ? kNever : now + kSendEvery;
     }
     next = std::min({next, pending.next_send, pending.deadline});
     ++at;

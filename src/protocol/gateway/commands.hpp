@@ -7,7 +7,8 @@
 
 namespace tickgrid::gateway {
 
-/// Commands on their way to the leader. Each is repeated until it is answered or its time is up.
+/// Commands on their way to the leader. Each is repeated until it is answered or its time is up, but a large one only
+/// when it may have been lost: its copies would queue behind each other.
 class Commands {
  public:
   /// Numbers start at `first_number`, which must be far from those of any other gateway or incarnation.

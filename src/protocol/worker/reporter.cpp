@@ -38,6 +38,18 @@ void Reporter::resend_to(const Address& peer) {
 
 void Reporter::forget_recorded() { ticks_.erase(ticks_.begin(), ticks_.upper_bound(context_.schedule.recorded())); }
 
+std::vector<WorkerId> Reporter::awaited() const {
+  std::vector<WorkerId> awaited;
+  for (const auto& [tick, node] : ticks_) {
+    if (node.sent || !node.reports.has(context_.id())) continue;
+    for (const Member* child : place_at(tick).children) {
+      if (!node.reports.has(child->id)) awaited.push_back(child->id);
+    }
+    break;
+  }
+  return awaited;
+}
+
 TreePlace Reporter::place_at(Tick tick) const {
   const Layout& layout = context_.schedule.layout_at(tick);
   return place_in_tree(*layout.roster, *context_.member_in(layout));

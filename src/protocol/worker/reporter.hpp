@@ -23,6 +23,8 @@ class Reporter {
   const ProfileReport* profile_sent_to(const Address& peer) const;
   void resend_to(const Address& peer);
   void forget_recorded();
+  /// The children whose reports keep it from passing on the oldest tick that it has stepped and still holds.
+  std::vector<WorkerId> awaited() const;
 
  private:
   struct Node {

@@ -72,7 +72,10 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
                  [&](LoadOrder& order) { receive(order); },
                  [&](ChunkPart& part) { to_fetcher(part); },
                  [&](ChunkMissing& missing) { to_fetcher(missing); },
-                 [&](PageReply& reply) { page_fetcher_.handle(reply); },
+                 [&](PageReply& reply) {
+                   if (std::holds_alternative<AwaitingPages>(phase_)) ++received_;
+                   page_fetcher_.handle(reply);
+                 },
                  [](auto&) {},
              },
              message);
@@ -418,6 +421,8 @@ void TickLoop::describe(WorkerBeat& beat) const {
   }
   beat.activity = activity();
   beat.activity.received = received_;
+  beat.activity.awaits_pages = std::holds_alternative<AwaitingPages>(phase_) && !shard_job_.running();
+  beat.activity.awaited_reporters = reporter_.awaited();
   if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
 }
 

@@ -88,6 +88,29 @@ class LargeLog : public testing::Test {
   Duration longest_gap{};
 };
 
+TEST_F(LargeLog, ALargeInputIsSentOnceAndItsAnswerAgainAfterABreak) {
+  ASSERT_TRUE(goes_on_within(20s));
+  int copies = 0;
+  bool loses_answers = true;
+  world.network.swallows = [&](const Endpoint&, const Send& send) {
+    copies += std::holds_alternative<Command>(send.message);
+    return loses_answers && std::holds_alternative<CommandReply>(send.message);
+  };
+  std::string json = R"({"spot":{"rounds":1,"keys":[[10000000,1000000,1000000,0,0]]}})";
+  json.resize(kMaxInputBytes, ' ');
+  Post& post = gateway();
+  post.process.post([&](Instant at) { post.gateway->ask(at, gateway::RequestId{1}, Command::AddInput{"key", json}); });
+  std::vector<gateway::Answer> answers;
+  const auto is_answered = [&] { return !(answers = post.gateway->take_answers()).empty(); };
+  ASSERT_FALSE(within(3s, is_answered));
+
+  loses_answers = false;
+  leader->deliver(LinkBroken{post.process.endpoint().address, Lane::control});
+  ASSERT_TRUE(within(1s, is_answered));
+  EXPECT_TRUE(std::holds_alternative<gateway::Done>(answers.front().result));
+  EXPECT_EQ(copies, 1);
+}
+
 TEST_F(LargeLog, ArchivingItDelaysNoTickAndRepeatsNoPart) {
   ASSERT_NO_FATAL_FAILURE(fill());
   longest_gap = {};

@@ -1,0 +1,12 @@
+# Some drains never happened
+
+**How it showed.** In transcripts. If the leader's requests to leave were lost until the client gave up, the worker stayed, but the leader still counted it as
+leaving when it judged other drains. And if two workers were drained and the grid could spare only one, neither left.
+
+**Cause.** The request was repeated only while the gateway repeated the command. When the leavers could not all go, all were kept.
+
+**Fix.** The leader asks at each heartbeat until the worker has heard. As many leavers go as the grid can spare, those that block the run first.
+
+**Tests.** Transcripts 143 and 144.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+# A gateway repeated large inputs while they were on their way
+
+**How it showed.** The simulator's new checker `no-pile-up` objected in the first seed of `--large-inputs`. A gateway may hold 256 inputs of 64 KiB, and sent
+each twice a second, which is nearly three times what a link of 100 Mbit/s carries.
+
+**Cause.** Every command was repeated on a timer, since a repeat also asks for an answer that was lost.
+
+**Fix.** An input of over 4 KiB is sent again only to a new leader, or after its link has broken. The leader sends its answer again when its own link breaks.
+
+**Tests.** `LargeLog.ALargeInputIsSentOnceAndItsAnswerAgainAfterABreak`, and the planted bug `input-on-a-timer`.
+
+**Cost.** None.
+
+The checker allows two copies. A worker that asks for an entry while its broadcast is on the way is sent that entry once more, but never a third time.

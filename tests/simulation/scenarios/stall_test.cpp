@@ -1,0 +1,67 @@
+// Whole simulated clusters in which some workers hold up the run, and the rest could do without them.
+#include <gtest/gtest.h>
+
+#include "burrows.hpp"
+#include "scenarios/watched_run.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr Duration kLongestWithoutSaving = 60s;
+
+/// Whether a tick that has not been sealed yet is saved in time.
+bool saves_soon(WatchedRun& run) {
+  const Tick mark = std::ssize(run.ticks) + 10;
+  const auto is_saved = [&] { return !run.ticks.empty() && run.ticks.back().saved_tick > mark; };
+  return run.world().timeline.run_until(run.now() + kLongestWithoutSaving, is_saved);
+}
+
+void lose_reports_of(WatchedRun& run, const std::string& worker) {
+  run.plan().weather = Weather::rough;
+  run.world().network.swallows = [worker](const Endpoint& from, const Send& send) {
+    const bool is_report = std::holds_alternative<Report>(send.message) || std::holds_alternative<Relay>(send.message);
+    return is_report && from.address.starts_with(worker);
+  };
+}
+
+TEST(Stall, AWorkerWhoseReportsAreLostIsLeftOut) {
+  WatchedRun run(steady_plan(4, 10));
+  run.run_ticks(80);
+  lose_reports_of(run, "worker3");
+  EXPECT_TRUE(saves_soon(run));
+}
+
+TEST(Stall, AWorkerWhoseReportsMissItsParentIsLeftOut) {
+  WatchedRun run(steady_plan(50, 1));
+  run.run_ticks(20);
+  lose_reports_of(run, "worker13");
+  EXPECT_TRUE(saves_soon(run));
+}
+
+TEST(Stall, IfMostWorkersCannotLoadTheRestAreTried) {
+  WatchedRun run(steady_plan(5, 10));
+  run.run_ticks(80);
+  run.plan().weather = Weather::rough;
+  run.world().network.swallows = [](const Endpoint& from, const Send& send) {
+    return from.node > 0 && from.address.starts_with("worker") && send.to.starts_with("store");
+  };
+  run.cluster().posts_of(Role::worker).back()->process.kill(true);
+  EXPECT_TRUE(saves_soon(run));
+}
+
+TEST(Stall, AWorkerThatGetsNoImportedPagesIsLeftOut) {
+  Plan plan = steady_plan(3, 1);
+  const std::array models{burrows()};
+  plan.scenario = read_scenario(
+      "burrows", "model = 'burrows'\nseed = 1\nticks = 100000\n[burrows]\nx = 4000\ny = 4000\nside = 200\nreach = 10\n",
+      models, {}, [](const Import&, const std::string&) { return import_soil(); });
+  WatchedRun run(plan);
+  run.plan().weather = Weather::rough;
+  run.world().network.swallows = [](const Endpoint& from, const Send& send) {
+    return from.address.starts_with("worker1") && std::holds_alternative<PageRequest>(send.message);
+  };
+  EXPECT_TRUE(saves_soon(run));
+}
+
+}  // namespace
+}  // namespace tickgrid::sim
