@@ -15,6 +15,7 @@ if(TICKGRID_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 100)
 else()
   add_test(NAME simulation COMMAND simulate --seeds 2000)
+  add_test(NAME simulation_with_large_inputs COMMAND simulate --seeds 100 --large-inputs)
 endif()
 add_test(NAME simulation_replays_alike COMMAND bash -c
   "for seed in $(seq 12); do cmp <($0 --replay $seed --messages) <($0 --replay $seed --messages) || exit; done"
@@ -33,8 +34,8 @@ if(NOT TICKGRID_SANITIZE)
 endif()
 
 # Long runs of large or overloaded clusters, likewise.
-add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp scenarios/one_core_test.cpp
-                              scenarios/refusals_test.cpp)
+add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp
+                              scenarios/one_core_test.cpp scenarios/refusals_test.cpp scenarios/stall_test.cpp)
 target_link_libraries(scenario_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(scenario_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMostAsked = 16;
 constexpr int kLargestBurst = 60;
+/// Those of two clients fit in the log.
+constexpr u64 kMostLargeInputs = 120;
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void Client::act() {
   look_at_run();
   if (!plan_.clients || asked_.size() >= kMostAsked) return;
   query();
-  if (inputs_.empty() && !winding_down_ && random.one_in(20))
+  if (inputs_.empty() && !winding_down_ && random.one_in(plan_.large_inputs ? 2 : 20))
     draw_inputs(random.one_in(5) ? random.between(2, kLargestBurst) : 1);
   for (const auto& [key, json] : inputs_) send_input({key, json});
   if (winding_down_) {
@@ -148,8 +150,11 @@ void Client::look_up_table() {
 void Client::draw_inputs(int count) {
   if (count > 1) world_.on_note(post_.process, {Note::Level::debug, "input_burst"});
   for (; count > 0; --count) {
-    if (const auto json = draw_input(world_.random, plan_))
-      inputs_[fmt::format("{}-{}", post_.id, ++inputs_drawn_)] = *json;
+    std::optional<std::string> json = draw_input(world_.random, plan_);
+    if (!json) continue;
+    if (plan_.large_inputs && inputs_drawn_ < kMostLargeInputs)
+      json->resize(world_.random.between(kMaxInputBytes / 2, kMaxInputBytes), ' ');
+    inputs_[fmt::format("{}-{}", post_.id, ++inputs_drawn_)] = *std::move(json);
   }
 }
 

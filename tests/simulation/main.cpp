@@ -20,7 +20,8 @@ int main(int argc, char** argv) try {
   app.add_option("--first", sweep.first_seed, "The first of them")->capture_default_str();
   app.add_option("--jobs", sweep.jobs, "How many at once")->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--most-failures", sweep.most_failures, "Stop after this many")->capture_default_str();
-  app.add_flag("--amnesia", sweep.amnesia, "Turn etcd back in every seed, not just in one of twelve");
+  app.add_flag("--amnesia", sweep.theme.amnesia, "Turn etcd back in every seed, not just in one of twelve");
+  app.add_flag("--large-inputs", sweep.theme.large_inputs, "Give every seed a large input log, on slow links");
   app.add_option("--all-faults-from", sweep.all_faults_from, "From this many seeds on, every kind of fault must fire")
       ->capture_default_str();
   auto* replay = app.add_option("--replay", replayed, "Run this one seed, and print its transcript");
@@ -28,7 +29,7 @@ int main(int argc, char** argv) try {
   app.add_option("--workers", workers, "Measure the control plane at these sizes instead")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
-  if (replayed) return sim::replay(*replayed, sweep.amnesia, messages ? Detail::messages : Detail::notes) ? 0 : 1;
+  if (replayed) return sim::replay(*replayed, sweep.theme, messages ? Detail::messages : Detail::notes) ? 0 : 1;
   if (workers.empty()) return sim::run_sweep(sweep, argv[0]) ? 0 : 1;
   sim::print_control_plane_heading();
   for (const u32 count : workers) sim::measure_control_plane(count);

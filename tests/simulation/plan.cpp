@@ -117,9 +117,7 @@ Plan steady_fire(u32 workers, u32 tiles_each, u32 ember_rate, i64 ember_reach) {
           .clients = false};
 }
 
-}  // namespace
-
-Plan draw_plan(Random& random, bool always_amnesia) {
+Plan draw_any_plan(Random& random, bool always_amnesia) {
   using enum Weather;
   Plan plan;
   plan.weather = random.pick({calm, gentle, gentle, gentle, rough, rough, rough, rough, rough, rough, rough, amnesia});
@@ -143,6 +141,18 @@ Plan draw_plan(Random& random, bool always_amnesia) {
   plan.storm = 3s + plan.run.ticks * random.between(60ms, 150ms);
   plan.mean_fault_gap = random.scale(200ms, 3s);
   plan.slowest_model_call = random.pick<Duration>({1ms, 300ms, 12s, 12s});
+  return plan;
+}
+
+}  // namespace
+
+Plan draw_plan(Random& random, Theme theme) {
+  Plan plan = draw_any_plan(random, theme.amnesia);
+  if (!theme.large_inputs) return plan;
+  while (plan.weather == Weather::calm || plan.scenario.model == "life" || plan.scarce_memory_bytes > 0)
+    plan = draw_any_plan(random, theme.amnesia);
+  plan.large_inputs = true;
+  plan.network.node_bytes_per_s = 12.5e6;
   return plan;
 }
 

@@ -41,9 +41,19 @@ struct Plan {
   Duration storm{};
   Duration mean_fault_gap = 1s;
   bool clients = true;
+  /// The clients send inputs of up to the largest size, until the log has several MiB.
+  bool large_inputs = false;
 };
 
-Plan draw_plan(Random& random, bool always_amnesia);
+/// What all the seeds of a sweep have in common.
+struct Theme {
+  /// etcd goes back in every one.
+  bool amnesia = false;
+  /// Each has faults, and a large input log on links of 100 Mbit/s.
+  bool large_inputs = false;
+};
+
+Plan draw_plan(Random& random, Theme theme);
 /// A calm run with one tile or two for each worker, in which the control plane is nearly all there is to measure.
 Plan wide_plan(u32 workers);
 /// A calm run of a steady fire, with a store beside each worker. A worker has about this many tiles, and

@@ -18,6 +18,8 @@ Simulation::Simulation(Plan plan, u64 seed, Timeline::Detail detail)
       cluster_(world_, plan_),
       referee_(world_, cluster_, plan_),
       storm_(world_, cluster_, referee_, plan_) {
+  // Values travel in base 64.
+  if (plan_.large_inputs) world_.etcd.bytes_per_s = plan_.network.node_bytes_per_s * 3 / 4;
   for (Post* post : cluster_.posts_of(Role::gateway)) clients_.emplace_back(world_, cluster_, referee_, plan_, *post);
   world_.on_note = [this](Process& process, const Note& note) {
     ++events_[note.event];

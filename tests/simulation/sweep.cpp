@@ -16,9 +16,9 @@ namespace {
 constexpr rlim_t kMostCpuSeconds = 300;
 
 /// The first line says what went wrong, or is empty. Each of the rest is "event" or "fault", a count and a name.
-std::string run_seed(u64 seed, bool amnesia, Timeline::Detail detail) {
+std::string run_seed(u64 seed, Theme theme, Timeline::Detail detail) {
   Random random(seed);
-  Plan plan = draw_plan(random, amnesia);
+  Plan plan = draw_plan(random, theme);
   Simulation simulation(std::move(plan), random.next(), detail);
   std::string report;
   try {
@@ -39,7 +39,7 @@ struct Child {
   int pipe = -1;
 };
 
-std::pair<pid_t, Child> spawn(u64 seed, bool amnesia) {
+std::pair<pid_t, Child> spawn(u64 seed, Theme theme) {
   std::array<int, 2> ends{};
   std::fflush(stdout);
   ensure(pipe(ends.data()) == 0, "cannot make a pipe");
@@ -48,7 +48,7 @@ std::pair<pid_t, Child> spawn(u64 seed, bool amnesia) {
   if (pid == 0) {
     const rlimit limit{kMostCpuSeconds, kMostCpuSeconds};
     setrlimit(RLIMIT_CPU, &limit);
-    const std::string report = run_seed(seed, amnesia, Timeline::Detail::none);  // far less than a pipe holds
+    const std::string report = run_seed(seed, theme, Timeline::Detail::none);  // far less than a pipe holds
     std::exit(write(ends[1], report.data(), report.size()) == std::ssize(report) ? 0 : 1);
   }
   close(ends[1]);
@@ -96,15 +96,15 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
   u64 failures = 0;
   while (true) {
     while (children.size() < sweep.jobs && begun < sweep.seeds && failures < sweep.most_failures)
-      children.insert(spawn(sweep.first_seed + begun++, sweep.amnesia));
+      children.insert(spawn(sweep.first_seed + begun++, sweep.theme));
     if (children.empty()) break;
     int status = 0;
     const Child child = children.extract(wait(&status)).mapped();
     std::istringstream report(read_report(child, status));
     std::string line;
     if (std::getline(report, line); !line.empty()) {
-      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}\n", child.seed, line, program,
-                 sweep.amnesia ? " --amnesia" : "");
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}\n", child.seed, line, program,
+                 sweep.theme.amnesia ? " --amnesia" : "", sweep.theme.large_inputs ? " --large-inputs" : "");
       ++failures;
     }
     std::string name;
@@ -119,8 +119,8 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
   return (begun < sweep.all_faults_from || every_fault_fired(faults)) && failures == 0;
 }
 
-bool replay(u64 seed, bool amnesia, Timeline::Detail detail) {
-  const std::string report = run_seed(seed, amnesia, detail);
+bool replay(u64 seed, Theme theme, Timeline::Detail detail) {
+  const std::string report = run_seed(seed, theme, detail);
   const std::string failure = report.substr(0, report.find('\n'));
   fmt::print("seed {} {}\n", seed, failure.empty() ? "passed" : "FAILED: " + failure);
   return failure.empty();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "plan.hpp"
 #include "world/timeline.hpp"
 
 namespace tickgrid::sim {
@@ -10,8 +11,7 @@ struct Sweep {
   u32 jobs = 1;
   /// No more seeds are begun after this many have failed.
   u64 most_failures = 10;
-  /// Whether etcd goes back in every seed.
-  bool amnesia = false;
+  Theme theme;
   /// A sweep of at least this many seeds fails if some kind of fault has fired in none of them.
   u64 all_faults_from = 1000;
 };
@@ -22,6 +22,6 @@ struct Sweep {
 bool run_sweep(const Sweep& sweep, std::string_view program);
 
 /// Runs one seed in this process, with a transcript.
-bool replay(u64 seed, bool amnesia, Timeline::Detail detail);
+bool replay(u64 seed, Theme theme, Timeline::Detail detail);
 
 }  // namespace tickgrid::sim

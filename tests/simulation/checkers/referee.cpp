@@ -14,6 +14,9 @@ Referee::Referee(World& world, Cluster& cluster, const Plan& plan)
       balance_(cluster) {
   world.on_send = [this](Process& process, const Send& send) { see_send(process, send); };
   world.on_event = [this](Process& process, const Event& event) { see_event(process.endpoint().address, event); };
+  world.network.on_queued = [this](const Endpoint& from, const Send& send, Network::Place place) {
+    repeats_.see_queued(from, send, place);
+  };
   world.etcd.on_commit = [this](const Endpoint& writer, const Transaction& transaction) {
     if (const auto entry = log_.commit(transaction)) see_entry(*entry, writer.open);
   };
@@ -63,6 +66,9 @@ void Referee::turn_back(LogChecker older, std::vector<LogPosition> witnessed) {
 }
 
 void Referee::see_event(const Address& at, const Event& event) {
+  if (const auto* received = std::get_if<Received>(&event)) {
+    if (const auto* feed = std::get_if<Feed>(&received->message)) repeats_.see_fed(at, feed->term);
+  }
   if (const auto* broken = std::get_if<LinkBroken>(&event); broken && broken->lane == Lane::tick)
     late_worker_.see_link_trouble(at, broken->peer);
   if (const auto* stalled = std::get_if<LinkStalled>(&event)) {

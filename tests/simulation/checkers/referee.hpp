@@ -4,6 +4,7 @@
 #include "checkers/copies.hpp"
 #include "checkers/late_worker.hpp"
 #include "checkers/log.hpp"
+#include "checkers/repeats.hpp"
 #include "checkers/truth.hpp"
 
 namespace tickgrid::sim {
@@ -60,6 +61,7 @@ class Referee {
   TruthChecker truth_;
   CopiesChecker copies_;
   LateWorkerChecker late_worker_;
+  RepeatsChecker repeats_;
   BalanceChecker balance_;
   /// The witnessed inputs that etcd held when it went back.
   std::optional<std::vector<Input>> forgot_;

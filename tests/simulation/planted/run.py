@@ -89,10 +89,10 @@ class Tree:
             for path, text in originals.items():
                 path.write_text(text)
 
-    def failures(self, seeds):
+    def failures(self, seeds, flags):
         """Yields (seed, checker) for each seed that fails."""
         command = [self.build("simulate"), f"--seeds={seeds}", f"--most-failures={seeds}", f"--jobs={self.jobs}"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, errors="replace", process_group=0) as sweep:
+        with subprocess.Popen(command + flags, stdout=subprocess.PIPE, errors="replace", process_group=0) as sweep:
             try:
                 for line in sweep.stdout:
                     if failure := re.match(r"seed (\d+) FAILED: ([a-z-]+):", line):
@@ -135,12 +135,12 @@ def catch_in_scenario(bug, tree):
 def catch(bug, tree, sound_simulator):
     if "scenario" in bug:
         return catch_in_scenario(bug, tree)
-    others = Counter()
-    with tree.planted(edits_of(bug)), closing(tree.failures(MOST_SEEDS)) as failures:
+    others, flags = Counter(), bug.get("flags", [])
+    with tree.planted(edits_of(bug)), closing(tree.failures(MOST_SEEDS, flags)) as failures:
         for seed, checker in failures:
             if checker != bug["caught_by"]:
                 others[checker] += 1
-            elif succeeds(sound_simulator, "--replay", seed):
+            elif succeeds(sound_simulator, "--replay", seed, *flags):
                 return f"caught by {checker}, in seed {seed}"
             else:
                 raise Failure(f"proves nothing, since seed {seed} fails without it too")
@@ -149,7 +149,7 @@ def catch(bug, tree, sound_simulator):
 
 def table_row(bug, tree):
     def catchers():
-        return Counter(checker for _, checker in tree.failures(SEEDS_IN_TABLE))
+        return Counter(checker for _, checker in tree.failures(SEEDS_IN_TABLE, bug.get("flags", [])))
 
     with tree.planted(bug["edits"]):
         caught, stories = catchers(), tree.failing_transcripts()
