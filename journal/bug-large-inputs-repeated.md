@@ -11,4 +11,4 @@ each twice a second, which is nearly three times what a link of 100 Mbit/s carri
 
 **Cost.** None.
 
-The checker allows two copies. A worker that asks for an entry while its broadcast is on the way is sent that entry once more, but never a third time.
+The checker allows two copies. A worker that asks for an entry while its broadcast is on the way is sent that entry once more.

@@ -13,3 +13,6 @@ is treated as an old disk.
 **Tests.** `EtcdWal.AZeroedSectorBeforeALaterWriteIsDamage` and `test_a_member_with_zeros_in_its_log_does_not_vote`.
 
 **Cost.** Each start reads the whole log. The record in shared memory is longer, and one of the older form is ignored, as after a reboot.
+
+**A case that counts as damage on purpose.** A power cut can keep a record's sector and lose the one before, which has only its length word. That looks the same as
+zeros in the length word of a synced record, which etcd would forget. So the member is rebuilt from the others.
