@@ -18,6 +18,8 @@ Simulation::Simulation(Plan plan, u64 seed, Timeline::Detail detail)
       cluster_(world_, plan_),
       referee_(world_, cluster_, plan_),
       storm_(world_, cluster_, referee_, plan_) {
+  // Values travel in base 64.
+  if (plan_.large_inputs) world_.etcd.bytes_per_s = plan_.network.node_bytes_per_s * 3 / 4;
   for (Post* post : cluster_.posts_of(Role::gateway)) clients_.emplace_back(world_, cluster_, referee_, plan_, *post);
   world_.on_note = [this](Process& process, const Note& note) {
     ++events_[note.event];
@@ -48,8 +50,13 @@ void Simulation::run() {
       progressed_at = timeline.now();
     }
     const Tick before = referee_.state().schedule().recorded();
+    const std::size_t copies_before = referee_.copies().copies_made();
     pass(kLookEvery);
-    if (referee_.state().schedule().recorded() > before) progressed_at = std::max(progressed_at, timeline.now());
+    // A machine that stays slow may need minutes to send or fetch the last tick, however well that is done.
+    const bool copies_slowly = !referee_.slow_nodes.empty() && before == plan_.run.ticks - 1 &&
+                               referee_.copies().copies_made() > copies_before;
+    if (referee_.state().schedule().recorded() > before || copies_slowly)
+      progressed_at = std::max(progressed_at, timeline.now());
   }
   if (referee_.log() == nullptr) {
     // A run that had finished owes nothing else, but may have no coordinator yet to notice that etcd has gone back.
