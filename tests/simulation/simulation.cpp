@@ -50,13 +50,8 @@ void Simulation::run() {
       progressed_at = timeline.now();
     }
     const Tick before = referee_.state().schedule().recorded();
-    const std::size_t copies_before = referee_.copies().copies_made();
     pass(kLookEvery);
-    // A machine that stays slow may need minutes to send or fetch the last tick, however well that is done.
-    const bool copies_slowly = !referee_.slow_nodes.empty() && before == plan_.run.ticks - 1 &&
-                               referee_.copies().copies_made() > copies_before;
-    if (referee_.state().schedule().recorded() > before || copies_slowly)
-      progressed_at = std::max(progressed_at, timeline.now());
+    if (referee_.state().schedule().recorded() > before) progressed_at = std::max(progressed_at, timeline.now());
   }
   if (referee_.log() == nullptr) {
     // A run that had finished owes nothing else, but may have no coordinator yet to notice that etcd has gone back.

@@ -21,7 +21,6 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
       if (!key) return;
       if (present) {
         synced_[file].insert(store);
-        if (key->name.kind == ChunkName::Kind::checkpoint) ever_synced_.emplace(file, store);
         return;
       }
       synced_[file].erase(store);

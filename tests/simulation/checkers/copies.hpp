@@ -17,8 +17,6 @@ class CopiesChecker {
 
   /// Empty if every chunk that the log relies on is sound on each of its stores that still exists.
   std::string missing_copy() const;
-  /// Of chunks of checkpoints. One that a store writes twice counts once.
-  std::size_t copies_made() const { return ever_synced_.size(); }
   /// Whether the store's disk may be given these contents: a chunk that has counted must keep one sound copy.
   bool can_spare(StoreId store, const Drive::Files& contents) const;
   /// A fault has destroyed every copy, on purpose.
@@ -36,7 +34,6 @@ class CopiesChecker {
   const RunState& log_;
   /// For each file, the stores that have synced it and not removed it. Faults do not show here.
   std::map<std::string, std::set<StoreId>> synced_;
-  std::set<std::pair<std::string, StoreId>> ever_synced_;
   std::map<StoreId, LogIndex> witnessed_;
   std::set<std::string> written_off_;
 };
