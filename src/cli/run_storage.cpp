@@ -94,17 +94,6 @@ RunState read_log(const EtcdOptions& etcd, const StoreFolders& stores) {
   return *std::move(reading.log);
 }
 
-ScratchFolder::ScratchFolder() {
-  std::string name = fs::temp_directory_path() / "tickgrid-XXXXXX";
-  if (::mkdtemp(name.data()) == nullptr) throw UserError(fmt::format("{}: cannot create it; set TMPDIR", name));
-  path_ = name;
-}
-
-ScratchFolder::~ScratchFolder() {
-  std::error_code ignored;
-  fs::remove_all(path_, ignored);
-}
-
 RunStorage::RunStorage(const Path& dir, Models models)
     : run_(existing_run(dir)), scenario_(load_scenario(scenario_copy_in(run_.path), models)) {
   if (FolderLock::is_held(run_.path)) {
@@ -123,7 +112,7 @@ RunStorage::RunStorage(const Path& dir, Models models)
   }
   // What happens to the copies is of no concern to the operator.
   const Notify ignore = [](const std::string& /*text*/) {};
-  supervisor_.emplace(copy.path, lock_.emplace(copy.path), ignore);
+  supervisor_.emplace(copy.path, scratch_->lock(), ignore);
   etcd_ = start_local_etcd(copy, identity, find_etcd(), DamagedMember::is_left_alone, ports_, *supervisor_, ignore);
 }
 

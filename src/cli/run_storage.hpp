@@ -4,6 +4,7 @@
 #include "cli/audit.hpp"
 #include "cli/local_cluster.hpp"
 #include "io/etcd.hpp"
+#include "io/process/scratch_folder.hpp"
 
 namespace tickgrid {
 
@@ -25,19 +26,6 @@ struct LogReading {
 LogReading inspect_log(const EtcdOptions& etcd, const StoreFolders& stores);
 /// The same, but it also throws if the log cannot be read, or has gone back.
 RunState read_log(const EtcdOptions& etcd, const StoreFolders& stores);
-
-/// A folder that only its owner can enter, among the temporary files. It goes with this object.
-class ScratchFolder {
- public:
-  ScratchFolder();
-  ScratchFolder(const ScratchFolder&) = delete;
-  ~ScratchFolder();
-
-  const Path& path() const { return path_; }
-
- private:
-  Path path_;
-};
 
 class RunStorage {
  public:
@@ -62,7 +50,6 @@ class RunStorage {
   Scenario scenario_;
   AuditReport etcd_disks_;
   std::optional<ScratchFolder> scratch_;
-  std::optional<FolderLock> lock_;
   PortBook ports_;
   std::optional<Supervisor> supervisor_;
   EtcdOptions etcd_;
