@@ -13,12 +13,13 @@ namespace {
 constexpr std::chrono::seconds kPartingPatience{5};
 
 /// Not through stdio, whose lock the program needs in order to exit. It gives up when the reader has gone.
-void write_all(int descriptor, std::string_view text) {
+bool write_all(int descriptor, std::string_view text) {
   while (!text.empty()) {
     const ssize_t written = ::write(descriptor, text.data(), text.size());
-    if (written < 0 && errno != EINTR) return;
+    if (written < 0 && errno != EINTR) return false;
     if (written > 0) text.remove_prefix(written);
   }
+  return true;
 }
 
 }  // namespace
@@ -32,17 +33,19 @@ struct OutputQueue::Shared {
       if (closed) return;
       const auto [descriptor, text] = texts.front();
       lock.unlock();
-      write_all(descriptor, text);
+      const bool is_written = write_all(descriptor, text);
       lock.lock();
+      failed |= !is_written;
       texts.pop_front();
       changed.notify_all();
     }
   }
 
   std::mutex mutex;
-  std::condition_variable changed;
+  std::condition_variable_any changed;
   std::deque<std::pair<int, std::string>> texts;
   bool closed = false;
+  bool failed = false;
 };
 
 OutputQueue::OutputQueue() : shared_(std::make_shared<Shared>()) {
@@ -60,6 +63,11 @@ void OutputQueue::print(int descriptor, std::string text) {
   const std::lock_guard guard(shared_->mutex);
   shared_->texts.emplace_back(descriptor, std::move(text));
   shared_->changed.notify_all();
+}
+
+bool OutputQueue::flush(const std::stop_token& stop) {
+  std::unique_lock lock(shared_->mutex);
+  return shared_->changed.wait(lock, stop, [this] { return shared_->texts.empty(); }) && !shared_->failed;
 }
 
 std::size_t OutputQueue::waiting() const {

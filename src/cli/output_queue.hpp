@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 #include <string>
 
 namespace tickgrid {
@@ -15,6 +16,8 @@ class OutputQueue {
   ~OutputQueue();
 
   void print(int descriptor, std::string text);
+  /// Waits until all is written. False if a stop is requested first, or the reader has gone.
+  bool flush(const std::stop_token& stop);
   /// What will soon be out of date is not worth printing when it is behind, and nothing should be when it is full.
   bool is_behind() const { return waiting() >= 16; }
   bool is_full() const { return waiting() >= 4096; }

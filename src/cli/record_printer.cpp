@@ -1,9 +1,9 @@
 #include "cli/record_printer.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <boost/json.hpp>
-#include <cstdio>
 
 #include "io/process/supervisor.hpp"
 
@@ -21,11 +21,12 @@ RecordPrinter::RecordPrinter(const HttpServer& gateway, const RunStatus& before)
 void RecordPrinter::follow(const std::stop_token& stop) {
   do {
     gateway_.follow(
-        fmt::format("/v1/ticks?from={}&replays=true", saved_tick_ + 1), [&](auto record) { print(record); }, stop);
+        fmt::format("/v1/ticks?from={}&replays=true", saved_tick_ + 1), [&](auto record) { print(record, stop); },
+        stop);
   } while (sleep_for(20ms, stop));
 }
 
-void RecordPrinter::print(std::string_view record) {
+void RecordPrinter::print(std::string_view record, const std::stop_token& stop) {
   boost::json::error_code error;
   const boost::json::value parsed = boost::json::parse(record, error);
   if (!parsed.is_object() || !parsed.get_object().contains("digest")) return;
@@ -33,9 +34,12 @@ void RecordPrinter::print(std::string_view record) {
   if (place <= last_) return;
   last_ = place;
   if (const auto* saved = parsed.at("saved_tick").if_int64()) saved_tick_ = std::min(*saved, place.second);
-  std::fwrite(record.data(), 1, record.size(), stdout);
-  if (std::fputc('\n', stdout) == EOF || std::fflush(stdout) == EOF) reader_is_gone_ = true;
-  printed_ = place.second;
+  output_.print(STDOUT_FILENO, fmt::format("{}\n", record));
+  if (output_.flush(stop)) {
+    printed_ = place.second;
+  } else {
+    reader_is_gone_ = true;
+  }
 }
 
 }  // namespace tickgrid

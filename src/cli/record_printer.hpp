@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "cli/output_queue.hpp"
 #include "cli/run_status.hpp"
 
 namespace tickgrid {
@@ -19,7 +20,7 @@ class RecordPrinter {
 
  private:
   void follow(const std::stop_token& stop);
-  void print(std::string_view record);
+  void print(std::string_view record, const std::stop_token& stop);
 
   HttpClient gateway_;
   /// Records come in the order of (generation, tick).
@@ -28,6 +29,7 @@ class RecordPrinter {
   Tick saved_tick_;
   std::atomic<Tick> printed_;
   std::atomic<bool> reader_is_gone_ = false;
+  OutputQueue output_;
   std::jthread thread_;
 };
 

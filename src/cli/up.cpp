@@ -19,6 +19,8 @@ constexpr Duration kStatusPatience = 500ms;
 constexpr Duration kPartingPatience = 3s;
 /// For outside clients, to receive the end of the tick stream.
 constexpr Duration kLinger = 300ms;
+/// Once the run is over, for the reader of `--json` to take the next record.
+constexpr Duration kReaderPatience = 60s;
 
 Display::Style style_for(const UpArguments& up) {
   if (up.json) return Display::Style::none;
@@ -88,10 +90,33 @@ class Up {
       return 1;
     }
     if (!status_.stopped() && (!status_.finished() || up_.stay)) return std::nullopt;
-    if (printer_ && printer_->printed() < status_.saved_tick) return std::nullopt;
+    if (has_unprinted_records()) return await_reader();
     if (!status_.finished()) say_how_to_resume();
     signals_.wait(kLinger);
     return 0;
+  }
+
+  bool has_unprinted_records() const { return printer_ && printer_->printed() < status_.saved_tick; }
+
+  /// A slow reader gets every record, but one that has stalled does not keep a cluster up for ever.
+  std::optional<int> await_reader() {
+    if (!reader_has_stalled(kReaderPatience)) return std::nullopt;
+    say_what_is_unprinted();
+    return 1;
+  }
+
+  bool reader_has_stalled(Duration patience) {
+    const Instant now = std::chrono::steady_clock::now();
+    const Tick printed = printer_ ? printer_->printed() : kNoTick;
+    if (std::exchange(printed_, printed) != printed) printed_at_ = now;
+    return now - printed_at_ >= patience;
+  }
+
+  void say_what_is_unprinted() {
+    display_.notify(
+        fmt::format("the run is saved through tick {}, but the reader has not taken all its records; "
+                    "`up --stay` serves them at /v1/ticks",
+                    status_.saved_tick));
   }
 
   /// A short run can start and finish between two polls, so it looks afresh.
@@ -105,9 +130,16 @@ class Up {
              std::chrono::steady_clock::now() < deadline)
         std::this_thread::sleep_for(kPollEvery);
     }
-    if (status_.finished()) return 0;
-    say_how_to_resume();
-    return 128 + signal;
+    if (!status_.finished()) {
+      say_how_to_resume();
+      return 128 + signal;
+    }
+    while (signal != SIGPIPE && has_unprinted_records()) {
+      if (!reader_has_stalled(kPartingPatience) && !signals_.wait(kPollEvery)) continue;
+      say_what_is_unprinted();
+      return 128 + signal;
+    }
+    return 0;
   }
 
   void say_how_to_resume() {
@@ -129,6 +161,9 @@ class Up {
   GatewayClient gateway_;
   const Tick last_tick_;
   RunStatus status_;
+  /// What had been printed when the reader was last seen to get on, after the run's end.
+  std::optional<Tick> printed_;
+  Instant printed_at_;
 };
 
 }  // namespace

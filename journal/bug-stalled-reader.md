@@ -1,0 +1,12 @@
+# `up --json` waited for ever for a reader that had stalled
+
+**How it showed.** With a pipe that nobody read, a finished run kept its whole cluster up. After SIGTERM the cluster went, but `up` stayed.
+
+**Cause.** The thread that prints the records was stuck in a write, and was joined.
+
+**Fix.** Records are never dropped silently, so a slow reader gets them all. Once the run is over, `up` gives up on one that takes
+none for a minute, or at a signal. It then says so, and where the records are, and its exit status is not 0.
+
+**Test.** `tests/cluster/test_stalled_reader.py` covers the signal. The minute was tried by hand.
+
+**Cost.** A pager that is left alone for a minute after the end misses the rest.
