@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "io/process/build.hpp"
+#include "io/process/own_folder.hpp"
 #include "io/process/ports.hpp"
 #include "protocol/codec.hpp"
 #include "tickgrid/main.hpp"
@@ -72,6 +73,8 @@ int CommandLine::execute(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     const std::string command = app_.get_subcommands().empty() ? "" : app_.get_subcommands()[0]->get_name() + " ";
     return complain(kMisused, fmt::format("{}; see `tickgrid {}--help`", error.what(), command));
+  } catch (const DiskError& error) {
+    return complain(kFailed, error.what());
   } catch (const UserError& error) {
     return complain(kMisused, error.what());
   } catch (const std::exception& error) {

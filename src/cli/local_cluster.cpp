@@ -1,6 +1,7 @@
 #include "cli/local_cluster.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -22,6 +23,14 @@ std::string url_of(const Address& listen) {
 /// A quarter of the cores is left to etcd, the stores, the gateway and its clients.
 WorkerLayout local_workers(const WorkerLayout::Wishes& wishes) {
   return WorkerLayout::choose(wishes, usable_cores() - usable_cores() / 4, usable_numa_nodes());
+}
+
+/// A supervisor that has used up its descriptors cannot even start again what dies.
+void require_descriptors_for(u64 workers) {
+  constexpr u64 kForEachWorker = 8, kForTheRest = 128;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0 || kForTheRest + kForEachWorker * workers <= limit.rlim_cur) return;
+  throw UserError(fmt::format("`up` may open only {} files; raise `ulimit -Hn`", limit.rlim_cur));
 }
 
 /// In each data folder, the path of the run's folder that last used it.
@@ -95,6 +104,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   for (const Path& part : folder_.data_folders()) record_home(folder_.path, part);
   copy_scenario(scenario, folder_.path);
   std::filesystem::remove(folder_.scale_request());
+  std::filesystem::remove(folder_.taken_scale_request());
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
 
   const EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_,
@@ -190,25 +200,37 @@ void LocalCluster::scale(u32 workers) {
 }
 
 void LocalCluster::serve_scale_request() {
-  const Path taken = Path(folder_.scale_request()) += ".taken";
+  const Path taken = folder_.taken_scale_request();
   std::error_code error;
   std::filesystem::rename(folder_.scale_request(), taken, error);
   if (error) return;
   const long workers = std::atol(read_file(taken).value_or("").c_str());
+  std::filesystem::remove(folder_.scale_refusal(), error);
+  try {
+    if (workers < 1 || workers > kMostWorkersOnAMachine) throw UserError("the request cannot be read");
+    const std::size_t running = supervisor_.workers().size();
+    if (std::cmp_greater(workers, running)) require_descriptors_for(workers);
+    notify_(fmt::format("scaling to {} workers", workers));
+    scale(workers);
+  } catch (const std::exception& failure) {
+    const std::string refusal = fmt::format("cannot scale to {} workers: {}", workers, failure.what());
+    notify_(refusal);
+    // It takes no descriptor to make a link.
+    std::filesystem::create_symlink(refusal, folder_.scale_refusal(), error);
+  }
   std::filesystem::remove(taken, error);
-  if (workers < 1 || workers > kMostWorkersOnAMachine) return;
-  notify_(fmt::format("scaling to {} workers", workers));
-  scale(workers);
 }
 
 int run(const ScaleArguments& scale) {
   const RunFolder folder{scale.dir};
   folder.require_running();
   replace_file(folder.scale_request(), std::to_string(scale.workers), Keeping::transient);
-  while (std::filesystem::exists(folder.scale_request())) {
+  while (std::filesystem::exists(folder.scale_request()) || std::filesystem::exists(folder.taken_scale_request())) {
     folder.require_running();
     std::this_thread::sleep_for(10ms);
   }
+  if (std::filesystem::is_symlink(folder.scale_refusal()))
+    throw std::runtime_error(std::filesystem::read_symlink(folder.scale_refusal()).string());
   return 0;
 }
 

@@ -23,8 +23,11 @@ struct RunFolder {
   /// Each store counts as a machine of its own, or no chunk could have three copies.
   static std::string machine_of_store(u32 id) { return "store-" + std::to_string(id); }
   Path gateway_url() const { return path / "gateway.url"; }
-  /// `scale` writes a number of workers here, and `up` removes the file once it has acted.
+  /// `scale` writes a number of workers here. `up` renames the file, and removes it once it has acted.
   Path scale_request() const { return path / "scale-request"; }
+  Path taken_scale_request() const { return path / "scale-request.taken"; }
+  /// If `up` could not do as the last request said, a link whose target is the reason.
+  Path scale_refusal() const { return path / "scale-refusal"; }
 
   /// Throws a UserError unless an `up` is running in it.
   void require_running() const;

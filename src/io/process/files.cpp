@@ -7,7 +7,6 @@
 #include <sys/stat.h>
 
 #include <array>
-#include <system_error>
 #include <thread>
 
 #include "tickgrid/settings.hpp"
@@ -18,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 [[noreturn]] void refuse(const Path& path, std::string_view action, int error = errno) {
-  throw UserError(fmt::format("{}: cannot {}: {}", path.string(), action, std::system_category().message(error)));
+  refuse_path(path, action, error);
 }
 
 bool write_all(const UniqueFd& file, std::string_view text) {

@@ -118,8 +118,7 @@ class Walk {
   }
 
   [[noreturn]] void fail(int error) const {
-    throw UserError(fmt::format("{}: cannot {} the folder: {}", wanted_.string(), mode_ ? "create" : "open",
-                                std::system_category().message(error)));
+    refuse_path(wanted_, mode_ ? "create the folder" : "open the folder", error);
   }
 
   Path wanted_;
@@ -141,6 +140,13 @@ Path create_folder(const Path& path, mode_t mode, bool may_be_sticky) {
 }
 
 }  // namespace
+
+void refuse_path(const Path& path, std::string_view action, int error) {
+  const std::string message =
+      fmt::format("{}: cannot {}: {}", path.string(), action, std::system_category().message(error));
+  if (error == ENOSPC || error == EDQUOT || error == EIO) throw DiskError(message);
+  throw UserError(message);
+}
 
 Path require_own_folder(const Path& path) {
   const Walk walk(path, std::nullopt);

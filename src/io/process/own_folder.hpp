@@ -6,10 +6,22 @@
 #pragma once
 
 #include <filesystem>
+#include <string_view>
+
+#include "tickgrid/settings.hpp"
 
 namespace tickgrid {
 
 using Path = std::filesystem::path;
+
+/// A disk is full or failing. That is no mistake in what was asked for, and trying again later may work.
+class DiskError : public UserError {
+ public:
+  using UserError::UserError;
+};
+
+/// Throws a UserError, or a DiskError, that says what could not be done with the path. `error` is an errno.
+[[noreturn]] void refuse_path(const Path& path, std::string_view action, int error);
 
 /// These return the canonical path.
 Path require_own_folder(const Path& path);
