@@ -56,7 +56,7 @@ def test_the_tarball_needs_nothing_installed_and_builds_an_outside_model(scratch
     assert "passes" in run(blight, "check", scenario, "--ticks=60").stdout
     expected = golden.parse_lines(run(blight, "reference", scenario, "--ticks=60").stdout)
     assert expected[-1]["totals"]["spores"] > 0
-    assert_undisturbed(run_a_cluster(blight, scenario, scratch / "outside"), expected)
+    assert_undisturbed(run_a_cluster(blight, scenario, scratch / "outside", env={"PATH": "/nowhere"}), expected)
 
     source = example / "blight.cpp"
     source.write_text(source.read_text().replace("return std::max(wind_.x, wind_.y);", "return 1;"))
