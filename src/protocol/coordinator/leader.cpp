@@ -104,9 +104,8 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   herald_.answer(now, beat);
   recovery_.hear(now, beat);
   rollback_limit_.hear(beat);
-  // An entry under way might call on it.
-  const bool free =
-      !context_.log.appending() && !context_.is_needed(beat.member) && !checkpoints_.awaits(beat.member.id);
+  const bool free = !context_.log.is_enlisting(beat.member.id) && !context_.is_needed(beat.member) &&
+                    !checkpoints_.awaits(beat.member.id);
   if (beat.leaving && free && !beat.uploading)
     context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, true});
 }

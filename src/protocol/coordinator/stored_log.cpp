@@ -59,6 +59,16 @@ bool StoredLog::contradicts(LogPosition position, Provenance provenance) const {
   return contradicts(position) || provenance != Provenance{run(), state_.author_of(position.index)};
 }
 
+bool StoredLog::is_enlisting(WorkerId worker) const {
+  const auto names = [&](const auto& members) { return std::ranges::count(members, worker, &Member::id) > 0; };
+  const auto enlists = [&](const ScheduleChange& change) {
+    if (const auto* restart = std::get_if<Restart>(&change)) return names(restart->roster);
+    const auto* cutover = std::get_if<Cutover>(&change);
+    return cutover != nullptr && names(cutover->joining);
+  };
+  return entry_ && std::ranges::any_of(entry_->schedule, enlists);
+}
+
 void StoredLog::append(Entry entry, std::optional<RunImage> new_base) {
   entry.index = successor(head_.position.index);
   entry.term = head_.term;

@@ -57,6 +57,8 @@ class StoredLog {
 
   bool writing() const { return !steps_.empty(); }
   bool appending() const { return entry_.has_value(); }
+  /// Whether the entry under way puts this worker in a roster.
+  bool is_enlisting(WorkerId worker) const;
   /// Each needs !writing(). With a new base, the entries up to it leave etcd.
   void append(Entry entry, std::optional<RunImage> new_base);
   void touch();
