@@ -141,6 +141,7 @@ void Leader::publish(Instant now) {
       herald_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(published->record);
+      if (published->record.replay) context_.quarantine.note_replayed_tick(now);
       watch_health(now, *published);
       just_published_ = true;
     }

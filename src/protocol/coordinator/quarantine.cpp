@@ -109,6 +109,13 @@ void Quarantine::note_saved(WorkerId worker) {
   });
 }
 
+void Quarantine::note_replayed_tick(Instant now) {
+  for (auto& [subject, sanction] : sanctions_) {
+    if (sanction.cause == SlowCause::stores_unreachable && sanction.share == 0)
+      sanction.until = std::max(sanction.until, now + kTrialStep);
+  }
+}
+
 void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room) {
   std::erase_if(sanctions_, [&](const auto& each) {
     const auto& [subject, sanction] = each;

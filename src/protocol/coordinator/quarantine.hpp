@@ -28,6 +28,8 @@ class Quarantine {
   void add_unable_to_save(Instant now, const Member& worker, SlowCause cause = SlowCause::stores_unreachable);
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
+  /// A worker that could not reach the stores sits a replay out, or it might spoil the save at the end of every one.
+  void note_replayed_tick(Instant now);
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
   /// Lets those whose wait is over go one step back. The wait of an evicted machine begins when it has no more tiles.
   void review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room);
