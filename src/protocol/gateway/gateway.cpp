@@ -58,6 +58,8 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   }
   term_ = feed.term;
   leader_address_ = from;
+  // It comes from the leader's options, so it holds whatever becomes of the rest.
+  status_.last_tick = feed.status.last_tick;
   if (feed.status.credit != LogCredit::confirmed) return note_doubt(now, feed);
 
   const Tick before = ticks_.current();

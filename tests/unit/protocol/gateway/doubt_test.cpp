@@ -39,6 +39,15 @@ TEST_F(Doubt, NothingIsServedFromAContradictedLog) {
   EXPECT_FALSE(refuses(AskRecords{0}));
 }
 
+TEST_F(Doubt, ANewGatewayKnowsTheLastTickFromAFeedThatItCannotUse) {
+  for (const LogCredit credit : {LogCredit::confirmed, LogCredit::unconfirmed}) {
+    Gateway fresh({}, {kIncarnation, {"leader"}});
+    status.credit = credit;
+    fresh.handle(now, Received{"leader", Feed{kIncarnation, term, {}, {}, {}, log.position(), status}});
+    EXPECT_EQ(fresh.overview().status.last_tick, status.last_tick);
+  }
+}
+
 TEST_F(Doubt, QueriesWaitOutATakeoverButNotALogThatStaysUnconfirmed) {
   publish({0});
   feed_with(LogCredit::unconfirmed);
