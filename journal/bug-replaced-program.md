@@ -6,7 +6,7 @@ the run halted with "0 of 1 workers are here".
 **Cause.** The launcher kept the path that `/proc/self/exe` named at the start.
 
 **Fix.** Roles are started from `/proc/self/exe` itself, which stays the supervisor's own file. A model's shared libraries are still found by
-their paths, so replacing one of those still makes another build.
+their paths, so replacing one of those [still makes another build](bug-replaced-library.md).
 
 **Test.** `test_a_process_is_started_again_from_the_program_that_is_running` in `tests/cluster/test_surroundings.py`.
 

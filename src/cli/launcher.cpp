@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "io/process/build.hpp"
 #include "io/process/ports.hpp"
 #include "io/process/resources.hpp"
 
@@ -13,7 +14,8 @@ constexpr int kStoreNiceness = 5;
 
 }  // namespace
 
-Launcher::Launcher(Supervisor& supervisor) : supervisor_(supervisor), executable_(own_executable()) {}
+Launcher::Launcher(Supervisor& supervisor)
+    : supervisor_(supervisor), executable_(own_executable()), build_(build_id()) {}
 
 void Launcher::start(const WorkerArguments& worker) {
   std::vector<std::string> more{fmt::format("--memory={}", worker.memory_bytes),
@@ -48,16 +50,17 @@ void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std
   const auto add = [&](std::string_view option, const std::string& value) {
     if (!value.empty()) words.push_back(fmt::format("--{}={}", option, value));
   };
+  add("build", build_);
   add("cluster", role.cluster);
   add("listen", role.listen);
   add("advertise", role.advertise);
   add("metrics", role.metrics);
   add("credentials", role.credentials);
-  if (listing.role != "coordinator") {
-    add("machine", role.machine);
-    add("coordinators", fmt::to_string(fmt::join(role.coordinators, ",")));
-  }
+  add("ending-file", role.ending_file);
+  add("coordinators", fmt::to_string(fmt::join(role.coordinators, ",")));
+  if (listing.role != "coordinator") add("machine", role.machine);
   if (role.insecure) words.emplace_back("--insecure");
+  if (role.ports_are_kept) words.emplace_back("--kept-ports");
   words.insert(words.end(), more.begin(), more.end());
 
   listing.id = role.id;

@@ -20,6 +20,7 @@ class Launcher {
 
   Supervisor& supervisor_;
   Path executable_;
+  std::string build_;
 };
 
 }  // namespace tickgrid

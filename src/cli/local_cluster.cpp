@@ -143,15 +143,21 @@ Address LocalCluster::reserve_http(const Address& wanted) {
 }
 
 RoleArguments LocalCluster::role(u32 id, std::string machine) {
+  const auto kept_port = [this] {
+    Address address = ports_.reserve_any();
+    ports_.keep_for_this_user(address);
+    return address;
+  };
   return {.scenario = scenario_copy_in(folder_.path),
           .id = id,
           .cluster = name_,
-          .listen = ports_.reserve_any(),
-          .metrics = ports_.reserve_any(),
+          .listen = kept_port(),
+          .metrics = kept_port(),
           .machine = std::move(machine),
           .coordinators = coordinators_,
           .credentials = folder_.etcd_credentials(),
-          .insecure = up_.insecure};
+          .insecure = up_.insecure,
+          .ports_are_kept = true};
 }
 
 // A member's disk remembers its peers' addresses, and a port may be taken by the time that the run is resumed. So the

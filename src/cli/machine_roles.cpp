@@ -68,15 +68,22 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
   }
   reserve_ports();
   claim_folder(data_.path, {std::string(kMachineRole) + name_, run_}, notify_);
+  std::filesystem::remove(data_.ending());
 }
 
 void MachineRoles::reserve_ports() {
-  const auto reserve_role = [&](Port port, u32 offset = 0) {
-    ports_.reserve(listen(port, offset));
-    ports_.reserve(metrics(port, offset));
+  const auto keep = [&](const Address& address) {
+    ports_.reserve(address);
+    ports_.keep_for_this_user(address);
   };
+  const auto reserve_role = [&](Port port, u32 offset = 0) {
+    keep(listen(port, offset));
+    keep(metrics(port, offset));
+  };
+  // etcd cannot share a port, so nothing can be kept for it.
   if (place_of(name_, cluster_.etcd)) {
-    reserve_role(Port::etcd_client);
+    ports_.reserve(listen(Port::etcd_client));
+    ports_.reserve(metrics(Port::etcd_client));
     ports_.reserve(listen(Port::etcd_peer));
     ports_.reserve(listen(Port::etcd_beacon));
     for (const Port port : {Port::local_etcd_client, Port::local_etcd_peer}) ports_.reserve(on_loopback(port));
@@ -84,7 +91,7 @@ void MachineRoles::reserve_ports() {
   }
   if (place_of(name_, cluster_.gateways)) {
     reserve_role(Port::gateway);
-    ports_.reserve(listen(Port::http));
+    keep(listen(Port::http));
   }
   if (place_of(name_, cluster_.coordinators)) reserve_role(Port::coordinator);
   if (!place_of(name_, cluster_.no_store)) reserve_role(Port::store);
@@ -135,6 +142,8 @@ std::optional<u32> MachineRoles::number() try {
 }
 
 // Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
+bool MachineRoles::has_store() const { return !place_of(name_, cluster_.no_store); }
+
 Address MachineRoles::listen(Port port, u32 offset) const {
   const bool ipv6 = name_.find(':') != std::string::npos;
   const std::string host = name_ == "localhost" ? "127.0.0.1" : is_loopback(name_) ? name_ : ipv6 ? "::" : "0.0.0.0";
@@ -150,6 +159,8 @@ Address MachineRoles::metrics(Port port, u32 offset) const {
 }
 
 RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
+  // The leader answers each role that asks, and workers are many.
+  const bool asks_for_ending = port != Port::first_worker || !has_store();
   return {.scenario = scenario_copy_in(cluster_.folder),
           .id = id,
           .cluster = cluster_.name,
@@ -159,7 +170,9 @@ RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
           .machine = name_,
           .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator),
           .credentials = cluster_.credentials(),
-          .insecure = cluster_.insecure};
+          .insecure = cluster_.insecure,
+          .ports_are_kept = true,
+          .ending_file = asks_for_ending ? data_.ending() : Path()};
 }
 
 void MachineRoles::start_etcd(u32 seat) {

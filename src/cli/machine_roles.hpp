@@ -17,6 +17,9 @@ struct DataFolder {
 
   Path store() const { return path / "store"; }
   Path etcd() const { return path / "etcd"; }
+  Path ending() const { return path / "ending"; }
+  /// The id of the stop for which the node last exited.
+  Path obeyed_stop() const { return path / "obeyed-stop"; }
 
   /// The machine that the folder belongs to. Throws a UserError if it does not say.
   std::string machine() const;
@@ -30,8 +33,10 @@ class MachineRoles {
   /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet.
   bool start();
 
+  const DataFolder& data() const { return data_; }
   void drain_workers();
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
+  bool has_store() const;
   /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
   bool drain_store() { return supervisor_.drain_store(); }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/display.hpp"
+#include "cli/ending_file.hpp"
 #include "cli/machine_roles.hpp"
 #include "io/process.hpp"
 #include "io/process/signals.hpp"
@@ -17,7 +18,8 @@ constexpr Duration kLinger = 2 * kPollEvery + kStatusPatience;
 /// When a scheduler stops every machine, their signals come within about this time of each other.
 constexpr Duration kSignalSpread = 2s;
 
-/// Runs one machine's roles, and watches the run through its gateways until there is a reason to end them.
+/// Runs one machine's roles, and watches the run through its gateways, or else through those roles, until there is a
+/// reason to end them.
 class Node {
  public:
   Node(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario)
@@ -30,8 +32,12 @@ class Node {
       if (signals_.wait(500ms)) return 0;
     }
     while (!signals_.wait(kPollEvery)) {
-      if (!glance()) continue;
-      if (status_.stopped() || is_over()) return linger();
+      const Ending ending = ending_by(glance());
+      if (!ends_this_launch(ending)) {
+        if (ending.kind == Ending::Kind::stopped) lift(ending.stop);
+      } else if (linger_unless_resumed(ending)) {
+        return 0;
+      }
     }
     return leave();
   }
@@ -54,10 +60,53 @@ class Node {
     return true;
   }
 
-  int linger() {
-    display_.notify(fmt::format("the run is saved through tick {}; this machine stops", status_.saved_tick));
+  /// A gateway that hears no leader knows less than this machine's roles may have heard.
+  Ending ending_by(bool gateway_answered) const {
+    if (gateway_answered && status_.finished()) return {{}, Ending::Kind::finished, status_.saved_tick};
+    if (gateway_answered && status_.stopped()) return {{}, Ending::Kind::stopped, status_.saved_tick, status_.stop_id};
+    return gateway_answered && status_.leader ? Ending{} : read_ending(roles_.data().ending());
+  }
+
+  bool ends_this_launch(const Ending& ending) const {
+    if (ending.kind == Ending::Kind::stopped) return obeyed_stop_ == 0 || ending.stop != obeyed_stop_;
+    return ending.kind == Ending::Kind::finished && !node_.stay;
+  }
+
+  /// This node has exited for that stop once, and has been started again. The leader has not lifted the stop by itself,
+  /// since some machine has missed it and still has its old workers.
+  void lift(u64 stop) {
+    if (gateway_.post(fmt::format("/v1/resume?holder={}", stop), kPollEvery).status == 200) return;
+    if (!std::exchange(said_it_cannot_lift_, true))
+      display_.notify("the run is still stopped, as a machine has missed the stop; it resumes once a gateway is up");
+  }
+
+  /// Returns whether to exit.
+  bool linger_unless_resumed(const Ending& ending) {
+    say_it_stops(ending.saved_tick);
+    const bool may_stay = !signals_.wait(kLinger) && ending.kind == Ending::Kind::stopped;
+    const bool is_led = may_stay && glance() && status_.leader;
+    if (is_led && status_.intent != "stop") {
+      display_.notify("the run has been resumed, so this machine goes on");
+      return false;
+    }
+    remember_stop(is_led ? status_.stop_id : ending.stop);
+    return true;
+  }
+
+  void say_it_stops(Tick saved_tick) {
+    display_.notify(fmt::format("the run is saved through tick {}; this machine stops", saved_tick));
+  }
+
+  int linger(Tick saved_tick) {
+    say_it_stops(saved_tick);
     signals_.wait(kLinger);
     return 0;
+  }
+
+  void remember_stop(u64 stop) try {
+    if (stop != 0) replace_file(roles_.data().obeyed_stop(), std::to_string(stop), Keeping::transient);
+  } catch (const UserError& error) {
+    display_.notify(error.what());
   }
 
   /// Drains this machine's workers, and then its store. If every worker of the run turns out to be leaving, there is
@@ -65,6 +114,7 @@ class Node {
   int leave() {
     if (is_over()) return 0;
     display_.notify("draining this machine's workers");
+    if (glance()) note_tick_to_save();
     roles_.drain_workers();
     const Instant began = std::chrono::steady_clock::now();
     const auto waited = [&] { return std::chrono::steady_clock::now() - began; };
@@ -72,24 +122,48 @@ class Node {
     Duration last_answer{};
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
       const bool answered = refresh();
+      if (answered) note_tick_to_save();
       // A store has nothing to wait for while nobody leads.
       if (answered && (status_.leader || roles_.any_worker_runs())) last_answer = waited();
-      if (is_over() || status_.stopped()) return linger();
+      if (const Ending ending = ending_by(answered); ends_this_launch(ending)) {
+        remember_stop(ending.stop);
+        return linger(ending.saved_tick);
+      }
       if (answered && all_are_leaving()) {
-        if (gateway_.post("/v1/save", grace - waited()).status == 200 && refresh()) return linger();
+        if (save()) return linger(status_.saved_tick);
       } else if (answered && status_.everyone_is_leaving && !roles_.any_worker_runs()) {
         display_.notify("every machine is stopping, and so does this one; keep its disk");
         signals_.wait(kLinger);
         return 0;
-      } else if (!roles_.any_worker_runs() && waited() > kSignalSpread && !may_be_stopping() && roles_.drain_store()) {
-        display_.notify("drained; this machine stops");
+      } else if (waited() > kSignalSpread && (roles_.has_store() || (answered && status_.leader)) && drain_the_rest()) {
+        // Only a leader can tell that the others do not need this machine for a save. A store waits for one by itself.
         return 0;
       }
     }
+    if (!roles_.has_store() && drain_the_rest()) return 0;
     display_.notify(roles_.any_worker_runs()
                         ? "this machine stops without having drained; the run will go back to its saved tick"
                         : "this machine stops without having drained; keep its disk, which the run may still need");
     return 1;
+  }
+
+  /// Returns whether the machine has nothing left that the run needs.
+  bool drain_the_rest() {
+    if (roles_.any_worker_runs() || may_be_stopping() || !roles_.drain_store()) return false;
+    display_.notify("drained; this machine stops");
+    return true;
+  }
+
+  /// The last tick that was seen before all the workers were leaving. Whichever node first asks for a save covers it.
+  void note_tick_to_save() {
+    if (status_.leader && (!tick_to_save_ || !all_are_leaving())) tick_to_save_ = status_.highest_tick;
+  }
+
+  /// An answer of its own may take a second checkpoint, for which the others would not stay, so any save will do.
+  bool save() {
+    if (gateway_.post("/v1/save", kPollEvery).status == 200) return refresh();
+    return refresh() && status_.leader && status_.saved_tick_is_held && tick_to_save_ &&
+           status_.saved_tick >= *tick_to_save_;
   }
 
   bool is_over() const { return status_.finished() && !node_.stay; }
@@ -109,7 +183,10 @@ class Node {
   Display display_{Display::Style::lines, 60s};
   GatewayClient gateway_;
   MachineRoles roles_;
+  const u64 obeyed_stop_ = std::strtoull(read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
   RunStatus status_;
+  std::optional<Tick> tick_to_save_;
+  bool said_it_cannot_lift_ = false;
 };
 
 }  // namespace

@@ -24,14 +24,18 @@ void add_role(CLI::App& command, RoleArguments& role) {
   add_address(command, "--metrics", role.metrics, "Serve /metrics here, in plain HTTP");
   command.add_option("--credentials", role.credentials, "The credentials folder that `init` wrote");
   command.add_flag("--insecure", role.insecure, "Do without TLS, even off loopback");
+  command.add_option("--build", role.build, "Refuse to run as any other build");
+  command.add_flag("--kept-ports", role.ports_are_kept, "Share its ports with a supervisor that keeps them for it");
+  command.add_option("--ending-file", role.ending_file, "Say in this file when the leader finds the run over");
+}
+
+CLI::Option* add_coordinators(CLI::App& command, RoleArguments& role, const char* summary) {
+  return add_address(command, "--coordinators", role.coordinators, summary)->delimiter(',')->allow_extra_args(false);
 }
 
 void add_follower(CLI::App& command, RoleArguments& role) {
   add_role(command, role);
-  add_address(command, "--coordinators", role.coordinators, "All of them, with commas between")
-      ->required()
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_coordinators(command, role, "All of them, with commas between")->required();
   command.add_option("--machine", role.machine, "By default the host's name. Copies never share a machine");
 }
 
@@ -50,6 +54,7 @@ void add_worker(CommandLine& line) {
 void add_coordinator(CommandLine& line) {
   auto [command, coordinator] = line.add<CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
   add_role(command, coordinator.role);
+  add_coordinators(command, coordinator.role, "All of them, if it is to write an --ending-file");
   add_address(command, "--etcd", coordinator.etcd, "Its client addresses, with commas between")
       ->required()
       ->delimiter(',')

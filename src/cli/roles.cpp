@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "cli/credentials_folder.hpp"
+#include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
 #include "cli/worker_layout.hpp"
 #include "io/host.hpp"
@@ -32,6 +33,12 @@ Scenario become(std::string_view name, const RoleArguments& role, Models models)
   name_process(name, role.id);
   Scenario scenario = load_scenario(role.scenario, models);
   write_log(Note::Level::info, "build", build_id() + list_build_libraries());
+  if (!role.build.empty() && role.build != build_id()) {
+    throw UserError(
+        fmt::format("a library of the model has been replaced, so this is build {} and not the run's {}; "
+                    "put the old one back, or start the whole run again",
+                    build_id(), role.build));
+  }
   return scenario;
 }
 
@@ -46,8 +53,13 @@ HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
                       .advertised_host = role.advertise,
                       .cluster = role.cluster,
                       .scenario_fingerprint = scenario.fingerprint,
-                      .credentials = tls_from(role.credentials)};
+                      .credentials = tls_from(role.credentials),
+                      .ports_are_kept = role.ports_are_kept};
   if (!role.metrics.empty()) options.metrics_listen = role.metrics;
+  if (!role.ending_file.empty()) {
+    options.on_ending = EndingWriter(role.ending_file);
+    options.coordinators = role.coordinators;
+  }
   return options;
 }
 
@@ -133,7 +145,10 @@ int run(const StoreArguments& store, Models models) {
 int run(const GatewayArguments& gateway, Models models) {
   const RoleArguments& role = gateway.role;
   const Scenario scenario = become("gateway", role, models);
-  HttpOptions http{.listen = gateway.http, .owner_only = gateway.owner_only, .insecure = role.insecure};
+  HttpOptions http{.listen = gateway.http,
+                   .owner_only = gateway.owner_only,
+                   .port_is_kept = role.ports_are_kept,
+                   .insecure = role.insecure};
   if (!role.credentials.empty() && !gateway.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;

@@ -18,6 +18,12 @@ struct RoleArguments {
   std::vector<Address> coordinators;
   Path credentials;
   bool insecure = false;
+  /// If not empty, the process refuses to run as any other build.
+  std::string build;
+  /// The supervisor keeps all its ports from other users, even while it is down.
+  bool ports_are_kept = false;
+  /// Where to tell the supervisor that the run is over, if anywhere.
+  Path ending_file;
 };
 
 struct WorkerArguments {

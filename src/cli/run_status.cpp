@@ -54,11 +54,13 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .generation = member<u64>(root, "generation"),
                    .at_rest = member<bool>(root, "at_rest"),
                    .intent = member<std::string>(root, "intent"),
+                   .stop_id = member<u64>(root, "stop_id"),
                    .alarm = member<std::string>(root, "alarm"),
                    .missing_copies = member<u64>(root, "missing_copies"),
                    .saved_tick_is_held = member(root, "saved_tick_is_held", true),
                    .given_up_tick = member(root, "given_up_tick", kNoTick),
                    .everyone_is_leaving = member<bool>(root, "everyone_is_leaving")};
+  if (const Tick highest = member(root, "tick", kNoTick); highest != kNoTick) status.highest_tick = highest;
   if (!root.at("leader").is_null()) status.leader = member<u32>(root, "leader");
   if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {
     status.upgrade = {member<std::string>(*upgrade, "from"), member<std::string>(*upgrade, "to"),

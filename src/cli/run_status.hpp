@@ -32,6 +32,8 @@ struct RunStatus {
   std::string reason;
   /// Where the workers are, which after a rollback is behind the newest tick published.
   Tick tick = kNoTick;
+  /// No later tick has been published. A gateway may not know that yet.
+  std::optional<Tick> highest_tick;
   Tick saved_tick = kNoTick;
   bool save_pending = false;
   Tick last_tick = kNoTick;  ///< unknown until there is a leader
@@ -42,6 +44,7 @@ struct RunStatus {
   std::optional<u32> leader;
   bool at_rest = false;
   std::string intent;
+  u64 stop_id = 0;
   std::string alarm;
   u64 missing_copies = 0;
   bool saved_tick_is_held = true;

@@ -28,6 +28,12 @@ constexpr Duration kTurn = 1ms;
 constexpr Duration kLinger = 200ms;
 /// Longer than the usual time between checkpoints, so that each finds the memory of the one before.
 constexpr Duration kReleaseEvery = 12s;
+constexpr Duration kAskForEndingEvery = 1s;
+
+const Ending* ending_in(const Event& event) {
+  const auto* received = std::get_if<Received>(&event);
+  return received != nullptr ? std::get_if<Ending>(&received->message) : nullptr;
+}
 
 }  // namespace
 
@@ -37,14 +43,18 @@ class Host::Loop {
       : links_(context_, events_, options),
         pool_may_poll_(options.cores >= options.threads),
         loop_may_poll_(options.cores > options.threads),
-        shed_memory_(options.shed_memory) {
+        shed_memory_(options.shed_memory),
+        on_ending_(options.on_ending),
+        coordinators_(options.coordinators) {
     if (options.etcd) etcd_.emplace(context_, events_, *options.etcd);
     if (options.folder) disk_.emplace(context_, events_, *options.folder);
     if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
     if (options.metrics_listen)
-      metrics_server_.emplace(context_, *options.metrics_listen, [this] { return metrics(); });
+      metrics_server_.emplace(
+          context_, *options.metrics_listen, [this] { return metrics(); }, options.ports_are_kept);
     await_signal();
     release_memory_now_and_then();
+    if (on_ending_) ask_for_ending_now_and_then();
   }
 
   int run(Machine& machine) {
@@ -146,7 +156,13 @@ class Host::Loop {
   void deliver_events() {
     if (events_.empty()) return;
     const Instant now = clock_now();
-    for (Event& event : events_) machine_->handle(now, std::move(event));
+    for (Event& event : events_) {
+      if (const Ending* ending = ending_in(event); ending != nullptr && on_ending_) {
+        on_ending_(*ending);
+      } else {
+        machine_->handle(now, std::move(event));
+      }
+    }
     events_.clear();
     wake();
   }
@@ -202,18 +218,32 @@ class Host::Loop {
     });
   }
 
+  void ask_for_ending_now_and_then() {
+    ending_timer_.expires_after(kAskForEndingEvery);
+    ending_timer_.async_wait([this](ErrorCode cancelled) {
+      if (cancelled) return;
+      Effects questions;
+      for (const Address& coordinator : coordinators_) questions.send(coordinator, Lane::control, AskEnding{});
+      links_.send(std::move(questions.sends));
+      ask_for_ending_now_and_then();
+    });
+  }
+
   asio::io_context context_{1};
   std::vector<Event> events_;
   Links links_;
   const bool pool_may_poll_;
   const bool loop_may_poll_;
   const std::function<void()> shed_memory_;
+  const std::function<void(const Ending&)> on_ending_;
+  const std::vector<Address> coordinators_;
   std::optional<EtcdClient> etcd_;
   std::optional<DiskThreads> disk_;
   std::optional<ThreadPool> pool_;
   std::optional<MetricsServer> metrics_server_;
   asio::signal_set signals_{context_, SIGTERM, SIGINT, SIGUSR1};
   asio::steady_timer release_timer_{context_};
+  asio::steady_timer ending_timer_{context_};
 
   Machine* machine_ = nullptr;
   Instant due_ = Instant::min();

@@ -43,6 +43,11 @@ struct HostOptions {
   std::optional<std::filesystem::path> folder;
   /// Where to serve GET /metrics, in plain HTTP. Port 0 takes any free one.
   std::optional<Address> metrics_listen;
+  /// Its supervisor keeps both ports from other users: see PortBook.
+  bool ports_are_kept = false;
+  /// If set, it is given the leader's Ending, for which `coordinators` are asked every second.
+  std::function<void(const Ending&)> on_ending;
+  std::vector<Address> coordinators;
 };
 
 class Host {

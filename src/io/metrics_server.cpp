@@ -38,8 +38,9 @@ struct MetricsServer::Scrape {
   std::shared_ptr<const std::string> response;
 };
 
-MetricsServer::MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page)
-    : listener_(context, address),
+MetricsServer::MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page,
+                             bool port_is_kept)
+    : listener_(context, address, port_is_kept),
       make_page_(std::move(make_page)),
       admission_(std::make_shared<Admission>(kMostScrapes)) {
   listener_.accept([this](Tcp::socket socket) {

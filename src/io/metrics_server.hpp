@@ -11,7 +11,8 @@ namespace tickgrid {
 class MetricsServer {
  public:
   /// While `make_page` returns nothing, the answer is 503.
-  MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page);
+  MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page,
+                bool port_is_kept = false);
 
   const HostAndPort& bound() const { return listener_.bound(); }
 

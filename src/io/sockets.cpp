@@ -41,13 +41,20 @@ void set_option(Tcp::socket& socket, int level, int name, int value) {
   ::setsockopt(socket.native_handle(), level, name, &value, sizeof value);
 }
 
-Listener::Listener(asio::io_context& context, const Address& address) : acceptor_(context), rest_(context) {
+Listener::Listener(asio::io_context& context, const Address& address, bool port_is_kept)
+    : acceptor_(context), rest_(context) {
   const auto parts = split_address(address);
   if (!parts) throw UserError(fmt::format("cannot listen on \"{}\": write it as HOST:PORT", address));
   try {
     const auto results =
         Tcp::resolver(context).resolve(parts->host, std::to_string(parts->port), Tcp::resolver::numeric_service);
-    acceptor_ = Tcp::acceptor(context, ipv4_first(results).front());
+    const Tcp::endpoint endpoint = ipv4_first(results).front();
+    acceptor_.open(endpoint.protocol());
+    acceptor_.set_option(Tcp::acceptor::reuse_address(true));
+    const int shares = port_is_kept ? 1 : 0;
+    ::setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
+    acceptor_.bind(endpoint);
+    acceptor_.listen();
   } catch (const boost::system::system_error& error) {
     throw UserError(fmt::format("cannot listen on {}: {}; choose another address", address, error.code().message()));
   }

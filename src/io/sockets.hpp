@@ -29,8 +29,8 @@ void set_option(Tcp::socket& socket, int level, int name, int value);
 
 class Listener {
  public:
-  /// Throws a UserError if it cannot have the address.
-  Listener(asio::io_context& context, const Address& address);
+  /// Throws a UserError if it cannot have the address. A port that a PortBook keeps is shared with that.
+  Listener(asio::io_context& context, const Address& address, bool port_is_kept = false);
 
   /// With the host as it was given, and the port that it got.
   const HostAndPort& bound() const { return bound_; }

@@ -68,7 +68,7 @@ struct Commanded {
   std::vector<u64> requests;
   /// The entry that has the last of them.
   LogIndex entry{};
-  /// If not 0, the run is paused for this Command::Hold, and for nobody else.
+  /// If not 0, the run is paused for this Command::Hold, and for nobody else. A stop puts an id of its own here.
   u64 holder = 0;
   /// If the last was a stop during a start from cold: the processes that were there. That start does not lift it.
   std::vector<Incarnation> launch;

@@ -512,9 +512,25 @@ struct QueryPart {
   Bytes rows;
 };
 
-using Message =
-    std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave, StoreBeat,
-                 Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat, Feed, Published, Command,
-                 CommandReply, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead>;
+// ---- Supervisors ----
+
+/// To every coordinator, from a role whose supervisor must learn of the end even if no gateway can tell it.
+struct AskEnding {};
+
+/// The leader's answer. It gives none while the run is between going on and being over.
+struct Ending {
+  enum class Kind : u8 { goes_on, stopped, finished };
+
+  Term term{};
+  Kind kind = Kind::goes_on;
+  Tick saved_tick = kNoTick;
+  /// With `stopped`: the Command::Hold::holder that lifts this stop, and no other.
+  u64 stop = 0;
+};
+
+using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,
+                             StoreBeat, Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat,
+                             Feed, Published, Command, CommandReply, Query, QueryPart, Ping, Relay, Probe, PageRequest,
+                             PageReply, CannotLead, AskEnding, Ending>;
 
 }  // namespace tickgrid

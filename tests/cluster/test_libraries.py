@@ -1,7 +1,9 @@
 """A build includes the shared libraries that its model uses, and leaves out the machine's C library."""
 
+import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -96,6 +98,18 @@ def test_a_machine_with_another_library_is_refused(machines, tmp_path, libraries
 
     eventually("the refusal", lambda: "another build" in logged())
     assert str(library) in logged() and len(cluster.gateway.status()["workers"]) == 3
+
+
+def test_a_process_that_restarts_with_a_replaced_library_says_so(up, tmp_path, libraries):
+    library = physics(libraries / "libphysics.so", 2)
+    cluster = up(write_scenario(tmp_path, ENDLESS), 1, tick_ms=20, program=PROGRAM)
+    before = cluster.await_tick(5)["tick"]
+    old = library.rename(tmp_path / "old.so")
+    physics(library, 5)
+    os.kill(cluster.processes("worker")[0]["pid"], signal.SIGKILL)
+    eventually("the reason", lambda: "a library of the model has been replaced" in cluster.complaints())
+    old.replace(library)
+    cluster.await_status("the run to go on", lambda now: now["generation"] > 1 and (now["tick"] or 0) > before + 20)
 
 
 def test_machines_with_different_c_libraries_share_a_run(machines, tmp_path, libraries):

@@ -59,7 +59,7 @@ Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::a
 
 Listener::Listener(const HttpOptions& options, std::size_t threads)
     : threads_(threads),
-      acceptor_(listen_on(options.listen, options.owner_only, threads_.front().get_executor())),
+      acceptor_(listen_on(options.listen, options.port_is_kept, threads_.front().get_executor())),
       deadline_timer_(acceptor_.get_executor()),
       unauthenticated_(kMostUnauthenticated),
       authenticated_(kMostAuthenticated) {

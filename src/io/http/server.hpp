@@ -18,9 +18,10 @@ struct HttpOptions {
   /// Bearer tokens. An operator may read too. With neither, whoever can connect may do anything.
   std::string read_token;
   std::string operator_token;
-  /// On loopback and without tokens, serve only the user who runs this process, and root. The port may be one that
-  /// a PortBook keeps for that user.
+  /// On loopback and without tokens, serve only the user who runs this process, and root.
   bool owner_only = false;
+  /// Its supervisor keeps the port from other users: see PortBook.
+  bool port_is_kept = false;
   /// Allows listening beyond loopback without both HTTPS and an operator's token.
   bool insecure = false;
   /// Tells clients this run from another at the same address. It is the same on every gateway, and after a resume.

@@ -139,6 +139,7 @@ std::string status_json(const gateway::Overview& run, u64 run_id, bool with_work
        {"ticks_needed", run.status.ticks_needed > 0 ? json::value(run.status.ticks_needed) : json::value()},
        {"at_rest", run.status.at_rest},
        {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
+       {"stop_id", run.stop_id != 0 ? json::value(run.stop_id) : json::value()},
        {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
        {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
        {"missing_etcd_members", json::array(missing.begin(), missing.end())},

@@ -23,7 +23,7 @@ Hello hello_of(const HostOptions& options, HostAndPort bound) {
 }  // namespace
 
 Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOptions& options)
-    : listener_(context, options.listen),
+    : listener_(context, options.listen, options.ports_are_kept),
       common_{context, events, hello_of(options, listener_.bound()),
               options.credentials ? load_credentials(*options.credentials) : nullptr, std::max(options.threads, 1U)},
       inbound_(common_, listener_, options.most_handshakes),

@@ -57,6 +57,16 @@ std::string read_log_from(const Path& log, off_t start) {
   return ::lseek(file.get(), start, SEEK_SET) == start ? read_file(file).value_or("") : "";
 }
 
+/// With the reason, if the process is one of ours that has refused to run.
+std::string describe(const Exit& exit) {
+  constexpr std::string_view kComplaint = "\ntickgrid: ";
+  const std::string lines = "\n" + exit.output;
+  const std::size_t found = lines.rfind(kComplaint);
+  if (found == std::string::npos) return exit.description;
+  const std::size_t start = found + kComplaint.size();
+  return fmt::format("{} ({})", exit.description, lines.substr(start, lines.find('\n', start) - start));
+}
+
 }  // namespace
 
 /// One job, and the thread that runs it over and over. Its public members are guarded by the supervisor's mutex.
@@ -111,7 +121,7 @@ class Supervisor::Keeper {
     if (exit->status.value_or(0) != 0) exit->output = read_log_from(log_, log_start);
     job_->ended(*exit);
     if (!list(nullptr, (is_worker() || draining) && exit->status == 0)) return false;
-    report(fmt::format("{}, and is started again; see {}", exit->description, log_.string()));
+    report(fmt::format("{}, and is started again; see {}", describe(*exit), log_.string()));
     return true;
   }
 

@@ -5,6 +5,8 @@ namespace {
 
 /// Far more than an operator gives in the few seconds for which a gateway repeats one.
 constexpr std::size_t kMostRemembered = 256;
+/// Clients are told a stop's id in JSON, whose readers may keep numbers as doubles.
+constexpr u64 kStopIds = u64{1} << 52;
 
 bool has(const Commanded& commanded, u64 request) { return std::ranges::count(commanded.requests, request) > 0; }
 
@@ -26,7 +28,7 @@ bool IntentKeeper::note(u64 request) {
 bool IntentKeeper::obey(u64 request, Intent intent, bool may_be_cold) {
   if (!note(request)) return false;
   intent_ = intent;
-  commanded_.holder = 0;
+  commanded_.holder = intent == Intent::stop ? 1 + request % kStopIds : 0;
   commanded_.launch.clear();
   if (intent == Intent::stop && may_be_cold) commanded_.launch.push_back(context_.options.incarnation);
   return true;

@@ -68,6 +68,9 @@ void Leader::handle(Instant now, Received received) {
                    herald_.hear(received.from, beat);
                  },
                  [&](Command& command) { accept(now, received.from, command); },
+                 [&](AskEnding&) {
+                   if (const auto answer = ending(now)) context_.effects.send(received.from, Lane::control, *answer);
+                 },
                  [](auto&) {},
              },
              received.message);

@@ -91,6 +91,7 @@ class Leader {
   // leader_status.cpp
   Status status(Instant now) const;
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
+  std::optional<Ending> ending(Instant now) const;
   LogCredit credit() const;
   std::string describe_strangers() const;
   std::string describe_health() const;

@@ -53,6 +53,21 @@ Status Leader::status(Instant now) const {
   return status;
 }
 
+std::optional<Ending> Leader::ending(Instant now) const {
+  if (doubt_ || !notary_.has_trusted_log()) return std::nullopt;
+  const Books& books = context_.books();
+  const Term term = context_.log.term();
+  const Tick saved = books.witnessed.saved_tick;
+  const bool is_finished = saved >= context_.last_tick() && !context_.awaits_upgrade() && !context_.ends_too_soon();
+  if (!is_finished && books.intent != Intent::stop) return Ending{term};
+  if (!context_.saved_is_held()) return std::nullopt;
+  if (is_finished) return Ending{term, Ending::Kind::finished, saved};
+  if (saved < publisher_.tick()) return std::nullopt;
+  const Status run = status(now);
+  if (!run.at_rest || run.phase != RunPhase::halted) return std::nullopt;
+  return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
+}
+
 void Leader::add_readings(std::vector<Reading>& readings) const {
   u64 missing_copies = 0;
   for (const auto& [id, heard] : context_.roll.stores()) missing_copies += heard.beat.missing_chunks;

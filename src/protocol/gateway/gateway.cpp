@@ -256,6 +256,7 @@ Overview Gateway::overview() const {
   const TickRecord* highest = ticks_.find(ticks_.highest());
   Overview overview{.status = status_,
                     .intent = state_.books().intent,
+                    .stop_id = state_.books().intent == Intent::stop ? state_.books().commanded.holder : 0,
                     .alarm = alarm_.empty() ? state_.books().alarm : alarm_,
                     .leader = out_of_touch_ ? std::nullopt : leader_,
                     .term = term_,

@@ -9,6 +9,7 @@ struct Overview {
   /// The leader's, unless the gateway cannot vouch for that.
   Status status;
   Intent intent = Intent::run;
+  u64 stop_id = 0;  ///< 0 unless the intent is to stop
   std::string alarm;
   std::optional<CoordinatorId> leader;
   Term term{};

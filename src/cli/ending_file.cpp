@@ -1,0 +1,40 @@
+#include "cli/ending_file.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "io/log.hpp"
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid {
+namespace {
+
+std::string text_of(const Ending& ending) {
+  if (ending.kind == Ending::Kind::goes_on) return {};
+  return fmt::format("{} {} {}\n", ending.kind == Ending::Kind::finished ? "finished" : "stopped", ending.saved_tick,
+                     ending.stop);
+}
+
+}  // namespace
+
+Ending read_ending(const Path& file) {
+  std::istringstream words(read_file(file).value_or(""));
+  std::string kind;
+  Ending ending;
+  if (!(words >> kind >> ending.saved_tick >> ending.stop)) return {};
+  if (kind == "finished") ending.kind = Ending::Kind::finished;
+  if (kind == "stopped") ending.kind = Ending::Kind::stopped;
+  return ending;
+}
+
+void EndingWriter::operator()(const Ending& ending) try {
+  term_ = std::max(term_, ending.term);
+  if (ending.term < term_ || text_of(ending) == text_of(written_)) return;
+  replace_file(file_, text_of(ending), Keeping::transient);
+  written_ = ending;
+} catch (const UserError& error) {
+  write_log_sparingly(Note::Level::warning, "ending_unwritten", error.what());
+}
+
+}  // namespace tickgrid

@@ -1,0 +1,25 @@
+// How a machine's roles tell their `node` that the run is over. The word waits there if the node is not listening.
+#pragma once
+
+#include "io/process/files.hpp"
+#include "protocol/messages.hpp"
+
+namespace tickgrid {
+
+/// The run goes on unless the file says otherwise. The term is not kept.
+Ending read_ending(const Path& file);
+
+/// Keeps the file up to date with the latest leader's word, and writes only when that changes.
+class EndingWriter {
+ public:
+  explicit EndingWriter(Path file) : file_(std::move(file)), written_(read_ending(file_)) {}
+
+  void operator()(const Ending& ending);
+
+ private:
+  Path file_;
+  Ending written_;
+  Term term_{};
+};
+
+}  // namespace tickgrid

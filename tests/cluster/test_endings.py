@@ -1,0 +1,119 @@
+"""Every `node` learns that the run is over, and a stop ends one launch only."""
+
+import os
+import re
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+from cluster import TINY, eventually
+from harness.local import listed_processes
+from hotspot import steady_fire
+from machines import machine_name
+from test_libraries import compile_library
+
+SLOW_CHECKPOINTS = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int rename(const char* from, const char* to) {
+  if (strstr(to, "/checkpoint-")) sleep(7);
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
+
+
+@pytest.fixture
+def endless(tmp_path):
+    return steady_fire(ticks=1_000_000).write(tmp_path)
+
+
+def signal_machine(cluster, number, what):
+    cluster.nodes[number].send_signal(what)
+    for process in listed_processes(cluster.data(number)):
+        with suppress(ProcessLookupError):
+            os.kill(process["pid"], what)
+
+
+def test_nodes_exit_at_the_last_tick_without_a_gateway(machines):
+    cluster = machines(TINY, 5, tick_ms=100, ticks=60, threads=1)
+    cluster.start(*range(5))
+    cluster.await_tick(10)
+    cluster.kill(0)
+    for node in cluster.nodes.values():
+        assert node.wait(60) == 0
+
+
+def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machines, endless):
+    """Of one machine only the node is paused, and of another every process."""
+    cluster = machines(endless, 5, tick_ms=20, threads=1)
+    cluster.start(*range(5))
+    cluster.await_workers(5)
+    cluster.await_tick(5)
+    cluster.nodes[3].send_signal(signal.SIGSTOP)
+    cluster.nodes[4].send_signal(signal.SIGSTOP)
+    stopped = int(cluster.order("stop").split()[-1])
+    cluster.await_exit(0, 1, 2)
+    signal_machine(cluster, 4, signal.SIGSTOP)
+    cluster.nodes[3].send_signal(signal.SIGCONT)
+    cluster.await_exit(3)
+
+    # As if it had been cut off before the stop.
+    (cluster.data(4) / "ending").unlink()
+    signal_machine(cluster, 4, signal.SIGCONT)
+    cluster.start(0, 1, 2, 3)
+    cluster.await_tick(stopped + 10)
+    assert [node.poll() for number, node in cluster.nodes.items() if number != 4] == [None] * 4
+
+
+def test_a_resume_just_after_a_stop_keeps_the_nodes(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, threads=1)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(5)
+    stopped = int(cluster.order("stop").split()[-1])
+    eventually("a node to see the stop", lambda: "this machine stops" in cluster.said(0))
+    assert cluster.gateway.request("POST", "/v1/resume").status == 200
+    eventually("it to go on", lambda: "this machine goes on" in cluster.said(0) or cluster.nodes[0].poll() is not None)
+    assert cluster.nodes[0].poll() is None
+    cluster.await_tick(stopped + 10)
+
+
+def test_one_slow_save_serves_all_the_nodes_that_get_sigterm(machines, endless, tmp_path, monkeypatch):
+    cluster = machines(endless, 4, tick_ms=20, threads=1, checkpoint_every=0)
+    monkeypatch.setenv("LD_PRELOAD", str(compile_library(tmp_path / "slow.so", SLOW_CHECKPOINTS)))
+    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + " verify_asan_link_order=0")
+    cluster.start(0, 1, 2, 3)
+    cluster.await_workers(4)
+    reached = cluster.await_tick(5)["tick"]
+    cluster.nodes[3].terminate()
+    cluster.await_status("its worker to leave", lambda now: sum(not each["leaving"] for each in now["workers"]) == 3)
+    cluster.nodes[3].send_signal(signal.SIGSTOP)
+    for number in range(3):
+        cluster.nodes[number].terminate()
+    time.sleep(2)  # so that the last node asks in a later tick than the others
+    cluster.nodes[3].send_signal(signal.SIGCONT)
+    cluster.await_exit()
+    for number in range(4):
+        assert int(re.search(r"saved through tick (\d+)", cluster.said(number))[1]) >= reached
+
+
+def test_heads_stay_for_the_save_when_every_process_gets_sigterm(machines, endless):
+    """As under Slurm. The coordinators exit too, so for a while nobody leads."""
+    heads = ",".join(map(machine_name, range(3)))
+    cluster = machines(endless, 6, tick_ms=20, threads=1, checkpoint_every=0, no_workers=heads, no_store=heads)
+    cluster.start(*range(6))
+    cluster.await_workers(3)
+    reached = cluster.await_tick(5)["tick"]
+    slow_to_restart = [listed_processes(cluster.data(number), "coordinator")[0]["pid"] for number in (1, 2)]
+    for pid in slow_to_restart:
+        os.kill(pid, signal.SIGSTOP)
+    for number in range(6):
+        signal_machine(cluster, number, signal.SIGTERM)
+    time.sleep(3.5)
+    for pid in slow_to_restart:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    cluster.await_exit()
+    assert int(re.search(r"saved through tick (\d+)", cluster.said(5))[1]) >= reached
