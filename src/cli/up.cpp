@@ -134,8 +134,8 @@ class Up {
       say_how_to_resume();
       return 128 + signal;
     }
-    while (signal != SIGPIPE && has_unprinted_records()) {
-      if (!reader_has_stalled(kPartingPatience) && !signals_.wait(kPollEvery)) continue;
+    while (has_unprinted_records()) {
+      if (!printer_->reader_is_gone() && !reader_has_stalled(kPartingPatience) && !signals_.wait(kPollEvery)) continue;
       say_what_is_unprinted();
       return 128 + signal;
     }
