@@ -11,6 +11,9 @@ already obeyed from a new one, and did not look again before it exited.
 Each stop has an id. A node remembers the one for which it exited. If it is started again and finds that very stop in force, it
 lifts it, by a resume that can lift no other. A node looks once more after it has lingered, and stays if the run was resumed.
 
+At first, one node that was restarted just after a stop lifted it while the others still lingered, and so kept them all running. A node now
+lifts a stop no sooner than 10 s after it obeyed it. And a node that no gateway answered at its last look missed the resume. Its roles now tell it.
+
 **Test.** `tests/cluster/test_endings.py`.
 
 **Cost.** Two new messages, `AskEnding` and `Ending`: one a second from each store, gateway and coordinator to each coordinator,

@@ -11,4 +11,5 @@
 
 **Cost.** The supervisor has two more descriptors for each role.
 
-**Still open.** etcd 3.4 can neither share a port nor inherit one, so its own ports can still be taken while its member is down.
+**Still open.** etcd 3.4 can neither share a port nor inherit one, so under `up`, and without TLS, its own ports can still be
+taken while its member is down. Under TLS a `node` listens on them itself.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <sstream>
 
 #include "io/log.hpp"
@@ -11,9 +12,9 @@ namespace tickgrid {
 namespace {
 
 std::string text_of(const Ending& ending) {
-  if (ending.kind == Ending::Kind::goes_on) return {};
-  return fmt::format("{} {} {}\n", ending.kind == Ending::Kind::finished ? "finished" : "stopped", ending.saved_tick,
-                     ending.stop);
+  constexpr std::array kWords{"resumed", "stopped", "finished"};
+  if (ending.kind == Ending::Kind::goes_on && ending.stop == 0) return {};
+  return fmt::format("{} {} {}\n", kWords.at(raw(ending.kind)), ending.saved_tick, ending.stop);
 }
 
 }  // namespace
@@ -28,8 +29,14 @@ Ending read_ending(const Path& file) {
   return ending;
 }
 
-void EndingWriter::operator()(const Ending& ending) try {
+bool is_lifted(const Path& file, u64 stop) {
+  const Ending ending = read_ending(file);
+  return ending.kind == Ending::Kind::goes_on && stop != 0 && ending.stop == stop;
+}
+
+void EndingWriter::operator()(Ending ending) try {
   term_ = std::max(term_, ending.term);
+  if (ending.kind == Ending::Kind::goes_on) ending.stop = written_.stop;
   if (ending.term < term_ || text_of(ending) == text_of(written_)) return;
   replace_file(file_, text_of(ending), Keeping::transient);
   written_ = ending;

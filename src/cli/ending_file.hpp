@@ -9,12 +9,15 @@ namespace tickgrid {
 /// The run goes on unless the file says otherwise. The term is not kept.
 Ending read_ending(const Path& file);
 
+/// Whether the roles have heard of this stop, and then that the run goes on.
+bool is_lifted(const Path& file, u64 stop);
+
 /// Keeps the file up to date with the latest leader's word, and writes only when that changes.
 class EndingWriter {
  public:
   explicit EndingWriter(Path file) : file_(std::move(file)), written_(read_ending(file_)) {}
 
-  void operator()(const Ending& ending);
+  void operator()(Ending ending);
 
  private:
   Path file_;

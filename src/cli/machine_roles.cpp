@@ -80,7 +80,7 @@ void MachineRoles::reserve_ports() {
     keep(listen(port, offset));
     keep(metrics(port, offset));
   };
-  // etcd cannot share a port, so nothing can be kept for it.
+  // The node listens on these itself. Without TLS it leaves two of them to etcd, which cannot share a port.
   if (place_of(name_, cluster_.etcd)) {
     ports_.reserve(listen(Port::etcd_client));
     ports_.reserve(metrics(Port::etcd_client));
@@ -92,7 +92,7 @@ void MachineRoles::reserve_ports() {
     keep(listen(Port::http));
   }
   if (place_of(name_, cluster_.coordinators)) reserve_role(Port::coordinator);
-  if (!place_of(name_, cluster_.no_store)) reserve_role(Port::store);
+  if (has_store()) reserve_role(Port::store);
   for (u32 i = 0; i < workers_.count; ++i) reserve_role(Port::first_worker, i);
 }
 
@@ -100,15 +100,14 @@ bool MachineRoles::start() {
   const auto machine = number();
   if (!machine) return false;
   const std::optional<u32> seat = place_of(name_, cluster_.etcd);
-  const bool has_store = !place_of(name_, cluster_.no_store);
   // They would refuse these folders themselves, but again and again, and the store only in its log.
   // One that names nobody may be one damaged disk. It is left to its role, so that the rest of the machine is not
   // missed.
   if (seat && read_owner(data_.etcd())) refuse_other_owner(data_.etcd(), etcd_owner(*seat, run_));
-  if (has_store && is_nameless(data_.store(), store_owner(*machine, run_))) {
+  if (has_store() && is_nameless(data_.store(), store_owner(*machine, run_))) {
     notify_(data_.store().string() +
             ": nothing says whose its data is, so the store waits for an `owner` or an empty folder");
-  } else if (has_store) {
+  } else if (has_store()) {
     check_store_folder(data_.store(), store_owner(*machine, run_));
   }
 
@@ -117,7 +116,7 @@ bool MachineRoles::start() {
   if (const auto id = place_of(name_, cluster_.gateways)) {
     launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)});
   }
-  if (has_store) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
+  if (has_store()) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
   for (u32 i = 0; i < workers_.count; ++i)
     launcher_.start(workers_.worker(i, role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i)));
   notify_(fmt::format("{} is machine {} of {}, with {}; its logs are in {}", name_, *machine, cluster_.name,
@@ -145,9 +144,9 @@ std::optional<u32> MachineRoles::number() try {
   return std::nullopt;
 }
 
-// Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
 bool MachineRoles::has_store() const { return !place_of(name_, cluster_.no_store); }
 
+// Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
 Address MachineRoles::listen(Port port, u32 offset) const {
   const bool ipv6 = name_.find(':') != std::string::npos;
   const std::string host = name_ == "localhost" ? "127.0.0.1" : is_loopback(name_) ? name_ : ipv6 ? "::" : "0.0.0.0";

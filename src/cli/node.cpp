@@ -17,6 +17,17 @@ constexpr Duration kStatusPatience = 1s;
 constexpr Duration kLinger = 2 * kPollEvery + kStatusPatience;
 /// When a scheduler stops every machine, their signals come within about this time of each other.
 constexpr Duration kSignalSpread = 2s;
+/// By then every node that has heard of a stop has lingered and gone.
+constexpr Duration kTimeToObey = 2 * kLinger;
+
+/// When the others will have obeyed the stop that this file records. A clock that was set back adds nothing to the
+/// wait.
+Instant when_all_have_obeyed(const Path& obeyed_stop) {
+  std::error_code error;
+  const auto written = std::filesystem::last_write_time(obeyed_stop, error);
+  const Duration age = error ? kTimeToObey : std::chrono::file_clock::now() - written;
+  return std::chrono::steady_clock::now() + kTimeToObey - std::clamp(age, Duration{}, kTimeToObey);
+}
 
 /// Runs one machine's roles, and watches the run through its gateways, or else through those roles, until there is a
 /// reason to end them.
@@ -73,8 +84,9 @@ class Node {
   }
 
   /// This node has exited for that stop once, and has been started again. The leader has not lifted the stop by itself,
-  /// since some machine has missed it and still has its old workers.
+  /// since some machine has missed it and still has its old workers. One that is still lingering is let go first.
   void lift(u64 stop) {
+    if (std::chrono::steady_clock::now() < may_lift_at_) return;
     if (gateway_.post(fmt::format("/v1/resume?holder={}", stop), kPollEvery).status == 200) return;
     if (!std::exchange(said_it_cannot_lift_, true))
       display_.notify("the run is still stopped, as a machine has missed the stop; it resumes once a gateway is up");
@@ -85,7 +97,7 @@ class Node {
     say_it_stops(ending.saved_tick);
     const bool may_stay = !signals_.wait(kLinger) && ending.kind == Ending::Kind::stopped;
     const bool is_led = may_stay && glance() && status_.leader;
-    if (is_led && status_.intent != "stop") {
+    if (is_led ? status_.intent != "stop" : may_stay && is_lifted(roles_.data().ending(), ending.stop)) {
       display_.notify("the run has been resumed, so this machine goes on");
       return false;
     }
@@ -184,6 +196,7 @@ class Node {
   GatewayClient gateway_;
   MachineRoles roles_;
   const u64 obeyed_stop_ = std::strtoull(read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
+  const Instant may_lift_at_ = when_all_have_obeyed(roles_.data().obeyed_stop());
   RunStatus status_;
   std::optional<Tick> tick_to_save_;
   bool said_it_cannot_lift_ = false;

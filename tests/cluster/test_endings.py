@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 import pytest
-from cluster import TINY, eventually
+from cluster import PATIENCE_S, TINY, eventually
 from harness.local import listed_processes
 from hotspot import steady_fire
 from machines import machine_name
@@ -38,7 +38,7 @@ def signal_machine(cluster, number, what):
 
 
 def test_nodes_exit_at_the_last_tick_without_a_gateway(machines):
-    cluster = machines(TINY, 5, tick_ms=100, ticks=60, threads=1)
+    cluster = machines(TINY, 5, tick_ms=100, threads=1)
     cluster.start(*range(5))
     cluster.await_tick(10)
     cluster.kill(0)
@@ -68,16 +68,50 @@ def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machine
     assert [node.poll() for number, node in cluster.nodes.items() if number != 4] == [None] * 4
 
 
-def test_a_resume_just_after_a_stop_keeps_the_nodes(machines, endless):
-    cluster = machines(endless, 3, tick_ms=20, threads=1)
+@pytest.mark.parametrize("gateway_answers", [True, False])
+def test_a_resume_just_after_a_stop_keeps_the_nodes(machines, endless, gateway_answers):
+    """The nodes are paused, so that none ends its wait before the resume. Without TLS, etcd works on meanwhile."""
+    cluster = machines(endless, 3, tick_ms=20, threads=1, insecure=True)
     cluster.start(0, 1, 2)
+    cluster.await_workers(3)
     cluster.await_tick(5)
+    for node in cluster.nodes.values():
+        node.send_signal(signal.SIGSTOP)
     stopped = int(cluster.order("stop").split()[-1])
-    eventually("a node to see the stop", lambda: "this machine stops" in cluster.said(0))
+    ending = cluster.data(2) / "ending"
+    eventually("its roles to hear of the stop", ending.exists)
+    cluster.nodes[2].send_signal(signal.SIGCONT)
+    eventually("a node to see the stop", lambda: "this machine stops" in cluster.said(2))
+    cluster.nodes[2].send_signal(signal.SIGSTOP)
     assert cluster.gateway.request("POST", "/v1/resume").status == 200
-    eventually("it to go on", lambda: "this machine goes on" in cluster.said(0) or cluster.nodes[0].poll() is not None)
-    assert cluster.nodes[0].poll() is None
     cluster.await_tick(stopped + 10)
+    eventually("its roles to hear of the resume", lambda: "stopped" not in ending.read_text())
+    if not gateway_answers:
+        os.kill(listed_processes(cluster.data(0), "gateway")[0]["pid"], signal.SIGSTOP)
+    cluster.nodes[2].send_signal(signal.SIGCONT)
+    eventually("it to go on", lambda: "this machine goes on" in cluster.said(2) or cluster.nodes[2].poll() is not None)
+    assert cluster.nodes[2].poll() is None
+
+
+def test_a_node_that_is_restarted_just_after_a_stop_does_not_undo_it(machines, endless):
+    cluster = machines(endless, 4, tick_ms=20, threads=1, insecure=True)
+    cluster.start(0, 1, 2, 3)
+    cluster.await_workers(4)
+    cluster.await_tick(5)
+    for number in range(3):
+        cluster.nodes[number].send_signal(signal.SIGSTOP)
+    cluster.order("stop")
+    eventually("a node to see the stop", lambda: "this machine stops" in cluster.said(3))
+    cluster.nodes[3].send_signal(signal.SIGSTOP)
+    for number in range(3):
+        cluster.nodes[number].send_signal(signal.SIGCONT)
+    eventually("the others to see it", lambda: all("this machine stops" in cluster.said(each) for each in range(3)))
+    cluster.nodes[3].terminate()
+    cluster.nodes[3].send_signal(signal.SIGCONT)
+    cluster.nodes[3].wait(PATIENCE_S)
+    cluster.start(3)
+    eventually("the gateway's node to decide", lambda: "goes on" in cluster.said(0) or cluster.nodes[0].poll() == 0)
+    assert "goes on" not in cluster.said(0)
 
 
 def test_one_slow_save_serves_all_the_nodes_that_get_sigterm(machines, endless, tmp_path, monkeypatch):
@@ -87,9 +121,13 @@ def test_one_slow_save_serves_all_the_nodes_that_get_sigterm(machines, endless, 
     cluster.start(0, 1, 2, 3)
     cluster.await_workers(4)
     reached = cluster.await_tick(5)["tick"]
+    # Its store cannot drain while it is paused, so the node cannot leave by itself before it is paused in turn.
+    store = listed_processes(cluster.data(3), "store")[0]["pid"]
+    os.kill(store, signal.SIGSTOP)
     cluster.nodes[3].terminate()
     cluster.await_status("its worker to leave", lambda now: sum(not each["leaving"] for each in now["workers"]) == 3)
     cluster.nodes[3].send_signal(signal.SIGSTOP)
+    os.kill(store, signal.SIGCONT)
     for number in range(3):
         cluster.nodes[number].terminate()
     time.sleep(2)  # so that the last node asks in a later tick than the others

@@ -36,10 +36,9 @@ def test_no_other_user_can_take_a_port_of_any_role_of_a_node(machines):
         cluster.nodes[number].send_signal(signal.SIGSTOP)
         eventually("the node to be paused", lambda: states_of(cluster.nodes[number].pid) == {"T"})
         for role in listed_processes(cluster.data(number)):
-            if role["role"] != "etcd":
-                os.kill(role["pid"], signal.SIGKILL)
-                eventually("the role to die", lambda: states_of(role["pid"]) <= {"Z"})
-                addresses += [role["address"], role["metrics"]]
+            os.kill(role["pid"], signal.SIGKILL)
+            eventually("the role to die", lambda: states_of(role["pid"]) <= {"Z"})
+            addresses += [role["address"], role["metrics"]]
     for address in addresses:
         command = ["/usr/bin/python3", "-c", SQUATTER, address]
         refusal = subprocess.run(command, user=NOBODY, cwd="/", timeout=60, capture_output=True, text=True).stderr
