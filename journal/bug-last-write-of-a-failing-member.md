@@ -12,9 +12,14 @@ its entries after the last committed one. One that has that entry adds them to i
 have (`append_to_wal`). To exchange a log for a greater one loses nothing that is committed. Every quorum now includes the longest of all logs, with
 no exception for one that is left out. If nobody can take the entries over, that member is not left out, and the others wait for it.
 
+At first the entries had one second to arrive, and an answer that was cut short then was padded with zeros, the unused part of the reader's buffer.
+On a slow link those could complete the last entry, which was then written to a sound log under a right checksum. Otherwise the member
+saw itself left out while the others waited for it, for ever. Now only bytes that have arrived count, and an answer is awaited while it keeps
+arriving (`Beacon` tests both).
+
 **Tests.** `test_the_others_go_on_with_the_last_write_of_a_member_that_cannot_start`, in which the member exits. With one that hangs the same test takes 53 s, so
 it was run once before the fix and once after. `EtcdStanding` and `EtcdWal.AddedEntriesReplaceOnlyThoseThatDiffer` cover the rules.
 
-**Cost.** The supervisors tell each other more, and we write to etcd's log in a second place. The entries must arrive within a second, and be under
+**Cost.** The supervisors tell each other more, and we write to etcd's log in a second place. The entries must arrive within 20 s, and be under
 64 MiB. A member that is being killed again and again no longer makes the others wait.
 What a supervisor says now begins with the name of its format, so those of this build and of earlier ones count each other as silent.

@@ -2,14 +2,16 @@
 
 #include "io/process/member_server.hpp"
 
+#include <array>
 #include <boost/asio/connect.hpp>
-#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
 namespace tickgrid {
 namespace {
 
+/// A call ends once nothing has arrived for so long, or after so many such waits.
 constexpr Duration kPatience = 1s;
+constexpr int kMostWaits = 20;
 constexpr std::size_t kMostBytes = 64 * MiB;
 
 TlsContext tls_of(const std::optional<Credentials>& credentials) {
@@ -39,17 +41,28 @@ std::string Beacon::read(const Address& address, const std::optional<Credentials
 
   MemberStream call(Tcp::socket(context), tls_of(credentials));
   std::string text;
-  const auto listen = [&](auto& stream) {
-    asio::async_read(stream, asio::dynamic_buffer(text, kMostBytes), [](ErrorCode, std::size_t) {});
+  // Asio would read into the text itself, and leave it padded with zeros if the time ran out.
+  std::array<char, 16 * KiB> block{};
+  const std::function<void()> listen = [&] {
+    call.use([&](auto& stream) {
+      stream.async_read_some(asio::buffer(block), [&](ErrorCode ended, std::size_t size) {
+        text.append(block.data(), size);
+        if (!ended && text.size() < kMostBytes) listen();
+      });
+    });
   };
   asio::async_connect(call.socket(), endpoints, [&](ErrorCode not_connected, const Tcp::endpoint&) {
     if (not_connected) return;
     call.shake_hands(asio::ssl::stream_base::client, [&](ErrorCode refused) {
-      if (!refused) call.use(listen);
+      if (!refused) listen();
     });
   });
   context.restart();
-  context.run_for(kPatience);
+  for (int wait = 0; wait < kMostWaits && !context.stopped(); ++wait) {
+    const std::size_t heard = text.size();
+    context.run_for(kPatience);
+    if (text.size() == heard) break;
+  }
   return text;
 }
 

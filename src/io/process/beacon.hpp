@@ -20,7 +20,7 @@ class Beacon {
   Beacon(const Address& address, const std::optional<Credentials>& credentials, std::function<std::string()> say);
   ~Beacon();
 
-  /// As much as was said in time, which may be nothing.
+  /// As much as was said in time, which may be nothing. A long answer is given more time while it keeps arriving.
   static std::string read(const Address& address, const std::optional<Credentials>& credentials);
 
  private:
