@@ -8,7 +8,7 @@ supervisors knew one run from the other.
 
 **Fix.** Each supervisor draws a lot, keeps it in its folder, and tells it to the others. Founding already takes an answer from all of them, so the
 token now includes the sum of their lots. etcd itself refuses every message from a member of another cluster. A lot outlives a crash, so founders that
-start at different times agree. If one loses its disk just then, a member may be founded with another token, and it later rejoins as one does whose
+start at different times agree. If one loses its disk just then, a member may be founded with another token, and it rejoins after about a minute, as one does whose
 identity is not listed.
 
 **Test.** `test_it_does_not_join_while_no_supervisor_can_be_asked`.

@@ -1,6 +1,7 @@
 """A stranger without credentials keeps no member of a TLS cluster out of any port."""
 
 import json
+import shutil
 import socket
 import ssl
 import subprocess
@@ -78,6 +79,15 @@ def test_etcd_itself_is_out_of_the_reach_of_the_machines_other_users(machines, e
     [etcd] = [each for each in json.loads((cluster.data(0) / "processes.json").read_text()) if each["role"] == "etcd"]
     assert f"pid={etcd['pid']}," not in subprocess.check_output(["ss", "-Hltnp"], text=True)
     assert (cluster.data(0) / "sockets.tmp").stat().st_mode & 0o077 == 0
+
+
+def test_a_member_whose_sockets_are_deleted_makes_them_again(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    eventually("it to serve", (cluster.data(0) / "etcd/stamp").exists)
+    sockets = cluster.data(0) / "sockets.tmp"
+    shutil.rmtree(sockets.rename(sockets.with_name("deleted")))
+    eventually("its sockets", lambda: (sockets / "clients:0").exists() and (sockets / "peers:0").exists())
 
 
 def test_a_flood_of_handshakes_does_not_keep_the_machines_from_comparing_their_disks(machines, endless):

@@ -107,7 +107,7 @@ class EtcdJob final : public Service {
   };
 
   bool may_go_on() {
-    if (disk_was_swapped() || is_rotten_) return false;
+    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -496,11 +496,22 @@ class EtcdJob final : public Service {
             .working_folder = prepare_socket_folder()};
   }
 
+  /// Empty if its clients reach it by a port.
+  Path clients_socket() const {
+    const std::string& url = options_.listen_client_url;
+    return url.starts_with("unix") ? options_.socket_folder / Path(url).filename() : Path();
+  }
+
+  /// Nobody could connect to it any more, and etcd makes its sockets only when it starts.
+  bool has_lost_its_socket() const {
+    std::error_code unreadable;
+    return served_ && !clients_socket().empty() && !fs::exists(clients_socket(), unreadable) && !unreadable;
+  }
+
   /// etcd replaces the other sockets that a crash has left, but would take its clients' one to be in use.
   Path prepare_socket_folder() const {
     Path folder = create_private_folder(options_.socket_folder);
-    const std::string& url = options_.listen_client_url;
-    if (url.starts_with("unix")) fs::remove(folder / Path(url).filename());
+    if (!clients_socket().empty()) fs::remove(clients_socket());
     return folder;
   }
 
