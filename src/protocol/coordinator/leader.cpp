@@ -68,6 +68,9 @@ void Leader::handle(Instant now, Received received) {
                    herald_.hear(received.from, beat);
                  },
                  [&](Command& command) { accept(now, received.from, command); },
+                 [&](AskEnding&) {
+                   if (const auto answer = ending(now)) context_.effects.send(received.from, Lane::control, *answer);
+                 },
                  [](auto&) {},
              },
              received.message);
@@ -108,9 +111,8 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   if (!beat.leaving && is_leaving(beat))
     context_.effects.send(beat.member.address, Lane::control,
                           Leave{beat.member.incarnation, false, context_.log.term()});
-  // An entry under way might call on it.
-  const bool free =
-      !context_.log.appending() && !context_.is_needed(beat.member) && !checkpoints_.awaits(beat.member.id);
+  const bool free = !context_.log.is_enlisting(beat.member.id) && !context_.is_needed(beat.member) &&
+                    !checkpoints_.awaits(beat.member.id);
   if (beat.leaving && free && !beat.uploading)
     context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, true});
 }
@@ -146,6 +148,7 @@ void Leader::publish(Instant now) {
       herald_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(published->record);
+      if (published->record.replay) context_.quarantine.note_replayed_tick(now);
       watch_health(now, *published);
       just_published_ = true;
     }
