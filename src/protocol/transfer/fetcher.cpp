@@ -12,9 +12,17 @@ constexpr u64 kUrgentPartBytes = 512 * KiB;
 constexpr u64 kUrgentAheadBytes = 2 * MiB;
 constexpr Duration kBetweenRounds = 250ms;
 constexpr Duration kSuspectFor = 5s;
+/// A window of one part leaves a slow link idle whenever a packet is lost. So once a copy of a checkpoint has been
+/// missing for this long, a few parts may be in flight, even if they queue.
+constexpr Duration kOverdueAfter = 10s;
+constexpr u64 kOverdueWindowBytes = 64 * KiB;
 
 /// Grows with each silence, lest a chunk be passed for ever among stores that are all just slow.
 Duration patience(u32 silences) { return 1s * std::min(1 + silences / 2, 5u); }
+
+bool is_replaced(const ChunkName& name, LogIndex newest) {
+  return name.kind == ChunkName::Kind::checkpoint && name.entry < newest;
+}
 
 }  // namespace
 
@@ -85,7 +93,13 @@ void Fetcher::handle(Instant now, const LinkBroken& broken) {
 
 Instant Fetcher::advance(Instant now, Effects& effects) {
   std::size_t under_way = fetched_.size();
+  const LogIndex newest = newest_within_reach();
   for (auto& [name, wanted] : wanted_) {
+    wanted.since = std::min(wanted.since, now);
+    if (wanted.source && is_replaced(name, newest)) {
+      wanted.untried.insert(*wanted.source);
+      leave_source(now, wanted);
+    }
     if (wanted.source && now >= wanted.due) {
       Source& source = sources_.at(*wanted.source);
       effects.debug("fetch_redirected", "the store at " + source.location.address + " is silent");
@@ -118,12 +132,24 @@ bool Fetcher::stuck() const {
   return std::ranges::any_of(wanted_, [](const auto& each) { return each.second.stuck; });
 }
 
+/// The saved tick has a slow link to itself. The checkpoint that it has replaced keeps the bytes that have come, and
+/// goes on when the saved tick is whole, or out of reach.
+LogIndex Fetcher::newest_within_reach() const {
+  LogIndex newest{};
+  for (const auto& [name, wanted] : wanted_) {
+    const auto is_known = [&](StoreId store) { return sources_.contains(store); };
+    const bool is_within_reach = !wanted.stuck && std::ranges::any_of(wanted.ref.stores, is_known);
+    if (name.kind == ChunkName::Kind::checkpoint && is_within_reach) newest = std::max(newest, name.entry);
+  }
+  return newest;
+}
+
 /// Chunks that have been asked for in vain come last, and take turns, so that they cannot keep the others waiting.
-/// Of the rest, those of the saved tick come before those of the checkpoint that it has replaced.
 void Fetcher::begin_more(Instant now, std::size_t places) {
   std::vector<Wanted*> ready;
+  const LogIndex newest = newest_within_reach();
   for (auto& [name, wanted] : wanted_)
-    if (!wanted.source && now >= wanted.due) ready.push_back(&wanted);
+    if (!wanted.source && now >= wanted.due && !is_replaced(name, newest)) ready.push_back(&wanted);
   std::ranges::stable_sort(ready, {}, [](const Wanted* one) {
     const ChunkName& name = one->ref.name;
     return std::tuple(one->stuck ? one->due : Instant::min(), name.kind, -i64(raw(name.entry)));
@@ -167,10 +193,12 @@ void Fetcher::leave_source(Instant now, Wanted& wanted) {
 void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
   Source& source = sources_.at(*wanted.source);
   const ChunkRef& ref = wanted.ref;
+  const bool is_overdue = ref.name.kind == ChunkName::Kind::checkpoint && now - wanted.since > kOverdueAfter;
+  const u64 floor_bytes = is_overdue ? kOverdueWindowBytes : 0;
   while (wanted.requested != ref.size) {
     const u64 offset = std::max<u64>(wanted.requested.value_or(0), wanted.bytes.size());
     const u64 ahead = offset - wanted.bytes.size();
-    const u64 room = urgency_ == Urgency::background ? source.window.next_part_bytes(kMachineBulkBytes / 8)
+    const u64 room = urgency_ == Urgency::background ? source.window.next_part_bytes(kMachineBulkBytes / 8, floor_bytes)
                      : ahead < kUrgentAheadBytes     ? kUrgentPartBytes
                                                      : 0;
     if (room == 0) {

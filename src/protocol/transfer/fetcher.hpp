@@ -43,6 +43,7 @@ class Fetcher {
  private:
   struct Wanted {
     ChunkRef ref;
+    Instant since = kNever;
     /// The stores not asked yet in this round. Denials count only if they all come in one round.
     std::set<StoreId> untried;
     std::size_t denials = 0;
@@ -65,6 +66,7 @@ class Fetcher {
     Instant suspect_until = Instant::min();
   };
 
+  LogIndex newest_within_reach() const;
   void begin_more(Instant now, std::size_t places);
   void choose_source(Instant now, Wanted& wanted);
   void leave_source(Instant now, Wanted& wanted);
