@@ -43,7 +43,8 @@ the others. After a stall of one second, the last column took 2.3 s: the stall, 
 
 Three rules used to decide this: a share of each period, an override that opened the windows while the run was behind, and the withdrawal of a
 checkpoint while a slow machine was emptied. The override turned one delay into growing lag. One rule is left (`TickLoop::may_upload`). Uploads get the time
-between ticks. Once a checkpoint is overdue they may go at any time, except during the moves of a run that is behind. The window always applies in a paced run.
+between ticks. Once a checkpoint is overdue they may go at any time, except while their machine is emptied for a slow link. The window always applies in a paced run, but
+[it opens as the checkpoint grows later](bug-full-links-starve-the-saving.md).
 
 `storm-120m` on 24 workers behind 200 Mbit/s links, to tick 450, had 44 to 62 late gaps at c836766. With this rule and the new relays it had 0 and 1. We did not need
 a cost for link time in the balancer, which had been the other candidate, and which we suspected of doing harm on real machines.

@@ -72,3 +72,4 @@ The two tests in `slow_machine_test.cpp` that were disabled now pass as they wer
 - Two slow machines that are both neighbours of most others raise the median, and neither is blamed.
 - The time for relief grows with the machine's state over its link's speed. Only a replica could avoid that.
 - A link that is far too slow for a tick's own messages makes longer gaps. At f9d1dc1, a worker that sent 13 Mbit/s and was capped at 4 took 50 s to hand over, with ticks of up to 14 s.
+  The hand-over now [has a deadline](bug-slow-link-stops-saving.md).

@@ -65,6 +65,10 @@ struct LinkUse {
   RoundTrip slowest;
   /// The longest round trip to any other machine than the slowest's.
   Duration second_slowest{};
+  /// The part of `bytes` that went to or came from the slowest's machine.
+  u64 bytes_with_slowest = 0;
+  /// What it sent besides, of an overdue checkpoint. Frames that wait behind those are no sign of a slow link.
+  u64 overdue_bytes = 0;
 };
 
 /// How one tick went for one worker.
@@ -161,6 +165,8 @@ struct Bulletin {
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
   bool pass_down = false;
+  /// The machines that are evicted for their links. The hand-over needs all that such a link can carry.
+  std::vector<std::string> slow_links;
 };
 
 /// What a worker is doing or waiting for. If the tick stands still, the leader tells the operator that of the worker
@@ -206,6 +212,8 @@ struct WorkerBeat {
   u32 stored_chunks = 0;
   /// The checkpoint for which its stores have long been silent, if any.
   LogIndex stuck_order{};
+  /// The time over which its part was to be spread is over, and some chunk that is ready does not count yet.
+  bool upload_lags = false;
   Activity activity;
   /// A violation or an error of the model, in `generation`.
   std::string alarm;

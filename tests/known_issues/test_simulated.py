@@ -20,12 +20,6 @@ def assert_passes(program, test, seed=1):
     assert result.returncode == 0, f"with seed {seed}: {result.stdout}"
 
 
-@pytest.mark.xfail(strict=False, reason="a hand-over has no deadline, and an overdue checkpoint no share of the link")
-@pytest.mark.parametrize("scenario", ["OneFarTooSlowLinkStopsTheSaving", "FullLinksStarveTheSaving"])
-def test_slow_links_do_not_stop_the_saving(scenario):
-    assert_passes("known_issue_scenarios", scenario)
-
-
 @pytest.mark.xfail(strict=False, reason="no worker is blamed for these stalls")
 @pytest.mark.parametrize(
     "scenario", ["AWorkerWhoseReportsAreLostHaltsTheRun", "MostWorkersCannotLoadAndTheRestAreNotTried"]

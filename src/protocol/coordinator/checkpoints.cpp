@@ -12,6 +12,8 @@ constexpr Duration kSlow = 30s;
 constexpr Duration kAfterStoresRecover = 5s;
 constexpr u32 kMostDoublings = 6;
 
+Duration spread_of(Duration every) { return every * 3 / 4; }
+
 bool has_bytes(const PartStored& part) {
   return std::ranges::any_of(part.chunks, [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
 }
@@ -104,6 +106,8 @@ void Checkpoints::save(Instant now, Entry& entry) {
     if (!context_.saved_is_witnessed()) return;
     entry.books.emplace_back(assemble());
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
+    const Duration every = context_.options.checkpoint_every;
+    owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
     current_.reset();
     failures_ = 0;
     blame_.clear();
@@ -132,6 +136,18 @@ bool Checkpoints::stores_keep_up() const {
   const auto is_prompt = [&](const StoreLocation& store) { return context_.roll.is_prompt(store.id); };
   return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
     return std::cmp_greater_equal(std::ranges::count_if(stores, is_prompt), kQuorum);
+  });
+}
+
+bool Checkpoints::stores_are_proven(Instant now) const {
+  if (!current_ || now < stores_troubled_at_ + kAfterStoresRecover) return false;
+  std::set<StoreId> proven;
+  for (const auto& [worker, part] : current_->parts) {
+    for (const CheckpointChunk& chunk : part.chunks) proven.insert(chunk.ref.stores.begin(), chunk.ref.stores.end());
+  }
+  const auto is_proven = [&](const StoreLocation& store) { return proven.contains(store.id); };
+  return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
+    return std::cmp_greater_equal(std::ranges::count_if(stores, is_proven), kQuorum);
   });
 }
 
@@ -246,17 +262,19 @@ void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry
   const bool awaited = rest_tick || requested_ > saved || context_.saved_is_in_danger();
   const bool due = awaited || (every > Duration{} && now >= due_at_);
   if (!due || current_ || find_change<Manifest>(entry.books) != nullptr) return;
+  if (tick <= saved) owed_at_ = kNever;
   if (tick <= saved && !can_save_again(tick)) return;
   std::vector<Copyset> copysets = choose_copysets(context_, failures_);
   if (copysets.empty()) return;
 
   // After a failure the saved tick is already older than it should be.
-  const bool is_urgent = awaited || failures_ > 0;
+  const bool is_urgent = awaited || failures_ > 0 || now - kLongArrears > owed_at_;
   current_ = UnderWay{{successor(context_.state().position().index), tick, std::move(copysets),
-                       is_urgent ? Duration{} : every * 3 / 4}};
+                       is_urgent ? Duration{} : spread_of(every)}};
   if (publisher_.tick() == tick) note_published(publisher_.tally());
   ordered_at_ = progressed_at_ = now;
   due_at_ = now + every;
+  owed_at_ = std::min(owed_at_, now + current_->order.spread);
   entry.schedule.emplace_back(current_->order);
 }
 

@@ -9,6 +9,11 @@ namespace tickgrid {
 /// leaving only if there would otherwise be no quorum.
 std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation);
 
+/// With the saving so far in arrears, a machine that holds it up is evicted. If it still has tiles at the deadline, the
+/// run rolls back without it, which leaves time to save again within a minute of the fault.
+inline constexpr Duration kLongArrears = 15s;
+inline constexpr Duration kSavingDeadline = 36s;
+
 /// Orders checkpoints, one at a time, and saves a tick when every part counts and adds up to what was published.
 class Checkpoints {
  public:
@@ -32,6 +37,10 @@ class Checkpoints {
   std::set<StoreId> receiving_stores() const;
   /// How long the checkpoint under way has taken.
   Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
+  /// For how long a newer tick than the saved one should have been saved. It is 0 unless a checkpoint is under way.
+  Duration arrears(Instant now) const { return current_ && now > owed_at_ ? now - owed_at_ : Duration{}; }
+  /// Whether the stores have shown, by taking other parts, that they are not what keeps the rest.
+  bool stores_are_proven(Instant now) const;
   /// Why nothing is being saved, for the operator. It stands until something is.
   std::string trouble(Instant now) const;
   /// The worker for which the checkpoint under way is waiting, in words for the operator. Empty if there is none.
@@ -72,6 +81,8 @@ class Checkpoints {
   Instant stores_troubled_at_ = Instant::min();
   Instant progressed_at_;
   Instant due_at_;
+  /// When the first checkpoint after the saved one would have been stored, if none had been late.
+  Instant owed_at_ = kNever;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
   /// Of the last failure, if it was a worker's.

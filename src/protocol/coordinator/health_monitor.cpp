@@ -21,6 +21,8 @@ constexpr Duration kLeastDiskBacklog = 500ms;
 constexpr double kLeastStolenShare = 0.25;
 constexpr double kLeastStolenShareOfBudget = 0.05;
 constexpr double kLeastShareOfTicksDelayed = 0.3;
+/// A link is taken to be good for an eighth of its bytes, even if all of them were on its slowest path.
+constexpr u64 kLeastProvenPart = 8;
 
 /// One tick is late if it takes this many budgets. The run is falling behind if the mean tick takes the smaller number.
 constexpr double kLateTick = 1.5;
@@ -72,6 +74,8 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
     sums.longest_step = std::max(sums.longest_step, report.busy);
     sums.second_slowest += report.link.second_slowest;
     sums.bytes += report.link.bytes;
+    sums.overdue_bytes += report.link.overdue_bytes;
+    sums.bytes_with_slowest += report.link.bytes_with_slowest;
 
     const RoundTrip& slowest = report.link.slowest;
     const Member* peer = slowest.took > kLeastSlowRoundTrip ? find_member(roster, slowest.peer) : nullptr;
@@ -154,8 +158,11 @@ void HealthMonitor::examine_links(ClusterHealth& health) const {
   // One slow machine may be everybody's slowest peer, so the second slowest shows what is usual.
   const auto usual_ms = [](const Sums& sums) { return sums.mean_ms(&Sums::second_slowest); };
   const auto bytes_per_tick = [&](const Sums& sums) { return double(sums.bytes) / window_->ticks; };
-  const double usual_rate = median_over_machines(
-      [&](const Sums& sums) { return bytes_per_tick(sums) / (sums.mean_ms(&Sums::busy) + usual_ms(sums) + 1); });
+  // That time says nothing of the bytes on the slowest path, so a link is credited with few of those.
+  const double usual_rate = median_over_machines([&](const Sums& sums) {
+    const u64 proven_bytes = std::max(sums.bytes - sums.bytes_with_slowest, sums.bytes / kLeastProvenPart);
+    return double(proven_bytes) / window_->ticks / (sums.mean_ms(&Sums::busy) + usual_ms(sums) + 1);
+  });
   const double usual_round_trip_ms = median_over_machines(usual_ms);
   // If the median link cannot keep the pace either, moving tiles would only add to the congestion.
   if (usual_round_trip_ms > in_ms(health.tick_budget)) return;
@@ -171,7 +178,7 @@ void HealthMonitor::examine_links(ClusterHealth& health) const {
     MachineHealth& machine = health.machines[name];
     machine.link_bytes_per_ms = bytes_per_tick(sums) / std::min(took_ms, in_ms(health.tick_interval));
     // A machine that merely has much to send is as quick over each byte as the others.
-    if (2 * bytes_per_tick(sums) / took_ms > usual_rate) continue;
+    if (2 * double(sums.bytes + sums.overdue_bytes) / window_->ticks / took_ms > usual_rate) continue;
     machine.symptom = SlowCause::link;
     // The markers of a machine that is busy all the time are slow too, and it is the balancer that relieves that one.
     if (in_ms(delay) < sums.mean_ms(&Sums::busy)) continue;

@@ -66,6 +66,8 @@ class HealthMonitor {
     Duration longest_step{};
     Duration second_slowest{};
     u64 bytes = 0;
+    u64 bytes_with_slowest = 0;
+    u64 overdue_bytes = 0;
 
     double mean_ms(Duration Sums::*sum) const { return in_ms(this->*sum) / reports; }
   };

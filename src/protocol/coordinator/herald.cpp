@@ -22,7 +22,8 @@ Bulletin Herald::bulletin_after(Instant now, LogIndex known) {
                     .pace = publisher_.metronome().pace(now),
                     .survey_every = sealer_.survey_every(),
                     .message_share = context_.roll.message_share(),
-                    .pass_down = true};
+                    .pass_down = true,
+                    .slow_links = context_.quarantine.slow_links()};
   if (known >= end.index) return bulletin;
   if (needs_image(known)) {
     if (image_position_ != end) image_ = encode_news({.image = context_.schedule().image(), .image_position = end});

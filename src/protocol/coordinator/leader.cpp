@@ -103,6 +103,7 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   }
   herald_.answer(now, beat);
   recovery_.hear(now, beat);
+  holdups_.hear(now, beat);
   rollback_limit_.hear(beat);
   // An entry under way might call on it.
   const bool free =
@@ -189,6 +190,7 @@ Instant Leader::advance(Instant now) {
     if (!doubt_) notary_.trusts_log();
     context_.census.take(now, context_.books(), context_.roll);
     context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
+    if (const std::optional<Holdups::Verdict> verdict = holdups_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_found_room());
     serve_requests(now);
     if (!context_.log.writing()) write(now);
@@ -305,6 +307,7 @@ void Leader::committed(Instant now, const Entry& entry) {
     recovery_.restart();
     rollback_limit_.restart();
     checkpoints_.restart(now);
+    holdups_.restart();
   }
   // A pause is not a delay to be caught up with.
   const auto* intent = find_change<Intent>(entry.books);

@@ -107,6 +107,7 @@ class Leader {
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;
+  Holdups holdups_{context_, checkpoints_};
   Archiver archiver_;
   Herald herald_;
   HealthMonitor health_monitor_{context_.roll, context_.options.period};

@@ -17,6 +17,9 @@ constexpr std::size_t kMachinesPerEviction = 10;
 /// are on time again soonest if there are few of them, each with many tiles.
 constexpr double kUsualShipping = 0.25;
 constexpr double kUrgentShipping = 8;
+/// If the messages alone take longer than this, or the saving is held up, short ticks are no longer the aim. The tiles
+/// then get that many times as long as such a tick, so that nearly all of the link goes to the hand-over.
+constexpr Duration kLongTick = 1s;
 
 }  // namespace
 
@@ -39,13 +42,13 @@ void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evic
   }
   for (auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.lifted) continue;
-    if (sanction.share == 0 && !may_evict) ease(now, subject, sanction);
+    if (sanction.share == 0 && !may_evict && now >= sanction.barred_until) ease(now, subject, sanction);
     const auto machine = health.machines.find(subject.machine);
     if (machine == health.machines.end()) continue;
     if (machine->second.symptom == sanction.cause)
       sanction.until = now + (sanction.on_trial ? kTrialStep : sanction.wait);
     if (machine->second.workers > 0 && sanction.cause == SlowCause::link)
-      size_slices(sanction, machine->second, health);
+      size_slices(now, sanction, machine->second, health);
   }
 }
 
@@ -83,15 +86,21 @@ bool Quarantine::can_spare(const std::string& name, const ClusterHealth& health)
   return evicted * kMachinesPerEviction <= health.machines_with_workers && threads >= health.threads_needed;
 }
 
-void Quarantine::size_slices(Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health) {
+void Quarantine::size_slices(Instant now, Sanction& sanction, const MachineHealth& machine,
+                             const ClusterHealth& health) {
   // Urgent slices keep the ticks late themselves, so the urgency lasts until the tiles have left.
   sanction.urgent = sanction.share < 1 && health.is_late && (sanction.urgent || machine.delays_most_ticks);
+  const bool holds_up_saving = now < sanction.barred_until;
+  sanction.urgent |= holds_up_saving;
   // A window gives only a lower bound on the speed, unless its ticks were longer than any slice should make them.
   const bool has_slowed =
       machine.link_bytes_per_ms > 0 && health.tick_interval > 2 * kUrgentShipping * health.tick_budget;
   if (has_slowed || machine.link_bytes_per_ms > sanction.link_bytes_per_ms)
     sanction.link_bytes_per_ms = machine.link_bytes_per_ms;
-  const double shipping_ms = (sanction.urgent ? kUrgentShipping : kUsualShipping) * in_ms(health.tick_budget);
+  sanction.message_time = sanction.urgent ? std::min(sanction.message_time, health.tick_interval) : Duration::max();
+  double shipping_ms = (sanction.urgent ? kUrgentShipping : kUsualShipping) * in_ms(health.tick_budget);
+  if (holds_up_saving || (sanction.urgent && sanction.message_time > kLongTick))
+    shipping_ms = std::max(shipping_ms, kUrgentShipping * in_ms(std::max(sanction.message_time, kLongTick)));
   sanction.slice_bytes = u64(sanction.link_bytes_per_ms * shipping_ms) / machine.workers;
 }
 
@@ -101,6 +110,13 @@ void Quarantine::add_unable_to_save(Instant now, const Member& worker, SlowCause
   sanction.share = 0;
   sanction.incarnation = worker.incarnation;
   effects_.warn("worker_evicted", describe({worker.machine, worker.id, sanction.cause, 0}));
+}
+
+void Quarantine::add_too_slow_to_save(Instant now, const std::string& machine) {
+  Sanction& sanction = impose(now, {machine}, SlowCause::link);
+  sanction.barred_until = sanction.until;
+  if (std::exchange(sanction.share, 0) > 0)
+    effects_.warn("machine_evicted", describe({machine, std::nullopt, sanction.cause, 0}));
 }
 
 void Quarantine::note_saved(WorkerId worker) {
@@ -163,6 +179,14 @@ bool Quarantine::is_unable_to_save(const Member& worker) const {
 bool Quarantine::is_evicted(const Member& worker) const {
   const Sanction* sanction = sanction_of({worker.machine});
   return (sanction != nullptr && sanction->share == 0) || is_unable_to_save(worker);
+}
+
+std::vector<std::string> Quarantine::slow_links() const {
+  std::vector<std::string> machines;
+  for (const auto& [subject, sanction] : sanctions_) {
+    if (sanction.cause == SlowCause::link && sanction.share == 0) machines.push_back(subject.machine);
+  }
+  return machines;
 }
 
 double Quarantine::share_of(const Member& worker) const {

@@ -26,6 +26,8 @@ class Quarantine {
   /// Evicts a worker that cannot reach the stores, its neighbours or the leader, whatever the load, since nothing can
   /// be saved while it has tiles.
   void add_unable_to_save(Instant now, const Member& worker, SlowCause cause = SlowCause::stores_unreachable);
+  /// Evicts a machine whose link is too slow for anything to be saved in time, likewise.
+  void add_too_slow_to_save(Instant now, const std::string& machine);
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
@@ -36,6 +38,8 @@ class Quarantine {
   bool is_unable_to_save(const Member& worker) const;
   /// Whether checkpoints should go to other machines' stores.
   bool avoids_stores_of(const std::string& machine) const { return sanction_of({machine}) != nullptr; }
+  /// The machines that are evicted for their links.
+  std::vector<std::string> slow_links() const;
   /// The part of its usual load that the worker should get, if it gets any.
   double share_of(const Member& worker) const;
   /// Tells the balancer of the worker's share, of its eviction, and of what its slow link can ship.
@@ -65,6 +69,10 @@ class Quarantine {
     double link_bytes_per_ms = 0;
     bool urgent = false;
     u64 slice_bytes = 0;
+    /// The shortest that its ticks have been since the urgency began, which is what their messages take.
+    Duration message_time = Duration::max();
+    /// It has held up the saving, so until then it stays evicted even if the rest cannot keep the pace.
+    Instant barred_until = Instant::min();
   };
 
   /// Null unless one is in force.
@@ -73,7 +81,7 @@ class Quarantine {
   void tighten(Instant now, const std::string& name, const ClusterHealth& health, bool may_evict);
   /// Whether fewer than a tenth of the machines are evicted, and the rest could carry the load without this one.
   bool can_spare(const std::string& name, const ClusterHealth& health) const;
-  static void size_slices(Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
+  static void size_slices(Instant now, Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
   void ease(Instant now, const Subject& subject, Sanction& sanction);
 
   Effects& effects_;

@@ -114,6 +114,13 @@ void Recovery::evict_blockers(Instant now) {
   blocked_by_ = describe({.worker = verdict->remedies.back().front().id, .cause = verdict->cause, .share = 0});
 }
 
+void Recovery::do_without(Instant now, const Holdups::Verdict& verdict) {
+  if (!cause_.empty() || !fits_without_leavers(verdict.workers)) return;
+  for (const Member& worker : verdict.workers) quarantine_.add_too_slow_to_save(now, worker.machine);
+  if (verdict.is_out_of_time)
+    blocked_by_ = describe({.machine = verdict.workers.front().machine, .cause = SlowCause::link, .share = 0});
+}
+
 std::string Recovery::find_cause() const {
   if (!context_.begun()) return "the run has not begun";
   const Schedule& schedule = context_.schedule();

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/blockage.hpp"
 #include "protocol/coordinator/capacities.hpp"
+#include "protocol/coordinator/holdups.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/table_cutter.hpp"
 
@@ -25,6 +26,8 @@ class Recovery {
 
   /// Looks for a reason to end the generation. `outgrown`: the workers were full, and more have come.
   void examine(Instant now, bool outgrown);
+  /// Evicts the machines if the rest can do without them, and ends the generation if one is out of time.
+  void do_without(Instant now, const Holdups::Verdict& verdict);
   /// Empty while the generation is sound.
   const std::string& cause() const { return cause_; }
   const Obstacle& obstacle() const { return obstacle_; }

@@ -1,6 +1,7 @@
 #include "protocol/transfer/bulk_window.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tickgrid {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 constexpr u64 kLargestPartBytes = 256 * KiB;
 constexpr Duration kBasePeriod = 30s;
 constexpr std::size_t kRecentTrips = 8;
+constexpr Duration kTargetDoublesEvery = 1s;
+/// Well below the silence after which a part is sent again.
+constexpr Duration kMostQueueing = 500ms;
 
 }  // namespace
 
@@ -15,6 +19,11 @@ u64 BulkWindow::next_part_bytes(u64 cap_bytes, u64 floor_bytes) const {
   const u64 window = std::max(kLeastBytes, std::min(std::max(window_bytes_, floor_bytes), cap_bytes));
   const u64 part = std::clamp(window / 3, kLeastBytes, kLargestPartBytes);
   return flying_bytes_ + part <= window ? part : 0;
+}
+
+void BulkWindow::set_overdue(Duration overdue) {
+  const double growth = std::exp2(in_ms(overdue) / in_ms(kTargetDoublesEvery));
+  target_queueing_ = Duration(i64(std::min(growth * double(kTargetQueueing.count()), double(kMostQueueing.count()))));
 }
 
 void BulkWindow::sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes) {
@@ -63,12 +72,12 @@ void BulkWindow::note_round_trip(Instant now, Duration round_trip) {
 void BulkWindow::end_round(Instant now) {
   const Duration base = std::min(shortest_, shortest_before_);
   const Duration queueing = round_best_ - base;
-  if (std::min(round_best_, std::ranges::min(recent_trips_)) - base > kTargetQueueing) {
+  if (std::min(round_best_, std::ranges::min(recent_trips_)) - base > target_queueing_) {
     // Shrinking in proportion and growing by a constant is what makes the shares converge.
-    const double fit = in_ms(base + kTargetQueueing) / in_ms(round_best_);
+    const double fit = in_ms(base + target_queueing_) / in_ms(round_best_);
     window_bytes_ = static_cast<u64>(static_cast<double>(window_bytes_) * std::clamp(fit, 0.5, 0.85));
-  } else if (queueing <= kTargetQueueing && round_peak_bytes_ >= window_bytes_ / 2) {
-    window_bytes_ += queueing < kTargetQueueing / 2 ? window_bytes_ / 4 : kLeastBytes / 4;
+  } else if (queueing <= target_queueing_ && round_peak_bytes_ >= window_bytes_ / 2) {
+    window_bytes_ += queueing < target_queueing_ / 2 ? window_bytes_ / 4 : kLeastBytes / 4;
   }
   window_bytes_ = std::max(window_bytes_, kLeastBytes);
   round_began_ = now;

@@ -21,6 +21,9 @@ class BulkWindow {
   /// is taken to be `floor_bytes` at least.
   u64 next_part_bytes(u64 cap_bytes, u64 floor_bytes = 0) const;
   bool idle() const { return flights_.empty(); }
+  /// Others can keep a queue long for ever, and the window shut. So the later its bytes are, the longer a queue the
+  /// window puts up with, until they have as large a share of the link as any connection.
+  void set_overdue(Duration overdue);
 
   /// The part of `chunk` that ends at offset `end` has been sent, or asked for.
   void sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes);
@@ -45,6 +48,7 @@ class BulkWindow {
   std::deque<Flight> flights_;
   u64 flying_bytes_ = 0;
   u64 window_bytes_ = kLeastBytes;
+  Duration target_queueing_ = kTargetQueueing;
 
   /// A round ends when a part that was sent in it has arrived. Its best trip is free of most jitter.
   Instant round_began_ = Instant::min();

@@ -88,6 +88,7 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   const u64 cap_bytes = budget_bytes_ / std::max<u64>(kCopies, static_cast<u64>(active));
   for (auto& [id, route] : routes_) {
     if (route.copies.empty()) continue;
+    route.window.set_overdue(overdue_);
     if (now >= route.timeout_at) {
       effects.debug("upload_resent", "the store at " + route.address + " is silent");
       rewind(route, now);
@@ -124,7 +125,7 @@ void Uploader::rewind(Route& route, Instant resume_at) {
   route.timeout_at = kNever;
 }
 
-void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) const {
+void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) {
   for (Copy& copy : route.copies) {
     const Upload& upload = *copy.upload;
     const u64 size = upload.bytes.size();
@@ -135,6 +136,7 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
       effects.send(route.address, Lane::bulk,
                    ChunkPart{upload.name, size, upload.hash, copy.sent, upload.bytes.slice(copy.sent, length)});
       copy.sent += length;
+      sent_bytes_ += length;
       copy.finished = copy.sent == size;
       if (route.window.idle()) route.timeout_at = now + kSilence;
       route.window.sent(now, upload.name, copy.sent, length);

@@ -28,6 +28,10 @@ class Uploader {
   /// Ticks that follow each other without a pause can keep a link's queue long for ever, and the windows shut. They
   /// stay open to this size all the same.
   void keep_windows_open(u64 bytes) { least_window_bytes_ = bytes; }
+  /// See BulkWindow::set_overdue().
+  void set_overdue(Duration overdue) { overdue_ = overdue; }
+  /// How many bytes it has sent since the last call.
+  u64 take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
 
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
   bool all_count() const;
@@ -69,11 +73,13 @@ class Uploader {
   };
 
   static void rewind(Route& route, Instant resume_at);
-  void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) const;
+  void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
   void release(std::list<Upload>::iterator upload);
 
   u64 budget_bytes_;
   u64 least_window_bytes_ = 0;
+  Duration overdue_{};
+  u64 sent_bytes_ = 0;
   u32 counted_chunks_ = 0;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;

@@ -17,6 +17,13 @@ constexpr Duration kLongestGrace = 7500ms;
 constexpr u64 kOverdueWindowBytes = 512 * KiB;
 constexpr std::size_t kPiecesPerChunk = 4;
 constexpr Duration kLongestSilence = 5s;
+/// A machine that is still evicted after this long has nowhere to hand its tiles to.
+constexpr Duration kLongestHandOver = 40s;
+/// An overdue part keeps a late tick waiting, once more for as long as the frames took with each of these that passes.
+constexpr Duration kClaimGrowsEvery = 4s;
+constexpr double kMostClaimTimes = 8;
+/// Well below the time after which a tick is said to stand still.
+constexpr Duration kLongestClaim = 2s;
 
 /// One copy then costs no network, and a reload is likely to find it at home.
 const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
@@ -66,6 +73,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, Shard& shard, Tick tick, co
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = nearest(order.copysets, context_.options.self);
   spread_ = order.spread;
+  spread_until_ = now + spread_;
   deadline_ = now + spread_ + (context_.paced ? std::min(spread_, kLongestGrace) : 0s);
   pack_more();
 }
@@ -131,9 +139,11 @@ Instant CheckpointWriter::release_chunks(Instant now) {
 void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
   uploader_.handle(now, ack);
   // A store that cannot write answers for ever, and brings no chunk nearer to its quorum.
-  if (ack.state == ChunkAck::State::failed) failing_stores_.insert(ack.store);
+  // One that has only given up on a chunk whose parts were long in coming has received none of it.
+  const bool has_failed = ack.state == ChunkAck::State::failed;
+  if (has_failed && ack.received > 0) failing_stores_.insert(ack.store);
   if (ack.state == ChunkAck::State::synced) failing_stores_.erase(ack.store);
-  if (!failing_stores_.contains(ack.store)) unanswered_since_.reset();
+  if (!has_failed && !failing_stores_.contains(ack.store)) unanswered_since_.reset();
 }
 
 Instant CheckpointWriter::advance(Instant now, bool may_send) {
@@ -141,13 +151,17 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
   const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
   if (order && order->id == part_.order && order->spread < spread_) {
     spread_ = order->spread;
+    spread_until_ = std::min(spread_until_, now + spread_);
     deadline_ = std::min(deadline_, now + spread_);
   }
+  makes_way_ = context_.has_slow_link(context_.options.self.machine) && now - kLongestHandOver < deadline_;
+  lags_ = now > spread_until_ && !uploader_.all_count();
+  uploader_.set_overdue(presses(now) ? now - deadline_ : 0s);
   const Instant next_release = release_chunks(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
   // proportion to the threads, as the bytes to be saved and those of the ticks are.
-  const bool lags = !context_.paced && (is_overdue(now) || uploader_.unsent_chunks() > 2);
-  uploader_.keep_windows_open(lags ? kOverdueWindowBytes * context_.threads() : 0);
+  const bool is_crowded_out = !context_.paced && (is_overdue(now) || uploader_.unsent_chunks() > 2);
+  uploader_.keep_windows_open(is_crowded_out ? kOverdueWindowBytes * context_.threads() : 0);
   if (may_send && !unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_count()) {
@@ -156,6 +170,18 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
     resend();
   }
   return std::min(next_release, uploader_.advance(now, !may_send, effects_));
+}
+
+Duration CheckpointWriter::time_claimed(Instant now, Duration frames_took) const {
+  // The link is of no use to it while the stores do not answer.
+  if (!presses(now) || (unanswered_since_ && now - *unanswered_since_ > kLongestClaim)) return {};
+  const double times = std::min(in_ms(now - deadline_) / in_ms(kClaimGrowsEvery), kMostClaimTimes);
+  return std::min(Duration(i64(times * double(frames_took.count()))), kLongestClaim);
+}
+
+u64 CheckpointWriter::take_pressing_bytes(Instant now) {
+  const u64 bytes = uploader_.take_sent_bytes();
+  return is_overdue(now) && !makes_way_ ? bytes : 0;
 }
 
 void CheckpointWriter::resend() {

@@ -32,6 +32,14 @@ class CheckpointWriter {
   /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
   bool is_overdue(Instant now) const { return now > deadline_; }
+  /// Whether the part takes a growing share of the link, whatever the ticks pay.
+  bool presses(Instant now) const { return is_overdue(now) && !makes_way_ && !stored_; }
+  /// For how long the next tick should leave the link to it, if the last tick's frames took it for this long.
+  Duration time_claimed(Instant now, Duration frames_took) const;
+  /// What it has sent since the last call, if that may have delayed the frames.
+  u64 take_pressing_bytes(Instant now);
+  /// See WorkerBeat::upload_lags.
+  bool lags() const { return lags_; }
   LogIndex latest_order() const { return part_.order; }
   u32 stored_chunks() const { return uploader_.counted_chunks(); }
   /// The order, if its stores have long been silent.
@@ -60,7 +68,11 @@ class CheckpointWriter {
   std::size_t chunk_count_ = 0;
   std::deque<Queued> queued_;
   Duration spread_{};
+  Instant spread_until_ = kNever;
   Instant deadline_ = kNever;
+  /// Its machine is being emptied for a slow link, and the checkpoint will be ordered again without it.
+  bool makes_way_ = false;
+  bool lags_ = false;
   /// Both are set once all chunks are packed.
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;

@@ -19,11 +19,14 @@ struct WorkerContext {
   bool paced = false;
   Metronome metronome;
   Tick survey_every = 1;
+  std::vector<std::string> slow_links;  ///< see Bulletin
 
   WorkerId id() const { return options.self.id; }
   u32 threads() const { return options.self.threads; }
   /// The part of its memory that is for imported pages.
   u64 page_bytes() const { return kernel->imported ? options.memory_bytes / 16 : 0; }
+
+  bool has_slow_link(const std::string& machine) const { return std::ranges::count(slow_links, machine) > 0; }
 
   /// This very process in the layout's roster, or null.
   const Member* member_in(const Layout& layout) const {

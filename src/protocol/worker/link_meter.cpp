@@ -8,13 +8,17 @@ MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
 }
 
 void LinkMeter::count_sent(const SendBuffer& buffer) {
-  if (remote(WorkerId{buffer.destination}) != nullptr) sent_bytes_ += buffer.batches.size();
+  const Member* receiver = remote(WorkerId{buffer.destination});
+  if (receiver == nullptr) return;
+  total_.sent_bytes += buffer.batches.size();
+  by_machine_[receiver->machine].sent_bytes += buffer.batches.size();
 }
 
 void LinkMeter::count_received(Instant now, const Address& from, const Frame& frame) {
   const Member* sender = remote(frame.sender);
   if (sender == nullptr || sender->address != from) return;
-  received_bytes_ += frame.batches.size();
+  total_.received_bytes += frame.batches.size();
+  by_machine_[sender->machine].received_bytes += frame.batches.size();
   if (!frame.stamp) return;
   const Duration apparent = echoes_[frame.sender] = now.time_since_epoch() - frame.stamp->sent_at;
   if (!frame.stamp->echo) return;
@@ -24,8 +28,11 @@ void LinkMeter::count_received(Instant now, const Address& from, const Frame& fr
 }
 
 LinkUse LinkMeter::take() {
-  LinkUse use{.bytes = std::max(std::exchange(sent_bytes_, 0), std::exchange(received_bytes_, 0))};
+  const auto busier = total_.sent_bytes > total_.received_bytes ? &Traffic::sent_bytes : &Traffic::received_bytes;
+  LinkUse use{.bytes = std::exchange(total_, {}).*busier};
+  std::map<std::string, Traffic> by_machine = std::exchange(by_machine_, {});
   for (const auto& [machine, round_trip] : std::exchange(round_trips_, {})) {
+    if (round_trip.took > use.slowest.took) use.bytes_with_slowest = by_machine[machine].*busier;
     const RoundTrip shorter = round_trip.took > use.slowest.took ? std::exchange(use.slowest, round_trip) : round_trip;
     use.second_slowest = std::max(use.second_slowest, shorter.took);
   }

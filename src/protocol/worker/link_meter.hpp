@@ -26,12 +26,17 @@ class LinkMeter {
   LinkUse take();
 
  private:
+  struct Traffic {
+    u64 sent_bytes = 0;
+    u64 received_bytes = 0;
+  };
+
   /// Null unless the worker is in a roster, and on another machine.
   const Member* remote(WorkerId worker) const;
 
   const WorkerContext& context_;
-  u64 sent_bytes_ = 0;
-  u64 received_bytes_ = 0;
+  Traffic total_;
+  std::map<std::string, Traffic> by_machine_;
   std::map<WorkerId, Duration> echoes_;
   /// The longest for each machine.
   std::map<std::string, RoundTrip> round_trips_;

@@ -120,6 +120,9 @@ std::vector<const Member*> RelaySender::relays_for(const Link& link, bool is_cut
   const std::string& own_machine = context_.options.self.machine;
   const std::string& far_machine = target != layout.roster->end() ? target->machine : own_machine;
   if (target != layout.roster->end() && far_machine == own_machine) return {};
+  // A copy would have to pass the slow link too, and would only crowd it further.
+  if (link.second == Lane::tick && (context_.has_slow_link(own_machine) || context_.has_slow_link(far_machine)))
+    return {};
   std::vector<WorkerId> common = neighbours_.receivers;
   if (link.second == Lane::tick && target != layout.roster->end()) {
     const std::vector<WorkerId> theirs =

@@ -161,9 +161,9 @@ Instant TickLoop::advance(Instant now) {
 
 /// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
 /// So in a paced run they get the time between ticks, until the checkpoint is overdue. After that they make way only
-/// for the moves of a run that is behind, since those are what lets it catch up.
+/// for the moves that relieve a slow link, since the checkpoint is ordered again once its worker has left.
 bool TickLoop::may_upload(Instant now) const {
-  if (!context_.paced || checkpoint_.is_awaited()) return true;
+  if (!context_.paced || checkpoint_.is_awaited() || checkpoint_.presses(now)) return true;
   const bool is_packing = std::holds_alternative<Stepping>(phase_) && neighbours_.owned != neighbours_.owned_next;
   const bool is_moving = is_packing || sender_.shipping();
   const bool has_time = now < next_tick_due() - kClearTheLink;
@@ -212,6 +212,10 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
     return queries_.has_query_for(tick_) ? std::min(due, now + kPollForRoom) : due;
   }
+  // Frames that fill the link leave no time between ticks, so a tick that is late already waits a little longer.
+  if (!boundary.held_until)
+    boundary.held_until = now + (now - due > frames_took_ / 2 ? checkpoint_.time_claimed(now, frames_took_) : 0s);
+  if (now < *boundary.held_until && checkpoint_.presses(now)) return *boundary.held_until;
   if (!model_.for_tick(tick_ + 1)) {
     timing_.waited_for = Wait::inputs;
     return kNever;
@@ -333,6 +337,8 @@ void TickLoop::report(const TickOutcome& outcome) {
   timing_.stolen = outcome.preempted / context_.threads();
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
+  timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes(finished_at_);
+  frames_took_ = timing_.link.slowest.took;
   timing_.deliveries = sender_.take_deliveries();
   reporter_.add({.generation = context_.schedule.generation(),
                  .tick = tick_,
@@ -412,6 +418,7 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.latest_order = checkpoint_.latest_order();
   beat.stored_chunks = checkpoint_.stored_chunks();
   beat.stuck_order = checkpoint_.stuck_order();
+  beat.upload_lags = checkpoint_.lags();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
     beat.chunk_lost = !loading->fetcher->lost().empty();

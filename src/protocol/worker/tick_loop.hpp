@@ -50,6 +50,8 @@ class TickLoop {
   };
   struct AtBoundary {
     bool surveyed = false;
+    /// Until then the link is left to an overdue checkpoint.
+    std::optional<Instant> held_until;
   };
   struct Stepping {};
   /// The step has stopped at blocks whose imported pages are not here yet.
@@ -124,6 +126,7 @@ class TickLoop {
   PendingQueries queries_;
 
   WorkerTick timing_;
+  Duration frames_took_{};  ///< the longest round trip in the last report
   Instant due_at_;
   Instant began_at_;
   Instant finished_at_;

@@ -141,6 +141,7 @@ class Worker final : public Machine {
     const bool new_leader = bulletin.term > std::exchange(context_.term, bulletin.term);
     context_.leader = bulletin.leader;
     context_.paced = bulletin.paced;
+    context_.slow_links = bulletin.slow_links;
     context_.survey_every = std::max<Tick>(bulletin.survey_every, 1);
     if (bulletin.message_share) budget_.assume_message_share(*bulletin.message_share);
     if (bulletin.pace) context_.metronome.follow(now, *bulletin.pace);

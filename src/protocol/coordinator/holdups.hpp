@@ -1,0 +1,61 @@
+// Finds the machines whose links work, but so slowly that nothing is saved. See journal/bug-slow-link-stops-saving.md.
+#pragma once
+
+#include "protocol/coordinator/checkpoints.hpp"
+
+namespace tickgrid {
+
+/// Adds up, from the heartbeats, how long the run has waited for each path since its last save. It needs no tick to be
+/// published, since on such a link one tick can take a minute.
+class Holdups {
+ public:
+  struct Verdict {
+    /// All the workers of those machines. Some of them are still needed.
+    Roster workers;
+    /// The saving is past its deadline, and they have had their chance to hand over.
+    bool is_out_of_time = false;
+  };
+
+  Holdups(const LeaderContext& context, const Checkpoints& checkpoints)
+      : context_(context), checkpoints_(checkpoints) {}
+
+  void restart();
+  void hear(Instant now, const WorkerBeat& beat);
+  /// Nothing unless the saving is long in arrears, and a few machines are far more to blame than the rest.
+  std::optional<Verdict> judge(Instant now);
+
+ private:
+  using Machines = std::set<std::string>;
+  /// A worker, and the worker whose frames it has waited for. Without one, it has waited for the stores.
+  using Path = std::pair<WorkerId, std::optional<WorkerId>>;
+  struct Wait {
+    Machines ends;
+    Duration length{};
+    /// The part of it for which the stores were not to blame.
+    Duration blamed{};
+  };
+  /// The waits of one machine.
+  struct Suspect {
+    Duration total{};
+    Duration longest{};
+    u64 tile_bytes = 0;
+  };
+
+  const WorkerBeat* beat_of(WorkerId worker) const;
+  bool stores_are_prompt() const;
+  std::map<std::string, Suspect> suspects() const;
+  Machines find_culprits() const;
+  Duration longest_wait_without(const Machines& machines) const;
+
+  const LeaderContext& context_;
+  const Checkpoints& checkpoints_;
+  std::map<WorkerId, Instant> heard_at_;
+  std::map<Path, Wait> waits_;
+  /// The saved tick to which the waits belong.
+  Tick saved_tick_ = kNoTick;
+  /// They stay so until they have no tiles, or the saving has caught up.
+  Machines culprits_;
+  Instant blamed_at_;
+};
+
+}  // namespace tickgrid

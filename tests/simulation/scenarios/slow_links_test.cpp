@@ -1,0 +1,167 @@
+// Whole simulated clusters whose links are full, or far too slow, and which must go on saving.
+#include <gmock/gmock.h>
+
+#include "scenarios/watched_run.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Duration kLongestWithoutSaving = 60s;
+
+/// A cluster that has saved once. A rollback fails the test, unless it has been allowed.
+class CappedRun : public WatchedRun {
+ public:
+  explicit CappedRun(Plan plan) : WatchedRun(std::move(plan)) {
+    watch_sends([this](const Process&, const Send& send) {
+      const auto* feed = std::get_if<Feed>(&send.message);
+      if (feed == nullptr) return;
+      for (const SlowMachine& slow : feed->status.slow_machines) {
+        named.insert(slow.machine);
+        if (slow.share == 0) evicted.insert(slow.machine);
+      }
+    });
+    run_ticks(80);
+  }
+
+  void cap(NodeId node, double bytes_per_s) {
+    referee().slow_nodes.insert(node);
+    world().network.impair(node, {.bytes_per_s = bytes_per_s});
+  }
+
+  void allow_rollbacks() { plan().weather = Weather::rough; }
+
+  bool saves_beyond(Tick tick) {
+    const auto is_saved = [&] { return referee().state().saved_tick() > tick; };
+    return world().timeline.run_until(now() + kLongestWithoutSaving, is_saved);
+  }
+
+  /// Whether a tick that has not been sealed yet is saved in time.
+  bool saves_soon() { return saves_beyond(std::ssize(ticks) + 10); }
+
+  /// Every machine that has been in quarantine.
+  std::set<std::string> named;
+  std::set<std::string> evicted;
+};
+
+TEST(FullLinks, DoNotStarveTheSaving) {
+  CappedRun run(steady_plan(4, 400));
+  for (NodeId node = 0; node < 4; ++node) run.cap(node, 1e6);
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.named, IsEmpty());
+}
+
+TEST(FullLinks, DoNotStarveTheSavingWhileTilesMove) {
+  Plan plan = steady_plan(3, 200);
+  plan.run.repartition_every = 1s;
+  CappedRun run(plan);
+  for (NodeId node = 0; node < 3; ++node) run.cap(node, 1e6);
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.named, IsEmpty());
+}
+
+TEST(FullLinks, OfTheStoresAreNotBlamedOnTheWorkers) {
+  Plan plan = steady_plan(4, 40);
+  plan.stores = 3;
+  CappedRun run(plan);
+  run.world().network.swallows = [&run](const Endpoint& from, const Send& send) {
+    return from.address.starts_with("store") && std::holds_alternative<ChunkAck>(send.message) &&
+           !run.world().random.one_in(20);
+  };
+  run.run_ticks(600);
+  for (const WatchedRun::PublishedTick& tick : run.ticks) ASSERT_EQ(tick.workers, 4);
+}
+
+/// Four machines of eight send to the stores that stall, and one of them needs some seconds more for its part.
+TEST(FullLinks, GetNobodyEvictedForTheTimeInWhichSomeStoresStalled) {
+  Plan plan = steady_plan(8, 200);
+  plan.stores = 6;
+  plan.run.balance = false;
+  CappedRun run(plan);
+  const auto delay_disks = [&](Duration delay) {
+    for (const NodeId node : {0, 1, 2}) {
+      run.referee().slow_nodes.insert(node);
+      run.cluster().posts_of(Role::store).at(node)->drive->added_delay = delay;
+    }
+  };
+  run.cap(6, 4e6);
+  delay_disks(30s);
+  run.world().timeline.after(5s, [&] { delay_disks(0s); });
+  run.run_ticks(450);
+  EXPECT_THAT(run.evicted, IsEmpty());
+}
+
+TEST(FarTooSlowLink, IsHandedOverWithNoRollbackIfThatCanEndInTime) {
+  CappedRun run(steady_plan(10, 40));
+  run.cap(5, 80'000);
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.named, ElementsAre("node5"));
+}
+
+/// Its tiles alone would take a minute and a half.
+TEST(FarTooSlowLink, IsDroppedOtherwise) {
+  CappedRun run(steady_plan(10, 40));
+  run.allow_rollbacks();
+  run.cap(5, 15'000);
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.named, ElementsAre("node5"));
+}
+
+TEST(FarTooSlowLink, IsDroppedFromASmallClusterThatDoesNotBalance) {
+  Plan plan = steady_plan(4, 40);
+  plan.run.balance = false;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(2, 15'000);
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.named, ElementsAre("node2"));
+}
+
+TEST(FarTooSlowLink, IsDroppedBesideAnother) {
+  CappedRun run(steady_plan(10, 40));
+  run.allow_rollbacks();
+  for (const NodeId node : {4, 8}) run.cap(node, 15'000);
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.named, ElementsAre("node4", "node8"));
+}
+
+TEST(FarTooSlowLink, IsDroppedIfTheRunWaitsToSaveItsLastTick) {
+  Plan plan = steady_plan(4, 40);
+  plan.run.ticks = 83;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(2, 15'000);
+  EXPECT_TRUE(run.saves_beyond(81));
+}
+
+TEST(FarTooSlowLink, IsDroppedIfItHoldsUpALoad) {
+  Plan plan = steady_plan(6, 40);
+  plan.stores = 3;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(4, 5'000);
+  run.cluster().posts_of(Role::worker).back()->process.kill(true);
+  EXPECT_TRUE(run.saves_soon());
+}
+
+TEST(FarTooSlowLink, OfTheMachineWithMostWorkersDoesNotKeepTheLastTickFromBeingSaved) {
+  Plan plan = steady_plan(5, 290);
+  plan.workers_per_node = 4;
+  plan.stores = 3;
+  plan.run.checkpoint_every = 1s;
+  plan.run.ticks = 110;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  Post& store = *run.cluster().posts_of(Role::store).front();
+  store.retired = true;
+  store.process.kill(true);
+  run.referee().slow_nodes.insert(0);
+  run.world().network.impair(0, {.bytes_per_s = 1e6, .loss = 0.1});
+  EXPECT_TRUE(run.saves_beyond(108));
+}
+
+}  // namespace
+}  // namespace tickgrid::sim
