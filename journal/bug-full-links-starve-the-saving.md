@@ -16,4 +16,8 @@ that was behind uploaded nothing while it moved tiles. A store gives up on a chu
 
 **Tests.** `FullLinks.DoNotStarveTheSaving` and `FullLinks.DoNotStarveTheSavingWhileTilesMove` fail without the fix.
 
-**Cost.** On full links the run falls behind faster, since the checkpoints' bytes are now really sent, and a tick can take 2 s longer. A report is a few bytes longer.
+`storm-120m` with `--workers 24 --link-mbit 200` now saves to its end. In one run, on six cores of a busy machine and with only 8 to 13 of the workers in use,
+it saved 18 checkpoints, at most 41 s apart. The saved tick was up to 65 s old, and there was no rollback.
+
+**Cost.** On full links the run falls far behind, since the checkpoints' bytes are now really sent, one checkpoint after another. That run took 486 s where its pace
+allows 87, with gaps of up to 3 s. A longer `--checkpoint-every` leaves more of the links to the ticks. A report is a few bytes longer.
