@@ -22,7 +22,7 @@ Leader::Leader(LeaderContext context, Instant now)
       model_(context_),
       inputs_(context_, notary_, model_),
       sealer_(context_, publisher_, model_, now),
-      recovery_(context_, context_.quarantine, model_, cutter_),
+      recovery_(context_, context_.quarantine, publisher_, model_, cutter_),
       rollback_limit_(context_, now),
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
@@ -68,6 +68,9 @@ void Leader::handle(Instant now, Received received) {
                    herald_.hear(received.from, beat);
                  },
                  [&](Command& command) { accept(now, received.from, command); },
+                 [&](AskEnding&) {
+                   if (const auto answer = ending(now)) context_.effects.send(received.from, Lane::control, *answer);
+                 },
                  [](auto&) {},
              },
              received.message);
@@ -105,9 +108,12 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   recovery_.hear(now, beat);
   holdups_.hear(now, beat);
   rollback_limit_.hear(beat);
-  // An entry under way might call on it.
-  const bool free =
-      !context_.log.appending() && !context_.is_needed(beat.member) && !checkpoints_.awaits(beat.member.id);
+  // It is counted on to leave, so it is asked until it has heard.
+  if (!beat.leaving && is_leaving(beat))
+    context_.effects.send(beat.member.address, Lane::control,
+                          Leave{beat.member.incarnation, false, context_.log.term()});
+  const bool free = !context_.log.is_enlisting(beat.member.id) && !context_.is_needed(beat.member) &&
+                    !checkpoints_.awaits(beat.member.id);
   if (beat.leaving && free && !beat.uploading)
     context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, true});
 }
@@ -143,6 +149,7 @@ void Leader::publish(Instant now) {
       herald_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(published->record);
+      if (published->record.replay) context_.quarantine.note_replayed_tick(now);
       watch_health(now, *published);
       just_published_ = true;
     }

@@ -125,6 +125,13 @@ void Quarantine::note_saved(WorkerId worker) {
   });
 }
 
+void Quarantine::note_replayed_tick(Instant now) {
+  for (auto& [subject, sanction] : sanctions_) {
+    if (sanction.cause == SlowCause::stores_unreachable && sanction.share == 0)
+      sanction.until = std::max(sanction.until, now + kTrialStep);
+  }
+}
+
 void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room) {
   std::erase_if(sanctions_, [&](const auto& each) {
     const auto& [subject, sanction] = each;
@@ -221,7 +228,8 @@ std::string describe(const SlowMachine& slow) {
                                  "could not reach the stores",
                                  "was cut off from other workers",
                                  "kept falling silent",
-                                 "did not hear the leader"};
+                                 "did not hear the leader",
+                                 "could not get its reports to the leader"};
   const std::string who = slow.worker ? fmt::format("worker {}", raw(*slow.worker)) : "machine " + slow.machine;
   const std::string remedy = slow.share == 0  ? "is evicted for a while"
                              : slow.share < 1 ? fmt::format("gets {:.0f}% of its share of the work", 100 * slow.share)
