@@ -20,3 +20,5 @@ for its messages again, and relayed copies and the checkpoint crowded the same l
 
 **Cost.** A link that cannot hand over in time now costs a rollback, and more than a tenth of the machines can be evicted. Ticks of such a hand-over take 8 s or more.
 A bulletin lists the machines that are evicted for their links, and a heartbeat has one more flag.
+
+**Still open.** If every worker is behind the same slow link, nobody can take the tiles, and saving takes as long as that link needs. With the fix, seed 201430 tells that story.
