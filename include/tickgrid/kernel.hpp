@@ -83,6 +83,10 @@ struct TileStep {
 struct IgnitionSite {
   Tick tick = 0;
   Bounds bounds;
+  /// If the input lets them spread, and the model knows how far: about the most tiles that they will take at once, and
+  /// a tick by which they will have done so.
+  std::uint64_t most_tiles = 0;
+  Tick grown_by = 0;
 };
 
 /// How much of a worker's memory is set aside for the model's form of a live input, once for all the model's copies.

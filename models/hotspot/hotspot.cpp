@@ -50,7 +50,7 @@ class Hotspot {
       : seed_(setup.seed),
         ember_rate_(setup.settings["ember_rate"].integer(0, 65536)),
         ember_reach_(setup.settings["ember_reach"].integer(0, 32767)),
-        spots_(ember_reach_) {
+        spots_(ember_reach_, setup.ticks - 1) {
     if (const auto spots = setup.settings.find("spots")) {
       for (const Settings& spot : spots->list()) spots_.add(spot, 0);
     }

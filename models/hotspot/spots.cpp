@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <numbers>
 
 namespace tickgrid::models {
 namespace {
@@ -57,6 +58,15 @@ Mask Ring::cells_in(Square tile) const {
   return cells;
 }
 
+std::uint64_t Ring::tiles() const {
+  if (hole >= radius) return 0;
+  // A tile touches it if the tile's centre is within about this distance.
+  constexpr double kMargin = 2 * kTileSide / std::numbers::pi;
+  const double outer = (double(radius) + kMargin) / kTileSide;
+  const double inner = std::max(double(hole) - kMargin, 0.0) / kTileSide;
+  return std::uint64_t(std::numbers::pi * (outer * outer - inner * inner));
+}
+
 Ring Spots::Spot::at(Tick tick) const {
   const auto next = std::ranges::upper_bound(keys, tick, {}, &Key::tick);
   const Key& key = *std::prev(next);
@@ -75,6 +85,29 @@ Extent Spots::Spot::extent() const {
   return extent;
 }
 
+IgnitionSite Spots::Spot::site(Tick last_tick) const {
+  const Ring first = at(keys.front().tick);
+  IgnitionSite site{keys.front().tick, first.bounds()};
+  const auto weigh = [&](Tick tick) {
+    const Ring ring = at(tick);
+    if (ring.tiles() <= std::max(site.most_tiles, first.tiles())) return;
+    site.most_tiles = ring.tiles();
+    // Without embers, a fire spreads by one cell in a tick.
+    site.grown_by = tick + ring.radius;
+  };
+  for (std::size_t key = 1; key < keys.size() && keys[key - 1].tick < last_tick; ++key) {
+    const Tick from = keys[key - 1].tick;
+    const Tick to = std::min(keys[key].tick, last_tick);
+    weigh(to);
+    // A ring whose hole overtakes its radius is largest between two keys, and may be so very near to either.
+    for (Tick part = (to - from) / 2; part > 0; part = part * 3 / 4) {
+      weigh(from + part);
+      weigh(to - part);
+    }
+  }
+  return site;
+}
+
 IgnitionSite Spots::add(const Settings& spot, Tick offset) {
   Spot added{int(spot["rounds"].integer(1, 4096)), {}};
   for (const Settings& key : spot["keys"].list()) {
@@ -88,9 +121,10 @@ IgnitionSite Spots::add(const Settings& spot, Tick offset) {
   const Extent extent = added.extent();
   const Ring first = added.at(extent.first);
   ignitions_.add({first.bounds(), extent.first, extent.first}, first);
+  const IgnitionSite site = added.site(last_tick_);
   spots_.add(extent, std::move(added));
   rings_tick_ = -1;
-  return {extent.first, first.bounds()};
+  return site;
 }
 
 Spots::Key Spots::read_key(const Settings& key, Tick offset) const {

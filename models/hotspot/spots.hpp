@@ -24,11 +24,13 @@ struct Ring {
   bool covers_all(Square square) const;
   Bounds bounds() const { return {x - radius, y - radius, x + radius, y + radius}; }
   Mask cells_in(Square tile) const;
+  /// About how many tiles it touches.
+  std::uint64_t tiles() const;
 };
 
 class Spots {
  public:
-  explicit Spots(std::int64_t ember_reach) : ember_reach_(ember_reach) {}
+  Spots(std::int64_t ember_reach, Tick last_tick) : ember_reach_(ember_reach), last_tick_(last_tick) {}
 
   /// `offset` is added to the tick of each of its keys.
   IgnitionSite add(const Settings& spot, Tick offset);
@@ -49,11 +51,14 @@ class Spots {
     Ring at(Tick tick) const;
     /// All that it ever covers.
     Extent extent() const;
+    /// Where it ignites, and how large it grows by `last_tick`.
+    IgnitionSite site(Tick last_tick) const;
   };
 
   Key read_key(const Settings& key, Tick offset) const;
 
   std::int64_t ember_reach_;
+  Tick last_tick_;
   InputIndex<Spot> spots_;
   InputIndex<Ring> ignitions_;  ///< each spot as it stands in its first tick
 

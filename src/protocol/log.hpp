@@ -124,6 +124,8 @@ struct Build {
 struct Reservation {
   Tick tick = 0;
   u64 bytes = 0;
+  /// What an input's cells will have grown by in that tick. Workers that have yet to join may have to hold it.
+  u64 growth_bytes = 0;
 };
 
 /// An input that was refused. It keeps that answer, since an earlier attempt with its key may still be on its way.

@@ -1,6 +1,5 @@
 """Runs that halt for memory although they need not, and workers that pass their limit."""
 
-import json
 import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -47,15 +46,6 @@ def test_a_ring_that_is_lit_in_every_tick_resumes(start):
     tick = first.await_tick(30, "saved_tick")["tick"]
     first.crash()
     assert goes_on_or_halts(start(ring, 2, **options), tick + 40)["state"] != "halted"
-
-
-@pytest.mark.xfail(strict=False, reason="only an input's first tick is weighed")
-def test_an_input_that_grows_beyond_any_cluster_is_refused(start):
-    cluster = start(hotspot([[[0, 2**20, 2**20, 40, 0]]], 600, 4096), 1, worker_memory="96MiB")
-    cluster.await_tick(20)
-    keys = [[0, 5_000_000, 5_000_000, 5, 0], [1, 5_000_000, 5_000_000, 1_000_000, 0]]
-    spot = json.dumps({"spot": {"rounds": 1, "keys": keys}})
-    assert cluster.gateway.request("POST", "/v1/inputs", spot).status == 400
 
 
 @pytest.mark.xfail(strict=False, reason="the indexes of tiles and messages are outside the budget")

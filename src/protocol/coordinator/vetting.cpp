@@ -118,8 +118,15 @@ class Vetting {
                       "takes {} KiB of the workers' capacity, of which {} KiB are free",
                       site.tick, sent_bytes / KiB, bytes / KiB, room.free_bytes / KiB));
     }
+    const u64 grown_tiles = minus(site.most_tiles, tiles.keys.size());
+    if (grown_tiles > room.growth_bytes / bytes_each) {
+      return too_large(fmt::format("it grows to about {} tiles, for which even {} times the workers would have no room",
+                                   site.most_tiles, kMostGrowthFactor));
+    }
     room.free_bytes -= bytes;
+    room.growth_bytes -= grown_tiles * bytes_each;
     if (bytes > 0) reservations_.push_back({site.tick, bytes});
+    if (grown_tiles > 0) reservations_.push_back({.tick = site.grown_by, .growth_bytes = grown_tiles * bytes_each});
     return std::nullopt;
   }
 
@@ -158,8 +165,13 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
     workers.push_back({.id = id, .capacity_bytes = beat.capacity_bytes});
     taken_bytes += held_bytes;
   }
-  for (const Reservation& reserved : context.books().reservations)
-    taken_bytes += reserved.tick > held_tick ? reserved.bytes : 0;
+  u64 growth_bytes = 0;
+  for (const Reservation& reserved : context.books().reservations) {
+    if (reserved.tick <= held_tick) continue;
+    taken_bytes += reserved.bytes;
+    growth_bytes += reserved.growth_bytes;
+  }
+  room.growth_bytes = minus(kMostGrowthFactor * room.capacity_bytes, taken_bytes + growth_bytes);
   room.workers = workers.size();
   room.free_bytes = MemoryFit(double(taken_bytes), workers).free_bytes();
   return room;

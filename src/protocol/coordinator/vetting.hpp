@@ -6,6 +6,10 @@
 
 namespace tickgrid {
 
+/// What an input ignites must fit at once. What it then grows to may need more workers, but at most this many times the
+/// memory that the run has.
+inline constexpr u64 kMostGrowthFactor = 16;
+
 /// What is left for new inputs, and for the tiles that they ignite and those tiles' messages.
 struct InputRoom {
   /// Of the input log's limit.
@@ -17,6 +21,8 @@ struct InputRoom {
   u64 capacity_bytes = 0;
   u64 free_bytes = 0;
   u64 workers = 0;
+  /// How much inputs may still grow by.
+  u64 growth_bytes = UINT64_MAX;
   /// The MemoryBudget::message_share() for which that capacity allows.
   double message_share = kUsualMessageShare;
   /// The scenario's last tick. A later launch may go that far, so every ignition until then needs room.

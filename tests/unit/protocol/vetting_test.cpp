@@ -74,6 +74,26 @@ TEST(Vetting, AnIgnitionBeyondTheEndOfThisLaunchNeedsRoomToo) {
   EXPECT_THAT(outcomes(vet(*hotspot(), inputs, room_for_tiles(5), 100)), ElementsAre(Outcome::done, Outcome::invalid));
 }
 
+TEST(Vetting, AnInputIsWeighedAtItsLargest) {
+  const auto spot = [](std::string_view later_key) {
+    return Input{10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[0,5000000,5000000,5,0],{}]}}}})", later_key)};
+  };
+  InputRoom room = room_for_tiles(100);
+  room.growth_bytes = room_for_tiles(1600).free_bytes;
+  const std::array inputs{
+      spot("[1,5000000,5000000,1000000,0]"),           // a vast disc
+      spot("[1,5000000,5000000,100000,99999]"),        // few cells in many tiles
+      spot("[900000,5000000,5000000,100000,100000]"),  // a vast ring that has gone out by its last key
+      spot("[2000000000,5000000,5000000,1000000,0]"),  // the run ends while its radius is 500
+      spot("[50,5000000,5000000,1000,0]"),             // about 830 tiles
+      spot("[50,5000000,5000000,1000,0]")};
+  const VettedBatch batch = vet(*hotspot(), inputs, room, kLastTick);
+  EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::invalid, Outcome::invalid, Outcome::invalid, Outcome::done,
+                                           Outcome::done, Outcome::invalid));
+  ASSERT_FALSE(batch.reservations.empty());
+  EXPECT_NEAR(double(batch.reservations.back().growth_bytes) / double(tile_bytes(hotspot()->schema())), 830, 20);
+}
+
 TEST(Vetting, AnIgnitionNeedsRoomForTheMessagesThatItSendsAtOnce) {
   // The disc has about 830 tiles. An ember from every cell is nearly as many bytes as those.
   const std::array inputs{disc(1000)};
