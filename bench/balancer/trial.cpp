@@ -227,7 +227,7 @@ class Trial {
     for (const WorkerCapacity& capacity : capacities_) {
       const Worker& worker = workers_[raw(capacity.id)];
       sample.profiles.push_back(
-          worker.processor.profile(capacity.id, summarise(worker.tiles, ranges[raw(capacity.id)], kProfilePieces)));
+          worker.processor.profile(capacity.id, profile_of(worker.tiles, ranges[raw(capacity.id)])));
     }
     return sample;
   }

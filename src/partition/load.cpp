@@ -55,6 +55,32 @@ RangeLoad split_off(RangeLoad& piece, TileKey end) {
   return part;
 }
 
+/// The most by which the bytes in any run of the pieces exceed that run's share of the keys of them all.
+double hidden_bytes(std::span<const RangeLoad> pieces, const RangeLoad& whole) {
+  const double bytes_per_key = double(whole.bytes) / double(whole.range.width());
+  double most = 0;
+  double in_run = 0;
+  TileKey done = whole.range.from;
+  for (const RangeLoad& piece : pieces) {
+    in_run = std::max(in_run - bytes_per_key * double(piece.range.from - done), 0.0);
+    in_run += double(piece.bytes) - bytes_per_key * double(piece.range.width());
+    most = std::max(most, in_run);
+    done = piece.range.end;
+  }
+  return most;
+}
+
+/// Appends the pieces as one, or as several if one would hide a lump.
+void append_even(std::span<const RangeLoad> pieces, std::vector<RangeLoad>& profile) {
+  RangeLoad whole = total_of(pieces);
+  whole.range = {pieces.front().range.from, pieces.back().range.end};
+  if (pieces.size() == 1 || hidden_bytes(pieces, whole) <= double(kMostHiddenBytes)) return profile.push_back(whole);
+  const TileKey seam = coarsest_seam(whole.range.from + 1, pieces.back().range.from);
+  const auto middle = std::ranges::partition_point(pieces, [&](const RangeLoad& one) { return one.range.from < seam; });
+  append_even({pieces.begin(), middle}, profile);
+  append_even({middle, pieces.end()}, profile);
+}
+
 }  // namespace
 
 // The heaviest group is split at its coarsest seam until there are enough. This makes the pieces compact on the map,
@@ -91,6 +117,17 @@ std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<co
   }
   std::ranges::sort(summary, {}, &RangeLoad::range);
   return summary;
+}
+
+std::vector<RangeLoad> profile_of(std::span<const RangeLoad> pieces, std::span<const Range> ranges) {
+  std::vector<RangeLoad> profile;
+  auto next = pieces.begin();
+  for (const RangeLoad& merged : summarise(pieces, ranges, kProfilePieces)) {
+    const auto first = next;
+    while (next != pieces.end() && next->range.from < merged.range.end) ++next;
+    append_even({first, next}, profile);
+  }
+  return profile;
 }
 
 void extend(Ranges& ranges, Range range) {

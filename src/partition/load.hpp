@@ -22,6 +22,13 @@ inline constexpr std::size_t kProfilePieces = 64;
 /// where cost and bytes are. No merged piece spans two of `ranges`, so there may be one more for each of those.
 std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<const Range> ranges, std::size_t limit);
 
+/// A move is planned as if each piece were spread evenly over its keys. No part of a piece of a profile holds more than
+/// this beyond its even share.
+inline constexpr u64 kMostHiddenBytes = MiB;
+
+/// A summary from which moves can be planned: kProfilePieces, and as many more as it takes to hide no lump of tiles.
+std::vector<RangeLoad> profile_of(std::span<const RangeLoad> pieces, std::span<const Range> ranges);
+
 /// Adds a range that starts no earlier than any in `ranges`, and joins it to the last if the two touch.
 void extend(Ranges& ranges, Range range);
 

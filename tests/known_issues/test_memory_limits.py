@@ -56,17 +56,6 @@ def test_scattered_fires_keep_a_worker_within_its_limit(start):
     assert peak_mib(cluster.processes("worker")[0]["pid"]) <= 256
 
 
-@pytest.mark.xfail(strict=False, reason="a slice is weighed as if its tiles were spread evenly over its keys")
-def test_a_small_worker_is_not_sent_a_whole_fire(start):
-    places = [(2**22 * i + 2**20 + 1024, 2**22 * j + 2**20 + 1024) for i in range(8) for j in range(8)]
-    fires = [[[0, x + away, y + away, radius, 0]] for x, y in places for away, radius in ((0, 1000), (30_000, 5))]
-    cluster = start(hotspot(fires), 1, threads=3, worker_memory="5GiB", checkpoint_every=0, tick_ms=200)
-    cluster.await_tick(10)
-    with further_worker(cluster, "--id=100", "--memory=64MiB", "--threads=1"):
-        status = cluster.await_status("tick 60, or rollbacks", lambda now: now["tick"] >= 60 or now["generation"] > 2)
-    assert status["generation"] <= 2
-
-
 SLOW_PORT = """qdisc add dev lo root handle 1: htb
 class add dev lo parent 1: classid 1:1 htb rate 1gbit burst 256kb cburst 256kb quantum 65536
 filter add dev lo parent 1: protocol ip u32 match ip dport 7001 0xffff flowid 1:1

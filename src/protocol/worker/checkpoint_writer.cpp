@@ -47,9 +47,10 @@ Job pack_job(const std::shared_ptr<Snapshot>& snapshot, std::size_t first, u32 t
   const auto pack = [=](const JobThread& thread, std::size_t task) {
     Snapshot::Chunk chunk = snapshot->pack(first + task);
     chunk.batches = make_sparse(chunk.batches);
-    thread.emit(
-        PackedChunk{u32(first + task), chunk, hash_bytes(chunk.batches.span()),
-                    load_of(snapshot->view(), budget, {&chunk.range, 1}, kPiecesPerChunk, &snapshot->messages())});
+    const std::span range(&chunk.range, 1);
+    thread.emit(PackedChunk{
+        u32(first + task), chunk, hash_bytes(chunk.batches.span()),
+        summarise(load_of(snapshot->view(), budget, range, &snapshot->messages()), range, kPiecesPerChunk)});
   };
   return {"pack_chunks", {{count, pack}}};
 }

@@ -3,7 +3,7 @@
 namespace tickgrid {
 
 std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
-                               std::size_t limit, const MessageIndex* index) {
+                               const MessageIndex* index) {
   std::vector<RangeLoad> pieces;
   for (const Range range : ranges) {
     for_each_indexed(shard.blocks, range, [&](TileKey key, const Tiles::Block& block) {
@@ -16,7 +16,7 @@ std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budge
                                            : messages_by_block(MessageIndex::of(shard.inbox).groups(all));
     pieces = overlay(pieces, surplus_of(messages, shard, budget, ranges));
   }
-  return summarise(pieces, ranges, limit);
+  return pieces;
 }
 
 std::vector<RangeLoad> messages_by_block(std::span<const Batch> batches) {

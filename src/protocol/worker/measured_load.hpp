@@ -7,10 +7,10 @@
 
 namespace tickgrid {
 
-/// The tiles and the messages in the ranges, as about `limit` pieces. If no index of the messages is given, one is
-/// built when they are too many to ignore.
+/// The tiles and the messages in the ranges, tile by tile. If no index of the messages is given, one is built when they
+/// are too many to ignore.
 std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
-                               std::size_t limit, const MessageIndex* index = nullptr);
+                               const MessageIndex* index = nullptr);
 
 /// A piece for each block that has messages. Its bytes are those of the messages themselves.
 std::vector<RangeLoad> messages_by_block(std::span<const Batch> batches);

@@ -253,7 +253,7 @@ void TickLoop::start_survey() {
       serial_job("survey", [report = ProfileReport{context_.schedule.generation(), tick_ + 1, without_load},
                             shard = shard_->view(), budget = budget_, ranges = neighbours_.owned_next] {
         ProfileReport whole = report;
-        whole.profile.pieces = load_of(shard, budget, ranges, kProfilePieces);
+        whole.profile.pieces = profile_of(load_of(shard, budget, ranges), ranges);
         whole.profile.busy_ns += total_of(whole.profile.pieces).cost_ns;
         return whole;
       }));
@@ -364,7 +364,7 @@ void TickLoop::overflow(std::span<const RangeLoad> message_load) {
                 fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of messages", tick_,
                             tiles.size(), last_outcome_.sent_bytes));
   budget_.observe_overflow(last_outcome_.tile_bytes, last_outcome_.sent_bytes);
-  phase_ = Overflowed{summarise(overlay(tiles, message_load), neighbours_.owned, kProfilePieces)};
+  phase_ = Overflowed{profile_of(overlay(tiles, message_load), neighbours_.owned)};
   news_ = true;
 }
 

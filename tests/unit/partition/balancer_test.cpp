@@ -40,7 +40,7 @@ class Cluster {
   std::vector<Move> advance(std::span<const RangeLoad> ignitions = {}) {
     LoadSample sample{tick_ + 1};
     for (const WorkerCapacity& capacity : capacities) {
-      const auto summary = summarise(tiles_of(raw(capacity.id)), table.ranges_of(capacity.id), kProfilePieces);
+      const auto summary = profile_of(tiles_of(raw(capacity.id)), table.ranges_of(capacity.id));
       sample.profiles.push_back({.worker = capacity.id, .pieces = summary});
     }
     balancer.observe(sample);
@@ -360,6 +360,25 @@ TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) 
   for (int tick = 0; tick < 5; ++tick) cluster.advance(promised);
   for (WorkerCapacity& worker : cluster.capacities) worker.capacity_bytes = 200 * 32 * KiB;
   EXPECT_EQ(cluster.workers_needed(promised), 0u);
+}
+
+TEST(Balancer, SlicesAFireThatHasASpotFireSomeWayOff) {
+  for (const u64 fires : {64, 300}) {
+    std::vector<RangeLoad> tiles;
+    for (TileKey from = 0; from < fires << 32; from += u64{1} << 32) {
+      std::ranges::copy(row_of_tiles(from + 4096, 200, 50'000), std::back_inserter(tiles));
+      tiles.push_back(row_of_tiles(from + (1 << 20), 1, 50'000).front());
+    }
+    Cluster cluster(2, tiles, kAllOnOne);
+    cluster.shipping_ns = UINT64_MAX;  // so that no overload is a reason to hurry
+    std::size_t held = 0;
+    for (int tick = 0; tick < 30; ++tick) {
+      cluster.advance();
+      const std::size_t before = std::exchange(held, cluster.tiles_of(1).size());
+      ASSERT_LE(held * 32 * KiB, before * 32 * KiB + cluster.capacities[1].slice_bytes + 2 * kMostHiddenBytes);
+    }
+    EXPECT_GT(held, 400u);
+  }
 }
 
 TEST(Balancer, ShedsSleepingTilesForMemoryEvenWithBalanceOff) {

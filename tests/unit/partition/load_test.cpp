@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "arbitrary.hpp"
+#include "partition/load_map.hpp"
 
 namespace tickgrid {
 namespace {
@@ -37,6 +38,19 @@ TEST(Summary, SinglesOutACostlyTile) {
   for (TileKey key = 0; key < 5000; ++key) tiles.push_back({{key, key + 1}, key == 1234 ? 1000u : 1u, 100});
   const std::vector<RangeLoad> summary = summarise(tiles, std::array{kAllKeys}, kProfilePieces);
   EXPECT_EQ(std::ranges::count(summary, Range{1234, 1235}, &RangeLoad::range), 1);
+}
+
+RC_GTEST_PROP(Profile, AddsUpAndHidesNoLump, ()) {
+  std::vector<RangeLoad> tiles;
+  for (const TileKey key : any_keys(400)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
+  const std::vector<RangeLoad> profile = profile_of(tiles, std::array{kAllKeys});
+  RC_ASSERT(total_of(profile).bytes == total_of(tiles).bytes && total_of(profile).cost_ns == total_of(tiles).cost_ns);
+  const LoadMap map(profile);
+  double bytes = 0;
+  for (const RangeLoad& tile : tiles) {
+    bytes += double(tile.bytes);
+    RC_ASSERT(bytes <= map.in({0, tile.range.end}).level.bytes + kMostHiddenBytes + 1);
+  }
 }
 
 RC_GTEST_PROP(CoarsestSeam, HasTheMostTrailingZeros, ()) {
