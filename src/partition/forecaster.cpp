@@ -175,7 +175,7 @@ Forecast Forecaster::forecast(Tick tick) {
     }
     if (ignition >= coming) new_tiles = new_tiles + ignition->map;
     additions = additions + ignition->map;
-    next.ignited_.emplace_back(ignition->tick, ignition->map.total().level);
+    next.ignited_.push_back({ignition->tick, ignition->map.total().level, surely_new_bytes(measured_, ignition->map)});
   }
   next.new_tiles_ = std::make_shared<const LoadMap>(std::move(new_tiles));
   next.map_ = std::make_shared<const LoadMap>(measured_ + additions);
@@ -195,10 +195,16 @@ LoadForecast Forecast::at(Tick tick) const {
 
 Load Forecast::total(Tick tick) const {
   Load total = at(tick).expect(sampled_);
-  for (const auto& [ignition_tick, load] : ignited_) {
-    if (ignition_tick <= tick) total = total + load;
+  for (const Addition& addition : ignited_) {
+    if (addition.tick <= tick) total = total + addition.load;
   }
   return total;
+}
+
+double Forecast::firm_bytes(Tick tick) const {
+  double bytes = measured() ? at(tick).expect(sampled_).bytes : 0;
+  for (const Addition& addition : ignited_) bytes += addition.tick <= tick ? addition.firm_bytes : 0;
+  return bytes;
 }
 
 }  // namespace tickgrid

@@ -19,8 +19,8 @@ class Forecast {
   LoadForecast at(Tick tick) const;
   /// The whole grid's load in `tick` and a little after.
   Load total(Tick tick) const;
-  /// The part of that which is only assumed.
-  double assumed_bytes() const { return measured() ? 0 : sampled_.level.bytes; }
+  /// Its bytes, without those that are only assumed, and without ignitions that may be of tiles which exist already.
+  double firm_bytes(Tick tick) const;
   bool measured() const { return sample_tick_.has_value(); }
   /// Whether new tiles ignite in `tick` or later, and all of them are still to come.
   bool expects_new_tiles(Tick tick) const { return first_ignition_ && tick <= *first_ignition_; }
@@ -28,10 +28,17 @@ class Forecast {
  private:
   friend class Forecaster;
 
+  /// What a tick adds that the sample lacks.
+  struct Addition {
+    Tick tick = 0;
+    Load load;
+    double firm_bytes = 0;
+  };
+
   Tuning tuning_;
   std::optional<Tick> sample_tick_;
   Estimate sampled_;
-  std::vector<std::pair<Tick, Load>> ignited_;  ///< what each tick adds that the sample lacks
+  std::vector<Addition> ignited_;
   /// The load with ignitions, and with growth where it will happen.
   std::shared_ptr<const LoadMap> map_ = std::make_shared<const LoadMap>();
   /// If some ignitions are still to come: the first one's tick, their part of `map_`, and all the rest.

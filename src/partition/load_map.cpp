@@ -81,4 +81,14 @@ std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const Range
   return added;
 }
 
+double surely_new_bytes(const LoadMap& existing, const LoadMap& ignitions) {
+  double bytes = ignitions.total().level.bytes;
+  LoadMap::Reader ignited(ignitions);
+  existing.for_each([&](Range range, const Estimate& patch) {
+    ignited.up_to(range.from);
+    bytes -= std::min(patch.level.bytes, ignited.up_to(range.end).level.bytes);
+  });
+  return std::max(bytes, 0.0);
+}
+
 }  // namespace tickgrid

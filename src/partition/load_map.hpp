@@ -118,6 +118,8 @@ class LoadMap {
 /// A model may say that a tile ignites although the tile exists already. Returns the ignitions without the bytes that
 /// `existing` has on their keys, and with their costs reduced in proportion.
 std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const RangeLoad> ignitions);
+/// That rests on the patches being even. This many of the ignitions' bytes are new however the existing tiles lie.
+double surely_new_bytes(const LoadMap& existing, const LoadMap& ignitions);
 
 LoadMap::Bracket LoadMap::bracket(Range range, Side side, auto&& fits) const {
   const std::size_t first = patch_at(range.from);

@@ -91,7 +91,7 @@ RangeLoad MovePlan::expected_load(Tick tick) const {
 
 MemoryFit MovePlan::memory_fit(Tick tick, std::span<const WorkerCapacity> workers) const {
   // A guess never halts the run, because a halted run takes no sample that could correct it.
-  return {forecast_.total(tick).bytes - forecast_.assumed_bytes(), workers};
+  return {forecast_.firm_bytes(tick), workers};
 }
 
 }  // namespace tickgrid

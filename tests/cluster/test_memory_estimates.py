@@ -23,3 +23,21 @@ def test_an_input_that_grows_beyond_any_cluster_is_refused(up, tmp_path):
     assert grow(5_000_000, 1, 1_000_000) == 400
     # Each of these grows to about ten times what the worker holds.
     assert [grow(x, 90_000, 3300) for x in (6_000_000, 7_000_000)] == [200, 400]
+
+
+def goes_on_or_halts(cluster, tick):
+    def has_decided(status):
+        return (status["tick"] or 0) >= tick or "out of memory" in status["reason"]
+
+    return cluster.await_status(f"tick {tick}, or a halt for memory", has_decided)
+
+
+def test_a_ring_that_is_lit_in_every_tick_resumes(up, tmp_path):
+    ring = hotspot(
+        tmp_path, [[[tick, 50000, 50000, 13000, 12997], [tick + 1, 50000, 50000, 0, 0]] for tick in range(600)]
+    )
+    options = {"worker_memory": "128MiB", "checkpoint_every": 1}
+    first = up(ring, 2, **options)
+    tick = first.await_tick(30, "saved_tick")["tick"]
+    first.crash()
+    assert goes_on_or_halts(up(ring, 2, **options), tick + 40)["state"] != "halted"

@@ -38,16 +38,6 @@ def further_worker(cluster, *options, port=0):
             worker.kill()
 
 
-@pytest.mark.xfail(strict=False, reason="the leader counts tiles that ignite again as new ones")
-def test_a_ring_that_is_lit_in_every_tick_resumes(start):
-    ring = hotspot([[tick, 50000, 50000, 13000, 12997], [tick + 1, 50000, 50000, 0, 0]] for tick in range(600))
-    options = {"worker_memory": "128MiB", "checkpoint_every": 1}
-    first = start(ring, 2, **options)
-    tick = first.await_tick(30, "saved_tick")["tick"]
-    first.crash()
-    assert goes_on_or_halts(start(ring, 2, **options), tick + 40)["state"] != "halted"
-
-
 @pytest.mark.xfail(strict=False, reason="the indexes of tiles and messages are outside the budget")
 def test_scattered_fires_keep_a_worker_within_its_limit(start):
     fires = [[[10, 100_000 + 70_000 * i, 100_000 + 70_000 * j, 36, 0]] for i in range(20) for j in range(20)]

@@ -267,6 +267,9 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   if (is_sound) {
     propose_spares(context_, entry);
     inputs_.propose(entry);
+    const bool could_go_on = context_.state().saved_tick() == context_.rest_tick() && schedule.horizon() < limit;
+    if (could_go_on && sealer_.doubts_forecast(now) && recovery_.next_tick_may_fit().value_or(false))
+      sealer_.try_next_tick();
     // A sealer that is out of room seals nothing, but must go on looking for some.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : notary_.highest_horizon(entry);
     seal.horizon = sealer_.extend(now, std::min(limit, trusted), entry);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kEtcdSilence = 1500ms;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
+constexpr const char* kNearlyFull = "the workers are nearly full, so ticks may have to wait for saves; add workers";
 constexpr const char* kStopped = "stopped by the operator";
 
 /// A finished run answers no query while its last tick cannot be loaded again.
@@ -81,7 +82,7 @@ std::string Leader::describe_health() const {
                        health_.threads_needed, health_.threads);
   }
   const std::vector<SlowMachine> slow = context_.quarantine.list();
-  if (slow.empty()) return {};
+  if (slow.empty()) return sealer_.is_trying() ? kNearlyFull : "";
   const std::string worst = describe(std::ranges::min(slow, {}, &SlowMachine::share));
   return slow.size() == 1 ? worst : fmt::format("{}; {} more are in quarantine", worst, slow.size() - 1);
 }
@@ -139,7 +140,8 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   }
   if (recovery_.may_be_cold()) return {starting, "no worker has been heard yet"};
   if (saved == context_.rest_tick()) {
-    if (sealer_.workers_needed() > 0)
+    const bool goes_on = sealer_.is_trying() && recovery_.next_tick_may_fit().value_or(true);
+    if (sealer_.workers_needed() > 0 && !goes_on)
       return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};
     if (intents_.intent() != Intent::run && schedule.horizon() >= seal_limit())
       return {halted, intents_.intent() == Intent::pause ? "paused by the operator" : kStopped};

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "protocol/coordinator/spares.hpp"
+#include "protocol/memory/budget.hpp"
 
 namespace tickgrid {
 namespace {
@@ -228,8 +229,7 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   Prospect next{.roster = volunteers(leavers), .first_tick = saved ? saved->tick + 1 : 0};
   const std::shared_ptr<const IgnitedTiles> ignitions = model_.ignitions_to_start(next.first_tick);
   if (!ignitions) return std::nullopt;
-  const auto added = added_loads_.find(next.first_tick);
-  next.load = cutter_.load(saved, ignitions, added != added_loads_.end() ? added->second : OverflowReports{});
+  next.load = cutter_.load(saved, ignitions, overflows_in(next.first_tick));
   if (!next.load) return std::nullopt;
   next.capacities = capacities_of(next.roster, context_.roll);
   for (WorkerCapacity& worker : next.capacities)
@@ -252,6 +252,33 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   return fewer.fit().is_crowded() ? next : fewer;
 }
 
+OverflowReports Recovery::overflows_in(Tick tick) const {
+  const auto added = added_loads_.find(tick);
+  return added != added_loads_.end() ? added->second : OverflowReports{};
+}
+
+/// A halted run learns nothing, so it would stand for good on a wrong guess. Trying costs a rollback at worst, since no
+/// worker goes beyond its memory.
+std::optional<Recovery::Prospect> Recovery::size_up_last_resort() const {
+  std::optional<Prospect> expected = size_up(Leavers::called);
+  if (!expected || expected->fit().fits()) return expected;
+  Prospect best = *expected;
+  best.load = cutter_.least_load(starting_point(), model_.ignitions_to_start(best.first_tick),
+                                 overflows_in(best.first_tick), model_.newest());
+  if (!best.load) return std::nullopt;
+  // Until somebody has stepped a tile, the room that the workers keep for messages is a guess too.
+  if (!context_.roll.message_share() && !overflow_) {
+    for (WorkerCapacity& worker : best.capacities)
+      worker.capacity_bytes = MemoryBudget::capacity_without_messages(worker.capacity_bytes, kUsualMessageShare);
+  }
+  return best.fit().fits() ? best : expected;
+}
+
+std::optional<bool> Recovery::next_tick_may_fit() const {
+  const std::optional<Prospect> next = size_up_last_resort();
+  return next ? std::optional(next->fit().fits()) : std::nullopt;
+}
+
 /// After an overflow only part of the load is known: the workers that overflowed have told of theirs, for one tick. So
 /// this asks for a wide margin, and keeps to its number for as long as that may be enough.
 u32 Recovery::workers_to_ask_for(const MemoryFit& fit) {
@@ -264,7 +291,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
   if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
   std::optional<Prospect> prospect = size_up(Leavers::excused);
   // A drain waits while the others have no room for its tiles.
-  if (prospect && !prospect->fit().fits()) prospect = size_up(Leavers::called);
+  if (prospect && !prospect->fit().fits()) prospect = size_up_last_resort();
   if (!prospect) {
     const std::string wait = model_.describe_wait();
     obstacle_ = {wait.empty() ? kCuttingTable : wait};

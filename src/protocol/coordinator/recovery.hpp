@@ -39,6 +39,9 @@ class Recovery {
   /// The load for which the table of the last Restart was cut.
   std::shared_ptr<const std::vector<RangeLoad>> load_of_cut() const { return {load_of_cut_, &load_of_cut_->pieces}; }
 
+  /// Whether the tick after the saved one could fit in the workers that are here. Nothing while jobs are finding out.
+  std::optional<bool> next_tick_may_fit() const;
+
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
   std::optional<Tick> barrier() const;
 
@@ -71,6 +74,9 @@ class Recovery {
   const std::optional<Manifest>& starting_point() const;
   /// Nothing while jobs have yet to find what ignites in its first tick, and to sum up its load.
   std::optional<Prospect> size_up(Leavers leavers) const;
+  /// On all the workers. If it is not expected to fit but could, then as it would be at best.
+  std::optional<Prospect> size_up_last_resort() const;
+  OverflowReports overflows_in(Tick tick) const;
   bool fits_without_leavers(const Roster& further_leavers = {}) const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;

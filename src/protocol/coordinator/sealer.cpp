@@ -17,6 +17,10 @@ constexpr Duration kSurveyEvery = 40ms;
 /// Beyond this many workers, profiles are asked for half as often.
 constexpr std::size_t kFewWorkers = 64;
 
+/// A run that is expected to outgrow its workers waits this long for more, and then goes on for as far as it really
+/// fits.
+constexpr Duration kWaitForWorkers = 10s;
+
 Tick ticks_in(Duration span, Duration tick) { return (span + tick) / (tick + 1ns); }
 
 }  // namespace
@@ -40,6 +44,8 @@ void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load) {
   surveyed_ = schedule.generation_first_tick();
   surveys_seen_ = 0;
   workers_needed_ = 0;
+  short_since_.reset();
+  tried_tick_.reset();
   if (owes_repartition_) request_repartition();
 }
 
@@ -48,6 +54,15 @@ void Sealer::request_repartition() {
   repartitioned_at_.reset();
   balancer_->request_repartition();
   plan_if_due();
+}
+
+bool Sealer::doubts_forecast(Instant now) const {
+  return workers_needed_ > 0 && short_since_ && now >= *short_since_ + kWaitForWorkers;
+}
+
+void Sealer::try_next_tick() {
+  tried_tick_ = horizon_ + 1;
+  workers_needed_ = 0;
 }
 
 void Sealer::handle(const JobDone& done) {
@@ -118,7 +133,7 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
     balancer_->request_repartition();
   }
   if (workers_.empty()) workers_ = capacities_for(*layout_.roster);
-  seal_through(wanted, entry);
+  seal_through(now, wanted, entry);
 
   // The next entry will probably seal as many ticks as this one, so their ignitions are planned meanwhile.
   const Tick next_wanted = workers_needed_ > 0 ? horizon_ : wanted + (horizon_ - schedule.horizon());
@@ -129,7 +144,7 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   return horizon_;
 }
 
-void Sealer::seal_through(Tick wanted, Entry& entry) {
+void Sealer::seal_through(Instant now, Tick wanted, Entry& entry) {
   while (horizon_ < wanted) {
     const Tick tick = horizon_ + 1;
     // The tick after the last is sealed only so that the last may run.
@@ -145,7 +160,7 @@ void Sealer::seal_through(Tick wanted, Entry& entry) {
     awaits_plan_ = !is_small(balancer_->uncounted_bytes(tick), tick);
     if (awaits_plan_) return;
     std::vector<Member> joining = choose_workers(tick);
-    check_memory(tick, !joining.empty());
+    check_memory(now, tick, !joining.empty());
     awaits_plan_ = workers_needed_ == 0 && should_await_plan(tick, wanted);
     if (awaits_plan_ || workers_needed_ > 0) return;
 
@@ -243,7 +258,7 @@ bool Sealer::is_small(u64 ignited_bytes, Tick tick) const {
   return double(ignited_bytes) <= (1 - kMostFill) * double(bytes_each);
 }
 
-void Sealer::check_memory(Tick tick, bool has_joiners) {
+void Sealer::check_memory(Instant now, Tick tick, bool has_joiners) {
   // A drain waits while the others have no room for its tiles.
   MemoryFit fit = balancer_->plan().memory_fit(tick, workers_);
   if (!fit.fits() || total_capacity_bytes(workers_) == 0) {
@@ -254,7 +269,16 @@ void Sealer::check_memory(Tick tick, bool has_joiners) {
   room_found_ = fit.fits() && (has_joiners || fit.fullness() <= 0.9);
   crowded_ = fit.is_crowded();
   filling_ = fit.fullness() > 0.25;
-  if (!fit.fits()) workers_needed_ = fit.workers_needed();
+  if (!fit.fits() && tick != tried_tick_) workers_needed_ = fit.workers_needed();
+  // Newcomers get their share in a new generation, since the full workers have no room to step a tick that ships it.
+  if (tick == tried_tick_ && has_joiners) {
+    workers_needed_ = u32(workers_.size());
+    room_found_ = true;
+  }
+  if (!fit.fits() && !short_since_) short_since_ = now;
+  if (!room_found_ || workers_needed_ > 0) return;
+  short_since_.reset();
+  tried_tick_.reset();
 }
 
 std::optional<Cutover> Sealer::next_cutover(std::vector<Member> joining) {

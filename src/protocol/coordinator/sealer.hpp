@@ -32,6 +32,12 @@ class Sealer {
   Tick survey_every() const;
   /// If not 0, the grid is about to outgrow the workers, and takes this many.
   u32 workers_needed() const { return workers_needed_; }
+  /// Whether the run has been short of workers by the forecast for so long that it should see for itself.
+  bool doubts_forecast(Instant now) const;
+  /// Lets one more tick be sealed, whatever the forecast says.
+  void try_next_tick();
+  /// Whether it has done so, and the grid has not had room to spare since.
+  bool is_trying() const { return tried_tick_.has_value(); }
   /// Whether the cluster was full, and has since gained the room to go on.
   bool has_found_room() const { return workers_needed_ > 0 && room_found_; }
   /// Whether the grid takes so much of the memory that no worker should be left out.
@@ -46,11 +52,11 @@ class Sealer {
   bool is_wary() const;
   Situation situation() const;
   void plan_if_due();
-  void seal_through(Tick wanted, Entry& entry);
+  void seal_through(Instant now, Tick wanted, Entry& entry);
   bool should_await_plan(Tick tick, Tick wanted) const;
   std::vector<Member> choose_workers(Tick tick);
   bool is_small(u64 ignited_bytes, Tick tick) const;
-  void check_memory(Tick tick, bool has_joiners);
+  void check_memory(Instant now, Tick tick, bool has_joiners);
   std::optional<Cutover> next_cutover(std::vector<Member> joining);
 
   const LeaderContext& context_;
@@ -74,6 +80,9 @@ class Sealer {
   Tick surveyed_ = 0;
   Instant next_repartition_;
   u32 workers_needed_ = 0;
+  /// When the forecast first did not fit, unless the grid has had room to spare since.
+  std::optional<Instant> short_since_;
+  std::optional<Tick> tried_tick_;
   bool room_found_ = false;
   u64 surveys_seen_ = 0;  ///< in this generation
   bool crowded_ = false;

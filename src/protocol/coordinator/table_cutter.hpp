@@ -20,12 +20,18 @@ using OverflowReports = std::vector<std::shared_ptr<const std::vector<RangeLoad>
 /// jobs do the work. Each call gives null until its job has ended: then ask again with the same arguments.
 class TableCutter {
  public:
-  explicit TableCutter(Effects& effects) : load_(effects), table_(effects) {}
+  explicit TableCutter(Effects& effects) : load_(effects), least_load_(effects), table_(effects) {}
 
   /// `ignitions` and `overflows` are those of the tick after the saved one.
   std::shared_ptr<const StartingLoad> load(const std::optional<Manifest>& saved,
                                            const std::shared_ptr<const IgnitedTiles>& ignitions,
                                            const OverflowReports& overflows);
+  /// The same if every doubt about the ignitions turns out well. This steps the model, to see how many of them are
+  /// real.
+  std::shared_ptr<const StartingLoad> least_load(const std::optional<Manifest>& saved,
+                                                 const std::shared_ptr<const IgnitedTiles>& ignitions,
+                                                 const OverflowReports& overflows,
+                                                 const std::shared_ptr<const Kernel>& model);
   /// The workers are told apart by their ids alone, since their capacities may change with every heartbeat.
   std::shared_ptr<const Table> table(const std::shared_ptr<const StartingLoad>& load,
                                      std::span<const WorkerCapacity> workers);
@@ -64,6 +70,7 @@ class TableCutter {
 
   /// The key is the checkpoint's order, the hash of the ignitions, and the number of overflows.
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> load_;
+  Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> least_load_;
   Cached<std::pair<std::shared_ptr<const StartingLoad>, std::vector<WorkerId>>, Table> table_;
 };
 

@@ -70,7 +70,11 @@ class MemoryBudget {
 
   /// What the balancer may plan on. The rest is for growth that it did not foresee.
   u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
-  /// How much of that is taken by the messages that a range receives, beyond what its tiles bring room for.
+  /// What such a capacity, which allows for this message_share(), would be if the tiles sent no messages.
+  static u64 capacity_without_messages(u64 capacity_bytes, double message_share) {
+    return u64(double(capacity_bytes) * tile_copies(message_share) / kTileCopies);
+  }
+  /// How much of the capacity is taken by the messages that a range receives, beyond what its tiles bring room for.
   u64 surplus_load_bytes(u64 tile_bytes, u64 received_bytes) const {
     const double surplus = std::max(double(received_bytes) - received_share(message_share_) * double(tile_bytes), 0.0);
     return u64(kReceivedCopies * surplus / tile_copies());

@@ -362,6 +362,15 @@ TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) 
   EXPECT_EQ(cluster.workers_needed(promised), 0u);
 }
 
+TEST(Balancer, DoesNotHaltForScatteredTilesThatIgniteAgain) {
+  std::vector<RangeLoad> tiles;
+  for (TileKey key = 0; key < 100'000; key += 100) tiles.push_back(row_of_tiles(key, 1, 1000).front());
+  Cluster cluster(1, tiles, kAllOnOne);
+  cluster.capacities[0].capacity_bytes = 1500 * 32 * KiB;
+  cluster.advance();
+  EXPECT_EQ(cluster.workers_needed(tiles), 0u);
+}
+
 TEST(Balancer, SlicesAFireThatHasASpotFireSomeWayOff) {
   for (const u64 fires : {64, 300}) {
     std::vector<RangeLoad> tiles;
