@@ -45,9 +45,12 @@ class Spares {
   /// Up to so many bytes, from the shortest runs.
   std::vector<Pages> take_any(std::size_t size) {
     const std::lock_guard lock(mutex_);
+    std::vector<Runs::iterator> by_length;
+    for (auto run = runs_.begin(); run != runs_.end(); ++run) by_length.push_back(run);
+    std::ranges::stable_sort(by_length, {}, [](Runs::iterator run) { return run->second; });
     std::vector<Pages> taken;
-    for (std::size_t left = size; left > 0 && !runs_.empty(); left -= taken.back().size()) {
-      const auto shortest = std::ranges::min_element(runs_, {}, &Runs::value_type::second);
+    for (std::size_t left = size; left > 0 && taken.size() < by_length.size(); left -= taken.back().size()) {
+      const auto shortest = by_length[taken.size()];
       taken.push_back(split_off(shortest, std::min(left, shortest->second)));
     }
     return taken;
@@ -92,13 +95,15 @@ Spares& spares() {
 /// Taken or spare.
 std::atomic<std::size_t> mapped_bytes = 0;
 
+/// Linux maps downwards, so the highest aligned pages adjoin those before and merge with them. With a gap beside each,
+/// a process would run out of mappings at 127 GiB.
 Pages map_aligned(std::size_t size) {
   void* mapped = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();
-  const std::size_t before = -reinterpret_cast<std::uintptr_t>(mapped) % kHugePageBytes;
+  const std::size_t before = kHugePageBytes - reinterpret_cast<std::uintptr_t>(mapped) % kHugePageBytes;
   std::byte* start = static_cast<std::byte*>(mapped) + before;
-  if (before > 0) munmap(mapped, before);
-  munmap(start + size, kHugePageBytes - before);
+  munmap(mapped, before);
+  if (before < kHugePageBytes) munmap(start + size, kHugePageBytes - before);
   madvise(start, size, MADV_HUGEPAGE);
   mapped_bytes += size;
   return {start, size};

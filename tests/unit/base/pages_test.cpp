@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <fstream>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "base/hash.hpp"
@@ -47,6 +49,20 @@ TEST_F(Pages, AreNeverSharedAndDoNotPileUp) {
     std::ranges::fill(pages, std::byte{i});
   }
   EXPECT_LE(spare_page_bytes(), kAlive * 6 * MiB);
+}
+
+TEST_F(Pages, DoNotEachUseUpOneOfTheProcessesMappings) {
+  const auto mappings = [] {
+    std::ifstream maps("/proc/self/maps");
+    return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+  };
+  const auto before = mappings();
+  std::vector<std::span<std::byte>> taken(1000);
+  std::ranges::generate(taken, [] { return take_pages(kHugePageBytes); });
+  EXPECT_LT(mappings() - before, 200);
+  std::ranges::for_each(taken, give_back_pages);
+  release_spare_pages();
+  EXPECT_EQ(spare_page_bytes(), 0);
 }
 
 }  // namespace
