@@ -4,6 +4,16 @@
 
 namespace tickgrid {
 
+u64 weight_of(std::span<const std::byte> batches) {
+  u64 weight = 0;
+  for (std::size_t at = 0; at + sizeof(BatchHeader) <= batches.size();) {
+    const u64 item_bytes = read_value<BatchHeader>(batches.data() + at).item_bytes;
+    weight += weight_of_batch(item_bytes);
+    at += sizeof(BatchHeader) + item_bytes;
+  }
+  return weight;
+}
+
 BatchFormat::BatchFormat(const Schema& schema) : schema_(schema) {
   for (const FieldLayout& field : schema.fields) {
     if (field.visibility == Visibility::near) near_bytes_ += field.value_bytes;

@@ -26,6 +26,14 @@ struct BatchHeader {
   u32 item_bytes;
 };
 
+/// A batch counts as at least this many bytes of memory, since the indexes that keep track of a single message are many
+/// times its size.
+inline constexpr u64 kLeastBatchWeight = 128;
+
+constexpr u64 weight_of_batch(u64 item_bytes) { return std::max(sizeof(BatchHeader) + item_bytes, kLeastBatchWeight); }
+/// Of a run of batches of messages.
+u64 weight_of(std::span<const std::byte> batches);
+
 /// The low bits of `place` are the cell: row * 64 + column.
 template <std::size_t Words>
 struct FarMessage {

@@ -19,6 +19,7 @@ void SortedBatches::add(const BatchFormat& format, Bytes batches) {
   for (const Batch& batch : format.parse(batches.span())) {
     ensure(batch.contents != Contents::tile, "a tile came among messages");
     batches_.push_back(batch);
+    weight_ += weight_of_batch(batch.items.size());
   }
   bytes_ += batches.size();
   buffers_.push_back(std::move(batches));
@@ -38,6 +39,13 @@ u64 Inbox::bytes() const {
   u64 sum = 0;
   for (const auto& part : sorted) sum += part->bytes();
   for (const Bytes& batches : unparsed) sum += batches.size();
+  return sum;
+}
+
+u64 Inbox::weight() const {
+  u64 sum = 0;
+  for (const auto& part : sorted) sum += part->weight();
+  for (const Bytes& batches : unparsed) sum += weight_of(batches.span());
   return sum;
 }
 
@@ -63,7 +71,7 @@ std::size_t MessageIndex::plan_parsing() {
 void MessageIndex::parse(std::size_t task) {
   const auto part = std::make_shared<SortedBatches>();
   for (std::size_t n = task; n < inbox_.unparsed.size(); n += parsing_tasks_)
-    part->add(*inbox_.format, std::move(inbox_.unparsed[n]));
+    part->add(*inbox_.format, std::exchange(inbox_.unparsed[n], {}));
   part->sort();
   inbox_.sorted[inbox_.sorted.size() - parsing_tasks_ + task] = part;
 }
@@ -93,14 +101,12 @@ std::size_t MessageIndex::plan_merging() {
 void MessageIndex::merge(std::size_t task) {
   Slice& slice = slices_[task];
   std::size_t first = 0;
-  std::vector<BatchGroup> groups;
-  for (const auto& part : inbox_.sorted) {
-    const std::span mine = within(part->groups(), slice.range);
-    first += mine.data() - part->groups().data();
-    groups.insert(groups.end(), mine.begin(), mine.end());
-  }
+  for (const auto& part : inbox_.sorted) first += within(part->groups(), slice.range).data() - part->groups().data();
+  const auto begin = groups_.begin() + std::ptrdiff_t(first);
+  auto end = begin;
+  for (const auto& part : inbox_.sorted) end = std::ranges::copy(within(part->groups(), slice.range), end).out;
+  const std::span groups(begin, end);
   std::ranges::sort(groups, {}, &BatchGroup::block);
-  std::ranges::copy(groups, groups_.begin() + std::ptrdiff_t(first));
   for (const BatchGroup& group : groups) {
     if (slice.blocks.empty() || slice.blocks.back() != group.block) slice.blocks.push_back(group.block);
   }

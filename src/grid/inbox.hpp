@@ -25,6 +25,7 @@ class SortedBatches {
 
   std::span<const BatchGroup> groups() const { return groups_; }
   u64 bytes() const { return bytes_; }
+  u64 weight() const { return weight_; }
   u64 index_bytes() const { return groups_.capacity() * sizeof(BatchGroup) + batches_.capacity() * sizeof(Batch); }
 
  private:
@@ -32,6 +33,7 @@ class SortedBatches {
   std::vector<Batch> batches_;
   std::vector<BatchGroup> groups_;
   u64 bytes_ = 0;
+  u64 weight_ = 0;
 };
 
 /// The messages for one tick, left in the buffers in which they came. Copies share those.
@@ -43,6 +45,8 @@ struct Inbox {
   std::vector<Bytes> unparsed;
 
   u64 bytes() const;
+  /// See weight_of(). This reads the headers of what is unparsed.
+  u64 weight() const;
 };
 
 /// An inbox's messages by block.
@@ -61,6 +65,7 @@ class MessageIndex {
   std::span<const BatchGroup> groups(Range range) const;
   /// The blocks that have messages, in order.
   std::vector<TileKey> blocks() const;
+  u64 weight() const { return inbox_.weight(); }
   /// The memory that keeps track of the messages. It is much if they are scattered thinly over many blocks.
   u64 index_bytes() const;
   /// Gives up its messages, so that the caller can free them in parallel.

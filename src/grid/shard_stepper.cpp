@@ -150,7 +150,7 @@ void ShardStepper::finish(const JobThread& thread) {
   outcome_.overflowed = tick_->overflowed;
   outcome_.tile_bytes = shard_->tiles().bytes() + outcome_.moved_bytes;
   outcome_.sent_bytes = tick_->sent_bytes;
-  outcome_.local_bytes = shard_->inbox_.bytes();
+  outcome_.local_bytes = shard_->inbox_.weight();
   outcome_.index_bytes = messages_->index_bytes();
   outcome_.stepping = Duration(i64(std::exchange(times_, {}).step_ns));
   outcome_.speed = timer_.speed();

@@ -11,7 +11,8 @@
 
 namespace tickgrid {
 
-/// Its functions are called from several threads at once.
+/// Its functions are called from several threads at once. In its limits, tiles and the messages that stay in the shard
+/// count with their indexes: see Tiles::weight() and weight_of().
 struct TickPlan {
   Tick tick = 0;
   /// The model with every input through this tick. Each thread steps a clone.

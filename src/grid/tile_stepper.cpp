@@ -128,7 +128,7 @@ TileRecord* TileStepper::check_out(u32 n) {
 
 bool TileStepper::has_room_for(TileKey key) {
   results_.made.push_back(key);
-  if (tiles_.bytes() + tiles_.bytes_each() > tick_->plan.most_tile_bytes(tick_->sent_bytes)) tick_->overflowed = true;
+  if (tiles_.weight() + tiles_.bytes_each() > tick_->plan.most_tile_bytes(tick_->sent_bytes)) tick_->overflowed = true;
   return !tick_->overflowed;
 }
 
@@ -168,10 +168,12 @@ void TileStepper::send_shipment() {
 }
 
 void TileStepper::send(SendBuffer buffer) {
-  const u64 sent_bytes = tick_->sent_bytes += buffer.batches.size();
-  if (sent_bytes > tick_->plan.most_sent_bytes(tiles_.bytes())) {
+  // Messages that leave are indexed by their receiver, which weighs them itself.
+  const bool stays = buffer.destination == tick_->plan.self;
+  const u64 sent_bytes = tick_->sent_bytes += stays ? weight_of(buffer.batches.span()) : buffer.batches.size();
+  if (sent_bytes > tick_->plan.most_sent_bytes(tiles_.weight())) {
     tick_->overflowed = true;
-  } else if (buffer.destination == tick_->plan.self) {
+  } else if (stays) {
     local_.add(format_, std::move(buffer.batches));
   } else {
     results_.cross_worker += format_.messages_in(buffer.batches.span());

@@ -57,6 +57,8 @@ void Tiles::Writer::check_in(TileRecord& tile, Block* block) {
   if (block != nullptr && (block->present & bit) != 0 && ((block->awake & bit) == 0) == (tile.asleep != 0)) {
     tiles_.note_measurements(tile, *block);
   } else {
+    if (block == nullptr && (changes_.empty() || block_of(changes_.back().key) != block_of(tile.key)))
+      ++tiles_.block_count_;
     changes_.push_back({tile.key, &tile});
   }
 }
@@ -105,6 +107,7 @@ void Tiles::commit() {
     for (const Writer::Change& change : writer.changes_) apply(change);
     writer.changes_.clear();
   }
+  block_count_ = blocks_.size();
 }
 
 void Tiles::apply(const Writer::Change& change) {

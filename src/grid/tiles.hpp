@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -75,6 +77,10 @@ class Tiles {
     std::array<u32, kBlockTiles> stored_bytes = {};
   };
   using Index = std::map<TileKey, Block>;
+  /// What it takes to keep track of a block and of a tile, as bytes of tiles, for which there is room twice over. The
+  /// index is held three times while a survey and a snapshot have their copies, and both also list every tile.
+  static constexpr u64 kBlockWeight = 3 * (sizeof(Block) + 64) / 2;
+  static constexpr u64 kTileWeight = 64;
 
   /// One thread's changes. Several writers may work at once, each on different tiles. The index learns of tiles that
   /// appear, go, fall asleep or wake only in commit(), so that the threads can read it without a lock meanwhile.
@@ -122,6 +128,8 @@ class Tiles {
   std::size_t bytes_each() const { return bytes_each_; }
   /// Unlike the rest, this may be called while writers are at work.
   u64 bytes() const { return arena_.slots_in_use() * bytes_each_; }
+  /// With what keeps track of them, which is much if they lie far apart. This too may be called at any time.
+  u64 weight() const { return arena_.slots_in_use() * (bytes_each_ + kTileWeight) + block_count_ * kBlockWeight; }
   /// Without their blank ends.
   u64 stored_bytes() const { return stored_bytes_; }
   /// The totals, cells and digest of all the tiles.
@@ -146,9 +154,25 @@ class Tiles {
   std::size_t bytes_each_;
   TileArena arena_;
   Index blocks_;
+  std::atomic<u64> block_count_ = 0;  ///< with those that the next commit() may add
   Tally sum_;
   u64 stored_bytes_ = 0;
   std::vector<Writer> writers_;
+};
+
+/// Gives tiles, in ascending order, their parts of Tiles::weight(). The first of each block bears the block's.
+class TileScale {
+ public:
+  explicit TileScale(u64 bytes_each) : bytes_each_(bytes_each) {}
+
+  u64 weigh(TileKey key) {
+    const bool opens_block = std::exchange(block_, block_of(key)) != block_of(key);
+    return bytes_each_ + Tiles::kTileWeight + (opens_block ? Tiles::kBlockWeight : 0);
+  }
+
+ private:
+  u64 bytes_each_;
+  TileKey block_ = kEndKey;
 };
 
 }  // namespace tickgrid

@@ -1,7 +1,14 @@
 """Loads that an estimate of their memory can easily get wrong."""
 
 import json
+import subprocess
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
+import pytest
+
+from faultlab import network
+from harness.usage import MIB, status_bytes
 from hotspot import Hotspot, spot
 
 
@@ -41,3 +48,59 @@ def test_a_ring_that_is_lit_in_every_tick_resumes(up, tmp_path):
     tick = first.await_tick(30, "saved_tick")["tick"]
     first.crash()
     assert goes_on_or_halts(up(ring, 2, **options), tick + 40)["state"] != "halted"
+
+
+@contextmanager
+def further_worker(cluster, *options, port=0):
+    """It is started like the cluster's first, but for these options."""
+    words = Path(f"/proc/{cluster.processes('worker')[0]['pid']}/cmdline").read_text().split("\0")[:-1]
+    replaced = ("--listen", "--metrics", *(option.partition("=")[0] for option in options))
+    words = [word for word in words if not word.startswith(replaced)]
+    with subprocess.Popen([*words, f"--listen=127.0.0.1:{port}", *options], stderr=subprocess.DEVNULL) as worker:
+        try:
+            yield worker
+        finally:
+            worker.kill()
+
+
+def test_scattered_fires_keep_a_worker_within_its_limit(up, tmp_path):
+    fires = [[[10, 100_000 + 70_000 * i, 100_000 + 70_000 * j, 36, 0]] for i in range(20) for j in range(20)]
+    cluster = up(hotspot(tmp_path, fires, 65536, 32767), 1, worker_memory="256MiB", checkpoint_every=2)
+    goes_on_or_halts(cluster, 40)
+    assert status_bytes(cluster.processes("worker")[0]["pid"], "VmHWM") <= 256 * MIB
+
+
+def test_scattered_tiles_keep_a_worker_within_its_limit(up, tmp_path):
+    """Each of 28,900 still lifes has a block to itself. The tiles alone would fit."""
+    side = 170
+    row = "10b" + "2o510b" * side + "$"
+    (tmp_path / "blocks.rle").write_text("10$" + (2 * row + "510$\n") * side + "!")
+    (tmp_path / "life.toml").write_text('model = "life"\nseed = 7\nticks = 100000\n[life]\npattern = "blocks.rle"\n')
+    cluster = up(tmp_path / "life.toml", 1, worker_memory="384MiB", checkpoint_every=0.5, tick_ms=100)
+    goes_on_or_halts(cluster, 40)
+    assert status_bytes(cluster.processes("worker")[0]["pid"], "VmHWM") <= 384 * MIB
+
+
+SLOW_PORT = """qdisc add dev lo root handle 1: htb
+class add dev lo parent 1: classid 1:1 htb rate 1gbit burst 256kb cburst 256kb quantum 65536
+filter add dev lo parent 1: protocol ip u32 match ip dport 7001 0xffff flowid 1:1
+"""
+
+
+@pytest.mark.skipif(not network.has_rights(), reason="it needs root, to slow a link down")
+def test_a_bystander_of_a_move_stays_within_its_limit(up, tmp_path):
+    def cells(status):
+        return {worker["id"]: worker["cells"] for worker in status["workers"]}
+
+    with network.hub(), ExitStack() as workers:
+        options = {"cutover": "pause", "use_all_workers": True, "checkpoint_every": 0, "tick_ms": 200}
+        cluster = up(hotspot(tmp_path, [[[0, 2**20, 2**20, 5000, 0]]], 0, 90), 1, worker_memory="2GiB", **options)
+        cluster.await_tick(2)
+        workers.enter_context(further_worker(cluster, "--id=1", "--memory=2GiB", "--machine=b", port=7001))
+        small = workers.enter_context(further_worker(cluster, "--id=2", "--memory=48MiB", "--machine=c"))
+        status = cluster.await_status("all have tiles", lambda now: cells(now).get(1, 0) > 2e7 and cells(now).get(2))
+        cluster.await_tick(status["tick"] + 15)
+        subprocess.run(["tc", "-batch", "-"], input=SLOW_PORT, text=True, check=True)
+        cluster.gateway.insist("POST", "/v1/workers/0/drain", "")
+        cluster.await_status("the drain", lambda now: not cells(now).get(0))
+        assert status_bytes(small.pid, "VmHWM") <= 48 * MIB

@@ -20,18 +20,23 @@ struct SiteTiles {
   std::vector<TileKey> keys;
   /// How many of them would not ignite without the input.
   u64 added = 0;
+  u64 added_weight = 0;
 };
 
-/// The search stops once more than `most_added` have been added.
-SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most_added) {
+/// The search stops once those that are added weigh more than `most_weight`.
+SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most_weight) {
   SiteTiles tiles;
+  TileScale scale(tile_bytes(with.schema()));
   descend([&](Range node) {
     const Square square = square_of(node);
-    if (tiles.added > most_added || !site.bounds.overlaps(Bounds::of(square)) || !with.ignites(square, site.tick))
+    if (tiles.added_weight > most_weight || !site.bounds.overlaps(Bounds::of(square)) ||
+        !with.ignites(square, site.tick))
       return false;
     if (node.width() > 1) return true;
     tiles.keys.push_back(node.from);
-    if (!without.ignites(square, site.tick)) ++tiles.added;
+    if (without.ignites(square, site.tick)) return true;
+    ++tiles.added;
+    tiles.added_weight += scale.weigh(node.from);
     return true;
   });
   return tiles;
@@ -101,14 +106,13 @@ class Vetting {
 
   std::optional<CommandReply> take_room_for_ignition(Kernel& trial, const IgnitionSite& site, InputRoom& room) {
     const u64 bytes_each = tile_bytes(model_->schema());
-    const u64 most_tiles = room.free_bytes / bytes_each;
-    const SiteTiles tiles = find_site_tiles(trial, *model_, site, most_tiles);
-    if (tiles.added > most_tiles) {
+    const SiteTiles tiles = find_site_tiles(trial, *model_, site, room.free_bytes);
+    if (tiles.added_weight > room.free_bytes) {
       return too_large(fmt::format("in tick {} it ignites more than the {} cells for which the workers still have room",
-                                   site.tick, most_tiles * kTileSide * kTileSide));
+                                   site.tick, (tiles.added - 1) * kTileSide * kTileSide));
     }
     const u64 sent_bytes = added_sent_bytes(trial, *model_, site.tick, tiles);
-    const u64 for_tiles = tiles.added * bytes_each;
+    const u64 for_tiles = tiles.added_weight;
     const u64 for_messages = MemoryBudget::message_load_bytes(for_tiles, sent_bytes, room.message_share);
     // The balancer cannot plan for where the messages will arrive, so they get the same margin as after an overflow.
     const u64 bytes = for_tiles + u64(double(for_messages) / MemoryFit::kCrowded);

@@ -95,8 +95,11 @@ class MemoryBudget {
   }
   /// For all unsent answers to queries together. Most of what is free is left for the ticks that run meanwhile.
   u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {
-    return u64(left_after(double(tile_bytes + surplus_load_bytes(tile_bytes, received_bytes)) * tile_copies()) / 3) +
-           2 * MiB;
+    return free_bytes(tile_bytes, received_bytes) / 3 + 2 * MiB;
+  }
+  /// For all the frames that it is passing on for others.
+  u64 relay_bytes(u64 tile_bytes, u64 received_bytes) const {
+    return free_bytes(tile_bytes, received_bytes) / 8 + 2 * MiB;
   }
 
  private:
@@ -120,6 +123,9 @@ class MemoryBudget {
   double tile_copies() const { return tile_copies(message_share_); }
   double spendable() const { return std::max(unreserved_ - for_index_ - for_inputs_, 0.0); }
   double left_after(double bytes) const { return std::max(spendable() - bytes, 0.0); }
+  u64 free_bytes(u64 tile_bytes, u64 received_bytes) const {
+    return u64(left_after(double(tile_bytes + surplus_load_bytes(tile_bytes, received_bytes)) * tile_copies()));
+  }
 
   double unreserved_;
   double for_index_ = 0;

@@ -33,7 +33,7 @@ bool FrameReceiver::count(Tick tick, u64 message_bytes) {
 
 Bytes FrameReceiver::admit(Tick tick, Bytes batches) {
   // Tiles are told by their header, since a relayed frame does not say that it ships them.
-  if (batches.empty() || starts_with_tile(batches.span()) || count(tick, batches.size())) return batches;
+  if (batches.empty() || starts_with_tile(batches.span()) || count(tick, weight_of(batches.span()))) return batches;
   std::vector<RangeLoad>& dropped = received_[tick].dropped;
   dropped = summarise(overlay(dropped, messages_by_block(format_.parse(batches.span()))), {}, kDroppedPieces);
   return {};

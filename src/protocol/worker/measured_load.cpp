@@ -1,38 +1,78 @@
 #include "protocol/worker/measured_load.hpp"
 
 namespace tickgrid {
+namespace {
+
+/// Adds up messages by block, in little memory however thinly they are scattered.
+class BlockWeights {
+ public:
+  void add(std::span<const Batch> batches) {
+    for (const Batch& batch : batches) weights_.emplace_back(batch.block, weight_of_batch(batch.items.size()));
+  }
+  void add(std::span<const BatchGroup> groups) {
+    for (const BatchGroup& group : groups) add(group.batches);
+  }
+
+  std::vector<RangeLoad> pieces() && {
+    std::ranges::sort(weights_);
+    std::size_t blocks = 0;
+    for (std::size_t n = 0; n < weights_.size(); ++n) blocks += n == 0 || weights_[n].first != weights_[n - 1].first;
+    const std::size_t blocks_each = blocks / kMostPieces + 1;
+    std::vector<RangeLoad> pieces;
+    std::size_t seen = 0;
+    for (const auto& [block, weight] : weights_) {
+      const bool is_new = pieces.empty() || pieces.back().range.end <= block;
+      if (is_new && seen++ % blocks_each == 0) pieces.push_back({whole_block(block)});
+      pieces.back().range.end = whole_block(block).end;
+      pieces.back().bytes += weight;
+    }
+    return pieces;
+  }
+
+ private:
+  static constexpr std::size_t kMostPieces = 16'384;
+
+  std::vector<std::pair<TileKey, u64>> weights_;
+};
+
+std::vector<RangeLoad> messages_in(const MessageIndex& index, Range range) {
+  BlockWeights weights;
+  weights.add(index.groups(range));
+  return std::move(weights).pieces();
+}
+
+}  // namespace
 
 std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
                                const MessageIndex* index) {
   std::vector<RangeLoad> pieces;
+  TileScale scale(shard.tile_bytes_each);
   for (const Range range : ranges) {
     for_each_indexed(shard.blocks, range, [&](TileKey key, const Tiles::Block& block) {
-      pieces.push_back({{key, key + 1}, block.cost_ns[key % kBlockTiles], shard.tile_bytes_each});
+      pieces.push_back({{key, key + 1}, block.cost_ns[key % kBlockTiles], scale.weigh(key)});
     });
   }
-  if (!ranges.empty() && shard.inbox.bytes() > budget.negligible_message_bytes()) {
+  // The weight of a checkpoint's messages is known to its index, and is not read again for each chunk.
+  const u64 weight = index != nullptr ? index->weight() : shard.inbox.weight();
+  if (!ranges.empty() && weight > budget.negligible_message_bytes()) {
     const Range all{ranges.front().from, ranges.back().end};
-    const auto messages = index != nullptr ? messages_by_block(index->groups(all))
-                                           : messages_by_block(MessageIndex::of(shard.inbox).groups(all));
+    const auto messages = index != nullptr ? messages_in(*index, all) : messages_by_block(shard.inbox);
     pieces = overlay(pieces, surplus_of(messages, shard, budget, ranges));
   }
   return pieces;
 }
 
 std::vector<RangeLoad> messages_by_block(std::span<const Batch> batches) {
-  std::vector<BatchGroup> groups;
-  for (const Batch& batch : batches) groups.push_back({batch.block, {}, sizeof(BatchHeader) + batch.items.size()});
-  std::ranges::sort(groups, {}, &BatchGroup::block);
-  return messages_by_block(groups);
+  BlockWeights weights;
+  weights.add(batches);
+  return std::move(weights).pieces();
 }
 
-std::vector<RangeLoad> messages_by_block(std::span<const BatchGroup> groups) {
-  std::vector<RangeLoad> pieces;
-  for (const BatchGroup& group : groups) {
-    if (pieces.empty() || pieces.back().range.from != group.block) pieces.push_back({whole_block(group.block)});
-    pieces.back().bytes += group.bytes;
-  }
-  return pieces;
+std::vector<RangeLoad> messages_by_block(const Inbox& inbox) {
+  BlockWeights weights;
+  for (const auto& part : inbox.sorted) weights.add(part->groups());
+  for (const Bytes& batches : inbox.unparsed) weights.add(inbox.format->parse(batches.span()));
+  return std::move(weights).pieces();
 }
 
 std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const ShardView& shard,

@@ -7,14 +7,14 @@
 
 namespace tickgrid {
 
-/// The tiles and the messages in the ranges, tile by tile. If no index of the messages is given, one is built when they
-/// are too many to ignore.
+/// The tiles and the messages in the ranges, tile by tile. An index of the messages saves reading them all.
 std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
                                const MessageIndex* index = nullptr);
 
-/// A piece for each block that has messages. Its bytes are those of the messages themselves.
+/// A piece for each block that has messages, or for each few if they are very many. Its bytes are the weight of the
+/// messages themselves.
 std::vector<RangeLoad> messages_by_block(std::span<const Batch> batches);
-std::vector<RangeLoad> messages_by_block(std::span<const BatchGroup> groups);
+std::vector<RangeLoad> messages_by_block(const Inbox& inbox);
 
 /// Of such pieces, what lies in the ranges and is more than the tiles there have room for, as bytes of tiles.
 std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const ShardView& shard,

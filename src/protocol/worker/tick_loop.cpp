@@ -192,6 +192,7 @@ void TickLoop::reach_boundary() {
   phase_ = AtBoundary{};
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
+  waiting_message_bytes_ = shard_->inbox().weight();
   if (const auto& expect_memory = context_.options.expect_memory)
     expect_memory(
         budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
@@ -220,9 +221,13 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   return kNever;
 }
 
+u64 TickLoop::relay_room_bytes() const {
+  return budget_.relay_bytes(shard_->tiles().weight(), std::max(waiting_message_bytes_, inherited_message_bytes_));
+}
+
 PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
-  const u64 message_bytes = std::max(shard_->inbox().bytes(), inherited_message_bytes_);
-  return {budget_.answer_bytes(shard_->tiles().bytes(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
+  const u64 message_bytes = std::max({shard_->inbox().bytes(), waiting_message_bytes_, inherited_message_bytes_});
+  return {budget_.answer_bytes(shard_->tiles().weight(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
 }
 
 /// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
@@ -268,7 +273,7 @@ void TickLoop::begin_tick(Instant now, Instant due) {
   sender_.begin(tick_);
   limit_received(0);
   inherited_digest_ = shard_->tiles().sum().digest;
-  inherited_message_bytes_ = shard_->inbox().bytes();
+  inherited_message_bytes_ = waiting_message_bytes_;
   shard_job_.start(stepper_->begin(plan_tick(), pages_.contents()));
   phase_ = Stepping{};
 }
@@ -298,7 +303,7 @@ Instant TickLoop::advance(Instant /*now*/, AwaitingPages& /*awaiting*/) {
 }
 
 void TickLoop::limit_received(u64 sent_bytes) {
-  receiver_.limit_messages(budget_.most_received_bytes(shard_->tiles().bytes(), sent_bytes));
+  receiver_.limit_messages(budget_.most_received_bytes(shard_->tiles().weight(), sent_bytes));
 }
 
 void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
@@ -347,8 +352,7 @@ void TickLoop::report(const TickOutcome& outcome) {
 
 std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> dropped) const {
   const ShardView shard = shard_->view();
-  const std::vector<RangeLoad> messages =
-      overlay(messages_by_block(MessageIndex::of(shard.inbox).groups(kAllKeys)), dropped);
+  const std::vector<RangeLoad> messages = overlay(messages_by_block(shard.inbox), dropped);
   const double known = std::min(double(inherited_message_bytes_) / double(total_of(messages).bytes), 1.0);
   std::vector<RangeLoad> added = surplus_of(messages, shard, budget_, neighbours_.owned_next);
   for (RangeLoad& piece : added) piece.bytes -= u64(known * double(piece.bytes));
@@ -358,8 +362,9 @@ std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> d
 void TickLoop::overflow(std::span<const RangeLoad> message_load) {
   std::vector<RangeLoad> tiles;
   const u64 bytes_each = shard_->tiles().bytes_each();
-  for (const TileKey key : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes_each, bytes_each});
-  std::ranges::sort(tiles, {}, &RangeLoad::range);
+  std::ranges::sort(last_outcome_.made);
+  TileScale scale(bytes_each);
+  for (const TileKey key : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes_each, scale.weigh(key)});
   effects_.warn("overflow",
                 fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of messages", tick_,
                             tiles.size(), last_outcome_.sent_bytes));
@@ -406,7 +411,7 @@ Instant TickLoop::busy_poll_until() const {
 void TickLoop::describe(WorkerBeat& beat) const {
   beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
   beat.whole_tick = whole_tick_;
-  beat.tile_bytes = shard_->tiles().bytes();
+  beat.tile_bytes = shard_->tiles().weight();
   beat.missed_bulletin |= short_of_lookahead();
   beat.uploading = checkpoint_.uploading();
   beat.latest_order = checkpoint_.latest_order();

@@ -35,6 +35,8 @@ class TickLoop {
 
   Instant advance(Instant now);
   Instant busy_poll_until() const;
+  /// How much it may hold of the frames that it passes on for others.
+  u64 relay_room_bytes() const;
 
   /// Fills in how it is doing.
   void describe(WorkerBeat& beat) const;
@@ -101,6 +103,8 @@ class TickLoop {
       AwaitingNeighbours{};
   std::optional<Tick> whole_tick_;
   u64 inherited_digest_ = 0;
+  /// The weight of the inbox at the last boundary, and when the last step began.
+  u64 waiting_message_bytes_ = 0;
   u64 inherited_message_bytes_ = 0;
   TickOutcome last_outcome_;
   u64 received_ = 0;  ///< see Activity::received

@@ -1,6 +1,8 @@
 // The worker: it follows the leader's schedule, and runs one tick loop in each generation that has it in its roster.
 #include <fmt/format.h>
 
+#include <atomic>
+
 #include "protocol/codec.hpp"
 #include "protocol/worker/link_warmer.hpp"
 #include "protocol/worker/tick_loop.hpp"
@@ -113,13 +115,24 @@ class Worker final : public Machine {
   }
 
   /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
+  /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
   void pass_on(Relay relay) {
+    if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
+      if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
+      frame->batches = count_while_held(frame->batches);
+    }
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
     std::visit(
         [&](auto& message) {
           effects_.sends.push_back({.to = relay.to, .lane = lane, .message = std::move(message), .best_effort = true});
         },
         relay.message);
+  }
+
+  Bytes count_while_held(const Bytes& batches) {
+    *relayed_bytes_ += batches.size();
+    const auto release = [batches, relayed = relayed_bytes_](const void*) { *relayed -= batches.size(); };
+    return {std::shared_ptr<const void>(batches.data(), release), batches.span()};
   }
 
   void terminate() {
@@ -238,6 +251,8 @@ class Worker final : public Machine {
   std::unique_ptr<TickLoop> loop_;
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
+  /// Of the frames that it has passed on, and that its links still hold.
+  std::shared_ptr<std::atomic<u64>> relayed_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::string alarm_;
   bool leaving_ = false;
   bool news_ = false;

@@ -96,6 +96,28 @@ TEST_F(Exchange, TilesThatComeByARelayTakeNoRoomFromMessages) {
   EXPECT_FALSE(receiver.dropped().empty());
 }
 
+TEST_F(Exchange, ScatteredMessagesTakeRoomForTheirIndexes) {
+  Buffer batches;
+  for (int n = 0; n < 200; ++n) batches.append(batch_of(Contents::far_messages, 8).span());
+  receiver.limit_messages(2 * batches.size());
+  receiver.add({.epoch = Epoch{1}, .sender = WorkerId{1}, .batches = batches.share()});
+  EXPECT_TRUE(receiver.over_limit());
+}
+
+TEST_F(Exchange, AWorkerHoldsOnlyAsMuchForOthersAsItHasRoomFor) {
+  const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
+  const auto pass_on = [&](std::size_t bytes) {
+    worker->handle(now, Received{"1", Relay{"2", Frame{.batches = batch_of(Contents::far_messages, bytes)}}});
+    return worker->take_effects().sends;
+  };
+  std::vector<Send> queued;
+  for (int n = 0; n < 50; ++n) std::ranges::move(pass_on(1 * MiB), std::back_inserter(queued));
+  EXPECT_GE(queued.size(), 2);
+  EXPECT_LE(queued.size(), 5);
+  queued.clear();
+  EXPECT_EQ(pass_on(8 * MiB).size(), 1);
+}
+
 TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   context.schedule.apply(CheckpointOrder{LogIndex{1}, 4, {stores}, 1h});

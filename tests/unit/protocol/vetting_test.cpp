@@ -33,8 +33,9 @@ Input four_tiles(int place, Tick delay = 0) {
   return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[{},{},640,9,0]]}}}})", delay, 640 * (place + 1))};
 }
 
+/// With four in each block.
 InputRoom room_for_tiles(u64 tiles) {
-  const u64 bytes = tiles * tile_bytes(hotspot()->schema());
+  const u64 bytes = tiles * (tile_bytes(hotspot()->schema()) + Tiles::kTileWeight) + tiles / 4 * Tiles::kBlockWeight;
   return {.log_bytes = MiB,
           .most_input_memory_bytes = kAmpleBytes,
           .capacity_bytes = kAmpleBytes,
@@ -58,7 +59,7 @@ TEST(Vetting, EachIgnitionTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
               ElementsAre(Outcome::done, Outcome::done, Outcome::invalid, Outcome::done, Outcome::done));
   ASSERT_EQ(batch.reservations.size(), 2);
   EXPECT_EQ(batch.reservations[0].tick, 500'010);
-  EXPECT_EQ(batch.reservations[0].bytes, 4 * tile_bytes(hotspot()->schema()));
+  EXPECT_EQ(batch.reservations[0].bytes, room_for_tiles(4).free_bytes);
   EXPECT_EQ(batch.ignitions.at(10).count, 4);
   EXPECT_EQ(batch.ignitions.at(17).count, 0) << "a refused input has stayed in the model";
 }
@@ -67,6 +68,13 @@ constexpr u32 kEveryCell = 65536;
 
 Input disc(u32 radius) {
   return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[0,64000,64000,{},0]]}}}})", radius)};
+}
+
+TEST(Vetting, TilesInBlocksOfTheirOwnNeedMoreRoom) {
+  // The first lies on the corner of four blocks.
+  const std::array inputs{disc(9), four_tiles(0)};
+  EXPECT_THAT(outcomes(vet(*hotspot(), inputs, room_for_tiles(4), kLastTick)),
+              ElementsAre(Outcome::invalid, Outcome::done));
 }
 
 TEST(Vetting, AnIgnitionBeyondTheEndOfThisLaunchNeedsRoomToo) {
