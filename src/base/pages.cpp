@@ -46,12 +46,12 @@ class Spares {
   std::vector<Pages> take_any(std::size_t size) {
     const std::lock_guard lock(mutex_);
     std::vector<Runs::iterator> by_length;
-    for (auto run = runs_.begin(); run != runs_.end(); ++run) by_length.push_back(run);
+    for (auto run = runs_.begin(); size > 0 && run != runs_.end(); ++run) by_length.push_back(run);
     std::ranges::stable_sort(by_length, {}, [](Runs::iterator run) { return run->second; });
     std::vector<Pages> taken;
-    for (std::size_t left = size; left > 0 && taken.size() < by_length.size(); left -= taken.back().size()) {
-      const auto shortest = by_length[taken.size()];
-      taken.push_back(split_off(shortest, std::min(left, shortest->second)));
+    for (const Runs::iterator run : by_length) {
+      if (size == 0) break;
+      size -= taken.emplace_back(split_off(run, std::min(size, run->second))).size();
     }
     return taken;
   }
@@ -95,8 +95,8 @@ Spares& spares() {
 /// Taken or spare.
 std::atomic<std::size_t> mapped_bytes = 0;
 
-/// Linux maps downwards, so the highest aligned pages adjoin those before and merge with them. With a gap beside each,
-/// a process would run out of mappings at 127 GiB.
+/// Linux maps downwards. Keeping the highest pages leaves no gap to the mapping before, so the two become one, and a
+/// process may have only 65,530.
 Pages map_aligned(std::size_t size) {
   void* mapped = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();

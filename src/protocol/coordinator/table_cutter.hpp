@@ -32,8 +32,8 @@ class TableCutter {
                                                  const std::shared_ptr<const IgnitedTiles>& ignitions,
                                                  const OverflowReports& overflows,
                                                  const std::shared_ptr<const Kernel>& model);
-  /// The workers are told apart by their ids alone, since their capacities may change with every heartbeat.
-  std::shared_ptr<const Table> table(const std::shared_ptr<const StartingLoad>& load,
+  /// The workers are told apart by their processes alone, since their capacities may change with every heartbeat.
+  std::shared_ptr<const Table> table(const std::shared_ptr<const StartingLoad>& load, const Roster& roster,
                                      std::span<const WorkerCapacity> workers);
   /// A generation has begun, and the next one will need answers of its own.
   void clear();
@@ -71,7 +71,7 @@ class TableCutter {
   /// The key is the checkpoint's order, the hash of the ignitions, and the number of overflows.
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> load_;
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> least_load_;
-  Cached<std::pair<std::shared_ptr<const StartingLoad>, std::vector<WorkerId>>, Table> table_;
+  Cached<std::pair<std::shared_ptr<const StartingLoad>, std::map<WorkerId, Incarnation>>, Table> table_;
 };
 
 }  // namespace tickgrid
