@@ -43,6 +43,9 @@ class Recovery {
   /// The load for which the table of the last Restart was cut.
   std::shared_ptr<const std::vector<RangeLoad>> load_of_cut() const { return {load_of_cut_, &load_of_cut_->pieces}; }
 
+  /// Whether the tick after the saved one could fit in the workers that are here. Nothing while jobs are finding out.
+  std::optional<bool> next_tick_may_fit() const;
+
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
   std::optional<Tick> barrier() const;
 
@@ -78,6 +81,9 @@ class Recovery {
   std::optional<Prospect> size_up(Leavers leavers) const;
   /// Likewise, with only as many of the leavers as the grid needs.
   std::optional<Prospect> size_up_best() const;
+  /// On all the workers. If it is not expected to fit but could, then as it would be at best.
+  std::optional<Prospect> size_up_last_resort() const;
+  OverflowReports overflows_in(Tick tick) const;
   std::vector<WorkerCapacity> capacities_in(const Roster& roster, Tick first_tick) const;
   /// Whether a new generation would fit, and would do without this worker.
   bool would_leave_out(const Member& worker) const;

@@ -33,8 +33,9 @@ Input four_tiles(int place, Tick delay = 0) {
   return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[{},{},640,9,0]]}}}})", delay, 640 * (place + 1))};
 }
 
+/// With four in each block.
 InputRoom room_for_tiles(u64 tiles) {
-  const u64 bytes = tiles * tile_bytes(hotspot()->schema());
+  const u64 bytes = tiles * (tile_bytes(hotspot()->schema()) + Tiles::kTileWeight) + tiles / 4 * Tiles::kBlockWeight;
   return {.log_bytes = MiB,
           .most_input_memory_bytes = kAmpleBytes,
           .capacity_bytes = kAmpleBytes,
@@ -58,7 +59,7 @@ TEST(Vetting, EachIgnitionTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
               ElementsAre(Outcome::done, Outcome::done, Outcome::invalid, Outcome::done, Outcome::done));
   ASSERT_EQ(batch.reservations.size(), 2);
   EXPECT_EQ(batch.reservations[0].tick, 500'010);
-  EXPECT_EQ(batch.reservations[0].bytes, 4 * tile_bytes(hotspot()->schema()));
+  EXPECT_EQ(batch.reservations[0].bytes, room_for_tiles(4).free_bytes);
   EXPECT_EQ(batch.ignitions.at(10).count, 4);
   EXPECT_EQ(batch.ignitions.at(17).count, 0) << "a refused input has stayed in the model";
 }
@@ -69,9 +70,36 @@ Input disc(u32 radius) {
   return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[0,64000,64000,{},0]]}}}})", radius)};
 }
 
+TEST(Vetting, TilesInBlocksOfTheirOwnNeedMoreRoom) {
+  // The first lies on the corner of four blocks.
+  const std::array inputs{disc(9), four_tiles(0)};
+  EXPECT_THAT(outcomes(vet(*hotspot(), inputs, room_for_tiles(4), kLastTick)),
+              ElementsAre(Outcome::invalid, Outcome::done));
+}
+
 TEST(Vetting, AnIgnitionBeyondTheEndOfThisLaunchNeedsRoomToo) {
   const std::array inputs{four_tiles(0, 500), four_tiles(1, 500)};
   EXPECT_THAT(outcomes(vet(*hotspot(), inputs, room_for_tiles(5), 100)), ElementsAre(Outcome::done, Outcome::invalid));
+}
+
+TEST(Vetting, AnInputIsWeighedAtItsLargest) {
+  const auto spot = [](std::string_view later_key) {
+    return Input{10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[0,5000000,5000000,5,0],{}]}}}})", later_key)};
+  };
+  InputRoom room = room_for_tiles(100);
+  room.growth_bytes = room_for_tiles(1600).free_bytes;
+  const std::array inputs{
+      spot("[1,5000000,5000000,1000000,0]"),           // a vast disc
+      spot("[1,5000000,5000000,100000,99999]"),        // few cells in many tiles
+      spot("[900000,5000000,5000000,100000,100000]"),  // a vast ring that has gone out by its last key
+      spot("[2000000000,5000000,5000000,1000000,0]"),  // the run ends while its radius is 500
+      spot("[50,5000000,5000000,1000,0]"),             // about 830 tiles
+      spot("[50,5000000,5000000,1000,0]")};
+  const VettedBatch batch = vet(*hotspot(), inputs, room, kLastTick);
+  EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::invalid, Outcome::invalid, Outcome::invalid, Outcome::done,
+                                           Outcome::done, Outcome::invalid));
+  ASSERT_FALSE(batch.reservations.empty());
+  EXPECT_NEAR(double(batch.reservations.back().growth_bytes) / double(tile_bytes(hotspot()->schema())), 830, 20);
 }
 
 TEST(Vetting, AnIgnitionNeedsRoomForTheMessagesThatItSendsAtOnce) {
