@@ -15,7 +15,7 @@ called saved was never looked at again.
   manifest is witnessed like any other before the old one is released.
 
 `test_removal.py` shows it on real processes, and `custody_test.cpp` in the simulator, which also draws `remove a store`. The spin model
-is unchanged: it has one checkpoint, and no notion of where the copies are.
+has the second save, but no notion of where the copies are.
 
 Removing a machine now takes as long as copying its chunks, and a `node` exits 1 if that outlasts `--grace` or cannot be done. A `save`
 of a tick that is saved already takes a few heartbeats and a read of the checkpoint. `StoreBeat`, `Keep`, `Status` and `Witnessed` have new fields.

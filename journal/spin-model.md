@@ -13,7 +13,7 @@ checkpoint orders, a publishing cursor in each coordinator, workers that hear an
   deposed or not, so it is the worst case, and the cursors went.
 - A worker hears of later seals only when it is stuck, so it acts on the oldest view that it could have.
 
-`make test` runs three smaller sizes that together cover three terms, two cutovers and three ticks, and nine planted
+`make test` runs four smaller sizes that together cover three terms, two cutovers, three ticks and a second save, and eleven planted
 mistakes, each of which must break the assertion that it should. The full three ticks are
 `spin -DTICKS=3 -a protocol.pml`.
 
@@ -21,4 +21,4 @@ mistakes, each of which must break the assertion that it should. The full three 
 only when t+1 is sealed, and after a rollback a new input must go beyond the *old* generation's horizon.
 
 **What it leaves out.** It is a model of the design, not of the code: two workers, one moving range, one rollback, one
-checkpoint, and an etcd that is right. Archives, repair, queries and an etcd that loses writes are left to the simulator.
+saved tick, which is saved again if it loses its copies while the run rests on it, and an etcd that is right. Archives, repair, queries and an etcd that loses writes are left to the simulator.

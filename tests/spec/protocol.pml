@@ -24,6 +24,9 @@
 #ifndef CHECKPOINTS
 #define CHECKPOINTS 1
 #endif
+#ifndef SAVES
+#define SAVES 1 /* with 2, the saved tick may lose its copies, and is saved again if the run rests on it */
+#endif
 #define GENERATIONS 2
 #define NONE 0
 
@@ -37,6 +40,8 @@ typedef Schedule {
   byte input_tick;
   byte checkpoint_tick;
   byte saved_tick;
+  byte order; /* counts the checkpoints that were ordered, since two may be of one tick */
+  byte saved_order;
   byte restarted_after
 }
 
@@ -58,7 +63,8 @@ typedef Chunk {
 Schedule etcd;
 Schedule told[2]; /* what each coordinator has sent to the workers, which is also what it believes */
 Step steps[GENERATIONS * TICKS * 2];
-Chunk chunks[2];
+Chunk chunks[SAVES * 2];
+bit copies_lost; /* those of the first order */
 byte cutovers;
 
 /* What clients have seen. */
@@ -66,6 +72,7 @@ byte highest_published;
 byte acknowledged_input;
 
 #define step(generation, tick, worker) steps[(((generation) - 1) * TICKS + (tick) - 1) * 2 + (worker)]
+#define chunk(order, worker) chunks[((order) - 1) * 2 + (worker)]
 #define owner(schedule, tick) ((schedule.owners >> (tick)) & 1)
 #define ticks_from(tick) (((1 << (TICKS + 2)) - 1) >> (tick) << (tick))
 #define larger(a, b) ((a) > (b) -> (a) : (b))
@@ -80,6 +87,8 @@ inline copy(to, from) {
   to.input_tick = from.input_tick;
   to.checkpoint_tick = from.checkpoint_tick;
   to.saved_tick = from.saved_tick;
+  to.order = from.order;
+  to.saved_order = from.saved_order;
   to.restarted_after = from.restarted_after
 }
 
@@ -111,6 +120,20 @@ inline copy(to, from) {
 #define QUORUM 2
 #endif
 
+#ifdef BUG_PARTS_OF_FIRST_SAVE_COUNT
+#define counts(worker) (chunk(1, worker).synced >= QUORUM)
+#else
+#define counts(worker) (chunk(mine.order, worker).synced >= QUORUM)
+#endif
+
+#ifdef BUG_SECOND_SAVE_OF_A_TICK_LEFT
+#define rests_on_saved_tick true
+#else
+#define rests_on_saved_tick (mine.horizon == mine.saved_tick + 1)
+#endif
+
+#define saved_is_in_danger (copies_lost && mine.saved_order == 1)
+
 inline write() {
 #ifdef BUG_TELL_BEFORE_WRITE
   if
@@ -134,6 +157,10 @@ inline take_over() {
 
 /* The new table has the range on the other worker, whoever may still be stepping it in the old generation. */
 inline restart() {
+  if
+  :: saved_is_in_danger -> mine.saved_tick = NONE; mine.saved_order = NONE
+  :: else
+  fi;
   mine.generation++;
   mine.replay_through = larger(mine.horizon, mine.replay_through);
   mine.owners = (owner(mine, mine.saved_tick + 1) -> 0 : ticks_from(0));
@@ -158,7 +185,8 @@ inline seal() {
   fi;
   if
   :: CHECKPOINTS && mine.generation == 1 && mine.checkpoint_tick == NONE && mine.horizon + 1 < TICKS ->
-     mine.checkpoint_tick = mine.horizon + 1
+     mine.checkpoint_tick = mine.horizon + 1;
+     mine.order = 1
   :: true
   fi;
   mine.horizon++;
@@ -172,9 +200,16 @@ end:
   :: atomic { may_write && mine.horizon <= TICKS -> seal() }
   :: d_step { may_write && mine.generation < GENERATIONS -> restart() }
   :: d_step {
-       may_write && mine.saved_tick < mine.checkpoint_tick && chunks[0].synced >= QUORUM && chunks[1].synced >= QUORUM ->
+       may_write && mine.checkpoint_tick != NONE && mine.saved_order < mine.order && counts(0) && counts(1) ->
        assert(mine.checkpoint_tick <= highest_published);
        mine.saved_tick = mine.checkpoint_tick;
+       mine.saved_order = mine.order;
+       write()
+     }
+  :: d_step { SAVES > 1 && !copies_lost && etcd.generation == 1 && etcd.saved_order == 1 -> copies_lost = true }
+  :: d_step {
+       may_write && mine.generation == 1 && mine.order == 1 && saved_is_in_danger && rests_on_saved_tick ->
+       mine.order++;
        write()
      }
   od
@@ -199,17 +234,18 @@ end:
 #endif
 
 #define sent step(view.generation, tick, me)
-#define owes_snapshot (tick != NONE && tick == view.checkpoint_tick && !chunks[me].synced)
-#define survives(chunk) (chunk.synced - 1 > 0)
+#define owes_snapshot (tick != NONE && tick == view.checkpoint_tick && !chunk(view.order, me).synced)
+#define saved(worker) chunk(view.saved_order, worker)
+#define survives(worker) (saved(worker).synced - 1 > 0 && !(copies_lost && view.saved_order == 1))
 
 inline load() {
   tick = view.restarted_after;
   ignited = NONE;
   if
   :: tick != NONE ->
-     assert(survives(chunks[0]) && survives(chunks[1]));
-     assert(chunks[0].holds_range + chunks[1].holds_range == 1);
-     ignited = chunks[me].ignited
+     assert(survives(0) && survives(1));
+     assert(saved(0).holds_range + saved(1).holds_range == 1);
+     ignited = saved(me).ignited
   :: else
   fi;
   holds_range = (owner(view, tick + 1) == me);
@@ -219,7 +255,9 @@ inline load() {
 inline hear(bulletin) {
   if
   :: bulletin.generation != view.generation -> copy(view, bulletin); load()
-  :: else -> copy(view, bulletin)
+  :: else ->
+     assert(bulletin.order <= view.order || tick <= bulletin.checkpoint_tick);
+     copy(view, bulletin)
   fi
 }
 
@@ -261,7 +299,8 @@ inline receive(frame) {
 /* The highest term wins. A worker hears of later seals only once it is stuck, so it acts on the oldest view it could. */
 #define stuck (phase == WHOLE && tick < TICKS && !sealed(tick + 1))
 #define news(bulletin) (bulletin.term >= view.term && bulletin.horizon > bulletin.restarted_after && \
-                        (bulletin.generation != view.generation || stuck && bulletin.horizon > view.horizon))
+                        (bulletin.generation != view.generation || \
+                         stuck && (bulletin.horizon > view.horizon || bulletin.order > view.order)))
 
 proctype worker(bit me) {
   Schedule view;
@@ -279,11 +318,12 @@ end:
 #endif
   :: d_step {
        may_snapshot && owes_snapshot ->
-       chunks[me].synced = 1;
-       chunks[me].holds_range = holds_range;
-       chunks[me].ignited = ignited
+       chunk(view.order, me).synced = 1;
+       chunk(view.order, me).holds_range = holds_range;
+       chunk(view.order, me).ignited = ignited
      }
-  :: d_step { chunks[me].synced == 1 -> chunks[me].synced++ }
+  :: d_step { chunk(1, me).synced == 1 -> chunk(1, me).synced++ }
+  :: d_step { SAVES > 1 && chunk(SAVES, me).synced == 1 -> chunk(SAVES, me).synced++ }
   od
 }
 

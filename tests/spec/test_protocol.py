@@ -11,6 +11,7 @@ SIZES = [
     "TICKS=2 TERMS=3 CUTOVERS=2",
     "TICKS=3 TERMS=1",
     "TICKS=3 CUTOVERS=2 INPUTS=0 CHECKPOINTS=0",
+    "TICKS=2 SAVES=2",
 ]
 # Each is looked for with only the features that it needs, and must break the assertion that has these words.
 MISTAKES = {
@@ -23,6 +24,8 @@ MISTAKES = {
     "BUG_FRAME_OF_OLD_GENERATION": "next_owner|stepped_range",
     "BUG_SNAPSHOT_BEFORE_MARKER": "holds_range|checkpoint_tick",
     "BUG_MANIFEST_ON_MINORITY": "synced",
+    "BUG_PARTS_OF_FIRST_SAVE_COUNT SAVES=2 INPUTS=0": "synced",
+    "BUG_SECOND_SAVE_OF_A_TICK_LEFT SAVES=2 INPUTS=0 TICKS=3": "checkpoint_tick",
 }
 
 
@@ -44,5 +47,5 @@ def test_no_state_breaks_a_promise(tmp_path, size):
 
 @pytest.mark.parametrize("mistake", MISTAKES)
 def test_a_planted_mistake_is_found(tmp_path, mistake):
-    printed = verify(tmp_path, f"TICKS=2 {mistake}")
+    printed = verify(tmp_path, mistake if "TICKS" in mistake else f"TICKS=2 {mistake}")
     assert re.search(f"assertion violated.*({MISTAKES[mistake]})", printed), printed
