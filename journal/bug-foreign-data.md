@@ -23,8 +23,8 @@ the log goes, and they go on without it (`tests/cluster/test_lost_owner.py`). Bo
 took both copies that had just been restored by hand. That has no test. A store's folder without an owner still stops its `node`, and `up` refuses
 either kind.
 
-**Still open** (`tests/known_issues/test_foreign_data.py`). A second run of the very same name, with empty stores, is the same to us as the first
-run after the loss of its stores. And after a power cut, one of three machines whose store has lost both owner files keeps the run from resuming.
+**Still open** (`tests/known_issues/test_foreign_data.py`). (A second run of the very same name was [mended later](bug-empty-stores-confirm-any-log.md).)
+After a power cut, one of three machines whose store has lost both owner files keeps the run from resuming.
 
 **Tests.** `tests/cluster/test_identity.py`, `tests/cluster/test_earlier_run.py`, `StoreTest` and `EtcdStanding`.
 

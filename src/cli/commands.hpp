@@ -77,7 +77,7 @@ struct StatusArguments {
 
 struct OrderArguments {
   RunLocation where;
-  /// "pause", "resume", "save" or "stop".
+  /// "pause", "resume", "save", "stop" or "trust-log".
   std::string order;
 };
 

@@ -1,6 +1,7 @@
 #include "cli/launcher.hpp"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include "io/process/ports.hpp"
 #include "io/process/resources.hpp"
@@ -34,7 +35,11 @@ void Launcher::start(const CoordinatorArguments& coordinator) {
 }
 
 void Launcher::start(const StoreArguments& store) {
-  start({.role = "store", .data_dir = store.data}, store.role, {"--data=" + store.data.string()}, kStoreNiceness);
+  std::vector<std::string> more{"--data=" + store.data.string()};
+  // It has no name, so nothing but this process can bring it back. It stays open for as long as that lives.
+  const int memory = ::memfd_create("witness", MFD_CLOEXEC);
+  if (memory != -1) more.emplace_back("--supervised");
+  start({.role = "store", .data_dir = store.data}, store.role, std::move(more), kStoreNiceness, memory);
 }
 
 void Launcher::start(const GatewayArguments& gateway) {
@@ -43,7 +48,8 @@ void Launcher::start(const GatewayArguments& gateway) {
   start({"gateway"}, gateway.role, std::move(more));
 }
 
-void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness) {
+void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness,
+                     int shared) {
   std::vector<std::string> words{listing.role, role.scenario, fmt::format("--id={}", role.id)};
   const auto add = [&](std::string_view option, const std::string& value) {
     if (!value.empty()) words.push_back(fmt::format("--{}={}", option, value));
@@ -64,10 +70,11 @@ void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std
   listing.address =
       role.advertise.empty() ? role.listen : join_address({role.advertise, parse_address(role.listen).port});
   listing.metrics = role.metrics;
-  supervisor_.start(
-      std::move(listing),
-      plain_job(
-          {.program = executable_, .arguments = std::move(words), .niceness = niceness, .is_this_program = true}));
+  supervisor_.start(std::move(listing), plain_job({.program = executable_,
+                                                   .arguments = std::move(words),
+                                                   .niceness = niceness,
+                                                   .is_this_program = true,
+                                                   .shared = shared}));
 }
 
 }  // namespace tickgrid

@@ -16,7 +16,8 @@ class Launcher {
   void start(const GatewayArguments& gateway);
 
  private:
-  void start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness = 0);
+  void start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness = 0,
+             int shared = -1);
 
   Supervisor& supervisor_;
   Path executable_;

@@ -108,7 +108,7 @@ int run(const OrderArguments& order) {
   if (const auto outcome = outcomes.find(order.order); outcome != outcomes.end()) {
     fmt::print("{} {}\n", outcome->second, json::serialize(json::parse(answer).at("tick")));
   } else {
-    fmt::print("resumed\n");
+    fmt::print("{}\n", order.order == "resume" ? "resumed" : "the log is trusted");
   }
   return 0;
 }

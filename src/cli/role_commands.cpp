@@ -67,6 +67,7 @@ void add_store(CommandLine& line) {
   auto [command, store] = line.add<StoreArguments>(kGroup, "store", "Keep checkpoints and tick records");
   add_follower(command, store.role);
   command.add_option("--data", store.data, "Its folder")->required();
+  command.add_flag("--supervised", store.is_supervised)->group("");
 }
 
 void add_gateway(CommandLine& line) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <sys/prctl.h>
+#include <unistd.h>
 #include <csignal>
 
 #include <cerrno>
@@ -16,6 +17,7 @@
 #include "io/log.hpp"
 #include "io/process.hpp"
 #include "io/process/build.hpp"
+#include "io/process/child.hpp"
 #include "io/process/ports.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/store/store.hpp"
@@ -61,6 +63,12 @@ HostOptions crowded_host_options(const RoleArguments& role, const Scenario& scen
 std::string machine_of(const RoleArguments& role) { return role.machine.empty() ? host_name() : role.machine; }
 
 Incarnation new_incarnation() { return Incarnation{random_word()}; }
+
+/// It is empty at first. Only the first write can fail, and that leaves it so.
+void use_supervisors_memory(StoreOptions& store) {
+  std::ignore = ::pread(kSharedDescriptor, &store.remembered, sizeof store.remembered, 0);
+  store.remember = [](LogIndex index) { std::ignore = ::pwrite(kSharedDescriptor, &index, sizeof index, 0); };
+}
 
 }  // namespace
 
@@ -124,10 +132,12 @@ int run(const StoreArguments& store, Models models) {
   // Only now is the folder locked against other stores.
   claim_folder(store.data, owner,
                [](const std::string& text) { write_log(Note::Level::warning, "owner_damaged", text); });
-  return host.run(*make_store({.self = {StoreId{role.id}, host.address(), machine_of(role)},
-                               .incarnation = new_incarnation(),
-                               .coordinators = role.coordinators,
-                               .files = host.files()}));
+  StoreOptions options{.self = {StoreId{role.id}, host.address(), machine_of(role)},
+                       .incarnation = new_incarnation(),
+                       .coordinators = role.coordinators,
+                       .files = host.files()};
+  if (store.is_supervised) use_supervisors_memory(options);
+  return host.run(*make_store(std::move(options)));
 }
 
 int run(const GatewayArguments& gateway, Models models) {

@@ -40,6 +40,8 @@ struct CoordinatorArguments {
 struct StoreArguments {
   RoleArguments role;
   Path data;
+  /// kSharedDescriptor is a few bytes of its supervisor's memory.
+  bool is_supervised = false;
 };
 
 struct GatewayArguments {

@@ -188,6 +188,7 @@ void add_user_commands(CommandLine& line) {
   add_order(line, "resume", "Go on after a pause");
   add_order(line, "save", "Take a checkpoint now, and wait until it is saved");
   add_order(line, "stop", "Save, and have every process exit");
+  add_order(line, "trust-log", "Vouch for etcd's log where the stores cannot. A mistake can lose inputs");
   add_upgrade(line);
   add_export(line);
   add_verify(line);

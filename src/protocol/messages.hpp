@@ -288,7 +288,7 @@ struct StoreBeat {
   bool leaving = false;
   /// Of `witnessed`.
   Provenance provenance;
-  /// This process has caught up with a leader. Until then its disk may be old, and lack what it once witnessed.
+  /// It has caught up with a leader, or its supervisor knows its disk. Otherwise it may lack what it once witnessed.
   bool is_current = false;
 };
 
@@ -462,8 +462,10 @@ struct Command {
     Tick ticks = 0;
     u64 fingerprint = 0;
   };
+  /// The operator's word that the log is this run's and lacks nothing, where the stores that are up cannot show it.
+  struct TrustLog {};
   /// An Alarm says that the gateway saw a tick published twice with different tallies.
-  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade>;
+  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;

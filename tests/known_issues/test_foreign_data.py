@@ -1,6 +1,5 @@
 """Data of another run that has the same name, and is still mistaken for the run's own."""
 
-import shutil
 import time
 from contextlib import suppress
 
@@ -36,15 +35,6 @@ def comes_to_show(cluster, holds, patience_s=15):
                 return True
         time.sleep(0.1)
     return False
-
-
-@pytest.mark.xfail(strict=False, reason="a second run of one name looks like the first after the loss of its stores")
-def test_a_run_with_empty_stores_does_not_take_over_a_log_of_its_name(cluster):
-    run_until_saved(cluster, 20)
-    for number in range(3):
-        shutil.rmtree(cluster.data(number) / "store")
-    cluster.start(0, 1, 2)
-    assert not comes_to_show(cluster, lambda status: status["state"] == "running")
 
 
 @pytest.mark.xfail(strict=False, reason="the node refuses a store's folder that names nobody, and the others await it")

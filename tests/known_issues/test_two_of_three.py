@@ -1,4 +1,7 @@
-"""Two machines of three hold a majority of everything, but cannot show that neither has an old store."""
+"""Two machines of three hold a majority of everything, but cannot show that neither has an old store.
+
+journal/bug-two-of-three-wait.md shows that whatever passes this diverges after a snapshot has been restored.
+"""
 
 import time
 from contextlib import suppress

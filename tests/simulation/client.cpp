@@ -31,6 +31,10 @@ std::string Client::grievance() const {
   return inputs_.empty() ? "" : "does not know the fate of input " + inputs_.begin()->first;
 }
 
+void Client::trust_log() {
+  ask(Command::TrustLog{}, [](const Result&) {});
+}
+
 void Client::act() {
   Random& random = world_.random;
   world_.timeline.after(random.scale(20ms, 400ms), [this] { act(); });
@@ -173,7 +177,7 @@ void Client::operate() {
   Random& random = world_.random;
   const auto ignore = [](const Result&) {};
   const std::vector<Post*> workers = cluster_.staying_workers();
-  if (referee_.state().books().intent != Intent::run && !random.one_in(3)) {
+  if (referee_.state().books().intent != Intent::run && !referee_.is_kept_paused && !random.one_in(3)) {
     ask(Intent::run, ignore);
   } else if (random.one_in(6)) {
     referee_.ticks_may_be_late = true;

@@ -17,6 +17,7 @@ class Client {
   /// What it still waits for: every tick's record, an answer from the last tick, the fate of its inputs. Empty if
   /// nothing.
   std::string grievance() const;
+  void trust_log();
 
  private:
   using OnResult = std::function<void(const gateway::Result&)>;

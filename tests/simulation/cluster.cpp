@@ -118,7 +118,12 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
       return make_coordinator(scenario, options);
     }
     case Role::store:
-      return make_store({{StoreId{post.id}, address, node}, incarnation, coordinators_, post.drive->open()});
+      return make_store({{StoreId{post.id}, address, node},
+                         incarnation,
+                         coordinators_,
+                         post.drive->open(),
+                         post.remembered,
+                         [&post](LogIndex index) { post.remembered = index; }});
     case Role::gateway:
       break;
   }

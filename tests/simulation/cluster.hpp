@@ -19,6 +19,8 @@ struct Post {
   /// A gateway's machine, while the process is alive.
   gateway::Gateway* gateway = nullptr;
   u64 memory_bytes = 0;
+  /// What a store's supervisor remembers for it.
+  LogIndex remembered{};
   u32 port = 0;
   /// It was drained or destroyed, and is not started again.
   bool retired = false;

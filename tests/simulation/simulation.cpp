@@ -1,6 +1,7 @@
 #include "simulation.hpp"
 
 #include "checkers/promise.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -47,6 +48,11 @@ void Simulation::run() {
       cluster_.replace_lost_stores();
       progressed_at = timeline.now();
     }
+    if (timeline.now() > progressed_at + kPatience / 2 && needs_operators_word()) {
+      ++events_["halted_for_a_word"];
+      clients_.front().trust_log();
+      progressed_at = timeline.now();
+    }
     const Tick before = referee_.state().schedule().recorded();
     pass(kLookEvery);
     if (referee_.state().schedule().recorded() > before) progressed_at = std::max(progressed_at, timeline.now());
@@ -75,15 +81,30 @@ bool Simulation::is_halted_for_lost_stores() {
   const std::size_t left =
       std::ranges::count_if(known, [&](const StoreLocation& store) { return !cluster_.is_retired(store.id); });
   const bool enough_left = 2 * left > known.size() || (2 * left == known.size() && left >= kCopies);
-  // Those that are left cannot confirm the log if too many of them have restarted, and so may have old disks.
-  const std::size_t restarted = std::ranges::count_if(known, [&](const StoreLocation& store) {
-    return !cluster_.is_retired(store.id) && !referee_.is_current(store.id);
-  });
-  const bool may_have_forgotten = 2 * (left - std::min(restarted, (known.size() - 1) / 2)) < known.size();
   // Nobody can know that a lost store did not have the last copy of a saved chunk.
-  const bool has_cause = !enough_left || ((referee_.checkpoint_destroyed || may_have_forgotten) && left < known.size());
+  const bool has_cause = !enough_left || (referee_.checkpoint_destroyed && left < known.size());
   const gateway::Gateway* gateway = cluster_.posts_of(Role::gateway).front()->gateway;
   return has_cause && gateway != nullptr && gateway->overview().status.reason.find("store") != std::string::npos;
+}
+
+/// The stores cannot confirm the log if most are empty, or if one is gone and too many of the rest have lost power.
+bool Simulation::needs_operators_word() {
+  const auto& known = referee_.state().books().stores;
+  std::size_t left = 0;
+  std::size_t rebooted = 0;
+  std::size_t witnesses = 0;
+  for (const StoreLocation& store : known) {
+    if (cluster_.is_retired(store.id)) continue;
+    ++left;
+    rebooted += referee_.is_current(store.id) ? 0 : 1;
+    const Drive::Files& files = cluster_.drive_of(store.id).durable();
+    const auto witness = files.find(std::string(kWitnessFile));
+    witnesses += witness != files.end() && parse_witness_file(witness->second.span()) ? 1 : 0;
+  }
+  const bool may_have_forgotten = 2 * (left - std::min(rebooted, (known.size() - 1) / 2)) < known.size();
+  const bool has_cause = 2 * witnesses < known.size() || (may_have_forgotten && left < known.size());
+  const gateway::Gateway* gateway = cluster_.posts_of(Role::gateway).front()->gateway;
+  return has_cause && gateway != nullptr && gateway->overview().status.reason.find("trust-log") != std::string::npos;
 }
 
 bool Simulation::is_halted_for_memory() {

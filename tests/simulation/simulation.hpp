@@ -30,6 +30,7 @@ class Simulation {
   bool is_halted_for_memory();
   /// Whether the run has halted in one of the cases in which only an operator can do without a store.
   bool is_halted_for_lost_stores();
+  bool needs_operators_word();
 
   Plan plan_;
   World world_;

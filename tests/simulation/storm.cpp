@@ -13,6 +13,8 @@ constexpr Duration kStranded = 30s;
 constexpr std::string_view kAmbush = "ambush";
 constexpr std::string_view kTurnEtcdBack = "turn etcd back";
 constexpr std::string_view kTurnStoresBack = "turn etcd and stores back";
+constexpr std::string_view kEmptyMostStores = "turn etcd back and empty most stores";
+constexpr std::string_view kRemovePausedMachine = "remove a machine from a paused run";
 
 }  // namespace
 
@@ -56,7 +58,7 @@ std::span<const Storm::Kind> Storm::kinds() {
 }
 
 std::set<std::string_view> Storm::fault_names() {
-  std::set names{kAmbush, kTurnEtcdBack, kTurnStoresBack};
+  std::set names{kAmbush, kTurnEtcdBack, kTurnStoresBack, kEmptyMostStores, kRemovePausedMachine};
   for (const Kind& kind : kinds()) names.insert(kind.name);
   return names;
 }
@@ -187,9 +189,12 @@ bool Storm::partition() {
   return true;
 }
 
-void Storm::cut_power(Post& post) {
+void Storm::cut_power(Post& post, bool supervisor_lives) {
   post.process.kill(false);
-  if (post.drive) post.drive->lose_power();
+  if (!post.drive) return;
+  post.drive->lose_power();
+  referee_.doubt_disk(StoreId{post.id});
+  if (!supervisor_lives) post.remembered = {};
 }
 
 bool Storm::lose_node() {
@@ -316,12 +321,19 @@ void Storm::turn_etcd_and_stores_back() {
   }
   world_.timeline.after(length, [this, late, backups, spoiled = spoiled_disks(), contents = world_.etcd.contents(),
                                  log = referee_.remember()] {
-    lose_all_power();
+    const bool supervisors_live = random_.one_in(2);
+    for (Post& post : cluster_.posts()) cut_power(post, supervisors_live);
     restore_etcd(contents, log);
     // Otherwise more than a minority would have forgotten, or the log would not list those that remember.
     if (spoiled_disks() > spoiled || cluster_.posts_of(Role::store).size() < plan_.stores ||
         log.state().books().stores.size() < plan_.stores)
       return;
+    if (log.state().books().highest_recorded != kNoTick && random_.one_in(3)) {
+      for (Post* store : late) mislay_disk(*store);
+      for (const auto& [store, files] : backups) mislay_disk(*store);
+      ++fired_[kEmptyMostStores];
+      return;
+    }
     ++fired_[kTurnStoresBack];
     for (const auto& [store, files] : backups) {
       world_.timeline.trace(store->process.name(), "gets a disk as old as etcd's");
@@ -331,6 +343,15 @@ void Storm::turn_etcd_and_stores_back() {
     for (const Post* store : late) cut_off.push_back(store->process.node());
     cut(cut_off, nodes(), true);
   });
+}
+
+void Storm::mislay_disk(Post& store) {
+  world_.timeline.trace(store.process.name(), "gets an empty disk, until its own is found");
+  world_.timeline.after(any_length(), [this, &store, own = store.drive->durable()] {
+    cut_power(store);
+    store.drive->overwrite(own);
+  });
+  store.drive->overwrite({});
 }
 
 void Storm::restore_etcd(const LogCopy& contents, const LogChecker& log) {
@@ -468,8 +489,29 @@ bool Storm::remove_store() {
     }
     supervise(drained);
   };
-  store.process.deliver(Terminate{.for_good = true});
+  if (random_.one_in(2))
+    pause_and_drain_machine(store);
+  else
+    store.process.deliver(Terminate{.for_good = true});
   return true;
+}
+
+/// While the run rests, no new checkpoint can hide that the saved one has left with the machine.
+void Storm::pause_and_drain_machine(Post& store) {
+  const Command pause{random_.next(), Intent::pause, referee_.state().position().index};
+  for (Post* coordinator : cluster_.posts_of(Role::coordinator))
+    coordinator->process.deliver(Received{any(Role::gateway).process.name(), pause});
+  referee_.ticks_may_be_late = referee_.is_kept_paused = true;
+  world_.timeline.after(kLongestFault, [this] { referee_.is_kept_paused = false; });
+  world_.timeline.after(random_.between(0s, kLongestFault / 2), [this, &store] {
+    if (referee_.state().books().intent == Intent::pause) ++fired_[kRemovePausedMachine];
+    for (Post* worker : cluster_.staying_workers()) {
+      if (worker->process.node() != store.process.node() || cluster_.staying_workers().size() < 2) continue;
+      worker->leaving = true;
+      worker->process.deliver(Terminate{});
+    }
+    store.process.deliver(Terminate{.for_good = true});
+  });
 }
 
 /// More than the design promises to survive. The run must still find its way, from an older tick or from the start.

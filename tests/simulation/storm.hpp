@@ -42,7 +42,8 @@ class Storm {
   Duration any_length() { return random_.scale(50ms, kLongestFault); }
   void cut(std::span<const NodeId> from, std::span<const NodeId> to, bool both_ways);
   std::vector<NodeId> nodes();
-  void cut_power(Post& post);
+  /// If the supervisor lives, only the process and its disk are cut off.
+  void cut_power(Post& post, bool supervisor_lives = false);
   /// How often a store's disk has been damaged, swapped or destroyed.
   u64 spoiled_disks() const;
   bool may_lose(const Post& store, const Drive::Files& remaining) const;
@@ -71,6 +72,8 @@ class Storm {
   bool stop_etcd();
   void turn_etcd_back();
   void turn_etcd_and_stores_back();
+  /// The store must not be running.
+  void mislay_disk(Post& store);
   void restore_etcd(const LogCopy& contents, const LogChecker& log);
   bool rot_etcd_value();
   bool rot_etcd_key();
@@ -85,6 +88,7 @@ class Storm {
   bool kill_disk();
   bool fail_reads();
   bool remove_store();
+  void pause_and_drain_machine(Post& store);
   bool destroy_checkpoint();
   bool strand_chunk();
 

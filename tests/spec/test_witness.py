@@ -11,6 +11,8 @@ MISTAKES = {
     "BUG_ANY_MAJORITY": "acknowledged",
     "BUG_ONE_OLD_DISK STORES=5": "acknowledged",
     "BUG_DEPOSED_LEADER_VOUCHES": "acknowledged",
+    "BUG_EMPTY_STORES_CONFIRM ENTRIES=2": "acknowledged",
+    "BUG_SNAPSHOT_HOLDS_THE_MEMORY": "acknowledged",
     "BUG_NO_CHECK_BEFORE_BASE": "writer|acknowledged",
 }
 
@@ -24,5 +26,5 @@ def test_no_acknowledged_entry_is_lost_unnoticed(tmp_path, size):
 
 @pytest.mark.parametrize("mistake", MISTAKES)
 def test_a_planted_mistake_is_found(tmp_path, mistake):
-    printed = verify(tmp_path, f"ENTRIES=1 {mistake}", MODEL)
+    printed = verify(tmp_path, mistake if "ENTRIES" in mistake else f"ENTRIES=1 {mistake}", MODEL)
     assert re.search(f"assertion violated.*({MISTAKES[mistake]})", printed), printed

@@ -2,7 +2,8 @@
  *
  * etcd goes back once, as far as it likes, and so do the disks of any minority of the stores. Stores restart at any
  * time, and a new leader hears whichever of them it happens to. An entry stands for all that comes before it, and is
- * told from another of its index by its author, which is the number of the leader.
+ * told from another of its index by its author, which is the number of the leader. A store that restarts on a disk that
+ * its supervisor knows is as one that never stopped. Most of the disks may also be lost, if etcd keeps some entry.
  *
  * Defining one of the names that start with BUG_ plants a mistake, which test_witness.py expects to be found.
  */
@@ -48,7 +49,13 @@ byte acknowledged, acknowledged_author;
 #define MAY_BE_OLD MINORITY
 #endif
 
-byte i, heard, restarted;
+#ifdef BUG_EMPTY_STORES_CONFIRM
+#define has_evidence true
+#else
+#define has_evidence (last == 0 || 2 * witnesses >= STORES)
+#endif
+
+byte i, heard, restarted, witnesses;
 
 inline acknowledge() {
   for (i : 0 .. STORES - 1) { heard = heard + (stores[i].index == last && is_genuine(i)) }
@@ -62,13 +69,22 @@ inline acknowledge() {
 inline consult_stores() {
   for (i : 0 .. STORES - 1) {
     if
-    :: !contradicts(i) -> heard++; restarted = restarted + !stores[i].is_current
+    :: !contradicts(i) ->
+       heard++;
+       restarted = restarted + !stores[i].is_current;
+       witnesses = witnesses + (stores[i].index > 0)
     :: true /* it is not heard; to hear a contradiction would only halt the run */
     fi
   }
   trusted = heard == STORES || (2 * heard >= STORES && 2 * (heard - smaller(restarted, MAY_BE_OLD)) >= STORES);
+  trusted = trusted && has_evidence;
   assert(!trusted || in_log(acknowledged, acknowledged_author));
-  i = 0; heard = 0; restarted = 0
+  i = 0; heard = 0; restarted = 0; witnesses = 0
+}
+
+inline lose_most_disks() {
+  for (i : 0 .. STORES / 2) { stores[i].index = 0; stores[i].writer = 0; stores[i].is_current = false }
+  i = 0
 }
 
 inline lose_entries() {
@@ -99,7 +115,9 @@ end:
   :: atomic {
        old_disks < MINORITY && stores[me].index > 0 ->
        old_disks++;
+#ifndef BUG_SNAPSHOT_HOLDS_THE_MEMORY
        stores[me].is_current = false;
+#endif
        if
        :: stores[me].index = 0; stores[me].writer = 0
        :: stores[me].index > 1 && stores[me].writer == 1 -> stores[me].index--
@@ -119,6 +137,7 @@ end:
   :: d_step { trusted -> base = last }
   :: atomic { trusted -> acknowledge() }
   :: atomic { leader == 1 -> lose_entries() }
+  :: atomic { !trusted && last > 0 -> lose_most_disks() }
   :: atomic { !trusted -> consult_stores() }
   od
 }

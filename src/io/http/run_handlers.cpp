@@ -131,6 +131,9 @@ Task<Response> post_pause(Services& services, const Request& request) {
 Task<Response> post_resume(Services& services, const Request& request) {
   return set_intent(services, request, Intent::run);
 }
+Task<Response> post_trust_log(Services& services, const Request& request) {
+  return command(services, request, Command::TrustLog{});
+}
 Task<Response> post_save(Services& services, const Request& request) {
   return command(services, request, Command::Save{});
 }

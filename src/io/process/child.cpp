@@ -29,12 +29,15 @@ bool prepare_child(const Invocation& invocation, pid_t parent, int output, int i
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) return false;
   ::setpgid(0, 0);
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + invocation.niceness);
+  const int shared = ::fcntl(invocation.shared, F_DUPFD, kSharedDescriptor + 1);
+  if (invocation.shared != -1 && shared == -1) return false;
   ::dup2(output, STDOUT_FILENO);
   ::dup2(output, STDERR_FILENO);
   ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
   ::dup2(inherited, kInheritedAs);
   ::fcntl(kInheritedAs, F_SETFD, 0);
-  ::closefrom(kInheritedAs + 1);
+  if (shared != -1) ::dup2(shared, kSharedDescriptor);
+  ::closefrom(shared != -1 ? kSharedDescriptor + 1 : kSharedDescriptor);
   sigset_t none;
   ::sigemptyset(&none);
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);

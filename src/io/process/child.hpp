@@ -21,7 +21,11 @@ struct Invocation {
   int niceness = 0;
   /// Runs the file that this process runs, even if `program` has since come to name another, or none.
   bool is_this_program = false;
+  /// If it is not -1, the child gets this descriptor as kSharedDescriptor.
+  int shared = -1;
 };
+
+inline constexpr int kSharedDescriptor = 4;
 
 struct Exit {
   std::optional<int> status;  ///< nothing if a signal ended it
@@ -33,7 +37,8 @@ struct Exit {
 /// even by SIGKILL. It has a process group of its own, so that Ctrl-C does not reach it.
 class Child {
  public:
-  /// Its output goes to `output`. Of our other descriptors it gets only `inherited`. Throws a std::system_error.
+  /// Its output goes to `output`. Of our other descriptors it gets only `inherited` and the invocation's. Throws a
+  /// std::system_error.
   Child(const Invocation& invocation, int output, int inherited);
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;

@@ -88,6 +88,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
+          [&](const Command::TrustLog&) { return trust_log(); },
           repartition,
           save,
           [&](Intent intent) { return settle(intent != intents_.intent()); },
@@ -116,6 +117,14 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
     return refuse(fmt::format("this build does not end tick {} with the run's state and messages", last));
   takes_charge_ = asked.force ? Build::Basis::forced : Build::Basis::verified;
   return std::nullopt;
+}
+
+std::optional<CommandReply> Leader::trust_log() {
+  if (credit() == LogCredit::contradicted)
+    return CommandReply{.outcome = Outcome::conflict, .detail = "etcd has lost an entry, and no word can replace it"};
+  if (doubt_) return std::nullopt;
+  if (notary_.take_operators_word()) return CommandReply{};
+  return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
 }
 
 /// The wish to leave is kept by the worker itself, so that it outlives this leader.

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kEtcdSilence = 1500ms;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
+constexpr const char* kEmptyStores =
+    "most stores are empty, and cannot confirm the log that etcd holds; give a new run its own --etcd-prefix, or bring "
+    "back the stores' disks, or run `tickgrid trust-log` if they are lost and etcd has not gone back";
 constexpr const char* kStopped = "stopped by the operator";
 
 /// A finished run answers no query while its last tick cannot be loaded again.
@@ -123,10 +126,11 @@ std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
   if (is_confirmed && saved >= context_.last_tick()) return {finished, trouble_after_the_end(notary_, recovery_)};
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
+  if (notary_.finds_stores_empty()) return {halted, kEmptyStores};
   if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
     return {cold ? starting : halted,
-            fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks; "
-                        "waiting for store {}",
+            fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks "
+                        "(if none was restored, run `tickgrid trust-log`); waiting for store {}",
                         fmt::join(awaited, ", "))};
   }
   if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};

@@ -23,13 +23,28 @@ std::size_t count_witnesses(const LeaderContext& context, LogIndex index) {
   return count_stores(context, [&](const StoreLocation& store) { return has_witnessed(context, store.id, index); });
 }
 
+/// Whether the log shows that the stores have witnessed it. Until then it is as it should be that they are empty.
+bool was_ever_witnessed(const Books& books) {
+  return books.witnessed != Witnessed{} || books.highest_recorded != kNoTick;
+}
+
 }  // namespace
 
 bool Notary::trusts_log() {
-  if (trusted_) return true;
-  trusted_ = hears_enough() && allows_for_old_disks();
-  if (trusted_ && !claims_.empty()) call_witnesses();
+  if (!trusted_ && hears_enough() && allows_for_old_disks() && has_evidence()) trust();
   return trusted_;
+}
+
+bool Notary::take_operators_word() {
+  if (trusts_log() || !hears_enough()) return trusted_;
+  context_.effects.warn("log_trusted", "the stores cannot confirm the log, and the operator has vouched for it");
+  trust();
+  return true;
+}
+
+void Notary::trust() {
+  trusted_ = true;
+  if (!claims_.empty()) call_witnesses();
 }
 
 bool Notary::hears_enough() const {
@@ -56,6 +71,12 @@ bool Notary::allows_for_old_disks() const {
     return roll.contains(store.id) && !roll.at(store.id).beat.is_current;
   });
   return 2 * (heard - std::min(may_be_old, (all - 1) / 2)) >= all;
+}
+
+/// An empty store agrees with any log, even another run's. The rest must share a store with every majority.
+bool Notary::has_evidence() const {
+  return !was_ever_witnessed(context_.books()) ||
+         2 * count_witnesses(context_, LogIndex{1}) >= context_.books().stores.size();
 }
 
 std::vector<u32> Notary::stores_awaited() const {
@@ -138,19 +159,21 @@ Witnessed Notary::witnessed() const {
 }
 
 /// If etcd went back to before they were listed, no leader would know to ask them. So new stores must not make up for a
-/// majority of the listed ones that cannot witness their coming.
+/// majority of the listed ones that cannot witness their coming. And each must be a witness before it is listed, or
+/// after a crash it would pass for one that has lost its disk.
 void Notary::hold_back_new_stores(Entry& entry) const {
   const std::vector<StoreLocation>& listed = context_.books().stores;
   const auto& roll = context_.roll.stores();
   const std::size_t able = count_stores(context_, [&](const StoreLocation& store) {
     return roll.contains(store.id) && roll.at(store.id).beat.trouble.empty();
   });
-  if ((listed.size() < kCopies && !context_.begun()) || 2 * able > listed.size()) return;
+  const bool is_open = (listed.size() < kCopies && !context_.begun()) || 2 * able > listed.size();
   std::erase_if(entry.books, [&](const BookChange& change) {
     // Nor do they count among the three that may carry on without the rest.
-    if (std::holds_alternative<Retirement>(change)) return able < kCopies;
+    if (std::holds_alternative<Retirement>(change)) return !is_open && able < kCopies;
     const auto* store = std::get_if<StoreLocation>(&change);
-    return store != nullptr && std::ranges::count(listed, store->id, &StoreLocation::id) == 0;
+    if (store == nullptr || std::ranges::count(listed, store->id, &StoreLocation::id) > 0) return false;
+    return !is_open || (was_ever_witnessed(context_.books()) && !has_witnessed(context_, store->id, LogIndex{1}));
   });
 }
 

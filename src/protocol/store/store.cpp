@@ -91,6 +91,7 @@ class Store final : public Machine {
   /// A store says nothing until it knows what it has witnessed, or it would vouch for a log that has gone back.
   void beat(const Address& to) {
     if (!witnessed_) return;
+    options_.remember(is_current() ? witnessed_->index : LogIndex{});
     const std::vector<Shortfall> shortfalls = keeper_.shortfalls();
     effects_.send(to, Lane::control,
                   StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(), shortfalls.size(),
@@ -114,6 +115,8 @@ class Store final : public Machine {
         effects_.warn("witness_damaged", "the record of the log's end is damaged, and starts afresh");
       witnessed_ = position.value_or(LogPosition{});
       provenance_ = provenance_in_witness_file(result.bytes.span()).value_or(Provenance{});
+      if (options_.remembered != LogIndex{} && witnessed_->index >= options_.remembered)
+        current_from_ = options_.remembered;
       beat_at_ = now;
     });
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "protocol/machine.hpp"
@@ -12,6 +13,10 @@ struct StoreOptions {
   std::vector<Address> coordinators;
   /// The files that were in its folder when it started, which the host has synced.
   std::vector<std::string> files;
+  /// A memory that outlives this process, and that no disk brings back. It holds the last entry that the store has
+  /// claimed to witness, or 0 if its disk may have been old even then.
+  LogIndex remembered{};
+  std::function<void(LogIndex)> remember = [](LogIndex) {};
 };
 
 std::unique_ptr<Machine> make_store(StoreOptions options);

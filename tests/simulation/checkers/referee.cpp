@@ -77,8 +77,8 @@ void Referee::see_send(const Process& from, const Send& send) {
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
   if (const auto* feed = std::get_if<Feed>(&send.message)) see_status(from.clock(), *feed);
   if (const auto* beat = std::get_if<StoreBeat>(&send.message)) {
-    current_stores_.erase(beat->location.id);
     if (beat->is_current) current_stores_.insert(beat->location.id);
+    if (beat->witnessed == LogPosition{}) doubt_disk(beat->location.id);
   }
 }
 

@@ -36,12 +36,15 @@ class Referee {
   CopiesChecker& copies() { return copies_; }
   Tick highest_published() const { return highest_published_; }
   bool alarmed() const { return alarmed_; }
-  /// Whether the store's process has caught up with a leader, by its last beat.
+  /// Whether the store has caught up with a leader since it last lost its power or its witness.
   bool is_current(StoreId store) const { return current_stores_.contains(store); }
+  void doubt_disk(StoreId store) { current_stores_.erase(store); }
 
   /// Excuses from here on: ticks may be late, or the saved tick may go back.
   bool ticks_may_be_late = false;
   bool checkpoint_destroyed = false;
+  /// Clients leave a pause alone meanwhile.
+  bool is_kept_paused = false;
   /// These may be evicted.
   std::set<NodeId> slow_nodes;
 

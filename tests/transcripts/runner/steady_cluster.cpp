@@ -193,11 +193,16 @@ Process& SteadyCluster::living(const std::string& name) {
   return process;
 }
 
-void SteadyCluster::crash(const std::string& name) { living(name).kill(); }
+void SteadyCluster::kill(const std::string& name) { living(name).kill(); }
+
+void SteadyCluster::crash(const std::string& name) {
+  kill(name);
+  find(name).remembered = {};
+}
 
 void SteadyCluster::restart(const std::string& name) {
   Post& post = find(name);
-  post.process.kill();
+  if (post.process.alive()) crash(name);
   world_.timeline.after(kRound / 2, [this, &post] { cluster_.start(post); });
 }
 
@@ -237,6 +242,12 @@ void SteadyCluster::restore_disk(const std::string& name) {
   if (!disk_backups_.contains(name) || find(name).process.alive())
     throw std::runtime_error(fmt::format("{} has not been backed up, or is running", name));
   find(name).drive->overwrite(disk_backups_.at(name));
+}
+
+void SteadyCluster::empty_disk(const std::string& name) {
+  if (!find(name).drive || find(name).process.alive())
+    throw std::runtime_error(fmt::format("{} has no disk, or is running", name));
+  find(name).drive->overwrite({});
 }
 
 // ---- The client ----

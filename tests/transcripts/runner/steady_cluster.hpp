@@ -37,6 +37,7 @@ class SteadyCluster {
 
   /// Each of these throws if there is no such process, or it is in no state for it.
   void crash(const std::string& name);
+  void kill(const std::string& name);  ///< unlike a crash, it spares the supervisor
   void restart(const std::string& name);
   void freeze(const std::string& name, Duration length);
   void terminate(const std::string& name);
@@ -48,6 +49,7 @@ class SteadyCluster {
   void back_up_disk(const std::string& name);
   /// The store must not be running.
   void restore_disk(const std::string& name);
+  void empty_disk(const std::string& name);
 
   /// As a client of the first gateway.
   void ask(gateway::Request request);

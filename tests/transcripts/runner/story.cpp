@@ -221,6 +221,8 @@ bool Story::obey_fault(std::string_view verb, std::string_view rest) {
     cluster().deliver_held(checked(rest.empty() ? "*" : rest));
   } else if (verb == "crash")
     cluster().crash(text);
+  else if (verb == "kill")
+    cluster().kill(text);
   else if (verb == "restart")
     cluster().restart(text);
   else if (verb == "terminate")
@@ -239,6 +241,8 @@ bool Story::obey_fault(std::string_view verb, std::string_view rest) {
     cluster().back_up_disk(text);
   else if (verb == "restore-disk")
     cluster().restore_disk(text);
+  else if (verb == "empty-disk")
+    cluster().empty_disk(text);
   else
     return false;
   return true;
@@ -265,6 +269,8 @@ bool Story::obey_client(std::string_view verb, std::string_view rest) {
     cluster().ask(Intent::run);
   else if (verb == "stop")
     cluster().ask(Intent::stop);
+  else if (verb == "trust-log")
+    cluster().ask(Command::TrustLog{});
   else if (verb == "status")
     cluster().read_status();
   else
