@@ -1,15 +1,25 @@
-# One restored machine halts a run until the operator acts
+# One restored machine halted a run until the operator acted
 
-**How it shows.** Machine C of three is down while A and B go on. Then B fails, and A comes back from a snapshot with its memory, or with an old disk
-under an external etcd. A and C make a quorum of etcd. When B returns, the run halts with "etcd has lost". This is still open.
+**How it showed.** Machine C of three was down while A and B went on. Then B failed, and A came back from a snapshot with its memory. A and C made a
+quorum of etcd. When B returned, the run halted with "etcd has lost".
 
-**Why only a halt is safe.** The members of A and C [cannot tell this](bug-two-of-three-wait.md) from a restart in which nothing was lost, so they
-elect a leader, and etcd has gone back. The inputs and the saved tick's manifest are in etcd alone: a store's witness proves that something is missing,
-but does not hold it. So no leader can go on from that etcd without losing what was acknowledged.
+**Cause.** A member starts at once on a disk that its machine's shared memory knows, and the snapshot held both. Nobody else was asked.
 
-**What would end the halt.** What is missing is on B's disk, and etcd must be founded again from that. We have no way to do so to an external etcd.
-With our own, the supervisors could in principle do it by themselves, and we have not built that. It would set aside the logs of a majority on the
-word of one member, which is wrong whenever the run has gone on without that member, as it may after `tickgrid trust-log`.
-[The guide](../docs/operating.md#etcds-disks) has the operator's steps.
+**Fix.** Once a second, each `node` asks the others for their last committed entry, and keeps the answers in its own shared memory. A committed entry never
+leaves a log. So a member that takes its disk for current, and lacks an entry that another heard it call committed, has been restored. It stops, and is
+treated like any disk that may be old. The one that remembers does not start before it has stopped. A member that was let in with a disk that was known to
+be in doubt is excused until it has caught up. A wrong memory can only cause a wait, which ends when all the logs can be compared.
 
-**Test.** `tests/known_issues/test_restored_machine.py`.
+**Tests.** `tests/cluster/test_restored_machine.py`, and `EtcdStanding`.
+
+**Cost.** Each of etcd's machines opens one connection a second to each other. A supervisor's answer and its shared memory grow by one position for each seat.
+
+**What is left** (`tests/known_issues/test_restored_while_away.py`). The run still halts, and loses nothing, in three cases.
+
+- The snapshot was taken after C last heard A. The two then [cannot tell this](bug-two-of-three-wait.md) from a restart in which nothing was lost.
+- C was only cut off, and A comes back with its etcd running. The members then elect a leader before their supervisors have spoken.
+- etcd is external, and has no supervisor of ours.
+
+Only a halt is safe then. The inputs and the saved tick's manifest are in etcd alone: a store's witness proves that something is missing, but does not hold
+it. It is on B's disk, and [the operator](../docs/operating.md#etcds-disks) must found etcd again from that. We have not let the supervisors do so by
+themselves. They would set aside the logs of a majority on the word of one member, which is wrong whenever the run has gone on without that member.

@@ -39,7 +39,7 @@ own. The data is set aside by one rename, and only after its vote is gone.
 
 **The stamp.** The supervisor writes the time into the member's folder five times a second, and remembers it. A folder that
 says anything else is not the disk that the member was running on. `node` remembers it in shared memory, which outlives
-the process but not a reboot, and is in no backup.
+the process but not a reboot, and is in no backup. A snapshot may hold it, so [the members remember each other](bug-restored-machine-halts.md) too.
 
 **Comparing** (`etcd_standing.cpp`). Each supervisor tells the others, at a port of its own, the term and index of the last
 entry in its member's log. It reads them from etcd's files, since a member without a quorum answers nothing. Those with the

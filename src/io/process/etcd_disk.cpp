@@ -174,4 +174,17 @@ std::optional<RaftPosition> StampMemory::recall(std::optional<i64> stamp_ms) con
   return kept.position;
 }
 
+void StampMemory::keep_heard(std::size_t seat, RaftPosition committed) const {
+  // Or the hole before it would pass for a disk that is remembered.
+  if (!recall(INT64_MAX)) return;
+  std::ignore =
+      ::pwrite(memory_.get(), &committed, sizeof committed, off_t(sizeof(Remembered) + seat * sizeof committed));
+}
+
+std::vector<RaftPosition> StampMemory::recall_heard(std::size_t seats) const {
+  std::vector<RaftPosition> heard(seats);
+  std::ignore = ::pread(memory_.get(), heard.data(), seats * sizeof(RaftPosition), sizeof(Remembered));
+  return heard;
+}
+
 }  // namespace tickgrid

@@ -49,7 +49,7 @@ class EtcdDisk {
 };
 
 /// A disk's last stamp and the end of its log, in shared memory: it outlives a supervisor, but not the machine, and no
-/// backup holds it.
+/// backup holds it. A snapshot may, so the members also remember each other.
 class StampMemory {
  public:
   StampMemory() = default;
@@ -59,6 +59,9 @@ class StampMemory {
   void keep(std::optional<i64> stamp_ms, RaftPosition position) const;
   /// How far the log went, if this is the disk that it remembers.
   std::optional<RaftPosition> recall(std::optional<i64> stamp_ms) const;
+
+  void keep_heard(std::size_t seat, RaftPosition committed) const;
+  std::vector<RaftPosition> recall_heard(std::size_t seats) const;
 
  private:
   UniqueFd memory_;

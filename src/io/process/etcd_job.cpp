@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <future>
 
 #include "io/process/beacon.hpp"
 #include "io/process/etcd_exit.hpp"
@@ -25,6 +26,7 @@ constexpr u32 kMostFailedStarts = 2;
 constexpr Duration kTurn = 15s;
 constexpr Duration kTurnGrowth = 2s;
 constexpr Duration kWatchEvery = 2s;
+constexpr Duration kListenEvery = 1s;
 /// One that stays outside the others' quorum for this many looks is started again, and given twice as long.
 constexpr u64 kLooksLeftOut = 30;
 constexpr Duration kCallPatience = 500ms;
@@ -52,6 +54,7 @@ class EtcdJob final : public Service {
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         scrubber_(every_member(), options_.own_seat, disk_),
         may_refound_(options_.may_refound),
+        is_excused_(options_.trusts_disk),
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
@@ -72,8 +75,12 @@ class EtcdJob final : public Service {
     }
     const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
     if (!cleared_ || !has_sound_log() || is_in_doubt) return consult_the_others(stop);
-    // A machine that has been away since an earlier run still knows its disk.
-    if (!stamp_ms_ && is_any_foreign_log_cleared(ask_everybody())) return consult_the_others(stop);
+    if (!stamp_ms_) {
+      // A machine that has been restored, or has been away since an earlier run, still knows its disk.
+      const AllStandings all = ask_everybody();
+      if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all))
+        return consult_the_others(stop);
+    }
     return start_from_disk();
   } catch (const std::exception&) {
     ++failed_starts_;
@@ -115,6 +122,7 @@ class EtcdJob final : public Service {
     if (stamp_ms_ || served_) stamp(stamp_ms_ ? Keeping::transient : Keeping::durable);
     if (!served_) return looks_left_out_ < most_looks_left_out_;
     if (!has_noted_run_) note_run();
+    if (options_.remembers_disk) listen_to_the_others();
     is_rotten_ = must_rejoin();
     return !is_rotten_;
   }
@@ -180,6 +188,34 @@ class EtcdJob final : public Service {
     // The disk may be full. That must not keep the member from being checked, and the next look tries again.
   }
 
+  /// On another thread, since each machine that is down takes a second.
+  void listen_to_the_others() {
+    const Instant now = std::chrono::steady_clock::now();
+    if (!answers_.valid() && now >= next_listen_) {
+      next_listen_ = now + kListenEvery;
+      answers_ = std::async(std::launch::async, [this] { return ask_everybody(); });
+    }
+    if (!answers_.valid() || answers_.wait_for(0s) != std::future_status::ready) return;
+    const AllStandings all = answers_.get();
+    for (std::size_t seat = 0; seat < all.size(); ++seat) {
+      if (seat != options_.own_seat && all[seat] && all[seat]->served) memory_.keep_heard(seat, all[seat]->committed);
+    }
+  }
+
+  bool was_restored(const AllStandings& all) const {
+    // Its log may have grown while the others were asked.
+    const std::optional<Standing> own = standing();
+    return std::ranges::any_of(
+        all, [&](const auto& other) { return other && shows_restored(*other, own, options_.own_seat); });
+  }
+
+  bool is_another_restored(const AllStandings& all) const {
+    for (std::size_t seat = 0; seat < all.size(); ++seat) {
+      if (shows_restored(*all[options_.own_seat], all[seat], seat)) return true;
+    }
+    return false;
+  }
+
   bool disk_was_swapped() const { return stamp_ms_ && disk_.stamp_ms() != stamp_ms_; }
 
   void stamp(Keeping keeping) {
@@ -203,7 +239,9 @@ class EtcdJob final : public Service {
             .position = reading.damage.empty() ? reading.position : RaftPosition{},
             .committed = reading.committed,
             .term_starts = reading.term_starts,
-            .run = disk_.run()};
+            .run = disk_.run(),
+            .is_excused = is_excused_,
+            .heard = memory_.recall_heard(options_.seats.size())};
   }
 
   std::optional<Standing> ask(const EtcdSeat& seat) const {
@@ -224,7 +262,7 @@ class EtcdJob final : public Service {
   }
 
   /// Whether it has long run without a quorum, beside enough others to make one, while another member waits. One
-  /// whose log may be of another run has no turn at all.
+  /// whose log may be of another run, or whose machine was restored, has no turn at all.
   bool has_had_its_turn() {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
@@ -234,7 +272,7 @@ class EtcdJob final : public Service {
       return false;
     }
     const AllStandings all = ask_everybody();
-    if (may_be_foreign(all, options_.own_seat)) return true;
+    if (may_be_foreign(all, options_.own_seat) || was_restored(all)) return true;
     if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) return false;
     // The time adds up while its partners change, or they might all take their turns beside it for ever.
     stuck_for_ += kWatchEvery;
@@ -264,6 +302,16 @@ class EtcdJob final : public Service {
     }
     if (is_any_foreign_log_cleared(all)) {
       wait("waits for a member with the log of another run to stop");
+      return std::nullopt;
+    }
+    if (was_restored(all)) {
+      cleared_ = false;
+      memory_.keep(std::nullopt, {});
+      say("has an older disk than another member remembers, so its machine has been restored");
+      return std::nullopt;
+    }
+    if (is_another_restored(all)) {
+      wait("waits for a member whose machine has been restored to stop");
       return std::nullopt;
     }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
@@ -318,6 +366,7 @@ class EtcdJob final : public Service {
   }
 
   Invocation start_from_disk() {
+    if (!cleared_) is_excused_ = true;
     cleared_ = true;
     is_rotten_ = false;
     is_leaving_ = false;
@@ -399,6 +448,7 @@ class EtcdJob final : public Service {
     is_learners ? disk_.discard_data() : disk_.set_data_aside();
     check_log();
     forget_the_data();
+    is_excused_ = true;
     cleared_ = true;
     stamp(Keeping::durable);
     std::vector<std::string> peers;
@@ -424,6 +474,7 @@ class EtcdJob final : public Service {
     if (admin_of(seat_).healthy()) {
       disk_.set_joining(false);
       cleared_ = true;
+      is_excused_ = false;
       failed_starts_ = 0;
       may_refound_ = false;
       failed_turns_ = 0;
@@ -511,17 +562,20 @@ class EtcdJob final : public Service {
   u64 looks_left_out_ = 0;
   u64 most_looks_left_out_ = kLooksLeftOut;
   Instant next_watch_;
+  Instant next_listen_;
   Duration stuck_for_{};
   std::string waits_for_;
-  /// The beacon's thread uses the rest.
+  /// Other threads use the rest.
   mutable std::mutex log_mutex_;
   mutable std::optional<WalReading> log_;
   std::atomic<bool> may_refound_;
+  std::atomic<bool> is_excused_;
   std::atomic<bool> cleared_ = false;
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> was_killed_ = false;
   std::atomic<u32> failed_turns_ = 0;
+  std::future<AllStandings> answers_;
   Beacon beacon_;
 };
 

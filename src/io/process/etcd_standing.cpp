@@ -31,7 +31,8 @@ std::string to_text(const Standing& standing) {
       fmt::format("{:d} {:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", standing.blank, standing.cleared, standing.served,
                   standing.joining, standing.was_killed, standing.has_empty_store, standing.failed_turns,
                   standing.position.term, standing.position.index, standing.committed.term, standing.committed.index);
-  text += fmt::format(" {}", standing.run);
+  text += fmt::format(" {} {:d} {}", standing.run, standing.is_excused, standing.heard.size());
+  for (const RaftPosition& entry : standing.heard) text += fmt::format(" {} {}", entry.term, entry.index);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   return text + "\n";
@@ -42,7 +43,11 @@ std::optional<Standing> parse_standing(const std::string& text) {
   std::istringstream words(text);
   words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.was_killed >>
       standing.has_empty_store >> standing.failed_turns >> standing.position.term >> standing.position.index >>
-      standing.committed.term >> standing.committed.index >> standing.run;
+      standing.committed.term >> standing.committed.index >> standing.run >> standing.is_excused;
+  std::size_t seats = 0;
+  words >> seats;
+  for (RaftPosition entry; standing.heard.size() < seats && words >> entry.term >> entry.index;)
+    standing.heard.push_back(entry);
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   return to_text(standing) == text ? std::optional(standing) : std::nullopt;
 }
@@ -65,6 +70,11 @@ void disregard_foreign_logs(std::span<std::optional<Standing>> all) {
   for (std::size_t seat = 0; seat < all.size(); ++seat) {
     if (may_be_foreign(all, seat)) all[seat]->position = all[seat]->committed = {};
   }
+}
+
+bool shows_restored(const Standing& observer, const std::optional<Standing>& member, std::size_t seat) {
+  if (!is_voter(member) || !member->cleared || member->is_excused || member->run != observer.run) return false;
+  return seat < observer.heard.size() && !may_hold(member->position, observer.heard[seat]);
 }
 
 bool are_enough_to_compare(Standings all) { return std::ranges::all_of(all, &std::optional<Standing>::has_value); }

@@ -30,6 +30,10 @@ struct Standing {
   std::vector<TermStart> term_starts;
   /// The id of the run whose log it has, or 0 if it does not know.
   u64 run = 0;
+  /// It was cleared although its disk might be old, and has not served since.
+  bool is_excused = false;
+  /// By seat, the last entry that it has heard each member call committed.
+  std::vector<RaftPosition> heard;
 };
 
 std::string to_text(const Standing& standing);
@@ -45,6 +49,10 @@ bool may_be_foreign(Standings all, std::size_t seat);
 bool is_any_foreign_log_cleared(Standings all);
 /// Makes the logs of such members count as empty.
 void disregard_foreign_logs(std::span<std::optional<Standing>> all);
+
+/// Whether the member in this seat takes its disk for current, though it lacks an entry that the observer has heard it
+/// call committed. Its machine has then been restored together with its memory.
+bool shows_restored(const Standing& observer, const std::optional<Standing>& member, std::size_t seat);
 
 /// An acknowledged write is on a majority, of which all but one may have forgotten it. So it takes every member to be
 /// sure of meeting it.

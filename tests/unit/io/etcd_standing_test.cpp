@@ -39,6 +39,18 @@ TEST(EtcdStanding, ALogOfAnotherRunCountsAsEmptyHoweverLongItIs) {
   EXPECT_FALSE(may_be_foreign(Members{of_run(0, 40), of_run(1, 46), std::nullopt}, 1));
 }
 
+TEST(EtcdStanding, AMemberThatLacksWhatItWasHeardToCommitHasBeenRestored) {
+  const Standing observer = parse_standing(to_text({.heard = {{2, 50}, {}, {}}})).value();
+  EXPECT_TRUE(shows_restored(observer, Standing{.cleared = true, .position = {2, 49}}, 0));
+  EXPECT_FALSE(shows_restored(observer, Standing{.cleared = true, .position = {2, 50}}, 0));
+  EXPECT_FALSE(shows_restored(observer, Standing{.cleared = true, .position = {2, 49}}, 1));
+  // These do not take their disks for current, or were never heard.
+  EXPECT_FALSE(shows_restored(observer, Standing{.position = {2, 49}}, 0));
+  EXPECT_FALSE(shows_restored(observer, Standing{.cleared = true, .joining = true, .position = {2, 49}}, 0));
+  EXPECT_FALSE(shows_restored(observer, Standing{.cleared = true, .position = {2, 49}, .is_excused = true}, 0));
+  EXPECT_FALSE(shows_restored(observer, Standing{.cleared = true, .position = {2, 49}, .run = 7}, 0));
+}
+
 TEST(EtcdStanding, FourOfFiveCannotTellThatTwoAreNotOld) {
   EXPECT_FALSE(may_start(Members{waiting(46), waiting(46), std::nullopt, waiting(46), waiting(46)}, 0));
   EXPECT_TRUE(may_start(Members(5, waiting(46)), 0));

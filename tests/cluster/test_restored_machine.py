@@ -1,0 +1,78 @@
+"""A machine that is restored together with its memory cannot tell that its etcd disk is old. The others may."""
+
+import shutil
+import struct
+from pathlib import Path
+
+import pytest
+from cluster import eventually
+from hotspot import steady_fire
+from machines import machine_name
+from test_etcd_rot import EARLY, add_input
+from test_etcd_votes import await_seated
+
+RESTORED, NEWEST, LAGGING = 0, 1, 2
+
+
+def memory_of(number):
+    return {path: path.read_bytes() for path in Path("/dev/shm").glob(f"tickgrid-*-{machine_name(number)}")}
+
+
+def take_snapshot(cluster):
+    """Of a machine whose `node` is not running. Returns the function that restores it."""
+    copy, memory = cluster.folder / "snapshot", memory_of(RESTORED)
+    shutil.copytree(cluster.data(RESTORED), copy, ignore=shutil.ignore_patterns("*.tmp"))
+
+    def restore():
+        shutil.rmtree(cluster.data(RESTORED))
+        copy.rename(cluster.data(RESTORED))
+        for path, contents in memory.items():
+            path.write_bytes(contents)
+
+    return restore
+
+
+def heard_of_restored():
+    """The index that the lagging machine remembers. Its own stamp and position come first, and then a term."""
+    (memory,) = memory_of(LAGGING).values()
+    return struct.unpack_from("4Qq", memory.ljust(40, b"\0"))[4]
+
+
+def await_heard_anew():
+    for _ in range(2):
+        before = heard_of_restored()
+        eventually("the machines to hear each other", lambda: heard_of_restored() > before)
+
+
+@pytest.mark.parametrize("first, second", [(RESTORED, LAGGING), (LAGGING, RESTORED)])
+def test_the_run_resumes_once_the_newest_disk_is_back(machines, tmp_path, first, second):
+    cluster = machines(steady_fire(ticks=1_000_000, radius=30).write(tmp_path), 3, tick_ms=20, checkpoint_every=0.2)
+    cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    cluster.await_tick(20, "saved_tick")
+    cluster.crash()
+    restore = take_snapshot(cluster)
+
+    cluster.start(0, 1, 2)
+    tick = cluster.await_status("it runs", lambda status: status["state"] == "running" and status["tick"])["tick"]
+    cluster.await_tick(tick + 20, "saved_tick")
+    await_heard_anew()
+    cluster.kill(LAGGING)
+    add_input(cluster, EARLY)
+    tick = cluster.await_tick(cluster.await_tick(0)["tick"] + 20, "saved_tick")["tick"]
+    inputs = cluster.gateway.get("/v1/inputs").body
+    cluster.crash()
+
+    restore()
+    (cluster.data(first) / "processes.json").unlink()
+    cluster.start(first)
+    eventually("its member to run", lambda: '"etcd"' in read_if_there(cluster.data(first) / "processes.json"))
+    cluster.start(second)
+    eventually("it to be noticed", lambda: "so its machine has been restored" in cluster.said(RESTORED))
+    cluster.start(NEWEST)
+    cluster.await_tick(tick + 20, "saved_tick")
+    assert cluster.gateway.get("/v1/inputs").body == inputs
+
+
+def read_if_there(path):
+    return path.read_text() if path.exists() else ""
