@@ -131,6 +131,8 @@ Plan draw_plan(Random& random, bool always_amnesia) {
   plan.coordinators = random.pick({1u, 2u, 2u, 3u});
   plan.gateways = random.between(1u, 2u);
   plan.etcd_members = random.pick({3u, 3u, 3u, 5u});
+  // Five is the fewest of which two may be old.
+  if (plan.weather == amnesia && plan.etcd_members == 5) plan.stores = 5;
   if (plan.weather >= rough && random.one_in(5)) plan.scarce_memory_bytes = random.between(300 * KiB, 1500 * KiB);
   plan.network.latency = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
   plan.network.jitter = random.scale(50us, plan.weather == calm ? 1ms : 10ms);
