@@ -8,6 +8,8 @@ restarted together with the leader. After a reboot, `--trust-etcd-disk` no longe
 - A store that is killed or crashes under a `node` or an `up` that keeps running. The supervisor holds a few bytes without a name, in which the store
   notes its position before each heartbeat, or 0 while its disk may be old. A process that finds at least that much on its disk has forgotten nothing.
   No file brings those bytes back. Only a machine that is restored with its running processes does, and that was believed already.
+- A planned restart of the leader's `node`. It cannot drain, since too few stores would stay. So before it gives up it ends its coordinator, and keeps its
+  store and its member of etcd until another machine leads. That leader has confirmed the log, and need not do so again.
 - The way out after a power cut that destroys one machine. It is `--trust-etcd-disk`, and then `tickgrid trust-log`, for which the status asks.
 
 **What cannot be won back.** Machines A, B and C each have a store and a member of etcd. A run must go on while one is away. Take two histories.
@@ -30,10 +32,13 @@ A memory that outlives `node`, as etcd's members have, would therefore turn the 
 supervisor's memory does not help C here, since C's `node` was down. And `--trust-etcd-disk` stays a word on etcd alone, for the second row.
 `trust-log` can be mistaken too, but it is asked for by a status that says what it vouches for.
 
-We also weighed logging that B is away, so that A and C must witness everything, and either is then enough. That only moves the wait. If B returned
-as C failed, A and B could not go on, as they can now: were they to, and A then put back, A and C would believe that B had never returned.
+**Nor does it help that C has kept running**, as when B is down and only the `node` of the leader, A, is killed. C then hears nothing for a while, and
+next hears a restarted A. It hears just that if it is cut off at t, B returns, A and B acknowledge an input, B fails, and A is put back to t.
+
+That history could be forbidden, by logging that B is away, so that A and C must witness everything until both have witnessed its return. But this only
+moves the wait. If C failed and B returned, A's leader could not go on, as it can now. One of the two must wait, whatever the rule.
 
 **Tests.** Transcripts 107 and 108; `test_trusted_log.py`. The simulated operator no longer steps in for stores that were merely killed.
 `tests/known_issues/test_two_of_three.py` has what is left.
 
-**Cost.** One write to memory for each heartbeat of a store.
+**Cost.** One write to memory for each heartbeat of a store. A leader's `node` that could not drain exits about a second later, and at most five.

@@ -315,9 +315,9 @@ demands are the same. Freezing the coordinators in `test_a_member_that_cannot_se
 
 | test | verdict |
 | --- | --- |
-| The `crashed` fixture in `test_machines.py`, which has a fourth machine | **Weaker, and the original was not wrong.** What it demands of etcd is unchanged. But three of its tests also showed that two restarted machines of three resume, and they [no longer do](bug-old-witnesses.md). That demand is now in `tests/known_issues/test_two_of_three.py`. The fixture also waits for a later save now, so that the fourth store is sure to be listed. |
+| The `crashed` fixture in `test_machines.py`, which has a fourth machine | **Weaker, and the original was not wrong.** What it demands of etcd is unchanged. But three of its tests also showed that two restarted machines of three resume, and they [no longer do](bug-old-witnesses.md). That demand is now in `tests/known_issues/test_two_of_three.py`. The fixture also waits for a later save now, so that the fourth store is sure to be listed. It has three machines again since. Where two of them start alone, the test [gives the word](bug-two-of-three-wait.md) that the status asks for, and one test keeps the four that need none. |
 | `test_a_stopped_cluster_resumes_though_its_workers_come_last` | As strict. It took a saved tick that no store had confirmed as its sign that the heads were up, and to show that was a bug. One case keeps the old placement with another sign, and the other keeps the old sign. Both must resume. |
-| The simulated operator, who replaces lost stores | **Weaker, by the same cost.** It now also steps in when a store is lost for good and too many others have restarted. It works that out by the leader's own formula, so it would not notice a formula that waits too often. It still needs a lost store, and a reason that names the stores. |
+| The simulated operator, who replaces lost stores | **Weaker, by the same cost.** It now also steps in when a store is lost for good and too many others have restarted. It works that out by the leader's own formula, so it would not notice a formula that waits too often. It still needs a lost store, and a reason that names the stores. It replaces stores by its old rule again since, and gives that word only after power cuts or for empty stores, never for a store that was merely killed. |
 | The planted bug `amnesia-unnoticed` | As strict. There are now two comparisons, and it removes both, as its description says. The same checker must catch it. |
 | `BeatsOnlyWithWhatItHasWitnessedOnDisk` | As strict. Its messages only name the store's process now. |
 | The simulated etcd | As strict. It can limit a link's speed, and leaves out the keys that a claim did not ask for. |

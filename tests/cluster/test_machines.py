@@ -145,11 +145,14 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
 
 @pytest.fixture
 def crashed(machines, endless):
-    """Machines that have saved a tick and stamped etcd's disks, and have then all been killed. Three have etcd. The
-    fourth is there for its store, with which two of the others have enough witnesses to resume."""
-    cluster = machines(endless, 4, tick_ms=20, checkpoint_every=0.2)
-    cluster.start(0, 1, 2, 3)
-    eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(4)))
+    """Three machines that have saved a tick and stamped etcd's disks, and have then all been killed."""
+    return run_and_crash(machines(endless, 3, tick_ms=20, checkpoint_every=0.2))
+
+
+def run_and_crash(cluster):
+    numbers = range(cluster.count)
+    cluster.start(*numbers)
+    eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in numbers))
     # A store is listed a moment after it is first asked to witness.
     await_saving(cluster, 10)
     for stamp in (cluster.data(number) / "etcd" / "stamp" for number in range(3)):
@@ -165,11 +168,19 @@ def await_saving(cluster, ticks):
     return cluster.await_tick(cluster.await_tick(10, "saved_tick")["saved_tick"] + ticks, "saved_tick")["saved_tick"]
 
 
+def resume(cluster, *numbers, **options):
+    """Two stores of three cannot show that neither is old, and ask for the operator's word once etcd has a quorum."""
+    cluster.start(*numbers, **options)
+    if len(numbers) == 2:
+        cluster.await_status("it to ask", lambda status: "`tickgrid trust-log`" in status["reason"])
+        cluster.order("trust-log")
+
+
 def make_etcd_disk_old(cluster, number, running):
     """Has some machines go on and crash again, and puts back an earlier copy of one's disk. Returns the saved tick."""
     folder, copy = cluster.data(number) / "etcd", cluster.folder / "backup"
     shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("*.tmp"))
-    cluster.start(*running, 3)
+    resume(cluster, *running)
     saved = await_saving(cluster, 100)
     cluster.crash()
     shutil.rmtree(folder)
@@ -188,7 +199,7 @@ def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(crashed, endless):
     # Two are enough while they know their disks.
     saved = make_etcd_disk_old(crashed, old, running=[old, newest])
     (crashed.folder / f"node-{old}.log").unlink()
-    crashed.start(old, lagging, 3)
+    crashed.start(old, lagging)
     eventually("it to wait", lambda: f"or for {machine_name(newest)} to compare" in crashed.said(old))
     crashed.start(newest)
     assert_resumes_from(saved, crashed, endless)
@@ -196,11 +207,11 @@ def test_an_old_disk_and_a_lagging_one_wait_for_the_newest(crashed, endless):
 
 def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(crashed):
     make_etcd_disk_old(crashed, 2, running=[0, 1, 2])
-    crashed.start(0, 1, 3)
+    resume(crashed, 0, 1)
     await_saving(crashed, 20)
     crashed.start(2)
     eventually("a copy", (crashed.data(2) / "etcd" / "set-aside-1" / "wal").exists)
-    crashed.await_workers(4)
+    crashed.await_workers(3)
     crashed.kill(1)
     crashed.await_tick(crashed.await_tick(0)["tick"] + 100, "saved_tick")
 
@@ -208,15 +219,25 @@ def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(crashed):
 def test_after_a_power_cut_the_logs_are_compared_and_the_run_resumes(crashed, endless):
     saved = make_etcd_disk_old(crashed, 1, running=[0, 1, 2])
     crashed.forget_disks()
-    crashed.start(0, 1, 2, 3)
+    crashed.start(0, 1, 2)
     assert_resumes_from(saved, crashed, endless)
 
 
 def test_the_operator_can_vouch_for_a_disk(crashed):
     crashed.forget_disks()
-    crashed.start(0, 1, trust_etcd_disk=True)
-    crashed.start(3)
+    resume(crashed, 0, 1, trust_etcd_disk=True)
     await_saving(crashed, 20)
+
+
+def test_three_machines_of_four_resume_without_a_word_on_the_stores(machines, endless):
+    cluster = run_and_crash(machines(endless, 4, tick_ms=20, checkpoint_every=0.2))
+    cluster.start(0, 1, 3)
+    await_saving(cluster, 20)
+    cluster.crash()
+    cluster.forget_disks()
+    cluster.start(0, 1, trust_etcd_disk=True)
+    cluster.start(3)
+    await_saving(cluster, 20)
 
 
 def test_certificates_hold_whatever_the_clock_says(machines, endless):

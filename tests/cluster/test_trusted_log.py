@@ -4,12 +4,9 @@ import json
 import os
 import shutil
 import signal
-import time
-from contextlib import suppress
 
 import pytest
-from cluster import eventually
-from harness.gateway import UNREACHABLE
+from cluster import PATIENCE_S, eventually
 from hotspot import steady_fire
 from machines import machine_name
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, frozen, pause
@@ -36,14 +33,9 @@ def await_reason(cluster, words):
     cluster.await_status(words, lambda status: words in status["reason"])
 
 
-def comes_to_run(cluster, patience_s=15):
-    deadline = time.monotonic() + patience_s
-    while time.monotonic() < deadline:
-        with suppress(*UNREACHABLE):
-            if cluster.gateway.request("GET", "/v1/status").json()["state"] == "running":
-                return True
-        time.sleep(0.1)
-    return False
+def assert_finds_stores_empty(cluster):
+    status = cluster.await_status("a verdict", lambda status: "stores are empty" in status["reason"] or status["tick"])
+    assert status["state"] == "halted"
 
 
 def test_a_run_with_empty_stores_does_not_take_over_a_log_of_its_name(machines, endless):
@@ -55,8 +47,7 @@ def test_a_run_with_empty_stores_does_not_take_over_a_log_of_its_name(machines, 
     for number in range(3):
         (cluster.data(number) / "store").rename(cluster.folder / f"store-{number}")
     cluster.start(0, 1, 2)
-    assert not comes_to_run(cluster)
-    await_reason(cluster, "most stores are empty")
+    assert_finds_stores_empty(cluster)
 
     cluster.crash()
     for number in range(3):
@@ -78,8 +69,7 @@ def test_empty_stores_on_other_machines_do_not_confirm_a_survivor(machines, endl
         shutil.rmtree(cluster.data(number))
     cluster.start(0, 1, 2, refound_etcd=True)
     cluster.start(3, 4, 5)
-    status = cluster.await_status("a verdict", lambda status: "are empty" in status["reason"] or status["tick"])
-    assert status["state"] == "halted"
+    assert_finds_stores_empty(cluster)
 
 
 def test_stores_that_are_killed_with_the_leader_need_no_third(machines, endless):
@@ -93,6 +83,19 @@ def test_stores_that_are_killed_with_the_leader_need_no_third(machines, endless)
             for process in json.loads((cluster.data(number) / "processes.json").read_text()):
                 if process["role"] in ("store", "coordinator"):
                     os.kill(process["pid"], signal.SIGKILL)
+    assert await_saving(cluster) > saved
+
+
+def test_the_leaders_node_can_be_stopped_and_started_while_another_is_down(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    cluster.start(0, 1, 2, grace=1)
+    await_witnesses(cluster, range(3))
+    cluster.kill(2)
+    saved = await_saving(cluster)
+    leader = cluster.await_status("a leader", lambda status: status["leader"] is not None)["leader"]
+    cluster.nodes[leader].terminate()
+    cluster.nodes.pop(leader).wait(PATIENCE_S)
+    cluster.start(leader)
     assert await_saving(cluster) > saved
 
 

@@ -9,6 +9,7 @@ from contextlib import suppress
 import pytest
 from cluster import eventually
 from harness.gateway import UNREACHABLE
+from test_etcd_votes import await_seated
 
 
 @pytest.mark.xfail(strict=False, reason="a store that has restarted may have an old disk, so the third is awaited")
@@ -23,7 +24,24 @@ def test_two_restarted_machines_of_three_resume(three_machines, rebooted):
     if rebooted:
         cluster.forget_disks()
     cluster.start(0, 1, **({"trust_etcd_disk": True} if rebooted else {}))
+    assert_saves_beyond(cluster, tick)
 
+
+@pytest.mark.xfail(strict=False, reason="the machine that kept running cannot know that it was not merely cut off")
+def test_the_run_resumes_after_the_leaders_node_was_killed_while_another_is_down(three_machines):
+    cluster = three_machines
+    cluster.start(0, 1, 2)
+    eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(3)))
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    tick = cluster.await_tick(20, "saved_tick")["tick"]
+    cluster.kill(2)
+    status = cluster.await_tick(tick + 50, "saved_tick")
+    cluster.kill(status["leader"])
+    cluster.start(status["leader"])
+    assert_saves_beyond(cluster, status["tick"])
+
+
+def assert_saves_beyond(cluster, tick):
     status, deadline = {}, time.monotonic() + 12
     while (status.get("saved_tick") or 0) < tick + 20:
         assert time.monotonic() < deadline, status
