@@ -9,7 +9,8 @@ restarted together with the leader. After a reboot, `--trust-etcd-disk` no longe
   notes its position before each heartbeat, or 0 while its disk may be old. A process that finds at least that much on its disk has forgotten nothing.
   No file brings those bytes back. Only a machine that is restored with its running processes does, and that was believed already.
 - A planned restart of the leader's `node`. It cannot drain, since too few stores would stay. So before it gives up it ends its coordinator, and keeps its
-  store and its member of etcd until another machine leads. That leader has confirmed the log, and need not do so again.
+  store and its member of etcd until another machine leads. That leader has confirmed the log, and need not do so again. It takes a
+  gateway and a second coordinator that are up. By default, three machines have one gateway and two coordinators, so this helps only if `init` was given more.
 - The way out after a power cut that destroys one machine. It is `--trust-etcd-disk`, and then `tickgrid trust-log`, for which the status asks.
 
 **What cannot be won back.** Machines A, B and C each have a store and a member of etcd. A run must go on while one is away. Take two histories.

@@ -87,7 +87,8 @@ def test_stores_that_are_killed_with_the_leader_need_no_third(machines, endless)
 
 
 def test_the_leaders_node_can_be_stopped_and_started_while_another_is_down(machines, endless):
-    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    everywhere = ",".join(map(machine_name, range(3)))
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2, coordinators=everywhere)
     cluster.start(0, 1, 2, grace=1)
     await_witnesses(cluster, range(3))
     cluster.kill(2)

@@ -35,10 +35,11 @@ def test_the_run_resumes_after_the_leaders_node_was_killed_while_another_is_down
     await_seated(cluster.data(number) / "etcd" for number in range(3))
     tick = cluster.await_tick(20, "saved_tick")["tick"]
     cluster.kill(2)
-    status = cluster.await_tick(tick + 50, "saved_tick")
-    cluster.kill(status["leader"])
-    cluster.start(status["leader"])
-    assert_saves_beyond(cluster, status["tick"])
+    tick = cluster.await_tick(tick + 50, "saved_tick")["tick"]
+    # The coordinators are on machines 1 and 2.
+    cluster.kill(1)
+    cluster.start(1)
+    assert_saves_beyond(cluster, tick)
 
 
 def assert_saves_beyond(cluster, tick):
