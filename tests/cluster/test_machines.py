@@ -212,6 +212,11 @@ def test_an_old_disk_catches_up_and_a_copy_of_it_is_kept(crashed):
     crashed.start(2)
     eventually("a copy", (crashed.data(2) / "etcd" / "set-aside-1" / "wal").exists)
     crashed.await_workers(3)
+    # The next leader needs this store to have caught up.
+    witness = crashed.data(2) / "store" / "witness"
+    for _ in range(3):
+        before = witness.read_bytes()
+        eventually("its store to witness more", lambda: witness.read_bytes() != before)
     crashed.kill(1)
     crashed.await_tick(crashed.await_tick(0)["tick"] + 100, "saved_tick")
 
