@@ -51,6 +51,7 @@ class EtcdJob final : public Service {
       : options_(std::move(options)),
         seat_(options_.seats[options_.own_seat]),
         disk_(options_.folder),
+        lot_(disk_.lot()),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         scrubber_(every_member(), options_.own_seat, disk_),
         may_refound_(options_.may_refound),
@@ -69,12 +70,14 @@ class EtcdJob final : public Service {
     if (failed_starts_ >= kMostFailedStarts) end_turn_if_awaited();
     claim_folder(options_.folder, etcd_owner(options_.own_seat, options_.run), options_.notify);
     fs::permissions(options_.folder, fs::perms::owner_all);
+    if (!disk_.stamp_ms()) disk_.keep_lot(lot_);
     if (was_swapped) {
       forget_the_data();
       stamp(Keeping::durable);
     }
     const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
-    if (!cleared_ || !has_sound_log() || is_in_doubt) return consult_the_others(stop);
+    if (std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt)
+      return consult_the_others(stop);
     if (!stamp_ms_) {
       // A machine that has been restored, or has been away since an earlier run, still knows its disk.
       const AllStandings all = ask_everybody();
@@ -84,7 +87,6 @@ class EtcdJob final : public Service {
     return start_from_disk();
   } catch (const std::exception&) {
     ++failed_starts_;
-    was_killed_ = false;
     throw;
   }
 
@@ -94,8 +96,7 @@ class EtcdJob final : public Service {
   }
 
   void ended(const Exit& exit) override {
-    if (served_) return;
-    was_killed_ = !exit.status && !is_stopped_;
+    if (served_ || is_taker_) return;
     ++failed_starts_;
     if (blames_its_data(exit.output)) ++failures_on_data_;
     if (looks_left_out_ >= most_looks_left_out_) most_looks_left_out_ *= 2;
@@ -115,7 +116,7 @@ class EtcdJob final : public Service {
   bool may_go_on() {
     if (disk_was_swapped() || is_rotten_) return false;
     if (has_had_its_turn()) {
-      failed_starts_ = kMostFailedStarts;
+      if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
     }
     if (!served_) served_ = win_vote();
@@ -233,13 +234,14 @@ class EtcdJob final : public Service {
             .cleared = cleared_,
             .served = served_,
             .joining = is_leaving_ || disk_.is_joining(),
-            .was_killed = was_killed_,
             .has_empty_store = !options_.witness.empty() && !fs::exists(options_.witness, unreadable),
             .failed_turns = failed_turns_,
             .position = reading.damage.empty() ? reading.position : RaftPosition{},
             .committed = reading.committed,
             .term_starts = reading.term_starts,
             .run = disk_.run(),
+            .lot = lot_,
+            .tail = failed_turns_ > 0 && !cleared_ ? reading.tail : std::vector<RaftEntry>(),
             .is_excused = is_excused_,
             .heard = memory_.recall_heard(options_.seats.size())};
   }
@@ -262,7 +264,8 @@ class EtcdJob final : public Service {
   }
 
   /// Whether it has long run without a quorum, beside enough others to make one, while another member waits. One
-  /// whose log may be of another run, or whose machine was restored, has no turn at all.
+  /// whose log may be of another run, or whose machine was restored, has no turn at all. One that must take over
+  /// entries stops for that.
   bool has_had_its_turn() {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
@@ -273,6 +276,8 @@ class EtcdJob final : public Service {
     }
     const AllStandings all = ask_everybody();
     if (may_be_foreign(all, options_.own_seat) || was_restored(all)) return true;
+    is_taker_ = !is_majority_cleared(all) && !tail_to_take_over(all, options_.own_seat).empty();
+    if (is_taker_) return true;
     if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) return false;
     // The time adds up while its partners change, or they might all take their turns beside it for ever.
     stuck_for_ += kWatchEvery;
@@ -293,7 +298,7 @@ class EtcdJob final : public Service {
 
   /// For a disk that is empty or damaged, that may be old, or on which etcd has not served.
   std::optional<Invocation> consult_the_others(const std::stop_token& stop) {
-    const AllStandings all = ask_everybody();
+    AllStandings all = ask_everybody();
     if (may_be_foreign(all, options_.own_seat)) {
       cleared_ = false;
       memory_.keep(std::nullopt, {});
@@ -317,8 +322,9 @@ class EtcdJob final : public Service {
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
     if (may_be_up && others_have_quorum()) return follow_the_quorum();
 
+    take_over_tail(all);
     if (!disk_.has_data()) {
-      if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(stop);
+      if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(all, stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
     } else if (may_refound_ && is_best_survivor(all, options_.own_seat)) {
       if (options_.trusts_disk || !are_most_stores_empty(all, options_.stores)) return refound();
@@ -336,6 +342,16 @@ class EtcdJob final : public Service {
       wait("is behind, and lets the other members elect a leader without it");
     }
     return std::nullopt;
+  }
+
+  /// A member that cannot start may be the only one that still has an acknowledged write.
+  void take_over_tail(AllStandings& all) {
+    const std::span<const RaftEntry> tail = tail_to_take_over(all, options_.own_seat);
+    if (tail.empty()) return;
+    disk_.append_to_log(tail);
+    say("has taken over the last entries of a member that cannot start");
+    check_log();
+    all[options_.own_seat] = standing();
   }
 
   std::vector<std::string> silent_in(const AllStandings& all) const {
@@ -420,9 +436,15 @@ class EtcdJob final : public Service {
 
   bool others_have_quorum() const { return others().healthy(); }
 
-  Invocation found(const std::stop_token& stop) const {
+  /// etcd derives the cluster's id from the token, and takes no message from a member that has another. So the disk of
+  /// an earlier run of the same name can do no harm, even while no supervisor sees it.
+  Invocation found(const AllStandings& all, const std::stop_token& stop) const {
+    u64 lots = 0;
+    for (const auto& member : all) lots += member.value().lot;
     sleep_for(options_.own_seat * kFounderStagger, stop);
-    return as_seated("new");
+    Invocation founder = as_seated("new");
+    founder.arguments.push_back(fmt::format("--initial-cluster-token={}-{:016x}", options_.cluster, lots));
+    return founder;
   }
 
   /// It becomes the only member, and the others rejoin. The stores halt the run if they have witnessed more than it
@@ -510,11 +532,10 @@ class EtcdJob final : public Service {
     std::vector<std::string> arguments{
         "--name=" + seat_.name, "--data-dir=" + options_.folder.string(),
         "--listen-peer-urls=" + options_.listen_peer_url, "--initial-advertise-peer-urls=" + seat_.peer_url,
-        "--listen-client-urls=" + scheme + options_.listen_client, "--advertise-client-urls=" + scheme + seat_.client,
-        "--listen-metrics-urls=http://" + options_.listen_metrics,
+        "--listen-client-urls=" + options_.listen_client_url, "--advertise-client-urls=" + scheme + seat_.client,
+        "--listen-metrics-urls=" + options_.listen_metrics_url,
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-state=" + state,
-        "--initial-cluster-token=" + options_.cluster, "--heartbeat-interval=50", "--election-timeout=300",
-        "--pre-vote", "--logger=zap", "--log-level=warn",
+        "--heartbeat-interval=50", "--election-timeout=300", "--pre-vote", "--logger=zap", "--log-level=warn",
         // That check refuses any change for five seconds after a member reconnects. Ours never cost a quorum.
         "--strict-reconfig-check=false",
         // Nobody reads old revisions. Dropping them, and old logs, keeps memory and disk flat.
@@ -524,7 +545,15 @@ class EtcdJob final : public Service {
     return {.program = options_.program,
             .arguments = std::move(arguments),
             .environment = environment_for_etcd(),
-            .working_folder = options_.folder.parent_path()};
+            .working_folder = prepare_socket_folder()};
+  }
+
+  /// etcd replaces the other sockets that a crash has left, but would take its clients' one to be in use.
+  Path prepare_socket_folder() const {
+    Path folder = create_private_folder(options_.socket_folder);
+    const std::string& url = options_.listen_client_url;
+    if (url.starts_with("unix")) fs::remove(folder / Path(url).filename());
+    return folder;
   }
 
   static void add_tls(std::vector<std::string>& arguments, const Credentials& credentials) {
@@ -546,6 +575,7 @@ class EtcdJob final : public Service {
   EtcdJobOptions options_;
   const EtcdSeat& seat_;
   EtcdDisk disk_;
+  const u64 lot_;
   /// What this process last wrote. If the disk says anything else, it is not the disk that the member was running on.
   std::optional<i64> stamp_ms_;
   StampMemory memory_;
@@ -554,6 +584,8 @@ class EtcdJob final : public Service {
   bool is_rotten_ = false;
   /// It was this supervisor that ended the running etcd.
   bool is_stopped_ = false;
+  /// It did so for take_over_tail().
+  bool is_taker_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
@@ -573,7 +605,6 @@ class EtcdJob final : public Service {
   std::atomic<bool> cleared_ = false;
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;
-  std::atomic<bool> was_killed_ = false;
   std::atomic<u32> failed_turns_ = 0;
   std::future<AllStandings> answers_;
   Beacon beacon_;

@@ -23,11 +23,32 @@ std::vector<Report> Reporter::sent_to(const Address& peer) const {
   return reports;
 }
 
+void Reporter::send(ProfileReport profile) {
+  profile_ = profile;
+  effects_.send(context_.leader, Lane::control, std::move(profile));
+}
+
+const ProfileReport* Reporter::profile_sent_to(const Address& peer) const {
+  return profile_ && peer == context_.leader && profile_->tick > context_.schedule.recorded() ? &*profile_ : nullptr;
+}
+
 void Reporter::resend_to(const Address& peer) {
   for (Report& report : sent_to(peer)) effects_.send(peer, Lane::control, std::move(report));
 }
 
 void Reporter::forget_recorded() { ticks_.erase(ticks_.begin(), ticks_.upper_bound(context_.schedule.recorded())); }
+
+std::vector<WorkerId> Reporter::awaited() const {
+  std::vector<WorkerId> awaited;
+  for (const auto& [tick, node] : ticks_) {
+    if (node.sent || !node.reports.has(context_.id())) continue;
+    for (const Member* child : place_at(tick).children) {
+      if (!node.reports.has(child->id)) awaited.push_back(child->id);
+    }
+    break;
+  }
+  return awaited;
+}
 
 TreePlace Reporter::place_at(Tick tick) const {
   const Layout& layout = context_.schedule.layout_at(tick);

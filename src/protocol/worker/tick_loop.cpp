@@ -72,7 +72,10 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
                  [&](LoadOrder& order) { receive(order); },
                  [&](ChunkPart& part) { to_fetcher(part); },
                  [&](ChunkMissing& missing) { to_fetcher(missing); },
-                 [&](PageReply& reply) { page_fetcher_.handle(reply); },
+                 [&](PageReply& reply) {
+                   if (std::holds_alternative<AwaitingPages>(phase_)) ++received_;
+                   page_fetcher_.handle(reply);
+                 },
                  [](auto&) {},
              },
              message);
@@ -122,7 +125,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
   } else if (auto* outcome = shard_job_.output<TickOutcome>(output)) {
     finish_tick(now, std::move(*outcome));
   } else if (auto* profile = survey_job_.output<ProfileReport>(output)) {
-    effects_.send(context_.leader, Lane::control, std::move(*profile));
+    reporter_.send(std::move(*profile));
   }
   page_fetcher_.handle(output);
   checkpoint_.handle(output);
@@ -418,6 +421,8 @@ void TickLoop::describe(WorkerBeat& beat) const {
   }
   beat.activity = activity();
   beat.activity.received = received_;
+  beat.activity.awaits_pages = std::holds_alternative<AwaitingPages>(phase_) && !shard_job_.running();
+  beat.activity.awaited_reporters = reporter_.awaited();
   if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
 }
 
