@@ -58,6 +58,8 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   }
   term_ = feed.term;
   leader_address_ = from;
+  // It comes from the leader's options, so it holds whatever becomes of the rest.
+  status_.last_tick = feed.status.last_tick;
   if (feed.status.credit != LogCredit::confirmed) return note_doubt(now, feed);
 
   const Tick before = ticks_.current();
@@ -254,6 +256,7 @@ Overview Gateway::overview() const {
   const TickRecord* highest = ticks_.find(ticks_.highest());
   Overview overview{.status = status_,
                     .intent = state_.books().intent,
+                    .stop_id = state_.books().intent == Intent::stop ? state_.books().commanded.holder : 0,
                     .alarm = alarm_.empty() ? state_.books().alarm : alarm_,
                     .leader = out_of_touch_ ? std::nullopt : leader_,
                     .term = term_,
