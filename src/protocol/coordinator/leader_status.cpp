@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kEtcdSilence = 1500ms;
 constexpr const char* kTooFewStores = "too few stores are up and able to write";
+constexpr const char* kNearlyFull = "the workers are nearly full, so ticks may have to wait for saves; add workers";
+constexpr const char* kEmptyStores =
+    "most stores are empty, and cannot confirm the log that etcd holds; give a new run its own --etcd-prefix, or bring "
+    "back the stores' disks, or run `tickgrid trust-log` if they are lost and etcd has not gone back";
 constexpr const char* kStopped = "stopped by the operator";
 
 }  // namespace
@@ -90,7 +94,7 @@ std::string Leader::describe_health() const {
                        health_.threads_needed, health_.threads);
   }
   const std::vector<SlowMachine> slow = context_.quarantine.list();
-  if (slow.empty()) return {};
+  if (slow.empty()) return sealer_.is_trying() ? kNearlyFull : "";
   const std::string worst = describe(std::ranges::min(slow, {}, &SlowMachine::share));
   return slow.size() == 1 ? worst : fmt::format("{}; {} more are in quarantine", worst, slow.size() - 1);
 }
@@ -140,10 +144,11 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
 
   if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
   if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
+  if (notary_.finds_stores_empty()) return {halted, kEmptyStores};
   if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
     return {cold ? starting : halted,
-            fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks; "
-                        "waiting for store {}",
+            fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks "
+                        "(if none was restored, run `tickgrid trust-log`); waiting for store {}",
                         fmt::join(awaited, ", "))};
   }
   if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
@@ -156,7 +161,8 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
   }
   if (recovery_.may_be_cold()) return {starting, "no worker has been heard yet"};
   if (saved == context_.rest_tick()) {
-    if (sealer_.workers_needed() > 0)
+    const bool goes_on = sealer_.is_trying() && recovery_.next_tick_may_fit().value_or(true);
+    if (sealer_.workers_needed() > 0 && !goes_on)
       return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};
     const std::string missing = explain_missing_state(now, context_, publisher_);
     if (intents_.intent() != Intent::run && schedule.horizon() >= seal_limit()) {

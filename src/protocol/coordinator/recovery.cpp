@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "protocol/coordinator/spares.hpp"
+#include "protocol/memory/budget.hpp"
 
 namespace tickgrid {
 namespace {
@@ -125,6 +126,13 @@ void Recovery::evict_blockers(Instant now) {
     for (const Member& worker : *remedy) passed_over_.insert(worker.incarnation);
     blocked_by_ = fmt::format("the stores do not answer worker {}, so other workers are tried", raw(first));
   }
+}
+
+void Recovery::do_without(Instant now, const Holdups::Verdict& verdict) {
+  if (!cause_.empty() || !can_do_without(verdict.workers)) return;
+  for (const Member& worker : verdict.workers) quarantine_.add_too_slow_to_save(now, worker.machine);
+  if (verdict.is_out_of_time)
+    blocked_by_ = describe({.machine = verdict.workers.front().machine, .cause = SlowCause::link, .share = 0});
 }
 
 std::string Recovery::find_cause() const {
@@ -283,8 +291,7 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   Prospect next{.roster = volunteers(leavers), .first_tick = saved ? saved->tick + 1 : 0};
   const std::shared_ptr<const IgnitedTiles> ignitions = model_.ignitions_to_start(next.first_tick);
   if (!ignitions) return std::nullopt;
-  const auto added = added_loads_.find(next.first_tick);
-  next.load = cutter_.load(saved, ignitions, added != added_loads_.end() ? added->second : OverflowReports{});
+  next.load = cutter_.load(saved, ignitions, overflows_in(next.first_tick));
   if (!next.load) return std::nullopt;
   next.capacities = capacities_in(next.roster, next.first_tick);
 
@@ -299,6 +306,33 @@ std::optional<Recovery::Prospect> Recovery::size_up(Leavers leavers) const {
   return fewer.fit().is_crowded() ? next : fewer;
 }
 
+OverflowReports Recovery::overflows_in(Tick tick) const {
+  const auto added = added_loads_.find(tick);
+  return added != added_loads_.end() ? added->second : OverflowReports{};
+}
+
+/// A halted run learns nothing, so it would stand for good on a wrong guess. Trying costs a rollback at worst, since no
+/// worker goes beyond its memory.
+std::optional<Recovery::Prospect> Recovery::size_up_last_resort() const {
+  std::optional<Prospect> expected = size_up(Leavers::called);
+  if (!expected || expected->fit().fits()) return expected;
+  Prospect best = *expected;
+  best.load = cutter_.least_load(starting_point(), model_.ignitions_to_start(best.first_tick),
+                                 overflows_in(best.first_tick), model_.newest());
+  if (!best.load) return std::nullopt;
+  // Until somebody has stepped a tile, the room that the workers keep for messages is a guess too.
+  if (!context_.roll.message_share() && !overflow_) {
+    for (WorkerCapacity& worker : best.capacities)
+      worker.capacity_bytes = MemoryBudget::capacity_without_messages(worker.capacity_bytes, kUsualMessageShare);
+  }
+  return best.fit().fits() ? best : expected;
+}
+
+std::optional<bool> Recovery::next_tick_may_fit() const {
+  const std::optional<Prospect> next = size_up_last_resort();
+  return next ? std::optional(next->fit().fits()) : std::nullopt;
+}
+
 /// After an overflow only part of the load is known: the workers that overflowed have told of theirs, for one tick. So
 /// this asks for a wide margin, and keeps to its number for as long as that may be enough.
 u32 Recovery::workers_to_ask_for(const MemoryFit& fit) {
@@ -310,6 +344,7 @@ u32 Recovery::workers_to_ask_for(const MemoryFit& fit) {
 bool Recovery::propose(Instant now, Entry& entry) {
   if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
   std::optional<Prospect> prospect = size_up_best();
+  if (prospect && !prospect->fit().fits()) prospect = size_up_last_resort();
   if (!prospect) {
     const std::string wait = model_.describe_wait();
     obstacle_ = {wait.empty() ? kCuttingTable : wait};
