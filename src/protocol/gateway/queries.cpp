@@ -287,8 +287,10 @@ void Queries::release(Instant now, Answers& answers) {
 
 void Queries::expire(Instant now, const RunView& run, Answers& answers) {
   next_expiry_ = now + kExpireEvery;
+  // The time that the pace itself leaves between two ticks is no delay.
+  const Duration pace = run.status.phase == RunPhase::running ? run.status.period : Duration{};
   const auto give_up = [&](const Waiter& waiter) {
-    if (now < waiter.deadline) return false;
+    if (now < std::min(waiter.deadline + pace, waiter.asked + kLongestWait)) return false;
     const std::string why = run.status.reason.empty() ? "" : ": " + run.status.reason;
     answers.push_back(unavailable(waiter.request, "no whole tick came in time for this query" + why));
     return true;

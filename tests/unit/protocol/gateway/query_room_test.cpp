@@ -78,5 +78,15 @@ TEST_F(WideRows, ATickThatIsSealedAlreadyIsAwaitedForAsLongAsTicksKeepComing) {
   EXPECT_EQ(run_tick(4).size(), 1U);
 }
 
+TEST_F(WideRows, ATickIsAwaitedThoughThePaceLeavesLongerBetweenTwoThanAQuerysPatience) {
+  status.period = 7s;
+  run_tick(0);
+  ask(AskCells{kBothOwners, 2});
+  for (const Tick tick : {1, 2}) {
+    for (int second = 0; second < 7; ++second) wait(1s), feed();
+    EXPECT_EQ(run_tick(tick).size(), std::size_t(tick - 1));
+  }
+}
+
 }  // namespace
 }  // namespace tickgrid::gateway
