@@ -66,8 +66,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Chunks stayed short of copies, because the leader counted living stores](bug-copies-were-not-counted.md)
 - [A slow store wrote the chunks of a replaced checkpoint before those of the saved one](bug-dead-chunks-written-first.md)
 - [A gateway served a log that the stores had contradicted](bug-doubted-log-served.md)
+- [A member of etcd from an earlier run could join while no other supervisor answered](bug-earlier-member-joins.md)
+- [Empty stores confirmed any log](bug-empty-stores-confirm-any-log.md)
 - [The files of etcd were neither synced when copied nor checked on the disk](bug-etcd-files-unsynced-and-unchecked.md)
 - [Processes adopted, and emptied, the data of other runs](bug-foreign-data.md)
+- [etcd lost its last write when the only member that still had it could not start](bug-last-write-of-a-failing-member.md)
 - [A minority of old disks made a run diverge in silence](bug-old-witnesses.md)
 - [A passing read error made the run give up its saved tick, and delete it](bug-read-error-deletes-saved-tick.md)
 - [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)
@@ -76,6 +79,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A member of etcd with a sound disk gave up its vote](bug-sound-member-gives-up-its-vote.md)
 - [Two lost disks of etcd ended a run whose stores were whole](bug-two-lost-etcd-disks.md)
 - [Four members of etcd out of five started with two old disks](bug-two-old-etcd-disks-of-five.md)
+- [A saved tick was given up though a store still had the missing chunk](bug-unlisted-copy.md)
 - [A member of etcd that could not serve kept a sound one out](bug-useless-member-keeps-others-out.md)
 - [Zeros in the middle of an etcd log passed for its end](bug-zeros-in-an-etcd-log.md)
 
@@ -86,15 +90,19 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`check` passed unsound models](bug-check-passes-unsound-models.md)
 - [A checked upgrade could change ticks that had been published](bug-checked-upgrade.md)
 - [An export kept old overviews, and left out fields](bug-export-leaves-stale-files.md)
+- [A fire that crossed more than a tile in a tick fell behind](bug-fast-fire-falls-behind.md)
 - [A fire that was lit in wet fuel never spread](bug-fire-lit-in-wet-fuel.md)
 - [Fire passed between two firebreaks that overlapped](bug-fire-passes-joined-firebreaks.md)
 - [Frequent changes of weather shrank the fire](bug-frequent-weather-shrinks-the-fire.md)
 - [The import cut holes in roads and rivers](bug-import-cuts-roads.md)
+- [The import guessed the unit of slopes](bug-import-guesses-slope-unit.md)
 - [The import misread elevations and slopes](bug-import-misreads-heights.md)
 - [The import misread mirrored, turned and transparent rasters, and dates](bug-import-misreads-layouts.md)
+- [A new gateway could say that the run had one tick](bug-last-tick-zero.md)
 - [The map drew marks, tiles and longitudes in the wrong place](bug-map-misplaces-marks.md)
 - [The map showed an old picture as "running"](bug-map-shows-old-picture.md)
 - [`reduce=max` gave a value that no cell had](bug-maxima-of-nan.md)
+- [A misspelt optional function was ignored](bug-misspelt-function-is-ignored.md)
 - [A retry from Python applied an input twice](bug-python-applies-input-twice.md)
 - [Python placed a longitude and latitude up to 1.8 km off](bug-python-misplaces-lon-lat.md)
 - [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
@@ -102,6 +110,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A save could name a tick older than one that the client had seen](bug-save-names-older-tick.md)
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
+- [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
 - [`verify` called runs sound that could not resume](bug-verify-vouches-for-lost-runs.md)
 - [Some wildfire settings were misread, refused or silently useless](bug-wildfire-settings-misread.md)
@@ -110,49 +119,87 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 - [One legal query killed a worker, again after each rollback](bug-answer-too-large-for-a-link.md)
 - [Coarse queries slowed the ticks, and took a worker past its memory](bug-coarse-queries.md)
+- [Another user of a machine could flood its member of etcd](bug-etcd-on-loopback.md)
 - [Any user of the machine could join or command a local run](bug-other-user-joins-up.md)
 - [A run trusted a folder that another user had made](bug-other-users-folder.md)
 - [The Python client printed its token in an error](bug-python-prints-token.md)
 - [One address could keep every other's large window waiting](bug-room-for-answers.md)
 - [A stranger could fill a process's memory, or stall the ticks](bug-strangers-cost.md)
+- [Another user could take the port of a role that was down](bug-taken-ports.md)
 - [One request with a long trailer aborted the gateway](bug-trailer-aborts-gateway.md)
 
 **Hangs, halts and other broken promises**
 
+- [A worker could not hold more than 127 GiB](bug-allocator-runs-out-of-mappings.md)
+- [The balancer overlooked a worker that had become three times slower](bug-balancer-blinded.md)
+- [A folder that had lost both owner files stayed out until an operator came](bug-both-owner-files-lost.md)
 - [The commands stayed with a gateway that was cut off](bug-commands-stay-with-cut-off-gateway.md)
 - [A pause, a resume or a stop could be undone after it was acknowledged](bug-commands-undone.md)
 - [Many messages for one block break the memory limit, and cannot be saved](bug-crowded-block.md)
+- [One tile that was sent, or sent, over 256 MiB of messages ended the run](bug-crowded-tile.md)
 - [A stall of the stores' disks got the workers evicted](bug-disk-stall-blames-the-workers.md)
 - [A drained worker stayed for as long as a pause lasted](bug-drain-at-a-pause.md)
+- [A drained worker stayed for as long as etcd was busy](bug-drain-waits-for-etcd.md)
 - [A run waited for a store that had drained](bug-drained-store-is-waited-for.md)
 - [Drains of all the workers at once were all acknowledged](bug-drains-at-once.md)
+- [Some drains never happened](bug-drains-that-never-happen.md)
+- [After SIGTERM to every node, some waited for a save that never came](bug-each-node-wants-its-own-save.md)
+- [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
+- [A finished run refused queries without a reason](bug-finished-run-gives-no-reason.md)
 - [A finished run that could not load its last tick gave no reason](bug-finished-run-hides-its-shortage.md)
 - [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
+- [A node that met a full disk was never started again](bug-full-disk-is-no-mistake.md)
+- [Nothing was saved while the links were full](bug-full-links-starve-the-saving.md)
 - [A full store hid a worker's bad link, and nothing was saved](bug-full-store-hides-a-bad-link.md)
+- [An input that grew beyond any cluster was acknowledged](bug-growing-input.md)
+- [A run that fitted halted for good as "out of memory"](bug-halt-on-an-estimate.md)
+- [Machines without workers left before the save that the others needed them for](bug-heads-leave-before-the-save.md)
 - [A broken link had frames sent twice that had never been sent](bug-held-frames-sent-twice.md)
 - [An ignition beyond `--ticks` was acknowledged without being weighed](bug-ignition-beyond-ticks.md)
+- [Scattered tiles and messages took a worker beyond its memory](bug-indexes-outside-the-budget.md)
 - [Restarted workers and gateways are sent the input log again at every heartbeat](bug-input-log-never-reaches-workers.md)
+- [An interrupted verify left its copy of etcd's data behind](bug-interrupted-verify.md)
 - [`up --json` never exited after a crash just behind the last manifest](bug-json-resume-never-exits.md)
 - [Archiving a large input log stalls the ticks, or never ends](bug-large-base-stalls-ticks.md)
+- [A gateway repeated large inputs while they were on their way](bug-large-inputs-repeated.md)
 - [A large input log floods etcd, and nobody can lead again](bug-large-log-floods-etcd.md)
 - [A move of over 4 GiB hangs for ever](bug-large-move-hangs.md)
 - [A long step was blamed on the stores](bug-long-step-blamed-on-the-stores.md)
+- [A worker whose reports alone were lost halted the run](bug-lost-reports.md)
+- [A fire with a spot fire some way off was moved whole](bug-lumpy-profiles.md)
 - [`min_tick` gave up although ticks kept coming](bug-min-tick-gives-up.md)
+- [A model's exception with no message raised no alarm](bug-model-throws-no-message.md)
+- [The run halted while most workers could not load, and the rest were not tried](bug-most-workers-cannot-load.md)
 - [After a takeover, a run that stood still gave no reason](bug-new-leader-forgets-the-stall.md)
 - [Adding a machine kept a run that had lost half its stores halted for good](bug-new-store-blocks-retirement.md)
 - [No alert fired for a run that stood still](bug-no-alert-for-a-standing-run.md)
+- [A node that missed the end never exited, and made the others exit again](bug-nodes-never-exit.md)
 - [An old pace froze a run that had got ahead](bug-old-pace.md)
+- [A model that was built against the tarball found no etcd](bug-outside-model-finds-no-etcd.md)
+- [Draining a worker of a paused run begins a new generation (open)](bug-paused-drain.md)
 - [The fault tests' recorder could hang for ever](bug-recorder-hangs.md)
+- [What a worker relayed for others was not counted](bug-relays-outside-the-budget.md)
 - [A repartition that was acknowledged could be dropped](bug-repartition-dropped.md)
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
+- [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)
 - [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
+- [One restored machine halted a run until the operator acted](bug-restored-machine-halts.md)
 - [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)
+- [A scale that could not be done ended the whole run](bug-scale-ends-up.md)
+- [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
+- [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
+- [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
+- [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
+- [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)
 - [A tick stream that could not be served stayed alive for ever](bug-stream-that-hangs.md)
+- [A worker that restarted during a recovery got the share of its last process](bug-table-cut-for-a-dead-process.md)
 - [A run resumed with too low a `--ticks` said that it had finished, and answered nothing](bug-ticks-below-published.md)
+- [A power cut between a record of etcd's log and its length word passed for damage](bug-torn-length-word.md)
+- [Two machines of three waited for the third, though no disk was old](bug-two-of-three-wait.md)
 - [A firebreak that wound around a fire slowed every tick](bug-winding-firebreak-slows-ticks.md)
 - [A worker that could not reach the stores halted the next recovery](bug-worker-cannot-load.md)
 - [A worker that was cut from the other workers halted the run](bug-worker-cut-from-its-peers.md)
