@@ -11,3 +11,7 @@ stores and gateways call on every coordinator when they seek a leader, so the ne
 **Test.** `LinksTest.AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve`, which fails without the fix, and `resolver_test.cpp`.
 
 **Cost.** None while names resolve. Two processes of which neither has ever resolved the other's name still need the name server.
+
+**A call need not come from where its member listens.** It may have passed a proxy, or left by another of its machine's addresses. If another member listened
+on the same port there, it got the messages, for as long as the link lasted. So on a link to such an address, messages wait until the answer to the greeting
+has named the right member. `LinksTest.AnotherMemberAtTheAddressThatACallCameFromGetsNothing` shows it.

@@ -41,6 +41,11 @@ void Resolver::note_caller(const std::string& host, const asio::ip::address& add
   if (Name& name = names_[host]; !name.was_found) name.last_known = {address};
 }
 
+bool Resolver::only_guesses(const std::string& host) const {
+  const auto name = names_.find(host);
+  return name != names_.end() && !name->second.was_found && !name->second.last_known.empty();
+}
+
 void Resolver::await(const Name& name, const std::shared_ptr<Waiter>& waiter) {
   waiter->timer.expires_after(kPatience);
   waiter->timer.async_wait([waiter, &name](ErrorCode is_answered) {

@@ -25,6 +25,8 @@ class Resolver : public asio::io_context::service {
   void resolve(const std::string& host, Done done);
   /// A member of the cluster that goes by this name has dialled from there. That serves until a lookup succeeds.
   void note_caller(const std::string& host, const asio::ip::address& address);
+  /// Whether all that it has for the name is such an address, at which another member may be listening.
+  bool only_guesses(const std::string& host) const;
 
   /// It blocks. Tests replace it.
   std::function<Addresses(const std::string& host)> look_up;

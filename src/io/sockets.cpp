@@ -37,6 +37,13 @@ void resolve(asio::io_context& context, const Address& address, std::function<vo
       });
 }
 
+bool is_guessed(asio::io_context& context, const Address& address) {
+  const auto parts = split_address(address);
+  ErrorCode not_numeric;
+  if (parts) asio::ip::make_address(parts->host, not_numeric);
+  return not_numeric && asio::use_service<Resolver>(context).only_guesses(parts->host);
+}
+
 void set_option(Tcp::socket& socket, int level, int name, int value) {
   ::setsockopt(socket.native_handle(), level, name, &value, sizeof value);
 }

@@ -23,6 +23,8 @@ inline Instant clock_now() { return std::chrono::steady_clock::now(); }
 /// Calls `done` later, with IPv4 addresses first, or with none if there are none. A name is looked up by the
 /// context's Resolver, so only the one thread that runs the context may call this.
 void resolve(asio::io_context& context, const Address& address, std::function<void(std::vector<Tcp::endpoint>)> done);
+/// Whether resolve() now gives only the place from which a member of that name has called.
+bool is_guessed(asio::io_context& context, const Address& address);
 
 /// Best effort, because older kernels lack some options.
 void set_option(Tcp::socket& socket, int level, int name, int value);

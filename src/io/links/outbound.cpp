@@ -104,6 +104,8 @@ void Outbound::dial() {
   next_dial_ = clock_now() + kRedialGap;
   resolve(common_.context, peer_, in_this_attempt([this](const std::vector<Tcp::endpoint>& endpoints) {
             if (endpoints.empty()) throw LinkError("its name does not resolve");
+            introduction_.reset();
+            if (is_guessed(common_.context, peer_)) introduction_.emplace();
             connect(endpoints[attempt_ % endpoints.size()]);
           }));
 }
@@ -122,11 +124,11 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
                         }));
 }
 
-/// Messages follow the hello without waiting for the answer, which only serves to explain a refusal.
+/// Messages follow the hello without waiting for the answer, unless it has to show who is there.
 void Outbound::greet() {
   Hello hello = common_.self;
   hello.lane = lane_;
-  queue_.push_hello(hello);
+  writable().push_hello(hello);
   channel_ = common_.make_channel(socket_, Channel::End::dialler);
   answer_.emplace();
   time_out_after(kGreetingTimeout);
@@ -158,6 +160,9 @@ bool Outbound::read_answer() {
   std::span<const std::byte> bytes(space.data(), transfer.bytes);
   if (const auto theirs = answer_ ? answer_->feed(bytes) : std::nullopt) {
     require_alike(common_.self, *theirs);
+    if (introduction_ && theirs->address != peer_)
+      throw LinkError(fmt::format("its name does not resolve, and {} is where it called from", theirs->address));
+    introduction_.reset();
     answer_.reset();
     timer_.expires_at(kNever);
   }
@@ -170,16 +175,16 @@ void Outbound::write() {
   std::array<iovec, 512> pieces;
   Channel::Transfer transfer;
   try {
-    transfer = channel_->write(queue_.gather(pieces, kTurnBytes));
+    transfer = channel_->write(writable().gather(pieces, kTurnBytes));
   } catch (const LinkError&) {
     if (answer_) read_answer();  // It may have said why it hung up.
     throw;
   }
-  queue_.written(transfer.bytes);
+  writable().written(transfer.bytes);
   unacknowledged_bytes_ += transfer.bytes;
   common_.lanes.at(raw(lane_)).sent_bytes += transfer.bytes;
 
-  write_scheduled_ = transfer.blocked || !queue_.empty();
+  write_scheduled_ = transfer.blocked || !writable().empty();
   if (transfer.blocked) {
     socket_.async_wait(Tcp::socket::wait_write, in_this_attempt([this](ErrorCode error) {
                          check(error);

@@ -49,6 +49,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
 
   bool is_caught_up(Instant now) const { return !awaits_acknowledgement() || now - owed_since_ < kBackloggedAfter; }
   bool is_moving(Instant now) const { return now - acknowledged_at_ < kBackloggedAfter; }
+  SendQueue& writable() { return introduction_ ? *introduction_ : queue_; }
   void dial();
   void connect(const Tcp::endpoint& endpoint);
   void greet();
@@ -79,6 +80,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   Tcp::socket socket_;
   std::unique_ptr<Channel> channel_;
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
+  /// Holds the hello alone if the peer's address is a guess, until the answer has shown that the peer is there.
+  std::optional<SendQueue> introduction_;
   bool write_scheduled_ = false;
   bool unprobed_ = false;
 };

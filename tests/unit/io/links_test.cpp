@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 
@@ -78,6 +79,19 @@ TEST_P(LinksTest, AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve) {
   Puppet standby(options());
   expect_link_works(caller, standby);
   expect_link_works(standby, caller);
+}
+
+TEST_P(LinksTest, AnotherMemberAtTheAddressThatACallCameFromGetsNothing) {
+  Puppet bystander(options());
+  // Its calls come from 127.0.0.1, as they might from a proxy or from another of its machine's addresses.
+  HostOptions nameless = options(fmt::format("127.0.0.2:{}", split_address(bystander.address())->port));
+  nameless.advertised_host = "no..such..name";
+  Puppet caller(nameless);
+  Puppet standby(options());
+  expect_link_works(caller, standby);
+  standby.send(caller.address(), Lane::control, Receipt{});
+  EXPECT_EQ(standby.next<LinkBroken>().peer, caller.address());
+  expect_link_works(standby, bystander);
 }
 
 TEST_P(LinksTest, AnIdleLinkBreaksWithItsPeerAndIsMadeAgain) {
