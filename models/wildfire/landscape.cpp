@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "wildfire/fuel_models.hpp"
 #include "wildfire/options.hpp"
@@ -58,6 +59,20 @@ Ground read_uniform_ground(const Settings& table) {
           std::uint8_t(whole("canopy_cover_pct", 100)), std::uint8_t(whole("canopy_height_m", 150))};
 }
 
+/// A run keeps the import that it began with, and an earlier build's lists no slopes. Its fuels then count as level.
+std::vector<Ground> read_steepest(const Settings& facts, const Overview& overview) {
+  std::vector<Ground> grounds;
+  if (const auto listed = facts.find("steepest")) {
+    for (const Settings& steepest : listed->list()) {
+      const std::vector<Settings> pair = steepest.list();
+      grounds.push_back({std::uint8_t(pair.at(0).integer(1, 255)), std::uint8_t(pair.at(1).integer(0, 80))});
+    }
+  } else {
+    for (const std::uint8_t fuel : std::set(overview.fuel.begin(), overview.fuel.end())) grounds.push_back({fuel});
+  }
+  return grounds;
+}
+
 /// A made-up place is put in the sea south-east of 0 N 0 E, where web Mercator's metres are true ones.
 Georeference made_up_place(std::int64_t plots) {
   constexpr double kEarthRadius_m = 6378137;
@@ -111,10 +126,6 @@ Landscape::Landscape(const Imported& imported) {
     place_.lon_lat.push_back({any(point.list().at(0)), any(point.list().at(1))});
   }
   true_north_deg_ = any(facts["true_north_deg"]);
-  for (const Settings& steepest : facts["steepest"].list()) {
-    const std::vector<Settings> pair = steepest.list();
-    fastest_.push_back({std::uint8_t(pair.at(0).integer(1, 255)), std::uint8_t(pair.at(1).integer(0, 80))});
-  }
 
   Overview overview{count("plots_per_pixel"), count("overview_width"), count("overview_height")};
   const std::size_t pixels = std::size_t(overview.width) * overview.height;
@@ -122,6 +133,7 @@ Landscape::Landscape(const Imported& imported) {
   overview.elevation_m.resize(pixels);
   std::memcpy(overview.elevation_m.data(), imported.attachment.data(), 2 * pixels);
   overview.fuel.assign(imported.attachment.end() - std::ptrdiff_t(pixels), imported.attachment.end());
+  fastest_ = read_steepest(facts, overview);
   source_ = std::make_shared<const Overview>(std::move(overview));
 }
 

@@ -11,13 +11,17 @@ namespace {
 /// In cells. A fire that runs diagonally crosses borders of both kinds.
 constexpr double kLongestRun = kTileSide / std::numbers::sqrt2;
 
-/// Seen from above, with the wind up the slope or on level ground, whichever is faster.
+/// Seen from above, with the wind from the worst side. The wind's share of the speed and the slope's add as vectors,
+/// and only what runs uphill looks shorter. So a wind that is strong enough does most across the slope.
 double head_m_s(const Options& options, Ground ground, const FuelBed& bed, double wind_m_s) {
   const Vector wind_ft_min{wind_m_s * midflame_ft_min(options, ground), 0};
   const double shortening = maths::cos_degrees(ground.slope_deg);
   const double slope = maths::sin_degrees(ground.slope_deg) / shortening;
   const auto head_ft_min = [&](double rise) { return bed.spread({wind_ft_min, rise, options.wind_limit}).head_ft_min; };
-  return std::max(head_ft_min(slope) * shortening, head_ft_min(0)) * kFoot_m / 60;
+  const double level = head_ft_min(0);
+  const double uphill = head_ft_min(slope);
+  const bool is_fastest_uphill = slope == 0 || uphill - level >= level * slope * slope;
+  return (is_fastest_uphill ? uphill * shortening : length({level, (uphill - level) / slope})) * kFoot_m / 60;
 }
 
 /// The strongest wind of the forecast at each moisture, until `end_ms`.

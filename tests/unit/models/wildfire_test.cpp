@@ -162,6 +162,26 @@ TEST(Wildfire, ATickInWhichTheFireWouldFallBehindIsRefused) {
   EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr(mend)));
 }
 
+/// From above, such a fire is faster than with the same wind up the slope, or on level ground.
+TEST(Wildfire, TheLongestTickAllowsForAWindAcrossTheSlope) {
+  Plan plan{.wind_m_s = 6, .from_deg = 200, .slope_deg = 60, .aspect_deg = 270, .ticks = 100};
+  const Vector head = plan.spread().direction * plan.head_cells_s();
+  const double cells_s = length({head.x * maths::cos_degrees(60), head.y});
+  plan.tick_s = 46 / cells_s;
+  EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("lower tick_s")));
+  plan.tick_s = 43 / cells_s;
+  EXPECT_NO_THROW(plan.scenario());
+}
+
+/// A run keeps the import that it began with.
+TEST(Wildfire, AnImportThatListsNoSlopesIsLimitedByItsFuels) {
+  const Document facts = Document::from_json("facts", R"({"crs": "EPSG:32611", "west_m": 0, "north_m": 0, "plot_m": 30,
+      "columns": 3, "rows": 1, "true_north_deg": 0, "lon_lat": [], "plots_per_pixel": 1, "overview_width": 3,
+      "overview_height": 1})");
+  const Landscape landscape(Imported{facts.root(), std::string(6, '\0') + "\4\2\4"});
+  EXPECT_THAT(landscape.fastest(), testing::ElementsAre(Ground{.fuel = 2}, Ground{.fuel = 4}));
+}
+
 TEST(Wildfire, ALiveWindInWhichTheFireWouldFallBehindIsRefused) {
   Fire fire({.tick_s = 45 / Plan{7}.head_cells_s()});
   fire.input(wind_input(7, 0));
