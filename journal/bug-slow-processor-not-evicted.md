@@ -12,3 +12,6 @@ Counting four such steps was tried first, and came too late: 6 of 60 seeds still
 **Test.** `SlowMachine.AProcessorThatMakesATickLateNowAndThenIsEvicted` fails with 10 of 10 seeds without the fix, and passes with 30 of 30 with it.
 
 **Cost.** A machine that the balancer alone would have relieved is now left idle for 20 s, or keeps an eighth of its share in a cluster of fewer than ten machines.
+
+**A fault in the first fix.** A slow disk confirmed the symptom too. So a machine with one was evicted for a moment's loss of its processor, and stayed out for as long as its
+disk was slow. Such windows no longer count towards eviction. `SlowMachine.AMomentsLossOfItsProcessorDoesNotEvictAMachineWithASlowDisk` shows it.

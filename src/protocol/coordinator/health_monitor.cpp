@@ -203,10 +203,13 @@ void HealthMonitor::confirm(ClusterHealth& health) {
     };
     BadWindows count = bad_windows_[name];
     count.overran_a_tick |= machine.overran_a_tick;
-    if (is_confirmed(count.slow, machine.symptom.has_value()))
-      machine.verdict = std::exchange(count.overran_a_tick, false) ? Verdict::delays_ticks : Verdict::slow;
+    if (is_confirmed(count.slow, machine.symptom.has_value())) machine.verdict = Verdict::slow;
+    const bool worker_is_slow = machine.symptom && machine.symptom != SlowCause::disk;
+    if (is_confirmed(count.slow_worker, worker_is_slow) && count.overran_a_tick)
+      machine.verdict = Verdict::delays_ticks;
+    count.overran_a_tick &= count.slow_worker > 0;
     if (is_confirmed(count.delaying, machine.delays_ticks)) machine.verdict = Verdict::delays_ticks;
-    if (count.slow + count.delaying > 0) counts[name] = count;
+    if (count.slow + count.slow_worker + count.delaying > 0) counts[name] = count;
   }
   bad_windows_ = std::move(counts);
 }

@@ -89,8 +89,9 @@ class HealthMonitor {
   /// Each count rises with a bad window and falls with a good one.
   struct BadWindows {
     u32 slow = 0;
+    u32 slow_worker = 0;  ///< by its processor or its link, since eviction does nothing for a disk
     u32 delaying = 0;
-    bool overran_a_tick = false;  ///< in one of the windows that `slow` counts
+    bool overran_a_tick = false;  ///< in one of the windows that `slow_worker` counts
   };
   /// For each tick, the longest round trip that is a machine's own fault.
   using Delays = std::map<Tick, Duration>;

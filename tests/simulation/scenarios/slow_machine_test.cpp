@@ -161,6 +161,19 @@ TEST(SlowMachine, ASlowDiskLeavesTheCopysetsAndItsWorkerKeepsItsShare) {
   EXPECT_FALSE(run.victim_is_in_a_copyset());
 }
 
+TEST(SlowMachine, AMomentsLossOfItsProcessorDoesNotEvictAMachineWithASlowDisk) {
+  Plan plan = steady_plan(kMachines, kFewTiles);
+  plan.slowest_step *= 3;
+  Running run(plan);
+  run.post(Role::store, run.victim()).drive->added_delay = 2s;
+  ASSERT_TRUE(run.passes_until(30s, [&] { return run.victims_share().has_value(); }));
+  run.post(Role::worker, kVictim).process.stolen_share = 0.7;
+  run.pass(600ms);
+  run.post(Role::worker, kVictim).process.stolen_share = 0;
+  run.pass(10s);
+  EXPECT_EQ(run.victims_share(), 1);
+}
+
 TEST(SlowMachine, OneThatNoShareSuitsIsEvictedAndReturnsWhenItIsWell) {
   Running run(steady_plan(kMachines, kFewTiles));
   const u64 full_cells = run.cells.at(WorkerId{kVictim});
