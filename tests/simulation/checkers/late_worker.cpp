@@ -16,9 +16,9 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
                         [&](const Relay& relay) {
                           if (const auto* frame = std::get_if<Frame>(&relay.message))
                             return see_frame(from, relay.to, *frame, true);
-                          // A profile is for the leader, which is no late worker.
                           if (const auto* report = std::get_if<Report>(&relay.message))
-                            see_relayed(from, relay.to, *report);
+                            return see_relayed(from, relay.to, *report);
+                          forbid_if_late(from, relay.to, describe(send.message));
                         },
                         [&](const Report& report) {
                           // What a relay passes on was judged when it was sent to the relay.
