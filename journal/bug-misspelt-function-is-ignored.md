@@ -8,7 +8,7 @@
 `is_habitable` and `addInput`. A public member of such a name that can be called as the real one can is a compile error, which names the function that was meant.
 
 A name that is further off is still just another member, and `check` lists the functions that it did not find. To catch those too, every model would have to
-declare all four functions, or say which it leaves out.
+declare all four functions, or say which it leaves out. `tests/known_issues/test_misnamed_function.py` shows it.
 
 **The tests.** `tests/api/test_compile_errors.py` has each kind of slip, and helpers with similar names that must still compile.
 
