@@ -11,8 +11,8 @@ will do. A live wind is refused likewise, with the strongest speed that will do.
 **The tests.** `ATickInWhichTheFireWouldFallBehindIsRefused`, `ALiveWindInWhichTheFireWouldFallBehindIsRefused` and
 `AtTheLongestTickTheFireIsNeverMoreThanTwoTicksBehind`, in `wildfire_test.cpp`.
 
-**The cost.** A scenario is refused for ground that its fire may never reach. Santa Ana, with cells of 1 m and ticks of 10 s, takes live winds of up to 24.6 m/s
-instead of 30. That is the true limit of its chaparral, on level ground too. A run that an earlier build began with too long a tick is refused by this one.
+**The cost.** A scenario is refused for ground that its fire may never reach. Santa Ana, with cells of 1 m and ticks of 10 s, takes live winds of up to 24.5 m/s
+instead of 30. Its chaparral would allow only 24.6 on level ground. A run that an earlier build began with too long a tick is refused by this one.
 
 **Two faults in the first fix.** It reckoned only with a wind up the slope, or on level ground. Seen from above, one across a slope of 60 degrees is up to 15% faster
 (`TheLongestTickAllowsForAWindAcrossTheSlope`). And it demanded the import's new key, `steepest`, so an earlier run on a real landscape could be neither resumed
