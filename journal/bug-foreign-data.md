@@ -21,8 +21,7 @@ two waited for it for ever. Now the `node` runs. Its supervisor starts nothing o
 the log goes, and they go on without it (`tests/cluster/test_lost_owner.py`). Both owner files are also synced at each start, since a power cut once
 took both copies that had just been restored by hand. That has no test. [A later fix](bug-both-owner-files-lost.md) lets such a folder be used again.
 
-**Still open** (`tests/known_issues/test_foreign_data.py`). A second run of the very same name, with empty stores, is the same to us as the first
-run after the loss of its stores.
+A second run of the very same name was [mended later](bug-empty-stores-confirm-any-log.md).
 
 **Tests.** `tests/cluster/test_identity.py`, `tests/cluster/test_earlier_run.py`, `StoreTest` and `EtcdStanding`.
 

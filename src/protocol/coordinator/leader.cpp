@@ -106,6 +106,7 @@ void Leader::hear(Instant now, const WorkerBeat& beat) {
   }
   herald_.answer(now, beat);
   recovery_.hear(now, beat);
+  holdups_.hear(now, beat);
   rollback_limit_.hear(beat);
   // It is counted on to leave, so it is asked until it has heard.
   if (!beat.leaving && is_leaving(beat))
@@ -196,6 +197,7 @@ Instant Leader::advance(Instant now) {
     if (!doubt_) notary_.trusts_log();
     context_.census.take(now, context_.books(), context_.roll);
     context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
+    if (const std::optional<Holdups::Verdict> verdict = holdups_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_found_room());
     serve_requests(now);
     if (!context_.log.writing()) write(now);
@@ -274,6 +276,9 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   if (is_sound) {
     propose_spares(context_, entry);
     inputs_.propose(entry);
+    const bool could_go_on = context_.state().saved_tick() == context_.rest_tick() && schedule.horizon() < limit;
+    if (could_go_on && sealer_.doubts_forecast(now) && recovery_.next_tick_may_fit().value_or(false))
+      sealer_.try_next_tick();
     // A sealer that is out of room seals nothing, but must go on looking for some.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : notary_.highest_horizon(entry);
     seal.horizon = sealer_.extend(now, std::min(limit, trusted), entry);
@@ -312,6 +317,7 @@ void Leader::committed(Instant now, const Entry& entry) {
     recovery_.restart();
     rollback_limit_.restart();
     checkpoints_.restart(now);
+    holdups_.restart();
   }
   // A pause is not a delay to be caught up with.
   const auto* intent = find_change<Intent>(entry.books);
