@@ -9,4 +9,7 @@ leaving when it judged other drains. And if two workers were drained and the gri
 
 **Tests.** Transcripts 143 and 144.
 
+**A fault of the first fix.** At rest, the leader sized up the next generation once for each leaver, at every review. Simulating one second in which all 400 workers of a
+finished run were leaving took 15 s of processor time. It now does so once, and that takes 1 s.
+
 **Cost.** None.

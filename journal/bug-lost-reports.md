@@ -12,4 +12,7 @@ A drain that waits for room no longer keeps the run from leaving out a worker th
 **Tests.** `Stall.AWorkerWhoseReportsAreLostIsLeftOut`, `Stall.AWorkerWhoseReportsMissItsParentIsLeftOut`, `Stall.AWorkerThatGetsNoImportedPagesIsLeftOut`,
 and transcripts 140, 141 and 145.
 
+**A fault of the first fix.** The leader threw away the reports of a tick that it refused with an alarm, and 25 s later evicted their senders for having lost them.
+It now keeps them, which `Stall.NobodyIsBlamedForTheReportsOfATickThatTheLeaderHasRefused` shows.
+
 **Cost.** A rollback, after 25 s. A heartbeat is two bytes longer, and names the children whose reports are missing. `slow_machines` has the new cause `reports_lost`.

@@ -20,6 +20,13 @@ const Member* find_member(const Roster& roster, WorkerId id) {
   return found != roster.end() && found->id == id ? &*found : nullptr;
 }
 
+const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
+  const auto home = std::ranges::find_if(copysets, [&](const Copyset& stores) {
+    return std::ranges::count(stores, writer.machine, &StoreLocation::machine) > 0;
+  });
+  return home != copysets.end() ? *home : copysets.at(raw(writer.id) % copysets.size());
+}
+
 Layout Layout::after(const Cutover& cutover) const {
   ensure(cutover.epoch == successor(epoch) && cutover.first_tick > first_tick, "an epoch is out of order");
   Layout next{cutover.epoch, cutover.first_tick, table.after(cutover.moves), roster};

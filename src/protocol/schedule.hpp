@@ -57,6 +57,10 @@ struct CheckpointOrder {
   std::vector<Copyset> copysets;
   /// Its chunks leave evenly over this time. Sent all at once, they would crowd the ticks for no gain.
   Duration spread{};
+
+  /// One on the worker's machine if there is any: a copy then costs no network, and a reload is likely to find it
+  /// there.
+  const Copyset& copyset_of(const Member& writer) const;
 };
 
 /// Nothing about the ticks through `horizon` will change in this generation. Tick t may run once t+1 is sealed.

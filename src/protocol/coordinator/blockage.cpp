@@ -10,8 +10,14 @@ constexpr Duration kDeadline = 25s;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
 constexpr std::size_t kMostLosses = 10'000;
+constexpr u32 kMostDoublings = 5;
 
 }  // namespace
+
+void Blockage::restart(u32 rounds) {
+  waits_.clear();
+  turn_ = kDeadline * (1 << std::min(rounds, kMostDoublings));
+}
 
 std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerBeat& beat) const {
   std::map<Need, Wait> waits;
@@ -108,6 +114,8 @@ std::optional<Blockage::Verdict> Blockage::judge_loaders() const {
     return beat != nullptr && beat->whole_tick && beat->tile_bytes > 0;
   };
   const bool blames = are_few(stuck) && std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served);
+  const auto has_had_turn = [&](const auto& each) { return each.second.length >= turn_; };
+  if (!blames && std::ranges::none_of(waits_, has_had_turn)) return std::nullopt;
   return Verdict{SlowCause::stores_unreachable, {std::move(stuck)}, blames};
 }
 

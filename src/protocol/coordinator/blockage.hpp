@@ -17,7 +17,8 @@ class Blockage {
 
   Blockage(const LeaderContext& context, const Publisher& publisher) : context_(context), publisher_(publisher) {}
 
-  void restart() { waits_.clear(); }
+  /// Stores that have answered nobody in so many rounds of turns may just be slow, so each round is twice as long.
+  void restart(u32 rounds);
   void hear(Instant now, const WorkerBeat& beat);
   /// Nothing until some worker has waited in vain for longer than relays and new connections take to help.
   std::optional<Verdict> judge() const;
@@ -60,6 +61,8 @@ class Blockage {
   const LeaderContext& context_;
   const Publisher& publisher_;
   std::map<std::pair<WorkerId, Need>, TimedWait> waits_;
+  /// How long a worker's turn at loading lasts if nothing arrives.
+  Duration turn_{};
   /// The generations that each process was lost in, while this tick was the saved one.
   std::map<Incarnation, std::set<Generation>> losses_;
   Tick losses_saved_tick_ = kNoTick;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 namespace tickgrid {
 namespace {
 
@@ -16,6 +14,14 @@ constexpr u32 kMostDoublings = 6;
 
 bool has_bytes(const PartStored& part) {
   return std::ranges::any_of(part.chunks, [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
+}
+
+std::set<StoreId> stores_in(std::span<const Copyset> copysets) {
+  std::set<StoreId> stores;
+  for (const Copyset& copyset : copysets) {
+    for (const StoreLocation& store : copyset) stores.insert(store.id);
+  }
+  return stores;
 }
 
 }  // namespace
@@ -60,6 +66,7 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
 
 void Checkpoints::restart(Instant now) {
   current_.reset();
+  trial_.clear();
   blame_.clear();
   // The replay comes first, but faults that recur must not keep the run from ever saving.
   const Duration every = context_.options.checkpoint_every;
@@ -90,12 +97,7 @@ bool Checkpoints::awaits(WorkerId worker) const {
 }
 
 std::set<StoreId> Checkpoints::receiving_stores() const {
-  std::set<StoreId> stores;
-  if (!current_) return stores;
-  for (const Copyset& copyset : current_->order.copysets) {
-    for (const StoreLocation& store : copyset) stores.insert(store.id);
-  }
-  return stores;
+  return current_ ? stores_in(current_->order.copysets) : std::set<StoreId>{};
 }
 
 void Checkpoints::save(Instant now, Entry& entry) {
@@ -150,13 +152,28 @@ Roster Checkpoints::stuck_writers(Instant now) const {
   return stuck;
 }
 
-void Checkpoints::blame(Instant now, const Roster& stuck) {
+std::vector<Copyset> Checkpoints::working_copysets() const {
+  std::vector<Copyset> working;
+  for (const Member& writer : *current_->writers) {
+    const auto part = current_->parts.find(writer.id);
+    if (part == current_->parts.end() || !has_bytes(part->second)) continue;
+    const Copyset& stores = current_->order.copyset_of(writer);
+    if (std::ranges::count(working, stores) == 0) working.push_back(stores);
+  }
+  return working;
+}
+
+void Checkpoints::blame(Instant now, Roster stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most of all the workers cannot, spares included, the fault is more likely the stores', unless they have
-  // taken another's part even in a second attempt.
-  const bool stores_work = failures_ > 0 && std::ranges::any_of(current_->parts | std::views::values, has_bytes);
-  if (2 * stuck.size() > context_.roll.workers().size() && !stores_work) return;
+  // If most of all the workers cannot, spares included, the fault is more likely the stores'. So all are sent to the
+  // stores that have taken a part, and a worker is blamed only if its own then take another's part again.
+  if (2 * stuck.size() > context_.roll.workers().size()) {
+    trial_ = working_copysets();
+    std::erase_if(stuck, [&](const Member& worker) {
+      return !current_->is_trial || std::ranges::count(trial_, current_->order.copyset_of(worker)) == 0;
+    });
+  }
   for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
 
@@ -253,11 +270,15 @@ void Checkpoints::order(Instant now, std::optional<Tick> rest_tick, Entry& entry
   if (tick <= saved && !can_save_again(tick)) return;
   std::vector<Copyset> copysets = choose_copysets(context_, failures_);
   if (copysets.empty()) return;
+  const bool is_trial = !trial_.empty() && std::ranges::includes(stores_in(copysets), stores_in(trial_));
+  if (is_trial) copysets = trial_;
+  trial_.clear();
 
   // After a failure the saved tick is already older than it should be.
   const bool is_urgent = awaited || failures_ > 0;
   current_ = UnderWay{{successor(context_.state().position().index), tick, std::move(copysets),
                        is_urgent ? Duration{} : every * 3 / 4}};
+  current_->is_trial = is_trial;
   if (publisher_.tick() == tick) note_published(publisher_.tally());
   ordered_at_ = progressed_at_ = now;
   due_at_ = now + every;

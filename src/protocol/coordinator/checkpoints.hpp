@@ -48,6 +48,7 @@ class Checkpoints {
     /// The most chunks that the writers have been known to have stored.
     u64 stored_chunks = 0;
     bool is_hurried = false;
+    bool is_trial = false;
   };
 
   bool can_save_again(Tick tick) const;
@@ -60,7 +61,9 @@ class Checkpoints {
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers(Instant now) const;
   bool stores_keep_up() const;
-  void blame(Instant now, const Roster& stuck);
+  /// Those that have taken some worker's part.
+  std::vector<Copyset> working_copysets() const;
+  void blame(Instant now, Roster stuck);
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
 
@@ -74,6 +77,8 @@ class Checkpoints {
   Instant due_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
+  /// The copysets that took a part when most workers could not save. The next attempt is a trial on these alone.
+  std::vector<Copyset> trial_;
   /// Of the last failure, if it was a worker's.
   std::string blame_;
 };

@@ -25,8 +25,10 @@ std::optional<Published> Publisher::take_next(Instant now) {
   if (closed_ || next == reports_.end()) return std::nullopt;
   const Layout& layout = context_.schedule().layout_at(next->first);
   if (!next->second.has_all(top_of_tree(*layout.roster))) return std::nullopt;
-  const Report sum = reports_.extract(next).mapped().sum();
+  // The reports of a tick that is refused are kept, or their senders would seem to owe them.
+  const Report sum = next->second.sum();
   check(sum);
+  reports_.erase(next);
 
   tick_ = sum.tick;
   tally_ = sum.tally;

@@ -26,7 +26,7 @@ void share_headroom(const MemoryFit& fit, std::span<WorkerCapacity> capacities) 
 
 void Recovery::restart() {
   cause_.clear();
-  blockage_.restart();
+  blockage_.restart(rounds_);
   blocked_by_.clear();
   obstacle_ = {};
   chunk_lost_ = false;
@@ -109,14 +109,20 @@ void Recovery::evict_blockers(Instant now) {
     const WorkerBeat* beat = context_.current_beat(member);
     return beat != nullptr && beat->whole_tick;
   };
-  if (!passed_over_.empty() && std::ranges::all_of(*context_.schedule().layouts().front().roster, has_loaded))
+  const bool takes_turns = !passed_over_.empty() || rounds_ > 0;
+  if (takes_turns && std::ranges::all_of(*context_.schedule().layouts().front().roster, has_loaded)) {
     passed_over_.clear();
+    rounds_ = 0;
+  }
   const std::optional<Blockage::Verdict> verdict = blockage_.judge();
   if (!verdict || !size_up(Leavers::excused)) return;
   const auto remedy =
       std::ranges::find_if(verdict->remedies, [&](const Roster& workers) { return can_do_without(workers); });
-  // Once all have had their turn, the first may have theirs again.
-  if (remedy == verdict->remedies.end()) return passed_over_.clear();
+  if (remedy == verdict->remedies.end()) {
+    // Once all have had their turn, the first may have theirs again.
+    if (!std::exchange(passed_over_, {}).empty()) ++rounds_;
+    return;
+  }
   const WorkerId first = verdict->remedies.back().front().id;
   if (verdict->blames) {
     for (const Member& worker : *remedy) quarantine_.add_unable_to_save(now, worker, verdict->cause);
@@ -148,13 +154,15 @@ std::string Recovery::find_cause() const {
   if (outgrown_ || barrier() == schedule.horizon()) return "the grid is being spread to fit in memory";
   const bool stays_at_rest = context_.books().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest) return {};
-  const auto can_leave = [&](const Member& member) {
+  const auto asks_to_leave = [&](const Member& member) {
     const WorkerBeat* beat = context_.roll.beat_of(member);
-    return beat != nullptr && beat->leaving && would_leave_out(member);
+    return beat != nullptr && beat->leaving;
   };
   // One that is not in the next tick's roster is still needed for the tick on which the run rests.
-  const auto has_leaver = [&](const Roster* roster) { return std::ranges::any_of(*roster, can_leave); };
-  return std::ranges::any_of(schedule.rosters(), has_leaver) ? "a worker is leaving" : "";
+  Roster leavers;
+  for (const Roster* roster : schedule.rosters())
+    std::ranges::copy_if(*roster, std::back_inserter(leavers), asks_to_leave);
+  return find_dispensable(leavers) ? "a worker is leaving" : "";
 }
 
 /// While ticks run, a worker that cannot save hands over its tiles. At rest they can only be computed again.
@@ -162,11 +170,11 @@ std::string Recovery::find_unsavable() const {
   const Schedule& schedule = context_.schedule();
   const bool stays_at_rest = context_.books().intent != Intent::run || context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
-  const Roster& roster = *schedule.newest().roster;
-  const auto held = std::ranges::find_if(
-      roster, [&](const Member& one) { return context_.quarantine.is_unable_to_save(one) && would_leave_out(one); });
-  if (held == roster.end()) return {};
-  return fmt::format("worker {} is evicted for its links, and cannot save its part", raw(held->id));
+  Roster evicted;
+  std::ranges::copy_if(*schedule.newest().roster, std::back_inserter(evicted),
+                       [&](const Member& one) { return context_.quarantine.is_unable_to_save(one); });
+  const std::optional<WorkerId> held = find_dispensable(evicted);
+  return held ? fmt::format("worker {} is evicted for its links, and cannot save its part", raw(*held)) : "";
 }
 
 bool Recovery::may_be_cold() const {
@@ -244,9 +252,13 @@ bool Recovery::can_do_without(const Roster& workers) const {
   return next->fit().fits();
 }
 
-bool Recovery::would_leave_out(const Member& worker) const {
+std::optional<WorkerId> Recovery::find_dispensable(const Roster& workers) const {
+  if (workers.empty()) return std::nullopt;
   const std::optional<Prospect> next = size_up_best();
-  return next && next->fit().fits() && find_member(next->roster, worker.id) == nullptr;
+  if (!next || !next->fit().fits()) return std::nullopt;
+  const auto left_out =
+      std::ranges::find_if(workers, [&](const Member& one) { return find_member(next->roster, one.id) == nullptr; });
+  return left_out != workers.end() ? std::optional(left_out->id) : std::nullopt;
 }
 
 std::optional<Recovery::Prospect> Recovery::size_up_best() const {

@@ -76,8 +76,8 @@ class Recovery {
   /// Likewise, with only as many of the leavers as the grid needs.
   std::optional<Prospect> size_up_best() const;
   std::vector<WorkerCapacity> capacities_in(const Roster& roster, Tick first_tick) const;
-  /// Whether a new generation would fit, and would do without this worker.
-  bool would_leave_out(const Member& worker) const;
+  /// One of these workers that a new generation would fit without, and would do without.
+  std::optional<WorkerId> find_dispensable(const Roster& workers) const;
   /// Whether the grid fits without these workers, and without those that were found to block it before.
   bool can_do_without(const Roster& workers) const;
   bool is_blocker(const Member& worker) const;
@@ -95,6 +95,8 @@ class Recovery {
   std::string blocked_by_;
   /// Workers that could not load, perhaps by the stores' fault. Others are preferred until a generation has loaded.
   std::set<Incarnation> passed_over_;
+  /// How often all have had their turn since then.
+  u32 rounds_ = 0;
   std::string cause_;
   Instant cause_since_;
   Instant next_attempt_ = Instant::min();

@@ -18,14 +18,6 @@ constexpr u64 kOverdueWindowBytes = 512 * KiB;
 constexpr std::size_t kPiecesPerChunk = 4;
 constexpr Duration kLongestSilence = 5s;
 
-/// One copy then costs no network, and a reload is likely to find it at home.
-const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
-  const auto home = std::ranges::find_if(copysets, [&](const Copyset& stores) {
-    return std::ranges::count(stores, self.machine, &StoreLocation::machine) > 0;
-  });
-  return home != copysets.end() ? *home : copysets.at(raw(self.id) % copysets.size());
-}
-
 struct ChunkCount {
   std::size_t chunks = 0;
 };
@@ -64,7 +56,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, Shard& shard, Tick tick, co
   abandon();
   snapshot_ = shard.snapshot(ranges, kChunkBytes);
   part_ = {.order = order.id, .worker = context_.id()};
-  copyset_ = nearest(order.copysets, context_.options.self);
+  copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;
   deadline_ = now + spread_ + (context_.paced ? std::min(spread_, kLongestGrace) : 0s);
   pack_more();

@@ -21,5 +21,62 @@ TEST(Blame, AWorkerIsEvictedIfOneStoreIsFullAndItCannotReachAnother) {
   EXPECT_GT(run.ticks.back().saved_tick, saved);
 }
 
+/// Five workers, each with a store beside it.
+class MostWorkersCannotSave : public testing::Test {
+ protected:
+  void SetUp() override {
+    run.run_ticks(80);
+    run.plan().weather = Weather::rough;
+    run.world().on_note = [this, others = run.world().on_note](Process& process, const Note& note) {
+      others(process, note);
+      failures += note.event == "checkpoint_abandoned";
+      evictions += note.event == "worker_evicted";
+    };
+  }
+
+  void lose_uploads(std::function<bool(NodeId from, const Address& to)> is_lost) {
+    run.world().network.swallows = [is_lost = std::move(is_lost)](const Endpoint& from, const Send& send) {
+      return std::holds_alternative<ChunkPart>(send.message) && is_lost(from.node, send.to);
+    };
+  }
+  void run_until_failures(int count) {
+    ASSERT_TRUE(run.world().timeline.run_until(run.now() + 60s, [&] { return failures >= count; }));
+  }
+  bool saves_soon() {
+    const Tick mark = std::ssize(run.ticks);
+    return run.world().timeline.run_until(run.now() + 30s, [&] { return run.ticks.back().saved_tick > mark; });
+  }
+
+  WatchedRun run{steady_plan(5, 10)};
+  int failures = 0;
+  int evictions = 0;
+};
+
+TEST_F(MostWorkersCannotSave, TheyAreEvictedOnceTheirStoresHaveTwiceTakenAnothersPart) {
+  lose_uploads([](NodeId from, const Address&) { return from != 2; });
+  run_until_failures(1);
+  EXPECT_EQ(evictions, 0);
+  EXPECT_TRUE(saves_soon());
+  EXPECT_EQ(evictions, 4);
+}
+
+TEST_F(MostWorkersCannotSave, NobodyIsEvictedIfTheStoresTakeNothing) {
+  lose_uploads([](NodeId, const Address&) { return true; });
+  run_until_failures(4);
+  EXPECT_EQ(evictions, 0);
+}
+
+TEST_F(MostWorkersCannotSave, IfTwoStoresTakeNothingTheOthersAreUsedAndNobodyIsEvicted) {
+  lose_uploads([](NodeId, const Address& to) { return to.starts_with("store1") || to.starts_with("store2"); });
+  EXPECT_TRUE(saves_soon());
+  EXPECT_EQ(evictions, 0);
+}
+
+TEST_F(MostWorkersCannotSave, NobodyIsEvictedIfTheStoresTakeOnePartBetweenTwoFaults) {
+  lose_uploads([&](NodeId from, const Address&) { return failures != 1 || from != 2; });
+  run_until_failures(3);
+  EXPECT_EQ(evictions, 0);
+}
+
 }  // namespace
 }  // namespace tickgrid::sim

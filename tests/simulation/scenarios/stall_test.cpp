@@ -63,5 +63,27 @@ TEST(Stall, AWorkerThatGetsNoImportedPagesIsLeftOut) {
   EXPECT_TRUE(saves_soon(run));
 }
 
+TEST(Stall, NobodyIsBlamedForTheReportsOfATickThatTheLeaderHasRefused) {
+  WatchedRun run(steady_plan(50, 1));
+  run.run_ticks(20);
+  // The referee would object to the alarm.
+  World& world = run.world();
+  std::multiset<std::string> events;
+  world.on_note = [&](Process&, const Note& note) { events.emplace(note.event); };
+  world.on_send = [](Process&, const Send&) {};
+  world.etcd.on_commit = [](const Endpoint&, const Transaction&) {};
+  world.network.swallows = [&](const Endpoint& from, const Send& send) {
+    const auto* report = std::get_if<Report>(&send.message);
+    if (report == nullptr || report->sender != WorkerId{0}) return false;
+    Report wrong = *report;
+    ++wrong.inherited_digest;
+    for (Post* post : run.cluster().posts_of(Role::coordinator)) post->process.deliver(Received{from.address, wrong});
+    return true;
+  };
+  world.timeline.run_until(run.now() + 40s, [] { return false; });
+  EXPECT_EQ(events.count("alarm"), 1);
+  EXPECT_EQ(events.count("worker_evicted"), 0);
+}
+
 }  // namespace
 }  // namespace tickgrid::sim
