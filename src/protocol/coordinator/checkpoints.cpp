@@ -166,14 +166,15 @@ std::vector<Copyset> Checkpoints::working_copysets() const {
 void Checkpoints::blame(Instant now, Roster stuck) {
   if (stuck.empty()) return;
   blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most of all the workers cannot, spares included, the fault is more likely the stores'. So all are sent to the
-  // stores that have taken a part, and a worker is blamed only if its own then take another's part again.
-  if (2 * stuck.size() > context_.roll.workers().size()) {
-    trial_ = working_copysets();
-    std::erase_if(stuck, [&](const Member& worker) {
-      return !current_->is_trial || std::ranges::count(trial_, current_->order.copyset_of(worker)) == 0;
-    });
-  }
+  // If most of all the workers cannot, spares included, the fault is more likely the stores', and so it is if only
+  // other stores have taken a part. The next attempt then sends all to those that have, which settles the matter.
+  std::vector<Copyset> working = working_copysets();
+  const bool are_few = 2 * stuck.size() <= context_.roll.workers().size();
+  const auto is_excused = [&](const Member& worker) {
+    const bool its_stores_work = std::ranges::count(working, current_->order.copyset_of(worker)) > 0;
+    return its_stores_work ? !are_few && !current_->is_trial : !are_few || !working.empty();
+  };
+  if (std::erase_if(stuck, is_excused) > 0) trial_ = std::move(working);
   for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
 

@@ -77,7 +77,8 @@ class Checkpoints {
   Instant due_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
-  /// The copysets that took a part when most workers could not save. The next attempt is a trial on these alone.
+  /// The copysets that took a part when a failure may have been the stores' fault. The next attempt is a trial on these
+  /// alone.
   std::vector<Copyset> trial_;
   /// Of the last failure, if it was a worker's.
   std::string blame_;

@@ -21,6 +21,18 @@ TEST(Blame, AWorkerIsEvictedIfOneStoreIsFullAndItCannotReachAnother) {
   EXPECT_GT(run.ticks.back().saved_tick, saved);
 }
 
+TEST(Blame, AFewWorkersWhoseStoresTakeNothingAreSentToOthers) {
+  WatchedRun run(steady_plan(9, 10));
+  run.run_ticks(80);
+  run.world().on_note = [](Process&, const Note& note) { EXPECT_NE(note.event, "worker_evicted"); };
+  run.world().network.swallows = [](const Endpoint&, const Send& send) {
+    return std::holds_alternative<ChunkPart>(send.message) &&
+           (send.to.starts_with("store1") || send.to.starts_with("store2"));
+  };
+  run.run_ticks(200);
+  EXPECT_GT(run.ticks.back().saved_tick, 80);
+}
+
 /// Five workers, each with a store beside it.
 class MostWorkersCannotSave : public testing::Test {
  protected:
