@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/blockage.hpp"
 #include "protocol/coordinator/capacities.hpp"
+#include "protocol/coordinator/holdups.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/coordinator/table_cutter.hpp"
 
@@ -26,6 +27,8 @@ class Recovery {
 
   /// Looks for a reason to end the generation. `outgrown`: the workers were full, and more have come.
   void examine(Instant now, bool outgrown);
+  /// Evicts the machines if the rest can do without them, and ends the generation if one is out of time.
+  void do_without(Instant now, const Holdups::Verdict& verdict);
   /// Empty while the generation is sound.
   const std::string& cause() const { return cause_; }
   const Obstacle& obstacle() const { return obstacle_; }
@@ -39,6 +42,9 @@ class Recovery {
   bool propose(Instant now, Entry& entry);
   /// The load for which the table of the last Restart was cut.
   std::shared_ptr<const std::vector<RangeLoad>> load_of_cut() const { return {load_of_cut_, &load_of_cut_->pieces}; }
+
+  /// Whether the tick after the saved one could fit in the workers that are here. Nothing while jobs are finding out.
+  std::optional<bool> next_tick_may_fit() const;
 
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
   std::optional<Tick> barrier() const;
@@ -75,6 +81,9 @@ class Recovery {
   std::optional<Prospect> size_up(Leavers leavers) const;
   /// Likewise, with only as many of the leavers as the grid needs.
   std::optional<Prospect> size_up_best() const;
+  /// On all the workers. If it is not expected to fit but could, then as it would be at best.
+  std::optional<Prospect> size_up_last_resort() const;
+  OverflowReports overflows_in(Tick tick) const;
   std::vector<WorkerCapacity> capacities_in(const Roster& roster, Tick first_tick) const;
   /// One of these workers that a new generation would fit without, and would do without.
   std::optional<WorkerId> find_dispensable(const Roster& workers) const;

@@ -70,7 +70,11 @@ class MemoryBudget {
 
   /// What the balancer may plan on. The rest is for growth that it did not foresee.
   u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
-  /// How much of that is taken by the messages that a range receives, beyond what its tiles bring room for.
+  /// What such a capacity, which allows for this message_share(), would be if the tiles sent no messages.
+  static u64 capacity_without_messages(u64 capacity_bytes, double message_share) {
+    return u64(double(capacity_bytes) * tile_copies(message_share) / kTileCopies);
+  }
+  /// How much of the capacity is taken by the messages that a range receives, beyond what its tiles bring room for.
   u64 surplus_load_bytes(u64 tile_bytes, u64 received_bytes) const {
     const double surplus = std::max(double(received_bytes) - received_share(message_share_) * double(tile_bytes), 0.0);
     return u64(kReceivedCopies * surplus / tile_copies());
@@ -91,8 +95,11 @@ class MemoryBudget {
   }
   /// For all unsent answers to queries together. Most of what is free is left for the ticks that run meanwhile.
   u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {
-    return u64(left_after(double(tile_bytes + surplus_load_bytes(tile_bytes, received_bytes)) * tile_copies()) / 3) +
-           2 * MiB;
+    return free_bytes(tile_bytes, received_bytes) / 3 + 2 * MiB;
+  }
+  /// For all the frames that it is passing on for others.
+  u64 relay_bytes(u64 tile_bytes, u64 received_bytes) const {
+    return free_bytes(tile_bytes, received_bytes) / 8 + 2 * MiB;
   }
 
  private:
@@ -116,6 +123,9 @@ class MemoryBudget {
   double tile_copies() const { return tile_copies(message_share_); }
   double spendable() const { return std::max(unreserved_ - for_index_ - for_inputs_, 0.0); }
   double left_after(double bytes) const { return std::max(spendable() - bytes, 0.0); }
+  u64 free_bytes(u64 tile_bytes, u64 received_bytes) const {
+    return u64(left_after(double(tile_bytes + surplus_load_bytes(tile_bytes, received_bytes)) * tile_copies()));
+  }
 
   double unreserved_;
   double for_index_ = 0;

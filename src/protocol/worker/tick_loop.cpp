@@ -164,9 +164,9 @@ Instant TickLoop::advance(Instant now) {
 
 /// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
 /// So in a paced run they get the time between ticks, until the checkpoint is overdue. After that they make way only
-/// for the moves of a run that is behind, since those are what lets it catch up.
+/// for the moves that relieve a slow link, since the checkpoint is ordered again once its worker has left.
 bool TickLoop::may_upload(Instant now) const {
-  if (!context_.paced || checkpoint_.is_awaited()) return true;
+  if (!context_.paced || checkpoint_.is_awaited() || checkpoint_.presses(now)) return true;
   const bool is_packing = std::holds_alternative<Stepping>(phase_) && neighbours_.owned != neighbours_.owned_next;
   const bool is_moving = is_packing || sender_.shipping();
   const bool has_time = now < next_tick_due() - kClearTheLink;
@@ -195,6 +195,7 @@ void TickLoop::reach_boundary() {
   phase_ = AtBoundary{};
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
+  waiting_message_bytes_ = shard_->inbox().weight();
   if (const auto& expect_memory = context_.options.expect_memory)
     expect_memory(
         budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
@@ -215,6 +216,10 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
     return queries_.has_query_for(tick_) ? std::min(due, now + kPollForRoom) : due;
   }
+  // Frames that fill the link leave no time between ticks, so a tick that is late already waits a little longer.
+  if (!boundary.held_until)
+    boundary.held_until = now + (now - due > frames_took_ / 2 ? checkpoint_.time_claimed(now, frames_took_) : 0s);
+  if (now < *boundary.held_until && checkpoint_.presses(now)) return *boundary.held_until;
   if (!model_.for_tick(tick_ + 1)) {
     timing_.waited_for = Wait::inputs;
     return kNever;
@@ -223,9 +228,13 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   return kNever;
 }
 
+u64 TickLoop::relay_room_bytes() const {
+  return budget_.relay_bytes(shard_->tiles().weight(), std::max(waiting_message_bytes_, inherited_message_bytes_));
+}
+
 PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
-  const u64 message_bytes = std::max(shard_->inbox().bytes(), inherited_message_bytes_);
-  return {budget_.answer_bytes(shard_->tiles().bytes(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
+  const u64 message_bytes = std::max({shard_->inbox().bytes(), waiting_message_bytes_, inherited_message_bytes_});
+  return {budget_.answer_bytes(shard_->tiles().weight(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
 }
 
 /// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
@@ -256,7 +265,7 @@ void TickLoop::start_survey() {
       serial_job("survey", [report = ProfileReport{context_.schedule.generation(), tick_ + 1, without_load},
                             shard = shard_->view(), budget = budget_, ranges = neighbours_.owned_next] {
         ProfileReport whole = report;
-        whole.profile.pieces = load_of(shard, budget, ranges, kProfilePieces);
+        whole.profile.pieces = profile_of(load_of(shard, budget, ranges), ranges);
         whole.profile.busy_ns += total_of(whole.profile.pieces).cost_ns;
         return whole;
       }));
@@ -271,7 +280,7 @@ void TickLoop::begin_tick(Instant now, Instant due) {
   sender_.begin(tick_);
   limit_received(0);
   inherited_digest_ = shard_->tiles().sum().digest;
-  inherited_message_bytes_ = shard_->inbox().bytes();
+  inherited_message_bytes_ = waiting_message_bytes_;
   shard_job_.start(stepper_->begin(plan_tick(), pages_.contents()));
   phase_ = Stepping{};
 }
@@ -301,7 +310,7 @@ Instant TickLoop::advance(Instant /*now*/, AwaitingPages& /*awaiting*/) {
 }
 
 void TickLoop::limit_received(u64 sent_bytes) {
-  receiver_.limit_messages(budget_.most_received_bytes(shard_->tiles().bytes(), sent_bytes));
+  receiver_.limit_messages(budget_.most_received_bytes(shard_->tiles().weight(), sent_bytes));
 }
 
 void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
@@ -336,6 +345,8 @@ void TickLoop::report(const TickOutcome& outcome) {
   timing_.stolen = outcome.preempted / context_.threads();
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
+  timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes(finished_at_);
+  frames_took_ = timing_.link.slowest.took;
   timing_.deliveries = sender_.take_deliveries();
   reporter_.add({.generation = context_.schedule.generation(),
                  .tick = tick_,
@@ -350,8 +361,7 @@ void TickLoop::report(const TickOutcome& outcome) {
 
 std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> dropped) const {
   const ShardView shard = shard_->view();
-  const std::vector<RangeLoad> messages =
-      overlay(messages_by_block(MessageIndex::of(shard.inbox).groups(kAllKeys)), dropped);
+  const std::vector<RangeLoad> messages = overlay(messages_by_block(shard.inbox), dropped);
   const double known = std::min(double(inherited_message_bytes_) / double(total_of(messages).bytes), 1.0);
   std::vector<RangeLoad> added = surplus_of(messages, shard, budget_, neighbours_.owned_next);
   for (RangeLoad& piece : added) piece.bytes -= u64(known * double(piece.bytes));
@@ -361,13 +371,14 @@ std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> d
 void TickLoop::overflow(std::span<const RangeLoad> message_load) {
   std::vector<RangeLoad> tiles;
   const u64 bytes_each = shard_->tiles().bytes_each();
-  for (const TileKey key : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes_each, bytes_each});
-  std::ranges::sort(tiles, {}, &RangeLoad::range);
+  std::ranges::sort(last_outcome_.made);
+  TileScale scale(bytes_each);
+  for (const TileKey key : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes_each, scale.weigh(key)});
   effects_.warn("overflow",
                 fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of messages", tick_,
                             tiles.size(), last_outcome_.sent_bytes));
   budget_.observe_overflow(last_outcome_.tile_bytes, last_outcome_.sent_bytes);
-  phase_ = Overflowed{summarise(overlay(tiles, message_load), neighbours_.owned, kProfilePieces)};
+  phase_ = Overflowed{profile_of(overlay(tiles, message_load), neighbours_.owned)};
   news_ = true;
 }
 
@@ -409,12 +420,13 @@ Instant TickLoop::busy_poll_until() const {
 void TickLoop::describe(WorkerBeat& beat) const {
   beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
   beat.whole_tick = whole_tick_;
-  beat.tile_bytes = shard_->tiles().bytes();
+  beat.tile_bytes = shard_->tiles().weight();
   beat.missed_bulletin |= short_of_lookahead();
   beat.uploading = checkpoint_.uploading();
   beat.latest_order = checkpoint_.latest_order();
   beat.stored_chunks = checkpoint_.stored_chunks();
   beat.stuck_order = checkpoint_.stuck_order();
+  beat.upload_lags = checkpoint_.lags();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
     beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
     beat.chunk_lost = !loading->fetcher->lost().empty();
