@@ -107,7 +107,9 @@ std::vector<u32> Notary::stores_behind() const {
 }
 
 void Notary::hear(const StoreBeat& beat) {
-  if (trusts_log() && (beat.witnessed != context_.state().position() || !beat.is_current)) call_witness(beat, false);
+  // A new process follows no Keep until it has been called, even if it has nothing more to witness.
+  const bool is_new = !beat.is_current || beat.keep == LogIndex{};
+  if (trusts_log() && (beat.witnessed != context_.state().position() || is_new)) call_witness(beat, false);
 }
 
 void Notary::confirmed() {

@@ -300,6 +300,22 @@ TEST_F(Custody, WhatWasWrittenToTwoStoresGetsAThirdCopy) {
   EXPECT_TRUE(within(15s, [&] { return fewest_copies() == kCopies; }));
 }
 
+/// Whenever it comes back at the same port, nothing is written to the log, and it has nothing new to witness.
+TEST_F(Custody, AStoreThatRestartsUnderItsSupervisorRepairsItsCopies) {
+  start(3);
+  const ChunkRef chunk = saved_chunk();
+  Post& restarted = store(chunk.stores.front());
+  cluster().slowest_restart = 200ms;
+  for (int restart = 0; restart < 8; ++restart) {
+    restarted.process.kill(true);
+    Drive::Files files = restarted.drive->durable();
+    files.erase(chunk_file_name(key_of(chunk)));
+    restarted.drive->overwrite(std::move(files));
+    ASSERT_TRUE(within(15s, [&] { return machines_with(chunk) == kCopies; }));
+    pass(2s);
+  }
+}
+
 TEST_F(Custody, NewCopiesGoToOtherMachines) {
   start(15, 3);
   // Five machines make two copysets, which share the first.
