@@ -11,6 +11,8 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
     if (worker.incarnation != beat->member.incarnation)
       worker = {.id = beat->member.id, .incarnation = beat->member.incarnation};
   }
+  if (const auto* report = std::get_if<Report>(&send.message); report && report->sender == workers_[from].id)
+    workers_[from].reported = std::max(workers_[from].reported, {report->generation, report->tick});
   if (send.lane != Lane::tick) return;
   std::visit(Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
                         [&](const Relay& relay) {
@@ -32,7 +34,7 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
 void LateWorkerChecker::see_link_trouble(const Address& from, const Address& to) {
   Worker& sender = workers_[from];
   Link& link = sender.links[to];
-  link.troubled_after = std::max(sender.finished.value_or(link.furthest.first), link.furthest.first);
+  link.troubled_after = std::max({sender.finished.value_or(sender.reported), sender.reported, link.furthest.first});
 }
 
 void LateWorkerChecker::see_frame(const Address& from, const Address& to, const Frame& frame, bool relayed) {

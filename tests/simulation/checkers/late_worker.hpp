@@ -35,6 +35,8 @@ class LateWorkerChecker {
   struct Worker {
     /// The last tick for which it has sent markers.
     std::optional<Moment> finished;
+    /// The last tick that it has reported. A worker without ranges steps its ticks, but sends no markers.
+    Moment reported{Generation{}, kNoTick};
     WorkerId id{};
     Incarnation incarnation{};
     std::unordered_map<Address, Link> links;
