@@ -14,7 +14,11 @@ that was behind uploaded nothing while it moved tiles. A store gives up on a chu
 - The health monitor counts these bytes, so that frames which wait behind them do not get a machine called slow.
 - A store that has only given up on a chunk is not taken for a failing one.
 
+The share grows only while the ticks crowd the links, which they do if the frames take half a period or the run is losing ground. At first it grew for any overdue part.
+One that was merely large then made ticks late by a second on links that were otherwise free, and was saved hardly any sooner.
+
 **Tests.** `FullLinks.DoNotStarveTheSaving` and `FullLinks.DoNotStarveTheSavingWhileTilesMove` fail without the fix.
+`FreeLinks.KeepTheTicksOnTimeThoughACheckpointIsOverdue` fails with its first version.
 
 `storm-120m` with `--workers 24 --link-mbit 200` now saves to its end. In one run, on six cores of a busy machine and with only 8 to 13 of the workers in use,
 it saved 18 checkpoints, at most 41 s apart. The saved tick was up to 65 s old, and there was no rollback.

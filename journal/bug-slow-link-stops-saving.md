@@ -21,4 +21,12 @@ for its messages again, and relayed copies and the checkpoint crowded the same l
 **Cost.** A link that cannot hand over in time now costs a rollback, and more than a tenth of the machines can be evicted. Ticks of such a hand-over take 8 s or more.
 A bulletin lists the machines that are evicted for their links, and a heartbeat has one more flag.
 
-**Still open.** If every worker is behind the same slow link, nobody can take the tiles, and saving takes as long as that link needs. With the fix, seed 201430 tells that story.
+**What the first fix got wrong.** Each of these has a scenario, which fails without its correction.
+
+- A rollback could cost far more than the wait. With `--checkpoint-every 0`, a last tick that needed a minute to save was computed again from tick 0. The run now waits
+  for at least as long as it has worked since its last save. (`FarTooSlowLink.IsWaitedForIfARollbackWouldCostMore`)
+- The rest were taken to fit if they did so with the help of a machine that had been evicted before. Two slow machines then took turns, with 15 rollbacks in one run.
+  Now the rest must fit without leavers, and without machines whose links have lately been slow. (`IsKeptIfTheGridWouldFitOnlyWithAnotherThatIsEvicted`)
+- A sound neighbour was evicted with the slow machine for having waited for it, or neither was if the rest could not spare both. A path no longer counts against
+  one end once the other stands out. The same scenario shows that.
+- A fault that follows the tiles cost a rollback every 28 s. Each one that leads to no save now doubles the time to hand over. (`ThatFollowsTheTilesIsGivenLongerAfterEachRollback`)

@@ -210,9 +210,11 @@ struct WorkerBeat {
   bool links_ready = false;
   bool leaving = false;
   bool uploading = false;
-  /// The latest checkpoint that it has begun, and how many chunks of its part count so far.
+  /// The latest checkpoint that it has begun, how many chunks of its part count so far, and how many of its bytes have
+  /// reached a quorum of their stores.
   LogIndex latest_order{};
   u32 stored_chunks = 0;
+  u64 arrived_bytes = 0;
   /// The checkpoint for which its stores have long been silent, if any.
   LogIndex stuck_order{};
   /// The time over which its part was to be spread is over, and some chunk that is ready does not count yet.

@@ -25,12 +25,3 @@ def assert_passes(program, test, seed=1):
 def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
     for seed in range(2, 42):
         assert_passes("slow_machine_tests", scenario, seed)
-
-
-@pytest.mark.xfail(strict=False, reason="the only machine with workers sends every copy over its one slow link")
-def test_the_last_tick_is_saved_in_a_minute_if_all_workers_share_a_slow_link():
-    """A change to the protocol can give this seed another story."""
-    result = subprocess.run(
-        [Path(TICKGRID).with_name("simulate"), "--replay", "201430"], capture_output=True, text=True
-    )
-    assert result.returncode == 0, result.stdout[-200:]

@@ -176,8 +176,8 @@ Plan wide_plan(u32 workers) {
   return plan;
 }
 
-Plan steady_plan(u32 workers, u32 tiles_each) {
-  return steady_fire(workers, tiles_each, 2000, static_cast<i64>(32 * std::sqrt(tiles_each)));
+Plan steady_plan(u32 workers, u32 tiles_each, u32 ember_rate) {
+  return steady_fire(workers, tiles_each, ember_rate, static_cast<i64>(32 * std::sqrt(tiles_each)));
 }
 
 Plan one_core_plan(u32 workers, u32 neighbours) {

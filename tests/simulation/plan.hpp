@@ -58,7 +58,7 @@ Plan draw_plan(Random& random, Theme theme);
 Plan wide_plan(u32 workers);
 /// A calm run of a steady fire, with a store beside each worker. A worker has about this many tiles, and
 /// about 30 ms of work in each tick. The run does not end.
-Plan steady_plan(u32 workers, u32 tiles_each);
+Plan steady_plan(u32 workers, u32 tiles_each, u32 ember_rate = 2000);
 /// Like steady_plan(), but each machine has one core, which also pays for its packets and handshakes, and a worker has
 /// about this many neighbours and 20 ms of work in each tick.
 Plan one_core_plan(u32 workers, u32 neighbours);

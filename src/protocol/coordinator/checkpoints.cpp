@@ -5,9 +5,11 @@
 namespace tickgrid {
 namespace {
 
-/// A checkpoint of which no further chunk counts for this long is tried again on other copysets, and given twice as
-/// long. One that is merely slow is left to finish, since starting again would only add to the load on its links.
+/// A checkpoint that makes no progress for this long is tried again on other copysets, and given twice as long. One
+/// that is merely slow is left to finish, since starting again would only add to the load on its links.
 constexpr Duration kPatience = 40s;
+/// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
+constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
 constexpr Duration kAfterStoresRecover = 5s;
 constexpr u32 kMostDoublings = 6;
@@ -127,12 +129,17 @@ void Checkpoints::save(Instant now, Entry& entry) {
 void Checkpoints::note_progress(Instant now) {
   if (!current_->writers) return;
   u64 stored_chunks = 0;
+  u64 arrived_bytes = 0;
   for (const Member& writer : *current_->writers) {
     const WorkerBeat* beat = context_.current_beat(writer);
-    if (beat != nullptr && beat->latest_order == current_->order.id) stored_chunks += beat->stored_chunks;
+    if (beat == nullptr || beat->latest_order != current_->order.id) continue;
+    stored_chunks += beat->stored_chunks;
+    arrived_bytes += beat->arrived_bytes;
   }
-  if (stored_chunks <= current_->stored_chunks) return;
-  current_->stored_chunks = stored_chunks;
+  const bool bytes_flow = arrived_bytes >= current_->arrived_bytes + kLeastProgressBytes && stores_keep_up();
+  if (stored_chunks <= current_->stored_chunks && !bytes_flow) return;
+  current_->stored_chunks = std::max(current_->stored_chunks, stored_chunks);
+  current_->arrived_bytes = std::max(current_->arrived_bytes, arrived_bytes);
   progressed_at_ = now;
 }
 

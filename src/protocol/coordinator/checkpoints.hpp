@@ -56,6 +56,8 @@ class Checkpoints {
     std::map<WorkerId, PartStored> parts;
     /// The most chunks that the writers have been known to have stored.
     u64 stored_chunks = 0;
+    /// How many of their bytes had arrived when it last made progress.
+    u64 arrived_bytes = 0;
     bool is_hurried = false;
     bool is_trial = false;
   };

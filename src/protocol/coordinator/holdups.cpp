@@ -13,12 +13,19 @@ constexpr double kOutlier = 4;
 /// Any path may have been waited for this long.
 constexpr Duration kUsualWait = 3s;
 constexpr Duration kLeastTimeToHandOver = 10s;
+constexpr u32 kMostDoublings = 10;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
 
 }  // namespace
 
 void Holdups::restart() {
+  if (!culprits_.empty()) ++drops_;
+  unsaved_since_ = kNever;
+  forget();
+}
+
+void Holdups::forget() {
   heard_at_.clear();
   waits_.clear();
   culprits_.clear();
@@ -34,8 +41,16 @@ bool Holdups::stores_are_prompt() const {
                              [&](const StoreLocation& store) { return context_.roll.is_prompt(store.id); });
 }
 
+void Holdups::note_saved_tick(Instant now) {
+  const bool is_new = std::exchange(saved_tick_, context_.state().saved_tick()) != context_.state().saved_tick();
+  if (is_new || context_.schedule().recorded() <= saved_tick_ || now < unsaved_since_) unsaved_since_ = now;
+  if (!is_new) return;
+  waits_.clear();
+  drops_ = 0;
+}
+
 void Holdups::hear(Instant now, const WorkerBeat& beat) {
-  if (std::exchange(saved_tick_, context_.state().saved_tick()) != context_.state().saved_tick()) waits_.clear();
+  note_saved_tick(now);
   if (beat.generation != context_.schedule().generation()) return;
   Instant& heard_at = heard_at_.try_emplace(beat.member.id, now).first->second;
   const Duration passed = std::min(now - std::exchange(heard_at, now), kLongestBeatGap);
@@ -67,19 +82,29 @@ std::map<std::string, Holdups::Suspect> Holdups::suspects() const {
   for (const Wait& wait : waits_ | std::views::values) {
     for (const std::string& end : wait.ends) {
       const auto suspect = machines.find(end);
-      if (suspect == machines.end()) continue;
-      suspect->second.total += wait.blamed;
-      suspect->second.longest = std::max(suspect->second.longest, wait.blamed);
+      if (suspect != machines.end()) suspect->second.total += wait.blamed;
     }
   }
   return machines;
 }
 
+bool Holdups::Wait::involves(const Machines& machines) const {
+  return std::ranges::any_of(ends, [&](const std::string& end) { return machines.contains(end); });
+}
+
 Duration Holdups::longest_wait_without(const Machines& machines) const {
   Duration longest{};
   for (const Wait& wait : waits_ | std::views::values) {
-    if (std::ranges::none_of(wait.ends, [&](const std::string& end) { return machines.contains(end); }))
-      longest = std::max(longest, wait.length);
+    if (!wait.involves(machines)) longest = std::max(longest, wait.length);
+  }
+  return longest;
+}
+
+/// A machine is not blamed for a path whose other end is at fault.
+Duration Holdups::longest_blame_on(const std::string& machine, const Machines& at_fault) const {
+  Duration longest{};
+  for (const Wait& wait : waits_ | std::views::values) {
+    if (wait.ends.contains(machine) && !wait.involves(at_fault)) longest = std::max(longest, wait.blamed);
   }
   return longest;
 }
@@ -94,22 +119,33 @@ Holdups::Machines Holdups::find_culprits() const {
   const double usual_bytes = median_of(sizes) + 1;
 
   Machines culprits;
+  Machines at_fault;
   double least_ms = std::numeric_limits<double>::max();
   for (std::size_t at = 0; at < ranked.size() / 2; ++at) {
     const auto& [name, suspect] = ranked[at];
-    least_ms = std::min(least_ms, in_ms(suspect.longest) / std::max(double(suspect.tile_bytes) / usual_bytes, 1.0));
+    const double longest_ms = in_ms(longest_blame_on(name, at_fault));
+    least_ms = std::min(least_ms, longest_ms / std::max(double(suspect.tile_bytes) / usual_bytes, 1.0));
     if (least_ms < kOutlier * in_ms(kUsualWait)) break;
     culprits.insert(name);
     // If the two ends of a path have waited only for each other, either may be at fault.
-    const bool stands_out = suspect.total > ranked[at + 1].second.total + kUsualWait;
-    if (stands_out && least_ms >= kOutlier * in_ms(longest_wait_without(culprits))) return culprits;
+    if (suspect.total <= ranked[at + 1].second.total + kUsualWait) continue;
+    if (least_ms >= kOutlier * in_ms(longest_wait_without(culprits))) return culprits;
+    at_fault = culprits;
   }
   return {};
 }
 
-std::optional<Holdups::Verdict> Holdups::judge(Instant now) {
+/// The run waits for at least as long as a rollback would set it back. And since a fault may follow the tiles, each
+/// rollback that has not led to a save gives the next culprits twice as long.
+bool Holdups::is_out_of_time(Instant now) const {
   const Duration arrears = checkpoints_.arrears(now);
-  if (arrears < kLongArrears) {
+  const Duration at_stake = now - std::min(unsaved_since_, now) - arrears;
+  return arrears >= std::max(kSavingDeadline, at_stake) &&
+         now - blamed_at_ >= kLeastTimeToHandOver * (1 << std::min(drops_, kMostDoublings));
+}
+
+std::optional<Holdups::Verdict> Holdups::judge(Instant now) {
+  if (checkpoints_.arrears(now) < kLongArrears) {
     if (checkpoints_.age(now) > Duration{}) culprits_.clear();
     return std::nullopt;
   }
@@ -117,12 +153,12 @@ std::optional<Holdups::Verdict> Holdups::judge(Instant now) {
     culprits_ = find_culprits();
     blamed_at_ = now;
   }
-  Verdict verdict{.is_out_of_time = arrears >= kSavingDeadline && now - blamed_at_ >= kLeastTimeToHandOver};
+  Verdict verdict{.is_out_of_time = is_out_of_time(now)};
   for (const auto& heard : context_.roll.workers() | std::views::values) {
     if (culprits_.contains(heard.beat.member.machine)) verdict.workers.push_back(heard.beat.member);
   }
   if (std::ranges::any_of(verdict.workers, [&](const Member& one) { return context_.is_needed(one); })) return verdict;
-  if (!culprits_.empty()) restart();
+  if (!culprits_.empty()) forget();
   return std::nullopt;
 }
 

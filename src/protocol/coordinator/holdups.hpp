@@ -19,6 +19,7 @@ class Holdups {
   Holdups(const LeaderContext& context, const Checkpoints& checkpoints)
       : context_(context), checkpoints_(checkpoints) {}
 
+  /// A new generation has begun.
   void restart();
   void hear(Instant now, const WorkerBeat& beat);
   /// Nothing unless the saving is long in arrears, and a few machines are far more to blame than the rest.
@@ -33,19 +34,24 @@ class Holdups {
     Duration length{};
     /// The part of it for which the stores were not to blame.
     Duration blamed{};
+
+    bool involves(const Machines& machines) const;
   };
   /// The waits of one machine.
   struct Suspect {
     Duration total{};
-    Duration longest{};
     u64 tile_bytes = 0;
   };
 
+  void forget();
+  void note_saved_tick(Instant now);
+  bool is_out_of_time(Instant now) const;
   const WorkerBeat* beat_of(WorkerId worker) const;
   bool stores_are_prompt() const;
   std::map<std::string, Suspect> suspects() const;
   Machines find_culprits() const;
   Duration longest_wait_without(const Machines& machines) const;
+  Duration longest_blame_on(const std::string& machine, const Machines& at_fault) const;
 
   const LeaderContext& context_;
   const Checkpoints& checkpoints_;
@@ -56,6 +62,10 @@ class Holdups {
   /// They stay so until they have no tiles, or the saving has caught up.
   Machines culprits_;
   Instant blamed_at_;
+  /// Since when the run has been doing the work that a rollback would undo.
+  Instant unsaved_since_ = kNever;
+  /// How many generations have ended on culprits since a tick was last saved.
+  u32 drops_ = 0;
 };
 
 }  // namespace tickgrid

@@ -188,6 +188,11 @@ bool Quarantine::is_evicted(const Member& worker) const {
   return (sanction != nullptr && sanction->share == 0) || is_unable_to_save(worker);
 }
 
+bool Quarantine::doubts_link_of(const std::string& machine) const {
+  const auto found = sanctions_.find({machine});
+  return found != sanctions_.end() && found->second.cause == SlowCause::link;
+}
+
 std::vector<std::string> Quarantine::slow_links() const {
   std::vector<std::string> machines;
   for (const auto& [subject, sanction] : sanctions_) {

@@ -40,6 +40,8 @@ class Quarantine {
   bool is_unable_to_save(const Member& worker) const;
   /// Whether checkpoints should go to other machines' stores.
   bool avoids_stores_of(const std::string& machine) const { return sanction_of({machine}) != nullptr; }
+  /// Whether the machine is in quarantine for its link, or has lately been.
+  bool doubts_link_of(const std::string& machine) const;
   /// The machines that are evicted for their links.
   std::vector<std::string> slow_links() const;
   /// The part of its usual load that the worker should get, if it gets any.

@@ -117,8 +117,8 @@ void Recovery::evict_blockers(Instant now) {
   }
   const std::optional<Blockage::Verdict> verdict = blockage_.judge();
   if (!verdict || !size_up(Leavers::excused)) return;
-  const auto remedy =
-      std::ranges::find_if(verdict->remedies, [&](const Roster& workers) { return can_do_without(workers); });
+  const auto remedy = std::ranges::find_if(
+      verdict->remedies, [&](const Roster& workers) { return can_do_without(workers, Leavers::called); });
   if (remedy == verdict->remedies.end()) {
     // Once all have had their turn, the first may have theirs again.
     if (!std::exchange(passed_over_, {}).empty()) ++rounds_;
@@ -135,7 +135,11 @@ void Recovery::evict_blockers(Instant now) {
 }
 
 void Recovery::do_without(Instant now, const Holdups::Verdict& verdict) {
-  if (!cause_.empty() || !can_do_without(verdict.workers)) return;
+  // If the rest needed a leaver, or another slow machine, the next generation might end in the same way.
+  Roster doubtful = verdict.workers;
+  std::ranges::copy_if(volunteers(Leavers::excused), std::back_inserter(doubtful),
+                       [&](const Member& one) { return quarantine_.doubts_link_of(one.machine); });
+  if (!cause_.empty() || !can_do_without(doubtful, Leavers::excused)) return;
   for (const Member& worker : verdict.workers) quarantine_.add_too_slow_to_save(now, worker.machine);
   if (verdict.is_out_of_time)
     blocked_by_ = describe({.machine = verdict.workers.front().machine, .cause = SlowCause::link, .share = 0});
@@ -249,10 +253,10 @@ bool Recovery::is_blocker(const Member& worker) const {
   return context_.quarantine.is_unable_to_save(worker) || passed_over_.contains(worker.incarnation);
 }
 
-bool Recovery::can_do_without(const Roster& workers) const {
+bool Recovery::can_do_without(const Roster& workers, Leavers leavers) const {
   std::optional<Prospect> next = size_up(Leavers::excused);
   if (!next) return false;
-  Roster staying = volunteers(Leavers::called);
+  Roster staying = volunteers(leavers);
   std::erase_if(staying, [&](const Member& one) {
     return is_blocker(one) || std::ranges::count(workers, one.id, &Member::id) > 0;
   });

@@ -88,7 +88,7 @@ class Recovery {
   /// One of these workers that a new generation would fit without, and would do without.
   std::optional<WorkerId> find_dispensable(const Roster& workers) const;
   /// Whether the grid fits without these workers, and without those that were found to block it before.
-  bool can_do_without(const Roster& workers) const;
+  bool can_do_without(const Roster& workers, Leavers leavers) const;
   bool is_blocker(const Member& worker) const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;

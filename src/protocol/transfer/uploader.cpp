@@ -10,6 +10,13 @@ constexpr Duration kSilence = 1500ms;
 constexpr Duration kAfterBreak = 50ms;
 constexpr Duration kAfterFailure = 200ms;
 
+u64 reached_by_quorum(const std::map<StoreId, u64>& received) {
+  std::vector<u64> lengths;
+  for (const auto& [store, bytes] : received) lengths.push_back(bytes);
+  std::ranges::sort(lengths, std::greater{});
+  return lengths.size() >= kQuorum ? lengths[kQuorum - 1] : 0;
+}
+
 }  // namespace
 
 Uploader::Uploader(u32 sharers) : budget_bytes_(kMachineBulkBytes / std::max(sharers, 1u)) {}
@@ -27,6 +34,7 @@ void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset) {
 void Uploader::cancel_all() {
   while (!uploads_.empty()) release(uploads_.begin());
   counted_chunks_ = 0;
+  arrived_bytes_ = 0;
   // What a link could carry during the last checkpoint says little about it now.
   for (auto& [id, route] : routes_) route.window.collapse();
 }
@@ -46,6 +54,7 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
       route.window.arrived(now, ack.name, ack.received);
       copy->received = std::min<u64>(ack.received, upload->bytes.size());
       copy->sent = std::max(copy->sent, copy->received);
+      note_received(*upload, ack.store, copy->received);
       break;
     case ChunkAck::State::failed:
       route.window.forget(ack.name);
@@ -63,6 +72,12 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
       break;
   }
   route.timeout_at = route.copies.empty() ? kNever : now + kSilence;
+}
+
+void Uploader::note_received(Upload& upload, StoreId store, u64 bytes) {
+  const u64 before = reached_by_quorum(upload.received);
+  upload.received[store] = std::max(upload.received[store], bytes);
+  arrived_bytes_ += reached_by_quorum(upload.received) - before;
 }
 
 void Uploader::handle(Instant now, const LinkBroken& broken) {

@@ -37,6 +37,8 @@ class Uploader {
   bool all_count() const;
   /// How many of them kQuorum stores have synced.
   u32 counted_chunks() const { return counted_chunks_; }
+  /// How many of their bytes have reached kQuorum stores. Those that must be sent again count only once.
+  u64 arrived_bytes() const { return arrived_bytes_; }
   /// How many chunks are not wholly sent to the store that is furthest behind.
   std::size_t unsent_chunks() const;
   /// Whether it still holds any chunk.
@@ -49,6 +51,8 @@ class Uploader {
     Bytes bytes;
     std::size_t copies = 0;
     std::size_t synced = 0;
+    /// The most that each store has had of it.
+    std::map<StoreId, u64> received;
     Instant release_at = kNever;
   };
 
@@ -72,6 +76,7 @@ class Uploader {
     bool silent = false;
   };
 
+  void note_received(Upload& upload, StoreId store, u64 bytes);
   static void rewind(Route& route, Instant resume_at);
   void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
   void release(std::list<Upload>::iterator upload);
@@ -81,6 +86,7 @@ class Uploader {
   Duration overdue_{};
   u64 sent_bytes_ = 0;
   u32 counted_chunks_ = 0;
+  u64 arrived_bytes_ = 0;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;
 };

@@ -79,6 +79,7 @@ void CheckpointWriter::abandon() {
   queued_.clear();
   next_release_.reset();
   stored_ = stuck_ = false;
+  pressure_ = {};
   unanswered_since_.reset();
   failing_stores_.clear();
 }
@@ -149,7 +150,7 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
   }
   makes_way_ = context_.has_slow_link(context_.options.self.machine) && now - kLongestHandOver < deadline_;
   lags_ = now > spread_until_ && !uploader_.all_count();
-  uploader_.set_overdue(presses(now) ? now - deadline_ : 0s);
+  adjust_pressure(now);
   const Instant next_release = release_chunks(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
   // proportion to the threads, as the bytes to be saved and those of the ticks are.
@@ -165,10 +166,20 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
   return std::min(next_release, uploader_.advance(now, !may_send, effects_));
 }
 
+/// A part that is overdue only because it is large has most of the link already. It would gain little by making the
+/// ticks late.
+void CheckpointWriter::adjust_pressure(Instant now) {
+  const Instant before = std::exchange(advanced_at_, now);
+  const Duration passed = presses(now) ? now - std::max(before, deadline_) : 0s;
+  const bool rises = is_crowded_ || !context_.paced;
+  pressure_ = presses(now) ? std::max(pressure_ + (rises ? passed : -passed), 0ns) : 0s;
+  uploader_.set_overdue(pressure_);
+}
+
 Duration CheckpointWriter::time_claimed(Instant now, Duration frames_took) const {
   // The link is of no use to it while the stores do not answer.
   if (!presses(now) || (unanswered_since_ && now - *unanswered_since_ > kLongestClaim)) return {};
-  const double times = std::min(in_ms(now - deadline_) / in_ms(kClaimGrowsEvery), kMostClaimTimes);
+  const double times = std::min(in_ms(pressure_) / in_ms(kClaimGrowsEvery), kMostClaimTimes);
   return std::min(Duration(i64(times * double(frames_took.count()))), kLongestClaim);
 }
 

@@ -32,8 +32,10 @@ class CheckpointWriter {
   /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
   bool is_overdue(Instant now) const { return now > deadline_; }
-  /// Whether the part takes a growing share of the link, whatever the ticks pay.
+  /// Whether the part is sent at any time. While the links are crowded, it also takes a growing share of them.
   bool presses(Instant now) const { return is_overdue(now) && !makes_way_ && !stored_; }
+  /// Whether the last tick has left little of the links to others.
+  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
   /// For how long the next tick should leave the link to it, if the last tick's frames took it for this long.
   Duration time_claimed(Instant now, Duration frames_took) const;
   /// What it has sent since the last call, if that may have delayed the frames.
@@ -42,6 +44,7 @@ class CheckpointWriter {
   bool lags() const { return lags_; }
   LogIndex latest_order() const { return part_.order; }
   u32 stored_chunks() const { return uploader_.counted_chunks(); }
+  u64 arrived_bytes() const { return uploader_.arrived_bytes(); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
 
@@ -53,6 +56,7 @@ class CheckpointWriter {
 
   void abandon();
   void pack_more();
+  void adjust_pressure(Instant now);
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
   Instant release_chunks(Instant now);
 
@@ -73,6 +77,10 @@ class CheckpointWriter {
   /// Its machine is being emptied for a slow link, and the checkpoint will be ordered again without it.
   bool makes_way_ = false;
   bool lags_ = false;
+  bool is_crowded_ = false;
+  /// For how much longer the links have been crowded than free, since the part began to press.
+  Duration pressure_{};
+  Instant advanced_at_;
   /// Both are set once all chunks are packed.
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;

@@ -347,6 +347,10 @@ void TickLoop::report(const TickOutcome& outcome) {
   timing_.link = link_meter_.take();
   timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes(finished_at_);
   frames_took_ = timing_.link.slowest.took;
+  // Frames that crowd only other workers' paths show here as a run that is losing ground.
+  const Duration period = context_.metronome.period();
+  const Duration interval = finished_at_ - std::exchange(finished_before_, finished_at_);
+  checkpoint_.set_crowded(frames_took_ > period / 2 || interval > period * 5 / 4);
   timing_.deliveries = sender_.take_deliveries();
   reporter_.add({.generation = context_.schedule.generation(),
                  .tick = tick_,
@@ -425,6 +429,7 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.uploading = checkpoint_.uploading();
   beat.latest_order = checkpoint_.latest_order();
   beat.stored_chunks = checkpoint_.stored_chunks();
+  beat.arrived_bytes = checkpoint_.arrived_bytes();
   beat.stuck_order = checkpoint_.stuck_order();
   beat.upload_lags = checkpoint_.lags();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {

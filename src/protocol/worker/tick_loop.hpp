@@ -134,7 +134,8 @@ class TickLoop {
   Instant due_at_;
   Instant began_at_;
   Instant finished_at_;
-  Duration stepping_{};  ///< in this generation, added up over the threads
+  Instant finished_before_;  ///< the tick before
+  Duration stepping_{};      ///< in this generation, added up over the threads
 };
 
 }  // namespace tickgrid

@@ -23,6 +23,10 @@ class CappedRun : public WatchedRun {
         if (slow.share == 0) evicted.insert(slow.machine);
       }
     });
+    world().on_note = [this, others = world().on_note](Process& process, const Note& note) {
+      others(process, note);
+      ++events[note.event];
+    };
     run_ticks(80);
   }
 
@@ -33,9 +37,9 @@ class CappedRun : public WatchedRun {
 
   void allow_rollbacks() { plan().weather = Weather::rough; }
 
-  bool saves_beyond(Tick tick) {
+  bool saves_beyond(Tick tick, Duration limit = kLongestWithoutSaving) {
     const auto is_saved = [&] { return referee().state().saved_tick() > tick; };
-    return world().timeline.run_until(now() + kLongestWithoutSaving, is_saved);
+    return world().timeline.run_until(now() + limit, is_saved);
   }
 
   /// Whether a tick that has not been sealed yet is saved in time.
@@ -44,6 +48,7 @@ class CappedRun : public WatchedRun {
   /// Every machine that has been in quarantine.
   std::set<std::string> named;
   std::set<std::string> evicted;
+  std::map<std::string_view, int> events;
 };
 
 TEST(FullLinks, DoNotStarveTheSaving) {
@@ -161,6 +166,71 @@ TEST(FarTooSlowLink, OfTheMachineWithMostWorkersDoesNotKeepTheLastTickFromBeingS
   run.referee().slow_nodes.insert(0);
   run.world().network.impair(0, {.bytes_per_s = 1e6, .loss = 0.1});
   EXPECT_TRUE(run.saves_beyond(108));
+}
+
+/// The last tick takes a minute to save, and the run would take five to compute it again.
+TEST(FarTooSlowLink, IsWaitedForIfARollbackWouldCostMore) {
+  Plan plan = steady_plan(4, 40);
+  plan.run.checkpoint_every = 0s;
+  plan.run.ticks = 3000;
+  CappedRun run(plan);
+  run.run_ticks(2917);
+  run.cap(2, 50'000);
+  EXPECT_TRUE(run.saves_beyond(2998, 200s));
+}
+
+/// As if some tiles sent more messages than any link can carry.
+TEST(FarTooSlowLink, ThatFollowsTheTilesIsGivenLongerAfterEachRollback) {
+  Plan plan = steady_plan(10, 40);
+  plan.run.balance = false;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  std::optional<NodeId> capped;
+  const Tick saved = run.referee().state().saved_tick() + 10;
+  for (int second = 0; second < 180 && !run.saves_beyond(saved, 1s); ++second) {
+    const Roster& roster = *run.referee().state().schedule().newest().roster;
+    const NodeId node = raw(roster[roster.size() / 2].id);
+    if (capped) run.world().network.impair(*capped, {});
+    run.cap(*(capped = node), 15'000);
+  }
+  EXPECT_LE(run.events["generation_over"], 3);
+}
+
+/// Three workers have the memory for the grid, and two have not.
+TEST(FarTooSlowLink, IsKeptIfTheGridWouldFitOnlyWithAnotherThatIsEvicted) {
+  Plan plan = steady_plan(4, 40);
+  plan.scarce_memory_bytes = 6500 * KiB;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(2, 15'000);
+  ASSERT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.evicted, ElementsAre("node2"));
+  const int rollbacks = run.events["generation_over"];
+  run.cap(1, 60'000);
+  EXPECT_TRUE(run.saves_beyond(run.referee().state().schedule().horizon(), 400s));
+  EXPECT_EQ(run.events["generation_over"], rollbacks);
+}
+
+/// The first chunk takes a minute.
+TEST(SharedSlowLink, IsLeftToFinishItsCheckpoint) {
+  Plan plan = steady_plan(4, 200);
+  plan.workers_per_node = 4;
+  plan.stores = 3;
+  plan.run.ticks = 83;
+  CappedRun run(plan);
+  run.cap(0, 400'000);
+  EXPECT_TRUE(run.saves_beyond(81, 400s));
+  EXPECT_EQ(run.events["checkpoint_abandoned"], 0);
+}
+
+/// A part takes a quarter of a minute, and the messages need little of the links.
+TEST(FreeLinks, KeepTheTicksOnTimeThoughACheckpointIsOverdue) {
+  Plan plan = steady_plan(4, 600, 50);
+  plan.run.checkpoint_every = 1s;
+  CappedRun run(plan);
+  for (NodeId node = 0; node < 4; ++node) run.cap(node, 5e6);
+  run.run_ticks(20);
+  EXPECT_LT(run.run_ticks(200), 200);
 }
 
 }  // namespace
