@@ -12,3 +12,7 @@ each twice a second, which is nearly three times what a link of 100 Mbit/s carri
 **Cost.** None.
 
 The checker allows two copies. A worker that asks for an entry while its broadcast is on the way is sent that entry once more.
+
+**One more case.** A leader that woke from a stall announced a large entry, and then answered the heartbeats that had queued up, which said that the entry was missed.
+With a broken link among them, one worker was sent it three times. A large entry is now repeated only once it is a heartbeat old, whatever the worker says, which delays
+one that was really missed by up to half a second. Seed 72 of `simulate --large-inputs` failed `no-pile-up` without this.

@@ -112,7 +112,9 @@ void Herald::answer(Instant now, const WorkerBeat& beat) {
   const StoredLog& log = context_.log;
   const auto lacking = log.links_after(beat.position.index);
   // A recent entry is probably on its way, and one that a new worker lacks is of no use to it before the next restart.
-  const bool behind = !lacking.empty() && (beat.missed_bulletin || lacking.front().committed_at < now - kBeatEvery);
+  // A large entry may be on its way even to a worker that says it has missed it.
+  const bool behind = !lacking.empty() && ((beat.missed_bulletin && lacking.front().bytes <= kMostRepeatedBytes) ||
+                                           lacking.front().committed_at < now - kBeatEvery);
   const bool useful = context_.begun() && context_.can_hold_inputs(beat) &&
                       !context_.roll.is_dead(context_.schedule().newest().roster->front());
   const Metronome& metronome = publisher_.metronome();
