@@ -86,7 +86,12 @@ void Herald::announce(Instant now) {
   // A restart may call on workers that have heard nothing yet.
   const bool restart = find_change<Restart>(entry.schedule) != nullptr;
   const Bulletin bulletin = bulletin_after(now, restart ? LogIndex{} : LogIndex{raw(entry.index) - 1});
-  if (restart && bulletin.news.size() > kMostBroadcastBytes) {
+  // An image would repeat the large entries that are still on their way.
+  const auto awaits_news = [&](const Member& member) {
+    const auto news = under_way_.find(member.address);
+    return news != under_way_.end() && news->second.through > position_of(member);
+  };
+  if (restart && (bulletin.news.size() > kMostBroadcastBytes || std::ranges::any_of(roster, awaits_news))) {
     for (const Member& member : roster) tell(now, member, position_of(member), false);
     return;
   }
