@@ -7,7 +7,8 @@ killed. A standby won the election, but no tick followed.
 
 **Fix.** When a member of the cluster has passed the greeting, the address that it dialled from stands in for its name until a lookup succeeds. Workers,
 stores and gateways call on every coordinator when they seek a leader, so the new one can answer them.
+A dial that has such an address waits 100 ms for the lookup. It used to wait a second, which stretched a takeover to 2.2 s while the name server was silent.
 
 **Test.** `LinksTest.AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve`, which fails without the fix, and `resolver_test.cpp`.
 
-**Cost.** None while names resolve. Two processes of which neither has ever resolved the other's name still need the name server.
+**Cost.** If a lookup takes over 100 ms, a machine that has moved is dialled at its old address until that lookup is done. Two processes of which neither has ever resolved the other's name still need the name server.

@@ -7,7 +7,8 @@
 namespace tickgrid {
 namespace {
 
-constexpr Duration kPatience = std::chrono::seconds(1);
+/// A takeover dials several times in a row, and has a second to spare.
+constexpr Duration kPatience = std::chrono::milliseconds(100);
 
 Resolver::Addresses ask_the_system(const std::string& host) {
   asio::io_context context;

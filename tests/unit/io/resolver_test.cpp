@@ -56,6 +56,18 @@ TEST_F(ResolverTest, TheLastAddressServesWhileALookupHangs) {
   EXPECT_EQ(endpoints_of("lost:80"), expected);
 }
 
+TEST_F(ResolverTest, ALookupThatHangsCostsADialLittleOfATakeoversTime) {
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  server->is_silent = true;
+  bool is_answered = false;
+  resolve(context, "lost:80", [&](const auto&) { is_answered = true; });
+  // Timers fire in the order of their deadlines, however busy the machine is.
+  asio::steady_timer limit(context, std::chrono::milliseconds(250));
+  limit.async_wait([&](ErrorCode) { EXPECT_TRUE(is_answered); });
+  context.restart();
+  context.run();
+}
+
 TEST_F(ResolverTest, ACallersAddressServesThoseWhoWaitForItsName) {
   server->is_silent = true;
   asio::post(context, [&] { asio::use_service<Resolver>(context).note_caller("lost", expected.front().address()); });
