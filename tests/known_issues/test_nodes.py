@@ -1,10 +1,12 @@
 """Nodes that do not learn that the run is over."""
 
+import signal
 from contextlib import ExitStack
 
 import pytest
 from cluster import TINY
 from machines import Machines, machine_name
+from test_endings import signal_machine
 
 
 @pytest.mark.xfail(strict=False, reason="without a gateway, only a machine's roles can tell its node of the end")
@@ -19,3 +21,17 @@ def test_a_node_that_runs_only_etcd_exits_without_a_gateway(tmp_path):
         machines.kill(0)
         machines.await_exit(2, 3, 4)
         assert machines.nodes[1].wait(5) == 0
+
+
+@pytest.mark.xfail(strict=False, reason="once the others have gone, nothing tells the end from an outage")
+def test_a_node_whose_machine_was_frozen_at_the_end_exits(tmp_path):
+    with ExitStack() as stack:
+        machines = Machines(TINY, 5, tmp_path, tick_ms=100, ticks=60, threads=1)
+        stack.callback(machines.forget_disks)
+        stack.callback(machines.crash)
+        machines.start(*range(5))
+        machines.await_tick(10)
+        signal_machine(machines, 4, signal.SIGSTOP)
+        machines.await_exit(0, 1, 2, 3)
+        signal_machine(machines, 4, signal.SIGCONT)
+        assert machines.nodes[4].wait(10) == 0
