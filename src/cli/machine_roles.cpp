@@ -205,6 +205,8 @@ void MachineRoles::start_etcd(u32 seat) {
     options.listen_peer_url = "unixs://peers:0";
     etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials);
+    if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
+      options.dialler_url = etcd_dialler_.emplace(*options.credentials).url();
   }
   etcd_metrics_relay_.emplace(metrics(Port::etcd_client), data_.sockets() / "metrics:0");
   for (const std::string& host : cluster_.etcd) {

@@ -64,6 +64,7 @@ class MachineRoles {
   PortBook ports_;
   std::optional<MemberProxy> etcd_client_proxy_;
   std::optional<MemberProxy> etcd_peer_proxy_;
+  std::optional<MemberDialler> etcd_dialler_;
   std::optional<MetricsRelay> etcd_metrics_relay_;
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};

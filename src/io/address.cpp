@@ -1,5 +1,6 @@
 #include "io/address.hpp"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -21,6 +22,11 @@ std::optional<HostAndPort> split_address(std::string_view address) {
 Address join_address(const HostAndPort& parts) {
   const bool ipv6 = parts.host.find(':') != std::string::npos;
   return ipv6 ? fmt::format("[{}]:{}", parts.host, parts.port) : fmt::format("{}:{}", parts.host, parts.port);
+}
+
+bool is_ip_address(const std::string& host) {
+  in6_addr binary{};
+  return inet_pton(AF_INET, host.c_str(), &binary) == 1 || inet_pton(AF_INET6, host.c_str(), &binary) == 1;
 }
 
 }  // namespace tickgrid

@@ -16,5 +16,6 @@ struct HostAndPort {
 /// Nothing unless it is "host:port" or "[IPv6]:port".
 std::optional<HostAndPort> split_address(std::string_view address);
 Address join_address(const HostAndPort& parts);
+bool is_ip_address(const std::string& host);
 
 }  // namespace tickgrid

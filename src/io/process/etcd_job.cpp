@@ -33,12 +33,15 @@ constexpr Duration kFounderStagger = 80ms;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 
-/// Ours, without what would contradict the flags or send the members' traffic to a proxy.
-std::vector<std::string> environment_for_etcd() {
-  std::vector<std::string> variables{"GOMAXPROCS=4", "NO_PROXY=*"};
+/// Ours, without what would contradict the flags or send the members' traffic to somebody else's proxy.
+std::vector<std::string> environment_for_etcd(const std::string& dialler_url) {
+  // etcd dials its own clients' socket too, to serve JSON, and its gRPC takes the whole URL for a host.
+  std::vector<std::string> variables{"GOMAXPROCS=4", "HTTPS_PROXY=" + dialler_url,
+                                     dialler_url.empty() ? "NO_PROXY=*" : "NO_PROXY=clients:0,[unix://clients]:0"};
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
-    if (!text.starts_with("ETCD_") && !text.starts_with("NO_PROXY=")) variables.emplace_back(text);
+    if (!text.starts_with("ETCD_") && !text.starts_with("NO_PROXY=") && !text.starts_with("HTTPS_PROXY="))
+      variables.emplace_back(text);
   }
   return variables;
 }
@@ -492,7 +495,7 @@ class EtcdJob final : public Service {
     if (options_.credentials) add_tls(arguments, *options_.credentials);
     return {.program = options_.program,
             .arguments = std::move(arguments),
-            .environment = environment_for_etcd(),
+            .environment = environment_for_etcd(options_.dialler_url),
             .working_folder = prepare_socket_folder()};
   }
 

@@ -33,6 +33,8 @@ struct EtcdJobOptions {
   std::string listen_client_url;
   Address listen_beacon;
   std::string listen_metrics_url;
+  /// Of the MemberDialler through which etcd reaches its peers, if any.
+  std::string dialler_url;
   /// Where etcd makes the sockets that its URLs name. Only the owner can enter it.
   Path socket_folder;
   std::optional<Credentials> credentials;

@@ -22,4 +22,18 @@ class MemberProxy {
   std::unique_ptr<MemberServer> server_;
 };
 
+/// Dials for etcd, which remembers no address, and so could not reach its peers again while the name server is down.
+/// It is an HTTPS proxy on loopback that only members can use. It passes on their own TLS without reading it.
+class MemberDialler {
+ public:
+  /// Throws a UserError if it cannot listen.
+  explicit MemberDialler(const Credentials& credentials);
+  ~MemberDialler();
+
+  std::string url() const;
+
+ private:
+  std::unique_ptr<MemberServer> server_;
+};
+
 }  // namespace tickgrid

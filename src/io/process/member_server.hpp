@@ -39,6 +39,8 @@ class MemberServer {
   MemberServer(const Address& address, TlsContext tls, Handler serve);
   ~MemberServer() { context_.stop(); }
 
+  const HostAndPort& bound() const { return listener_.bound(); }
+
  private:
   struct Stranger;
 

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from .network import Namespace, send
-from .program import TICKGRID
+from .program import TICKGRID, with_hosts
 
 LIMIT_S = 90  # for anything that must happen at all; no test asserts speed
 
@@ -46,6 +46,8 @@ class Machine:
         self.name = f"m{number}-{'-'.join(roles)}"
         self.network = Namespace(number)
         self.address = self.network.address
+        self.host = self.address  # as the cluster's file has it
+        self.hosts_file = None  # in place of /etc/hosts
         self.cluster = folder / "cluster"
         self.disk = folder / self.name
         self.memory = folder / f"{self.name}.shm"  # its own /dev/shm, which only a reboot clears
@@ -59,7 +61,8 @@ class Machine:
     def start(self, *options, **environment):
         self.memory.mkdir(exist_ok=True)
         command = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"', self.memory]
-        command += [TICKGRID, "node", self.cluster, "--name", self.address, "--data", self.disk, "--stay", *options]
+        command += with_hosts(self.hosts_file)
+        command += [TICKGRID, "node", self.cluster, "--name", self.host, "--data", self.disk, "--stay", *options]
         with self.network.entered(), open(f"{self.disk}.log", "a") as log:
             self.node = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | environment)
 

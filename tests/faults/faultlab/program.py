@@ -18,8 +18,15 @@ VALLEY = HOTSPOT.with_name("valley.toml")
 WILDFIRE = REPOSITORY / "examples/wildfire.toml"
 
 
-def tickgrid(*arguments, check=True):
-    done = subprocess.run([TICKGRID, *map(str, arguments)], capture_output=True, text=True, timeout=900)
+def with_hosts(hosts_file):
+    """Words to put before a command, so that it reads this file, if any, in place of /etc/hosts."""
+    script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+    return ["unshare", "--mount", "sh", "-c", script, hosts_file] if hosts_file else []
+
+
+def tickgrid(*arguments, check=True, hosts_file=None):
+    command = [*with_hosts(hosts_file), TICKGRID, *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=900)
     assert not check or done.returncode == 0, done.stdout + done.stderr
     return done
 

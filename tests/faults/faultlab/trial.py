@@ -59,14 +59,21 @@ class Trial:
     def all_but(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
 
+    def name_machines(self):
+        """Before they start. They look up each other's names in the file `hosts`."""
+        hosts_file = self.folder / "hosts"
+        for machine in self.machines:
+            if "gateway" not in machine.roles:  # the clients do not read the file
+                machine.host = f"{machine.name}.test"
+            machine.hosts_file = hosts_file
+        hosts_file.write_text("".join(f"{machine.address} {machine.host}\n" for machine in self.machines))
+
     def start(self, mode, tick_ms, more_options=(), threads=()):
         placement = {"--machines": self.machines, "--etcd": self.having("etcd")}
         placement |= {"--coordinators": self.having("coordinator"), "--gateways": self.having("gateway")}
         placement |= {"--no-workers": self.all_but(*self.having("worker"))}
         placement |= {"--no-store": self.all_but(*self.having("store"))}
-        options = [
-            f"{flag}={','.join(m.address for m in machines)}" for flag, machines in placement.items() if machines
-        ]
+        options = [f"{flag}={','.join(m.host for m in machines)}" for flag, machines in placement.items() if machines]
         options += [
             f"--workers-per-machine={self.having('worker')[0].workers}",
             f"--tick-ms={tick_ms}",
@@ -177,7 +184,8 @@ class Trial:
 
     def verify(self):
         disks = [machine.disk for machine in self.having("store")]
-        return tickgrid("verify", "--cluster", self.cluster, "--data", *disks, check=False)
+        hosts_file = self.machines[0].hosts_file
+        return tickgrid("verify", "--cluster", self.cluster, "--data", *disks, check=False, hosts_file=hosts_file)
 
     @contextlib.contextmanager
     def fault(self, what, may_roll_back=False):
@@ -226,7 +234,7 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50
 
     `more` may have `workers` to a machine, `options` for `tickgrid init`, the recorder's further `clients`, and the
     `threads` of each machine's workers. With `defaults`, there may be spares, and no move is forced. A trial that
-    `keeps_its_workers` is given no further ones under TICKGRID_FAULT_DEFAULTS.
+    `keeps_its_workers` is given no further ones under TICKGRID_FAULT_DEFAULTS. With `names`, machines go by host names.
     """
     skip_without_rights()
     workers_asked_for = more.get("workers", 1)
@@ -238,6 +246,8 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50
         trial = Trial(folder, scenario, layout, more.get("workers", 1))
         for machine in trial.machines:
             machine.has_further_workers = machine.workers > workers_asked_for
+        if more.get("names"):
+            trial.name_machines()
         try:
             options = *(() if more.get("defaults") else RESTLESS_OPTIONS), *more.get("options", ())
             trial.start(mode, tick_ms, options, more.get("threads", ()))
