@@ -57,6 +57,8 @@ std::string to_text(const Standing& standing) {
                   standing.served, standing.joining, standing.has_empty_store, standing.failed_turns,
                   standing.position.term, standing.position.index, standing.committed.term, standing.committed.index);
   text += fmt::format(" {} {}", standing.run, standing.lot);
+  text += fmt::format(" {:d} {}", standing.is_excused, standing.heard.size());
+  for (const RaftPosition& entry : standing.heard) text += fmt::format(" {} {}", entry.term, entry.index);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   text += "\n";
@@ -72,7 +74,11 @@ std::optional<Standing> parse_standing(const std::string& text) {
   words.ignore(kFormat.size());
   words >> standing.blank >> standing.cleared >> standing.served >> standing.joining >> standing.has_empty_store >>
       standing.failed_turns >> standing.position.term >> standing.position.index >> standing.committed.term >>
-      standing.committed.index >> standing.run >> standing.lot;
+      standing.committed.index >> standing.run >> standing.lot >> standing.is_excused;
+  std::size_t seats = 0;
+  words >> seats;
+  for (RaftPosition entry; standing.heard.size() < seats && words >> entry.term >> entry.index;)
+    standing.heard.push_back(entry);
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   if (to_text(standing) != line) return std::nullopt;
   standing.tail = parse_tail(text.substr(line.size()));
@@ -97,6 +103,11 @@ void disregard_foreign_logs(std::span<std::optional<Standing>> all) {
   for (std::size_t seat = 0; seat < all.size(); ++seat) {
     if (may_be_foreign(all, seat)) all[seat]->position = all[seat]->committed = {};
   }
+}
+
+bool shows_restored(const Standing& observer, const std::optional<Standing>& member, std::size_t seat) {
+  if (!is_voter(member) || !member->cleared || member->is_excused || member->run != observer.run) return false;
+  return seat < observer.heard.size() && !may_hold(member->position, observer.heard[seat]);
 }
 
 bool are_enough_to_compare(Standings all) { return std::ranges::all_of(all, &std::optional<Standing>::has_value); }
