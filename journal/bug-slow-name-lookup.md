@@ -5,7 +5,7 @@ in 50 s, and some runs halted with "etcd does not answer" while two members were
 
 **Cause.** All of a process's lookups shared Asio's one resolver thread, and each request to the lost member queued another.
 
-**Fix.** `Resolver` has at most one lookup under way for each name, each on a thread of its own. A caller that has waited 100 ms gets the last
+**Fix.** `Resolver` has at most one lookup under way for each name, each on a thread of its own. A caller that has waited a second gets the last
 addresses that the name had.
 
 **Test.** `resolver_test.cpp`. It replaces the lookup, which the old code gave no way to do, so the failure was seen only on real processes with a silent name server.

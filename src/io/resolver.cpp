@@ -7,8 +7,9 @@
 namespace tickgrid {
 namespace {
 
-/// A takeover dials several times in a row, and has a second to spare.
-constexpr Duration kPatience = std::chrono::milliseconds(100);
+constexpr Duration kPatience = std::chrono::seconds(1);
+/// A link checks who answers at a caller's address, so it may try one sooner. A takeover has no second to spare.
+constexpr Duration kPatienceBeforeAGuess = std::chrono::milliseconds(100);
 
 Resolver::Addresses ask_the_system(const std::string& host) {
   asio::io_context context;
@@ -48,7 +49,7 @@ bool Resolver::only_guesses(const std::string& host) const {
 }
 
 void Resolver::await(const Name& name, const std::shared_ptr<Waiter>& waiter) {
-  waiter->timer.expires_after(kPatience);
+  waiter->timer.expires_after(name.was_found ? kPatience : kPatienceBeforeAGuess);
   waiter->timer.async_wait([waiter, &name](ErrorCode is_answered) {
     if (!is_answered && name.is_under_way && name.last_known.empty()) return await(name, waiter);
     waiter->done(name.last_known);

@@ -20,10 +20,11 @@ class Resolver : public asio::io_context::service {
 
   explicit Resolver(asio::io_context& context);
 
-  /// Calls `done` later. If the lookup fails, or takes over 100 ms, it gets the last addresses that the name had. If
+  /// Calls `done` later. If the lookup fails, or takes over a second, it gets the last addresses that the name had. If
   /// there are none, it waits for the lookup, and may get none.
   void resolve(const std::string& host, Done done);
-  /// A member of the cluster that goes by this name has dialled from there. That serves until a lookup succeeds.
+  /// A member of the cluster that goes by this name has dialled from there. That serves until a lookup succeeds,
+  /// and after a shorter wait.
   void note_caller(const std::string& host, const asio::ip::address& address);
   /// Whether all that it has for the name is such an address, at which another member may be listening.
   bool only_guesses(const std::string& host) const;

@@ -18,8 +18,8 @@ namespace {
 constexpr Duration kConnectTimeout = 10s;
 /// As in etcd's own listeners. It ends the connections of a machine that has vanished.
 constexpr int kKeepAliveSeconds = 30;
-/// About as long as etcd gives a dial of its own. It tries again at once.
-constexpr Duration kDialTimeout = 1500ms;
+/// A second for the name server, and about as long as etcd gives a dial of its own. It tries again at once.
+constexpr Duration kDialTimeout = 2s;
 constexpr std::string_view kConnect = "CONNECT ";
 constexpr std::string_view kConnected = "HTTP/1.1 200 OK\r\n\r\n";
 

@@ -57,14 +57,13 @@ TEST_F(ResolverTest, TheLastAddressServesWhileALookupHangs) {
 }
 
 TEST_F(ResolverTest, ALookupThatHangsCostsADialLittleOfATakeoversTime) {
-  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  asio::use_service<Resolver>(context).note_caller("lost", expected.front().address());
   server->is_silent = true;
   bool is_answered = false;
   resolve(context, "lost:80", [&](const auto&) { is_answered = true; });
   // Timers fire in the order of their deadlines, however busy the machine is.
   asio::steady_timer limit(context, std::chrono::milliseconds(250));
   limit.async_wait([&](ErrorCode) { EXPECT_TRUE(is_answered); });
-  context.restart();
   context.run();
 }
 
