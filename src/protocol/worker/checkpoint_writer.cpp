@@ -25,14 +25,6 @@ constexpr double kMostClaimTimes = 8;
 /// Well below the time after which a tick is said to stand still.
 constexpr Duration kLongestClaim = 2s;
 
-/// One copy then costs no network, and a reload is likely to find it at home.
-const Copyset& nearest(const std::vector<Copyset>& copysets, const Member& self) {
-  const auto home = std::ranges::find_if(copysets, [&](const Copyset& stores) {
-    return std::ranges::count(stores, self.machine, &StoreLocation::machine) > 0;
-  });
-  return home != copysets.end() ? *home : copysets.at(raw(self.id) % copysets.size());
-}
-
 struct ChunkCount {
   std::size_t chunks = 0;
 };
@@ -72,7 +64,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, Shard& shard, Tick tick, co
   abandon();
   snapshot_ = shard.snapshot(ranges, kChunkBytes);
   part_ = {.order = order.id, .worker = context_.id()};
-  copyset_ = nearest(order.copysets, context_.options.self);
+  copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;
   spread_until_ = now + spread_;
   deadline_ = now + spread_ + (context_.paced ? std::min(spread_, kLongestGrace) : 0s);
