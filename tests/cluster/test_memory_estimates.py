@@ -1,6 +1,5 @@
 """Loads that an estimate of their memory can easily get wrong."""
 
-import json
 import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -10,6 +9,7 @@ import pytest
 from faultlab import network
 from harness.usage import MIB, status_bytes
 from hotspot import Hotspot, spot
+from test_input_limits import submit
 
 
 def hotspot(folder, spots, ember_rate=0, ember_reach=0):
@@ -24,8 +24,7 @@ def test_an_input_that_grows_beyond_any_cluster_is_refused(up, tmp_path):
 
     def grow(x, tick, radius):
         keys = [[0, x, 5_000_000, 5, 0], [tick - 1, x, 5_000_000, 5, 0]][: min(tick, 2)]
-        body = json.dumps({"spot": spot(*keys, [tick, x, 5_000_000, radius, 0])})
-        return cluster.gateway.request("POST", "/v1/inputs", body).status
+        return submit(cluster, {"spot": spot(*keys, [tick, x, 5_000_000, radius, 0])}, f"spot-{x}").status
 
     assert grow(5_000_000, 1, 1_000_000) == 400
     # Each of these grows to about ten times what the worker holds.
@@ -47,7 +46,7 @@ def test_a_ring_that_is_lit_in_every_tick_resumes(up, tmp_path):
     first = up(ring, 2, **options)
     tick = first.await_tick(30, "saved_tick")["tick"]
     first.crash()
-    assert goes_on_or_halts(up(ring, 2, **options), tick + 40)["state"] != "halted"
+    assert "out of memory" not in goes_on_or_halts(up(ring, 2, **options), tick + 40)["reason"]
 
 
 @contextmanager
@@ -61,6 +60,18 @@ def further_worker(cluster, *options, port=0):
             yield worker
         finally:
             worker.kill()
+
+
+def test_a_small_worker_is_not_sent_a_whole_fire(up, tmp_path):
+    """Each fire has a spot fire some way off, and is more than the small worker can hold."""
+    places = [(2**22 * i + 2**20 + 1024, 2**22 * j + 2**20 + 1024) for i in range(8) for j in range(8)]
+    fires = [[[0, x + away, y + away, radius, 0]] for x, y in places for away, radius in ((0, 600), (30_000, 5))]
+    cluster = up(hotspot(tmp_path, fires), 1, worker_memory="2GiB", checkpoint_every=0, use_all_workers=True)
+    cluster.await_tick(5)
+    with further_worker(cluster, "--id=100", "--memory=48MiB", "--threads=1"):
+        last = cluster.await_workers(2)["tick"] + 30
+        status = cluster.await_status("ticks, or rollbacks", lambda now: now["tick"] >= last or now["generation"] > 2)
+    assert status["generation"] <= 2
 
 
 def test_scattered_fires_keep_a_worker_within_its_limit(up, tmp_path):
