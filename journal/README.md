@@ -130,6 +130,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 **Hangs, halts and other broken promises**
 
+- [A node that is away until the others have gone never exits](bug-absent-node-misses-the-end.md)
 - [A worker could not hold more than 127 GiB](bug-allocator-runs-out-of-mappings.md)
 - [The balancer overlooked a worker that had become three times slower](bug-balancer-blinded.md)
 - [A folder that had lost both owner files stayed out until an operator came](bug-both-owner-files-lost.md)
@@ -145,6 +146,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Some drains never happened](bug-drains-that-never-happen.md)
 - [After SIGTERM to every node, some waited for a save that never came](bug-each-node-wants-its-own-save.md)
 - [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
+- [etcd lost its quorum when connections broke while names did not resolve](bug-etcd-remembers-no-addresses.md)
 - [A finished run refused queries without a reason](bug-finished-run-gives-no-reason.md)
 - [A finished run that could not load its last tick gave no reason](bug-finished-run-hides-its-shortage.md)
 - [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
@@ -224,7 +226,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |
 | with threads, unpaced on one machine: 0.85x of 063af41 as 1 worker of 24, and 0.9x as 4 of 6 | 0.84x to 0.96x, and 0.86x to 1.00x | cut the cost of each message, and the wait for the last thread: [threads.md](threads.md#what-was-serial) |
 | the same as 24 workers of 1 thread: at most 1.1x | 1.12x to 1.37x | [find the cause](threads.md#single-threaded-workers-are-slower), starting with the deleted shared-memory rings |
-| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | 4 to 7 late gaps, up to 3.2 s behind, and nothing saved after tick 380 of 900 | keep a paced run's upload windows open once a checkpoint is long overdue, and measure what the ticks pay. c836766 did so while a run was behind, and removing that rule is the likely cause |
+| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | it [saves to its end](bug-full-links-starve-the-saving.md), but falls far behind, with gaps of up to 3 s | send fewer bytes for each checkpoint |
 | storm-2b on 80 machines: no gap over 200 ms | one gap of 207 ms in four runs, and one of 227 ms with 400 workers | [replicas](stalls.md#what-is-left) |
 | the same: query p99 within 250 ms, and the saved tick at most 20 s old | 267 to 303 ms; 17.4 to 21.1 s | trace the slowest queries, which we have not done |
 | the same: no worker above twice the median for 10 ticks | 7 to 14 ticks | see [relief.md](relief.md) |
