@@ -24,7 +24,7 @@ with a new wind every two minutes, of 6 to 12 m/s and with a standard deviation 
 **The cost.** Runs whose weather changes have other digests, and so have those recorded in `live_inputs_test.cpp` and `test_threads.py`.
 Runs in steady weather, such as Santa Ana, are as they were.
 A path is still 16 bytes, and a tile is no larger. But 12 bits of a path's progress now hold its course and bearing, so a run that was saved by an earlier build,
-in weather that changes, must not be forced onto this one. A tile reads the ground 56 cells around it instead of 46.
+in weather that changes, would be misread. The storage version has risen, so it is refused. A tile reads the ground 56 cells around it instead of 46.
 
 The first 1,500 ticks of `examples/wildfire.toml` take 10.3 ms of processor time each instead of 5.8, and 48 MiB as before. Without smoke, fires in
 changing weather took two to ten times as long. Those are single runs on a busy machine.

@@ -60,7 +60,7 @@ with the leader's checks taken out too, where what is left of `alarm` is the wor
 | A checkpoint leaves out the last parcel of the messages that are on their way. | alarm 485 | replay 109, exactly-once 39 |
 | A chunk counts once one store has synced it. | saved 290 |  |
 | A leader whose write is refused compares with the new head and writes anyway. | fencing 65, progress 1 |  |
-| Frames are not sent again after a broken link. | progress 4 |  |
+| Frames are not sent again after a broken link. | healthy, since the worker that waits is now evicted |  |
 | A worker answers a query that comes late from the tick that it holds. | whole-answer 186, in-order 2 |  |
 | An input is acknowledged before the stores have witnessed it. | inputs 327 |  |
 | A new gateway's status names the highest tick that it happens to know of. | in-order 26 |  |
