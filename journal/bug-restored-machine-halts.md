@@ -9,6 +9,8 @@ quorum of etcd. When B returned, the run halted with "etcd has lost".
 leaves a log. So a member that takes its disk for current, and lacks an entry that another heard it call committed, has been restored. It stops, and is
 treated like any disk that may be old. The one that remembers does not start before it has stopped. A member that was let in with a disk that was known to
 be in doubt is excused until it has caught up. A wrong memory can only cause a wait, which ends when all the logs can be compared.
+At first the one that remembers also waited while the others had a quorum, and those never stop. So after every machine was put back from one backup, without a
+reboot, the last to start could stay out for good. It now joins a quorum as any member does.
 
 **Tests.** `tests/cluster/test_restored_machine.py`, and `EtcdStanding`.
 

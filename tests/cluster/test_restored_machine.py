@@ -74,5 +74,22 @@ def test_the_run_resumes_once_the_newest_disk_is_back(machines, tmp_path, first,
     assert cluster.gateway.get("/v1/inputs").body == inputs
 
 
+def test_a_member_that_remembers_too_much_joins_the_others_quorum(machines, tmp_path):
+    """So it is with the last machine to start after all were put back from one backup, without a reboot."""
+    cluster = machines(steady_fire(ticks=1_000_000, radius=30).write(tmp_path), 3, tick_ms=20, checkpoint_every=0.2)
+    cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    await_heard_anew()
+    cluster.kill(LAGGING)
+    (memory,) = memory_of(LAGGING)
+    too_much = 10**9
+    with memory.open("r+b") as file:
+        file.seek(struct.calcsize("4Q"))
+        file.write(struct.pack("q", too_much))
+
+    cluster.start(LAGGING)
+    eventually("its member to serve, and to hear better", lambda: heard_of_restored() < too_much)
+
+
 def read_if_there(path):
     return path.read_text() if path.exists() else ""

@@ -315,12 +315,13 @@ class EtcdJob final : public Service {
       say("has an older disk than another member remembers, so its machine has been restored");
       return std::nullopt;
     }
+    const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
+    if (may_be_up && others_have_quorum()) return follow_the_quorum();
+    // Only now, since a member that has a quorum does not stop.
     if (is_another_restored(all)) {
       wait("waits for a member whose machine has been restored to stop");
       return std::nullopt;
     }
-    const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
-    if (may_be_up && others_have_quorum()) return follow_the_quorum();
 
     take_over_tail(all);
     if (!disk_.has_data()) {
