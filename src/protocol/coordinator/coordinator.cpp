@@ -95,11 +95,12 @@ class Coordinator final : public Machine {
     if (auto* leader = std::get_if<Leader>(&role_)) {
       if (leader->handle(now, result)) return;
       effects_.warn("deposed", "a later term has begun");
-      role_.emplace<Standby>(options_, scenario_.fingerprint, roll_, etcd_, effects_);
+      role_.emplace<Standby>(options_, scenario_.fingerprint, roll_, etcd_, effects_, led_);
     } else if (std::optional<StoredLog> log = std::get<Standby>(role_).handle(now, result)) {
       effects_.info("leading",
                     fmt::format("term {}, from entry {}", raw(log->term()), raw(log->state().position().index)));
       roll_.belong_to(log->run());
+      led_ = log->term();
       role_.emplace<Leader>(LeaderContext{options_, scenario_, roll_, etcd_, effects_, std::move(*log)}, now);
     }
   }
@@ -108,6 +109,7 @@ class Coordinator final : public Machine {
   CoordinatorOptions options_;
   Roll roll_;
   EtcdQuorum etcd_;
+  std::optional<Term> led_;
   std::variant<Standby, Leader> role_;
 };
 

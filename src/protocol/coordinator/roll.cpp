@@ -11,6 +11,7 @@ constexpr Duration kLongestHearsay = 5s;
 constexpr Duration kLongBacklog = 2500ms;
 /// Long enough for a restart; the next checkpoint makes new copies anyway.
 constexpr Duration kGiveUpOnStoreAfter = 20s;
+constexpr u32 kWeightOfWitness = 1 << 20;
 
 }  // namespace
 
@@ -161,8 +162,12 @@ Term Roll::highest_term() const {
 
 u32 Roll::heard_lately() const {
   const auto lately = [&](const auto& entry) { return now_ - entry.second.at < kLately; };
-  return std::ranges::count_if(workers_, lately) + std::ranges::count_if(stores_, lately) +
-         std::ranges::count_if(strangers_, lately) + std::ranges::count_if(gateways_, lately);
+  const auto is_witness = [&](const auto& store) {
+    return lately(store) && store.second.beat.witnessed != LogPosition{};
+  };
+  return (std::ranges::any_of(stores_, is_witness) ? kWeightOfWitness : 0) + std::ranges::count_if(workers_, lately) +
+         std::ranges::count_if(stores_, lately) + std::ranges::count_if(strangers_, lately) +
+         std::ranges::count_if(gateways_, lately);
 }
 
 }  // namespace tickgrid

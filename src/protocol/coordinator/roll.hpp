@@ -71,7 +71,8 @@ class Roll {
 
   /// The highest term that a living worker or gateway follows. It ignores a leader of any lower one.
   Term highest_term() const;
-  /// How many processes have been heard within the last few beats.
+  /// How many processes have been heard within the last few beats. To hear a witness counts for more than all of them,
+  /// since a coordinator that hears none may be of a second run that was given this one's etcd.
   u32 heard_lately() const;
 
  private:

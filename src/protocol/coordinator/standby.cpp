@@ -96,8 +96,9 @@ void Standby::consider(Instant now, const std::optional<std::string>& seen) {
   const bool silent = silent_.persists(now, std::exchange(seen_, seen) == seen);
   const bool deaf = deaf_.persists(now, roll_.heard_lately() > head.heard);
   if (!copy_may_lead_to(head)) copy_.reset();
-  // The head may name an earlier process with this id, which cannot be alive.
-  if (!silent && !deaf && head.leader != options_.id) return;
+  // The head may name an earlier process with this id, which cannot be alive. One that has deposed this one can.
+  const bool is_later = led_ && head.term > *led_ && head.incarnation != options_.incarnation;
+  if (!silent && !deaf && (head.leader != options_.id || is_later)) return;
   if (unread_bytes(head) > kMostClaimBytes) {
     effects_.info("reading_log", fmt::format("{} KiB", head.log_bytes / KiB));
     reading_ = true;

@@ -11,8 +11,9 @@ namespace tickgrid {
 /// A wrong guess costs a moment and nothing else: the swap of the head is what fences the old leader.
 class Standby {
  public:
-  Standby(const CoordinatorOptions& options, u64 scenario, const Roll& roll, EtcdQuorum& etcd, Effects& effects)
-      : options_(options), scenario_(scenario), roll_(roll), etcd_(etcd), effects_(effects) {}
+  Standby(const CoordinatorOptions& options, u64 scenario, const Roll& roll, EtcdQuorum& etcd, Effects& effects,
+          std::optional<Term> led = std::nullopt)
+      : options_(options), scenario_(scenario), roll_(roll), etcd_(etcd), effects_(effects), led_(led) {}
 
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
@@ -42,6 +43,8 @@ class Standby {
   const Roll& roll_;
   EtcdQuorum& etcd_;
   Effects& effects_;
+  /// The last term in which this process led.
+  std::optional<Term> led_;
 
   std::optional<std::string> seen_;
   Grievance silent_;
