@@ -20,9 +20,12 @@ A run that has really lost most of its stores' disks has the same bytes as the s
 **Cost.** If most stores lose their disks, or their `witness` files, and the leader changes before they have caught up, the operator must give one
 more command. A store is listed one write to its disk later. `Command` has one more action, and nothing that is stored has changed.
 
-**What is left.** The second run's coordinators still claim the head, so while both runs are up they can depose each other.
+**Mended since.** A gateway repeated the word to the next leader, which may have read another log. It now sends it once, and a word that is lost ends in a 503
+(transcript 110). With one store of three empty and one away, the status called most of them empty, and did not name the one to bring back (transcript 111).
+And the second run's coordinators [kept the first from leading](bug-second-run-keeps-the-lead.md).
 
 **Old stores, for which no fix is possible.** Let machine C fail at time t, with A and B going on. Then A and B lose etcd's disks, and their stores
 are put back to t, or one is and the other is empty. Compare that with a power cut at t that costs A and B the same disks. Every byte that is left is
 the same, so any rule does the same in both. The second is the very case that `--refound-etcd` is for, and a rule that halts in the first never
-founds etcd again. `tests/known_issues/test_old_witnesses.py` shows it.
+founds etcd again. Machines that have not rebooted do remember that etcd's log was longer, but so it is beside most sound survivors, and they
+cannot tell whether what is missing was acknowledged. `tests/known_issues/test_old_witnesses.py` shows it.

@@ -21,6 +21,7 @@ def test_a_survivor_that_was_behind_is_noticed_though_most_stores_are_old(three_
     cluster.await_tick(0)
     add_input(cluster, EARLY)
     cluster.crash()
+    cluster.forget_disks()
 
     shutil.rmtree(cluster.data(2))
     (tmp_path / "behind").rename(cluster.data(2))

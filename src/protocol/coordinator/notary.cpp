@@ -79,6 +79,11 @@ bool Notary::has_evidence() const {
          2 * count_witnesses(context_, LogIndex{1}) >= context_.books().stores.size();
 }
 
+bool Notary::finds_stores_empty() const {
+  const std::size_t empty = count_witnesses(context_, LogIndex{}) - count_witnesses(context_, LogIndex{1});
+  return !trusted_ && hears_enough() && !has_evidence() && 2 * empty > context_.books().stores.size();
+}
+
 std::vector<u32> Notary::stores_awaited() const {
   std::vector<u32> ids;
   if (trusted_ || !hears_enough()) return ids;

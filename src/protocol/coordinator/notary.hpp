@@ -16,8 +16,8 @@ class Notary {
   bool has_trusted_log() const { return trusted_; }
   /// The stores that have yet to be heard, if the log is not trusted only because those that were heard may be old.
   std::vector<u32> stores_awaited() const;
-  /// Whether the log is not trusted because, though enough stores are up, too many of them have witnessed nothing.
-  bool finds_stores_empty() const { return !trusted_ && hears_enough() && !has_evidence(); }
+  /// Whether the log is not trusted because most stores have witnessed nothing, so that none that is away could help.
+  bool finds_stores_empty() const;
   /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few.
   bool take_operators_word();
   /// Whether the log is trusted, and enough stores are up to witness more of it.

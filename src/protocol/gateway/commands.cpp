@@ -15,6 +15,9 @@ Refusal::Kind kind_of(CommandReply::Outcome outcome) {
   return outcome == CommandReply::Outcome::conflict ? Refusal::Kind::conflict : Refusal::Kind::invalid;
 }
 
+/// A repetition of the operator's word might reach a later leader, which may have read another log.
+bool is_sent_once(const Command::Action& action) { return std::holds_alternative<Command::TrustLog>(action); }
+
 bool shows(const RunState& log, const Command::Action& action, Done done) {
   if (const auto* input = std::get_if<Command::AddInput>(&action)) {
     const auto of_its_tick = std::ranges::equal_range(log.witnessed_inputs(), done.tick, {}, &Input::tick);
@@ -51,7 +54,9 @@ void Commands::handle(const CommandReply& reply, Term term, Answers& answers) {
 }
 
 void Commands::send_again(Instant when) {
-  for (auto& [number, pending] : pending_) pending.next_send = std::min(pending.next_send, when);
+  for (auto& [number, pending] : pending_) {
+    if (!is_sent_once(pending.action)) pending.next_send = std::min(pending.next_send, when);
+  }
 }
 
 std::optional<Result> Commands::result_of(const Pending& pending, Instant now, const RunState& log) {
@@ -75,7 +80,7 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
     if (now >= pending.next_send) {
       if (!leader.empty() && !pending.done)
         effects.send(leader, Lane::control, Command{number, pending.action, log.position().index});
-      pending.next_send = is_large(pending.action) ? kNever : now + kSendEvery;
+      pending.next_send = is_large(pending.action) || is_sent_once(pending.action) ? kNever : now + kSendEvery;
     }
     next = std::min({next, pending.next_send, pending.deadline});
     ++at;

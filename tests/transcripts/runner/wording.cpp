@@ -176,7 +176,7 @@ class Writer {
     if (done.tick == kNoTick) line_.words.pop_back();
   }
   void add(const gateway::Refusal& refusal) {
-    say(one_of(refusal.kind, {"invalid", "not_found", "conflict", "too_large", "unavailable"}));
+    say(one_of(refusal.kind, {"invalid", "not_found", "conflict", "too_large", "no_room", "unavailable"}));
     line_.remark = refusal.detail;
   }
 
