@@ -335,3 +335,13 @@ and the replacement puts the reachable chunk at each end of the order, with the 
 
 A second reader also checked two changes to the simulator. Its operator now adds a worker when a finished run asks for memory, as it did for a halted one, with
 the same limits. And the planted bug `no-resend` must now be caught by `healthy`, where [the first table](simulator.md) has `progress`. Both are as strict as before.
+
+## A second reader, on the tests of the operator's word
+
+| test | verdict |
+| --- | --- |
+| `crashed` in `test_machines.py`, with three machines again | What it demands of etcd is unchanged, and the case with four is kept. It is **weaker than the first original**, by [a recorded cost](bug-two-of-three-wait.md): three tests give `trust-log` where two machines once resumed alone. That demand is in `test_two_of_three.py`. |
+| The wait for a returning store, in `test_an_old_disk_catches_up_and_a_copy_of_it_is_kept` | **Weaker, by the same cost.** The leader could once be killed before that store had caught up. The wait is for writes, not for a time. |
+| The simulated operator and referee | Stricter for stores that were merely killed or replaced. It may now give the word where most stores are empty, which is [the cost of that fix](bug-empty-stores-confirm-any-log.md). No checker has a new excuse. Seeds with amnesia or a removed store draw other faults than before. |
+| `test_foreign_data.py`, which was expected to fail | Its second run is in `test_trusted_log.py`, and is stricter. Its lost owner files are in `test_lost_owner.py`. |
+| `test_restored_machine.py` | As strict for the case that was mended. It waits until the machines have heard each other, tries both orders of starting, and also compares the inputs. Its limit is now that of every cluster test, not 40 s. |

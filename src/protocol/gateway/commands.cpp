@@ -80,7 +80,8 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
     if (now >= pending.next_send) {
       if (!leader.empty() && !pending.done)
         effects.send(leader, Lane::control, Command{number, pending.action, log.position().index});
-      pending.next_send = is_large(pending.action) || is_sent_once(pending.action) ? kNever : now + kSendEvery;
+      pending.next_send = is_large(pending.action) ? kNever : now + kSendEvery;
+      if (is_sent_once(pending.action)) pending.next_send = kNever;
     }
     next = std::min({next, pending.next_send, pending.deadline});
     ++at;
