@@ -108,7 +108,20 @@ void Herald::announce(Instant now) {
   for (const Address& leaver : leavers) context_.effects.send(leaver, Lane::control, bulletin);
 }
 
+/// Beats that were held up arrive together, and the first may be from before the base, though the worker lacks nothing.
+/// So a large image waits for a later beat.
+bool Herald::may_be_outdated(Instant now, const WorkerBeat& beat) {
+  const StoredLog& log = context_.log;
+  const LogIndex known = beat.position.index;
+  if (known == LogIndex{} || known >= log.base().position.index || log.base_bytes() <= kMostBroadcastBytes) {
+    behind_base_since_.erase(beat.member.id);
+    return false;
+  }
+  return now - behind_base_since_.try_emplace(beat.member.id, now).first->second < kBeatEvery / 2;
+}
+
 void Herald::answer(Instant now, const WorkerBeat& beat) {
+  if (may_be_outdated(now, beat)) return;
   const StoredLog& log = context_.log;
   const auto lacking = log.links_after(beat.position.index);
   // A recent entry is probably on its way, and one that a new worker lacks is of no use to it before the next restart.

@@ -53,12 +53,14 @@ class Herald {
   /// With all that a worker at `known` lacks.
   Bulletin bulletin_after(Instant now, LogIndex known);
   bool needs_image(LogIndex known) const;
+  bool may_be_outdated(Instant now, const WorkerBeat& beat);
 
   const LeaderContext& context_;
   const Publisher& publisher_;
   const Sealer& sealer_;
   std::map<Address, Reader> readers_;
   std::map<Address, UnderWay> under_way_;
+  std::map<WorkerId, Instant> behind_base_since_;
   /// The last image, encoded. It may be large, and many workers may need it at once.
   Bytes image_;
   LogPosition image_position_;

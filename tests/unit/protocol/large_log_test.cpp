@@ -88,6 +88,24 @@ class LargeLog : public testing::Test {
   Duration longest_gap{};
 };
 
+TEST_F(LargeLog, ABeatThatWasHeldUpIsNotAnsweredWithTheWholeLog) {
+  ASSERT_TRUE(goes_on_within(20s));
+  std::optional<WorkerBeat> first;
+  WorkerBeat last;
+  world.network.swallows = [&](const Endpoint&, const Send& send) {
+    const auto* beat = std::get_if<WorkerBeat>(&send.message);
+    if (beat != nullptr && !first) first = *beat;
+    if (beat != nullptr && beat->member.id == first->member.id) last = *beat;
+    return false;
+  };
+  ASSERT_NO_FATAL_FAILURE(fill(2 * MiB));
+
+  const u64 before = sent_by_leader();
+  for (const WorkerBeat& beat : {first.value(), last}) leader->deliver(Received{beat.member.address, beat});
+  ASSERT_TRUE(goes_on_within(20s));
+  EXPECT_LT(sent_by_leader() - before, log_bytes / 2);
+}
+
 TEST_F(LargeLog, ALargeInputIsSentOnceAndItsAnswerAgainAfterABreak) {
   ASSERT_TRUE(goes_on_within(20s));
   int copies = 0;
