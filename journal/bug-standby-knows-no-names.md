@@ -7,10 +7,12 @@ killed. A standby won the election, but no tick followed.
 
 **Fix.** When a member of the cluster has passed the greeting, the address that it dialled from stands in for its name until a lookup succeeds. Workers,
 stores and gateways call on every coordinator when they seek a leader, so the new one can answer them.
+A dial that has such an address waits 100 ms for the lookup. It used to wait a second, which stretched a takeover to 2.2 s while the name server was silent.
 
 **Test.** `LinksTest.AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve`, which fails without the fix, and `resolver_test.cpp`.
 
-**Cost.** None while names resolve. Two processes of which neither has ever resolved the other's name still need the name server.
+**Cost.** None while names resolve. A standby that has led before has looked the names up, and still gives a silent name server a second, since nothing checks who answers
+at an address that a lookup once gave. Two processes of which neither has ever resolved the other's name still need the name server.
 
 **A call need not come from where its member listens.** It may have passed a proxy, or left by another of its machine's addresses. If another member listened
 on the same port there, it got the messages, for as long as the link lasted. So on a link to such an address, messages wait until the answer to the greeting
