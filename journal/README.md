@@ -163,9 +163,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [An interrupted verify left its copy of etcd's data behind](bug-interrupted-verify.md)
 - [`up --json` never exited after a crash just behind the last manifest](bug-json-resume-never-exits.md)
 - [Archiving a large input log stalls the ticks, or never ends](bug-large-base-stalls-ticks.md)
+- [A worker that is slow to receive large inputs is taken for deaf (open)](bug-large-inputs-on-a-slow-link.md)
 - [A gateway repeated large inputs while they were on their way](bug-large-inputs-repeated.md)
 - [A large input log floods etcd, and nobody can lead again](bug-large-log-floods-etcd.md)
 - [A move of over 4 GiB hangs for ever](bug-large-move-hangs.md)
+- [The checker `late-worker` objected to a frame that was rightly sent again](bug-late-worker-checker-loses-count.md)
 - [A long step was blamed on the stores](bug-long-step-blamed-on-the-stores.md)
 - [A worker whose reports alone were lost halted the run](bug-lost-reports.md)
 - [A fire with a spot fire some way off was moved whole](bug-lumpy-profiles.md)
@@ -176,6 +178,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Adding a machine kept a run that had lost half its stores halted for good](bug-new-store-blocks-retirement.md)
 - [No alert fired for a run that stood still](bug-no-alert-for-a-standing-run.md)
 - [A node that missed the end never exited, and made the others exit again](bug-nodes-never-exit.md)
+- [A heartbeat that was held up was answered with the whole input log](bug-old-beat-fetches-the-log.md)
 - [An old pace froze a run that had got ahead](bug-old-pace.md)
 - [A model that was built against the tarball found no etcd](bug-outside-model-finds-no-etcd.md)
 - [Draining a worker of a paused run begins a new generation (open)](bug-paused-drain.md)
@@ -185,9 +188,12 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
 - [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)
 - [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
+- [A store that restarted in a resting run never repaired its copies](bug-restarted-store-never-repairs.md)
 - [One restored machine halted a run until the operator acted](bug-restored-machine-halts.md)
 - [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)
 - [A scale that could not be done ended the whole run](bug-scale-ends-up.md)
+- [A second run kept the first from leading](bug-second-run-keeps-the-lead.md)
+- [A checkpoint whose bytes were arriving was begun again](bug-slow-checkpoint-begun-again.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)

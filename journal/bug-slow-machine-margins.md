@@ -9,6 +9,10 @@ None of the failures is a wrong answer.
 | Half a processor and 1% loss leave no gap of 200 ms | 12 of 60 | A frame is lost, and so is its relayed copy, and the slow worker's step comes on top. The machine delays too few ticks to be evicted. | We let any worker relay from the third attempt on. 10 of 60 still failed, so we took that back. Now [such a machine is evicted](bug-slow-processor-not-evicted.md), and 2 of 60 fail, while it is tried again. |
 | Unequal machines are left alone | 5 of 60 | The test makes a worker three times slower at once, just as a link to the leader stalls. The first move came after 12 ticks, and `balance` allows ten. | [Both causes are fixed](bug-balancer-blinded.md), and 1 of 160 seeds fails, by one tick. |
 
+Each change to the protocol is a new draw. With wire version 11, seeds 1 to 60 fail the three scenarios 8, 4 and 2 times. In those of the first that we traced, the balancer had given
+the capped machine more tiles just before it was named, and the hand-over ended after 15.0 to 15.9 s. In the second, a lost frame and its lost copy made a gap of
+202 to 214 ms while the machine was on trial, or the machine had too little to do to be evicted at once.
+
 **Test.** `Balancer.UsesUpTheBudgetOfASlowLinkThatIsBeingEmptied` fails without the rounding.
 
 **Cost.** A tick of the hand-over may carry one more tile. In the scenario, where a tile takes 0.3 s, the median of the worst gaps rose from 1.7 s to 2.0 s.

@@ -211,6 +211,20 @@ TEST(FarTooSlowLink, IsKeptIfTheGridWouldFitOnlyWithAnotherThatIsEvicted) {
   EXPECT_EQ(run.events["generation_over"], rollbacks);
 }
 
+/// A known issue: tests/known_issues/test_simulated.py runs it, and expects it to fail.
+TEST(FarTooSlowLink, DISABLED_DoesNotTakeTurnsWithAnotherIfTheGridNeedsOneOfThem) {
+  Plan plan = steady_plan(4, 40);
+  plan.scarce_memory_bytes = 6500 * KiB;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(2, 15'000);
+  ASSERT_TRUE(run.saves_soon());
+  const int rollbacks = run.events["generation_over"];
+  run.cap(1, 30'000);
+  EXPECT_TRUE(run.saves_beyond(run.referee().state().schedule().horizon(), 1200s));
+  EXPECT_EQ(run.events["generation_over"], rollbacks);
+}
+
 /// The first chunk takes a minute.
 TEST(SharedSlowLink, IsLeftToFinishItsCheckpoint) {
   Plan plan = steady_plan(4, 200);
