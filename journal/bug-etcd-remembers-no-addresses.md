@@ -13,4 +13,4 @@ in its log, so a machine could no longer change its address.
 
 **Cost.** What a member sends on connections that it has dialled passes through its `node`, as what it receives already did, and under a second layer of TLS.
 Another user of the machine who floods that port from 127.0.0.1 can hold up that member's new connections. Clusters that go by addresses are unchanged.
-With `--insecure`, or an etcd of your own, etcd still needs the name server to connect again.
+With `--insecure`, or an etcd of your own, etcd still needs the name server to connect again. `tests/known_issues/test_names_without_tls.py` shows that.

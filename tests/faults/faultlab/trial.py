@@ -80,9 +80,10 @@ class Trial:
             *more_options,
         ]
         tickgrid("init", self.scenario, "--dir", self.cluster, "--cutover", mode, *options)
-        token = (self.credentials / "operator.token").read_text().strip()
+        scheme = "http" if "--insecure" in options else "https"
+        token = (self.credentials / "operator.token").read_text().strip() if scheme == "https" else None
         for machine in self.having("gateway"):
-            url = f"https://{machine.address}:{PORT}"
+            url = f"{scheme}://{machine.address}:{PORT}"
             self.gateways.append(recorder.Gateway(url, self.credentials / "authority.pem", token))
         for machine, count in zip(self.having("worker"), threads):
             machine.set_threads(count)
