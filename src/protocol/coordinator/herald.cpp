@@ -86,7 +86,12 @@ void Herald::announce(Instant now) {
   // A restart may call on workers that have heard nothing yet.
   const bool restart = find_change<Restart>(entry.schedule) != nullptr;
   const Bulletin bulletin = bulletin_after(now, restart ? LogIndex{} : LogIndex{raw(entry.index) - 1});
-  if (restart && bulletin.news.size() > kMostBroadcastBytes) {
+  // An image would repeat the large entries that are still on their way.
+  const auto awaits_news = [&](const Member& member) {
+    const auto news = under_way_.find(member.address);
+    return news != under_way_.end() && news->second.through > position_of(member);
+  };
+  if (restart && (bulletin.news.size() > kMostBroadcastBytes || std::ranges::any_of(roster, awaits_news))) {
     for (const Member& member : roster) tell(now, member, position_of(member), false);
     return;
   }
@@ -108,11 +113,26 @@ void Herald::announce(Instant now) {
   for (const Address& leaver : leavers) context_.effects.send(leaver, Lane::control, bulletin);
 }
 
+/// Beats that were held up arrive together, and the first may be from before the base, though the worker lacks nothing.
+/// So a large image waits for a later beat.
+bool Herald::may_be_outdated(Instant now, const WorkerBeat& beat) {
+  const StoredLog& log = context_.log;
+  const LogIndex known = beat.position.index;
+  if (known == LogIndex{} || known >= log.base().position.index || log.base_bytes() <= kMostBroadcastBytes) {
+    behind_base_since_.erase(beat.member.id);
+    return false;
+  }
+  return now - behind_base_since_.try_emplace(beat.member.id, now).first->second < kBeatEvery / 2;
+}
+
 void Herald::answer(Instant now, const WorkerBeat& beat) {
+  if (may_be_outdated(now, beat)) return;
   const StoredLog& log = context_.log;
   const auto lacking = log.links_after(beat.position.index);
   // A recent entry is probably on its way, and one that a new worker lacks is of no use to it before the next restart.
-  const bool behind = !lacking.empty() && (beat.missed_bulletin || lacking.front().committed_at < now - kBeatEvery);
+  // A large entry may be on its way even to a worker that says it has missed it.
+  const bool behind = !lacking.empty() && ((beat.missed_bulletin && lacking.front().bytes <= kMostRepeatedBytes) ||
+                                           lacking.front().committed_at < now - kBeatEvery);
   const bool useful = context_.begun() && context_.can_hold_inputs(beat) &&
                       !context_.roll.is_dead(context_.schedule().newest().roster->front());
   const Metronome& metronome = publisher_.metronome();

@@ -79,6 +79,11 @@ bool Notary::has_evidence() const {
          2 * count_witnesses(context_, LogIndex{1}) >= context_.books().stores.size();
 }
 
+bool Notary::finds_stores_empty() const {
+  const std::size_t empty = count_witnesses(context_, LogIndex{}) - count_witnesses(context_, LogIndex{1});
+  return !trusted_ && hears_enough() && !has_evidence() && 2 * empty > context_.books().stores.size();
+}
+
 std::vector<u32> Notary::stores_awaited() const {
   std::vector<u32> ids;
   if (trusted_ || !hears_enough()) return ids;
@@ -107,7 +112,9 @@ std::vector<u32> Notary::stores_behind() const {
 }
 
 void Notary::hear(const StoreBeat& beat) {
-  if (trusts_log() && (beat.witnessed != context_.state().position() || !beat.is_current)) call_witness(beat, false);
+  // A new process follows no Keep until it has been called, even if it has nothing more to witness.
+  const bool is_new = !beat.is_current || beat.keep == LogIndex{};
+  if (trusts_log() && (beat.witnessed != context_.state().position() || is_new)) call_witness(beat, false);
 }
 
 void Notary::confirmed() {
