@@ -71,6 +71,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The files of etcd were neither synced when copied nor checked on the disk](bug-etcd-files-unsynced-and-unchecked.md)
 - [Processes adopted, and emptied, the data of other runs](bug-foreign-data.md)
 - [etcd lost its last write when the only member that still had it could not start](bug-last-write-of-a-failing-member.md)
+- [A leader that had been cut off went on with a log that had gone back](bug-leader-returns-to-old-disks.md)
 - [A minority of old disks made a run diverge in silence](bug-old-witnesses.md)
 - [A passing read error made the run give up its saved tick, and delete it](bug-read-error-deletes-saved-tick.md)
 - [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)

@@ -13,6 +13,8 @@ restarted together with the leader. After a reboot, `--trust-etcd-disk` no longe
   gateway and a second coordinator that are up. By default, three machines have one gateway and two coordinators, so this helps only if `init` was given more.
 - The way out after a power cut that destroys one machine. It is `--trust-etcd-disk`, and then `tickgrid trust-log`, for which the status asks.
 
+A leader that [has been without etcd for 2.5 s](bug-leader-returns-to-old-disks.md) now waits as a new one does.
+
 **What cannot be won back.** Machines A, B and C each have a store and a member of etcd. A run must go on while one is away. Take two histories.
 
 1. At time t every `node` is killed. A and C are started again, and B is not.

@@ -177,7 +177,9 @@ void Leader::raise(std::string alarm) {
 }
 
 bool Leader::handle(Instant now, const TransactionResult& result) {
+  const bool has_lapsed = now - context_.log.confirmed_at() > kDeadAfter;
   const StoredLog::Progress progress = context_.log.handle(now, result);
+  if (has_lapsed && progress != StoredLog::Progress::none) notary_.note_lapse();
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
   if (progress != StoredLog::Progress::none) next_review_ = now;
   if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed && !doubt_) notary_.confirmed();

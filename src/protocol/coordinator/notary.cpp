@@ -31,9 +31,11 @@ bool was_ever_witnessed(const Books& books) {
 }  // namespace
 
 bool Notary::trusts_log() {
-  if (!trusted_ && hears_enough() && allows_for_old_disks() && has_evidence()) trust();
+  if (!trusted_ && confirms_log()) trust();
   return trusted_;
 }
+
+void Notary::note_lapse() { trusted_ = trusted_ && confirms_log(); }
 
 bool Notary::take_operators_word() {
   if (trusts_log() || !hears_enough()) return trusted_;
@@ -130,6 +132,7 @@ void Notary::confirmed() {
 
 void Notary::committed(const Entry& entry) {
   note_claims();
+  if (!trusted_) return;
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
   if (is_news || find_change<Commanded>(entry.books) != nullptr || find_change<RefusedInput>(entry.books) != nullptr)
     call_witnesses();

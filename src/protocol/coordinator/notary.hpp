@@ -18,6 +18,8 @@ class Notary {
   std::vector<u32> stores_awaited() const;
   /// Whether the log is not trusted because most stores have witnessed nothing, so that none that is away could help.
   bool finds_stores_empty() const;
+  /// Another may have led meanwhile, and etcd have gone back since. The log stays trusted only if a new leader would.
+  void note_lapse();
   /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few.
   bool take_operators_word();
   /// Whether the log is trusted, and enough stores are up to witness more of it.
@@ -55,6 +57,7 @@ class Notary {
     bool is_told = false;
   };
 
+  bool confirms_log() const { return hears_enough() && allows_for_old_disks() && has_evidence(); }
   bool hears_enough() const;
   bool allows_for_old_disks() const;
   bool has_evidence() const;

@@ -186,7 +186,13 @@ Instant Gateway::advance(Instant now) {
 // ---- Serving clients ----
 
 void Gateway::ask(Instant now, RequestId request, Request what) {
-  if (is_contradicted()) return answers_.push_back(unavailable(request, trouble()));
+  if (is_contradicted()) {
+    // No repetition can make up for a lost entry, so the operator's word gets a refusal that is final.
+    const auto* action = std::get_if<Command::Action>(&what);
+    const bool is_final = action != nullptr && std::holds_alternative<Command::TrustLog>(*action);
+    const Refusal::Kind kind = is_final ? Refusal::Kind::conflict : Refusal::Kind::unavailable;
+    return answers_.push_back({{request}, Refusal{kind, trouble()}});
+  }
   std::visit(Overloaded{
                  [&](const AskCells& query) { ask_cells(now, request, query); },
                  [&](const AskTable& table) { ask_table(now, request, table.epoch); },
