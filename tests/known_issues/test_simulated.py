@@ -16,7 +16,7 @@ SLOW_MACHINE_SCENARIOS = {
 
 
 def assert_passes(program, test, seed=1):
-    command = [Path(TICKGRID).with_name(program), f"--gtest_filter=*.{test}", "--gtest_also_run_disabled_tests"]
+    command = [Path(TICKGRID).with_name(program), f"--gtest_filter=*.{test}"]
     result = subprocess.run(command, env=os.environ | {"TICKGRID_SEED": str(seed)}, capture_output=True, text=True)
     assert result.returncode == 0, f"with seed {seed}: {result.stdout}"
 
@@ -30,7 +30,7 @@ def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
 
 @pytest.mark.xfail(strict=False, reason="each machine is dropped in turn in favour of the other")
 def test_two_hopeless_links_do_not_take_turns():
-    assert_passes("scenario_tests", "DISABLED_DoesNotTakeTurnsWithAnotherIfTheGridNeedsOneOfThem")
+    assert_passes("scenario_tests", "TwoFarTooSlowLinksDoNotTakeTurnsIfTheGridNeedsOneOfThem")
 
 
 @pytest.mark.xfail(strict=False, reason="the leader sees no progress until the whole of a large bulletin has arrived")

@@ -39,7 +39,7 @@ add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_te
                               scenarios/late_worker_test.cpp scenarios/stall_test.cpp)
 target_link_libraries(scenario_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
-  gtest_discover_tests(scenario_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+  gtest_discover_tests(scenario_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
 # Stores that are lost, removed or unreadable, in a run that rests.

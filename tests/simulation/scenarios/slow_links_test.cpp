@@ -211,8 +211,8 @@ TEST(FarTooSlowLink, IsKeptIfTheGridWouldFitOnlyWithAnotherThatIsEvicted) {
   EXPECT_EQ(run.events["generation_over"], rollbacks);
 }
 
-/// A known issue: tests/known_issues/test_simulated.py runs it, and expects it to fail.
-TEST(FarTooSlowLink, DISABLED_DoesNotTakeTurnsWithAnotherIfTheGridNeedsOneOfThem) {
+/// tests/known_issues/test_simulated.py runs it, and expects it to fail.
+TEST(KnownIssue, TwoFarTooSlowLinksDoNotTakeTurnsIfTheGridNeedsOneOfThem) {
   Plan plan = steady_plan(4, 40);
   plan.scarce_memory_bytes = 6500 * KiB;
   CappedRun run(plan);
