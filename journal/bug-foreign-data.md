@@ -8,7 +8,7 @@
 | A copy of a run, whose `stores/` was a link, deleted the original's saved tick. | The copy has the name and the id too. | `up` notes its folder's path with each store and member. It refuses them if that path still leads to them from another folder. A move needs no option. |
 
 An etcd that has lost everything draws a new id, and the run's own stores then look like strangers. So strangers that are as many as the
-stores in the log, which for a new log is any, halt the run for as long as they are heard.
+stores in the log, or [any before the run has begun](bug-new-run-beside-a-witness.md), halt the run for as long as they are heard.
 
 etcd's members did not know the id at first, so a member's disk from an earlier, longer run of the same `cluster/` won the comparison of logs,
 and the new run's log was lost. Now each supervisor notes the id with its member's data, as soon as there is a head, and tells the others. Where two

@@ -15,6 +15,4 @@ command tried again for two minutes.
 **Cost.** With one machine of three down, a restart of the other follower's `node` that leaves etcd without a quorum for 2.5 s now needs the third store, or `trust-log`.
 [The two cases look the same](bug-two-of-three-wait.md) to the leader.
 
-**What is left.** A leader whose whole machine was frozen still remembers the stores' last heartbeats when it wakes, and judges by those. In the simulator the heartbeats that had
-queued up meanwhile stopped it, but they could be lost. To close that, the stores would have to witness an entry that was written after the gap, without letting a slow etcd
-keep the leader waiting for ever. That has not been tried, nor has the loss been shown. The spin model does not have this rule yet.
+**What was left.** A leader that had been frozen still judged by the heartbeats from before. [That is fixed too](bug-frozen-leader.md).

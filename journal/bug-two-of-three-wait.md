@@ -8,12 +8,10 @@ restarted together with the leader. After a reboot, `--trust-etcd-disk` no longe
 - A store that is killed or crashes under a `node` or an `up` that keeps running. The supervisor holds a few bytes without a name, in which the store
   notes its position before each heartbeat, or 0 while its disk may be old. A process that finds at least that much on its disk has forgotten nothing.
   No file brings those bytes back. Only a machine that is restored with its running processes does, and that was believed already.
-- A planned restart of the leader's `node`. It cannot drain, since too few stores would stay. So before it gives up it ends its coordinator, and keeps its
-  store and its member of etcd until another machine leads. That leader has confirmed the log, and need not do so again. It takes a
-  gateway and a second coordinator that are up. By default, three machines have one gateway and two coordinators, so this helps only if `init` was given more.
 - The way out after a power cut that destroys one machine. It is `--trust-etcd-disk`, and then `tickgrid trust-log`, for which the status asks.
 
-A leader that [has been without etcd for 2.5 s](bug-leader-returns-to-old-disks.md) now waits as a new one does.
+For a while a planned restart of the leader's `node` was won back too, by handing over the lead first. That relied on a leader never having to confirm its log again,
+which [lost data](bug-frozen-leader.md), so it has been taken out.
 
 **What cannot be won back.** Machines A, B and C each have a store and a member of etcd. A run must go on while one is away. Take two histories.
 
@@ -44,4 +42,4 @@ moves the wait. If C failed and B returned, A's leader could not go on, as it ca
 **Tests.** Transcripts 107 and 108; `test_trusted_log.py`. The simulated operator no longer steps in for stores that were merely killed.
 `tests/known_issues/test_two_of_three.py` has what is left.
 
-**Cost.** One write to memory for each heartbeat of a store. A leader's `node` that could not drain exits about a second later, and at most five.
+**Cost.** One write to memory for each heartbeat of a store.

@@ -40,8 +40,6 @@ class MachineRoles {
   bool has_store() const;
   /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
   bool drain_store() { return supervisor_.drain_store(); }
-  bool has_coordinator(u32 id) const { return place_of(name_, cluster_.coordinators) == id; }
-  void end_coordinator() { supervisor_.end_coordinator(); }
 
  private:
   std::optional<u32> number();

@@ -153,21 +153,10 @@ class Node {
       }
     }
     if (!roles_.has_store() && drain_the_rest()) return 0;
-    if (waited() >= grace) hand_over_the_lead();
     display_.notify(roles_.any_worker_runs()
                         ? "this machine stops without having drained; the run will go back to its saved tick"
                         : "this machine stops without having drained; keep its disk, which the run may still need");
     return 1;
-  }
-
-  /// The next leader may need this machine's store to confirm the log, which it cannot do once it has restarted.
-  void hand_over_the_lead() {
-    const auto leads = [&] { return status_.leader && roles_.has_coordinator(*status_.leader); };
-    if (!leads()) return;
-    roles_.end_coordinator();
-    const Instant deadline = std::chrono::steady_clock::now() + kLinger;
-    while ((leads() || !status_.leader) && std::chrono::steady_clock::now() < deadline && !signals_.wait(200ms))
-      glance();
   }
 
   /// Returns whether the machine has nothing left that the run needs.

@@ -303,6 +303,13 @@ struct StoreBeat {
   Provenance provenance;
   /// It has caught up with a leader, or its supervisor knows its disk. Otherwise it may lack what it once witnessed.
   bool is_current = false;
+  /// The number of the RollCall that it answers, if any.
+  u64 roll_call = 0;
+};
+
+/// Asks a store for a beat at once. Any other beat may have been on its way since before the leader was cut off.
+struct RollCall {
+  u64 number = 0;
 };
 
 /// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
@@ -552,6 +559,6 @@ struct Ending {
 using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,
                              StoreBeat, Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat,
                              Feed, Published, Command, CommandReply, Query, QueryPart, Ping, Relay, Probe, PageRequest,
-                             PageReply, CannotLead, AskEnding, Ending>;
+                             PageReply, CannotLead, AskEnding, Ending, RollCall>;
 
 }  // namespace tickgrid

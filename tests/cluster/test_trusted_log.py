@@ -6,7 +6,7 @@ import shutil
 import signal
 
 import pytest
-from cluster import PATIENCE_S, eventually
+from cluster import eventually
 from hotspot import steady_fire
 from machines import machine_name
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, frozen, pause
@@ -83,20 +83,6 @@ def test_stores_that_are_killed_with_the_leader_need_no_third(machines, endless)
             for process in json.loads((cluster.data(number) / "processes.json").read_text()):
                 if process["role"] in ("store", "coordinator"):
                     os.kill(process["pid"], signal.SIGKILL)
-    assert await_saving(cluster) > saved
-
-
-def test_the_leaders_node_can_be_stopped_and_started_while_another_is_down(machines, endless):
-    everywhere = ",".join(map(machine_name, range(3)))
-    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2, coordinators=everywhere)
-    cluster.start(0, 1, 2, grace=1)
-    await_witnesses(cluster, range(3))
-    cluster.kill(2)
-    saved = await_saving(cluster)
-    leader = cluster.await_status("a leader", lambda status: status["leader"] is not None)["leader"]
-    cluster.nodes[leader].terminate()
-    cluster.nodes.pop(leader).wait(PATIENCE_S)
-    cluster.start(leader)
     assert await_saving(cluster) > saved
 
 

@@ -7,9 +7,10 @@ import time
 from contextlib import suppress
 
 import pytest
-from cluster import eventually
+from cluster import PATIENCE_S, eventually
 from harness.gateway import UNREACHABLE
 from test_etcd_votes import await_seated
+from test_trusted_log import await_saving, await_witnesses
 
 
 @pytest.mark.xfail(strict=False, reason="a store that has restarted may have an old disk, so the third is awaited")
@@ -39,6 +40,19 @@ def test_the_run_resumes_after_the_leaders_node_was_killed_while_another_is_down
     # The coordinators are on machines 1 and 2.
     cluster.kill(1)
     cluster.start(1)
+    assert_saves_beyond(cluster, tick)
+
+
+@pytest.mark.xfail(strict=False, reason="the leader cannot know that its own machine was not suspended meanwhile")
+def test_a_node_can_be_stopped_and_started_while_another_is_down(three_machines):
+    cluster = three_machines
+    cluster.start(0, 1, 2, grace=1)
+    await_witnesses(cluster, range(3))
+    cluster.kill(2)
+    tick = await_saving(cluster)
+    cluster.nodes[0].terminate()
+    cluster.nodes.pop(0).wait(PATIENCE_S)
+    cluster.start(0)
     assert_saves_beyond(cluster, tick)
 
 

@@ -9,6 +9,7 @@ from test_protocol import verify
 MODEL = Path(__file__).with_name("witness.pml")
 MISTAKES = {
     "BUG_ANY_MAJORITY": "acknowledged",
+    "BUG_NO_ROLL_CALL": "acknowledged",
     "BUG_ONE_OLD_DISK STORES=5": "acknowledged",
     "BUG_DEPOSED_LEADER_VOUCHES": "acknowledged",
     "BUG_EMPTY_STORES_CONFIRM ENTRIES=2": "acknowledged",

@@ -4,6 +4,7 @@
  * time, and a new leader hears whichever of them it happens to. An entry stands for all that comes before it, and is
  * told from another of its index by its author, which is the number of the leader. A store that restarts on a disk that
  * its supervisor knows is as one that never stopped. Most of the disks may also be lost, if etcd keeps some entry.
+ * The leader that finds etcd gone back may be an earlier one that was suspended, and has noticed nothing.
  *
  * Defining one of the names that start with BUG_ plants a mistake, which test_witness.py expects to be found.
  */
@@ -24,7 +25,8 @@ byte author[ENTRIES + 1];
 typedef Store {
   byte index;
   byte writer;
-  bit is_current
+  bit is_current;
+  bit is_new
 }
 Store stores[STORES];
 byte old_disks;
@@ -60,7 +62,9 @@ byte i, heard, restarted, witnesses;
 inline acknowledge() {
   for (i : 0 .. STORES - 1) { heard = heard + (stores[i].index == last && is_genuine(i)) }
   if
-  :: 2 * heard > STORES -> acknowledged = last; acknowledged_author = author[last]
+  :: 2 * heard > STORES && author[last] == leader ->
+     assert(in_log(acknowledged, acknowledged_author));
+     acknowledged = last; acknowledged_author = author[last]
   :: else
   fi;
   i = 0; heard = 0
@@ -69,7 +73,7 @@ inline acknowledge() {
 inline consult_stores() {
   for (i : 0 .. STORES - 1) {
     if
-    :: !contradicts(i) ->
+    :: !stores[i].is_new && !contradicts(i) ->
        heard++;
        restarted = restarted + !stores[i].is_current;
        witnesses = witnesses + (stores[i].index > 0)
@@ -82,14 +86,24 @@ inline consult_stores() {
   i = 0; heard = 0; restarted = 0; witnesses = 0
 }
 
+inline restart(s) {
+  stores[s].is_current = false;
+  stores[s].is_new = true
+}
+
 inline lose_most_disks() {
-  for (i : 0 .. STORES / 2) { stores[i].index = 0; stores[i].writer = 0; stores[i].is_current = false }
+  for (i : 0 .. STORES / 2) { stores[i].index = 0; stores[i].writer = 0; restart(i) }
   i = 0
 }
 
 inline lose_entries() {
   leader++;
-  trusted = false;
+  if
+  :: trusted = false
+  :: /* A store that has forgotten a lost entry has started since this leader was suspended. */
+     for (i : 0 .. STORES - 1) { stores[i].is_new = !stores[i].is_current }
+     i = 0
+  fi;
   do
   :: last > 0 -> author[last] = 0; last--
   :: break
@@ -102,7 +116,7 @@ end:
   do
   /* It is told of the log's end, and may prune. Whatever it held against the log is gone after that. */
   :: d_step {
-       trusted && !contradicts(me) ->
+       trusted && !stores[me].is_new && !contradicts(me) ->
        assert(is_genuine(me));
        stores[me].index = last;
        stores[me].writer = author[last];
@@ -111,12 +125,20 @@ end:
 #ifdef BUG_DEPOSED_LEADER_VOUCHES
   :: stores[me].is_current = true
 #endif
-  :: stores[me].is_current = false
+  :: d_step { restart(me) }
+  /* The leader hears of the new process, and calls the roll. */
+  :: d_step {
+       stores[me].is_new ->
+#ifndef BUG_NO_ROLL_CALL
+       trusted = false;
+#endif
+       stores[me].is_new = false
+     }
   :: atomic {
        old_disks < MINORITY && stores[me].index > 0 ->
        old_disks++;
 #ifndef BUG_SNAPSHOT_HOLDS_THE_MEMORY
-       stores[me].is_current = false;
+       restart(me);
 #endif
        if
        :: stores[me].index = 0; stores[me].writer = 0
@@ -137,7 +159,7 @@ end:
   :: d_step { trusted -> base = last }
   :: atomic { trusted -> acknowledge() }
   :: atomic { leader == 1 -> lose_entries() }
-  :: atomic { !trusted && last > 0 -> lose_most_disks() }
+  :: atomic { leader == 2 && !trusted && last > 0 -> lose_most_disks() }
   :: atomic { !trusted -> consult_stores() }
   od
 }

@@ -196,13 +196,6 @@ void Supervisor::drain(u32 worker) {
   }
 }
 
-void Supervisor::end_coordinator() {
-  const std::lock_guard guard(mutex_);
-  for (const auto& keeper : keepers_) {
-    if (keeper->listing.role == "coordinator") keeper->retire(SIGKILL);
-  }
-}
-
 bool Supervisor::any_worker_runs() const {
   const std::lock_guard guard(mutex_);
   return std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper->is_worker() && keeper->child; });

@@ -57,8 +57,6 @@ class Supervisor {
   /// Asks the store to exit once others hold its chunks, and returns whether it has. If it dies instead it is started
   /// again, so ask until then.
   bool drain_store();
-  /// It is not started again.
-  void end_coordinator();
 
  private:
   class Keeper;

@@ -17,7 +17,7 @@ constexpr Duration kReviewEvery = 50ms;
 Leader::Leader(LeaderContext context, Instant now)
     : context_(std::move(context)),
       publisher_(context_, now),
-      notary_(context_),
+      notary_(context_, now),
       custodian_(context_, context_.census, notary_),
       model_(context_),
       inputs_(context_, notary_, model_),
@@ -58,6 +58,7 @@ void Leader::handle(Instant now, Received received) {
                    cross_check(beat);
                    weigh_strangers();
                    if (doubt_) return;
+                   if (notary_.is_new(beat) && context_.begun()) call_roll(now);
                    notary_.hear(beat);
                    if (notary_.trusts_log()) custodian_.hear(beat);
                  },
@@ -127,10 +128,11 @@ void Leader::cross_check(const StoreBeat& beat) {
 }
 
 /// A few stores of another run are left out. If they are as many as the log lists, it may be the log that is out of
-/// place, as when etcd has lost everything.
+/// place, as when etcd has lost everything. So one is enough to keep a new run from beginning.
 void Leader::weigh_strangers() {
   const auto& strangers = context_.roll.strangers();
-  if (doubt_ || strangers.empty() || strangers.size() < context_.books().stores.size()) return;
+  const bool are_few = context_.begun() && strangers.size() < context_.books().stores.size();
+  if (doubt_ || strangers.empty() || are_few) return;
   begin_doubt(strangers.begin()->second.beat.witnessed);
   doubt_->is_by_strangers = true;
 }
@@ -179,13 +181,23 @@ void Leader::raise(std::string alarm) {
 bool Leader::handle(Instant now, const TransactionResult& result) {
   const bool has_lapsed = now - context_.log.confirmed_at() > kDeadAfter;
   const StoredLog::Progress progress = context_.log.handle(now, result);
-  if (has_lapsed && progress != StoredLog::Progress::none) notary_.note_lapse();
+  if (has_lapsed && progress != StoredLog::Progress::none) call_roll(now);
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
   if (progress != StoredLog::Progress::none) next_review_ = now;
   if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed && !doubt_) notary_.confirmed();
   if (doubt_ && doubt_->is_by_strangers && context_.roll.strangers().empty()) return false;
   // If somebody follows a higher term and this one can still write, etcd has forgotten that term. A claim outbids it.
   return progress != StoredLog::Progress::deposed && context_.roll.highest_term() <= context_.log.term();
+}
+
+/// After a lapse, another may have led and etcd have gone back. The clock of a machine that was suspended shows no
+/// lapse, but no majority of the stores will then witness this log without one that has started again, on an old disk.
+void Leader::call_roll(Instant now) {
+  notary_.call_roll(now);
+  for (auto& [key, request] : requests_) {
+    const bool rests_on_log = !std::holds_alternative<Command::Drain>(request.action);
+    if (rests_on_log && !request.is_told) request.reply.reset();
+  }
 }
 
 Instant Leader::advance(Instant now) {
@@ -201,9 +213,12 @@ Instant Leader::advance(Instant now) {
     context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
     if (const std::optional<Holdups::Verdict> verdict = holdups_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_found_room());
-    serve_requests(now);
-    if (!context_.log.writing()) write(now);
-    herald_.feed(status(now));
+    // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
+    if (!notary_.awaits_answers(now)) {
+      serve_requests(now);
+      if (!context_.log.writing()) write(now);
+      herald_.feed(status(now));
+    }
   }
   if (auto transaction = context_.log.next_transaction(context_.roll))
     context_.etcd.submit(now, *std::move(transaction));

@@ -63,6 +63,7 @@ class Leader {
   void begin_doubt(LogPosition position);
   void publish(Instant now);
   void watch_health(Instant now, const Published& published);
+  void call_roll(Instant now);
   void raise(std::string alarm);
 
   void write(Instant now);
@@ -85,7 +86,7 @@ class Leader {
   std::optional<CommandReply> serve(u64 number, const Request& request);
   /// Whether the intent, as it is now, can no longer be lost.
   bool is_intent_witnessed() const;
-  std::optional<CommandReply> trust_log();
+  std::optional<CommandReply> trust_log(const Request& request);
   std::optional<CommandReply> drain(WorkerId worker);
   /// Whether the worker says so, or has been asked to and may not have heard yet.
   bool is_leaving(const WorkerBeat& beat) const;

@@ -95,7 +95,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
-          [&](const Command::TrustLog&) { return trust_log(); },
+          [&](const Command::TrustLog&) { return trust_log(request); },
           repartition,
           save,
           [&](Intent intent) { return settle(intent != intents_.intent()); },
@@ -126,10 +126,11 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
   return std::nullopt;
 }
 
-std::optional<CommandReply> Leader::trust_log() {
+std::optional<CommandReply> Leader::trust_log(const Request& request) {
   if (credit() == LogCredit::contradicted)
     return CommandReply{.outcome = Outcome::conflict, .detail = "etcd has lost an entry, and no word can replace it"};
-  if (doubt_) return std::nullopt;
+  // If etcd is away, the lapse with which it returns would undo the word.
+  if (doubt_ || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
   if (notary_.take_operators_word()) return CommandReply{};
   return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
 }

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/notary.hpp"
 
+#include "base/hash.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr Duration kLeastHeadroom = 2s;
 constexpr Tick kLeastHeadroomTicks = 4;
 /// While no majority answers, the newest claim stands for all beyond these.
 constexpr std::size_t kMostClaims = 64;
+/// Well below the time for which a standby lets the head stand still.
+constexpr Duration kAnswersDueIn = 200ms;
 
 std::size_t count_stores(const LeaderContext& context, auto&& counts) {
   return std::ranges::count_if(context.books().stores, counts);
@@ -19,10 +23,6 @@ bool has_witnessed(const LeaderContext& context, StoreId store, LogIndex index) 
   return heard.contains(store) && heard.at(store).beat.witnessed.index >= index;
 }
 
-std::size_t count_witnesses(const LeaderContext& context, LogIndex index) {
-  return count_stores(context, [&](const StoreLocation& store) { return has_witnessed(context, store.id, index); });
-}
-
 /// Whether the log shows that the stores have witnessed it. Until then it is as it should be that they are empty.
 bool was_ever_witnessed(const Books& books) {
   return books.witnessed != Witnessed{} || books.highest_recorded != kNoTick;
@@ -30,12 +30,39 @@ bool was_ever_witnessed(const Books& books) {
 
 }  // namespace
 
+Notary::Notary(const LeaderContext& context, Instant now) : context_(context) {
+  note_claims();
+  for (const auto& [id, heard] : context_.roll.stores()) note_newcomer(heard.beat);
+  call_roll(now);
+}
+
 bool Notary::trusts_log() {
   if (!trusted_ && confirms_log()) trust();
   return trusted_;
 }
 
-void Notary::note_lapse() { trusted_ = trusted_ && confirms_log(); }
+void Notary::call_roll(Instant now) {
+  trusted_ = false;
+  answered_.clear();
+  called_at_ = now;
+  roll_call_.number = hash_pair(raw(context_.options.incarnation), now.time_since_epoch().count()) | 1;
+  for (const auto& [id, heard] : context_.roll.stores())
+    context_.effects.send(heard.beat.location.address, Lane::control, roll_call_);
+}
+
+bool Notary::awaits_answers(Instant now) const { return !trusted_ && now - called_at_ < kAnswersDueIn; }
+
+const StoreBeat* Notary::answer_of(StoreId store) const {
+  const auto heard = context_.roll.stores().find(store);
+  return heard != context_.roll.stores().end() && answered_.contains(store) ? &heard->second.beat : nullptr;
+}
+
+std::size_t Notary::count_answers(LogIndex witnessed) const {
+  return count_stores(context_, [&](const StoreLocation& store) {
+    const StoreBeat* answer = answer_of(store.id);
+    return answer != nullptr && answer->witnessed.index >= witnessed;
+  });
+}
 
 bool Notary::take_operators_word() {
   if (trusts_log() || !hears_enough()) return trusted_;
@@ -46,43 +73,44 @@ bool Notary::take_operators_word() {
 
 void Notary::trust() {
   trusted_ = true;
+  vouch_for_newcomers();
   if (!claims_.empty()) call_witnesses();
 }
 
 bool Notary::hears_enough() const {
   // The log may have gone back to before it listed any store.
-  if (context_.roll.stores().size() < kQuorum) return false;
+  const auto lives = [&](StoreId store) { return answer_of(store) != nullptr; };
+  if (std::cmp_less(std::ranges::count_if(answered_, lives), kQuorum)) return false;
   const std::size_t all = context_.books().stores.size();
-  const std::size_t heard = count_witnesses(context_, LogIndex{});
+  const std::size_t heard = count_answers();
   const std::size_t gone =
       count_stores(context_, [&](const StoreLocation& store) { return context_.roll.has_given_up_on(store.id); });
   // A store with an empty disk has witnessed nothing, and counts only if there is nobody left to wait for. So does a
   // half, which still shares a store with every majority, if it is large enough to carry on.
   const bool enough = all == 0 || 2 * heard > all || (2 * heard == all && heard >= kCopies);
-  return is_witnessed(LogIndex{1}) || (enough && heard + gone == all);
+  return 2 * count_answers(LogIndex{1}) > all || (enough && heard + gone == all);
 }
 
 /// Any minority of the disks may have gone back together with etcd. Without them, those that are heard must still share
 /// a store with every majority.
 bool Notary::allows_for_old_disks() const {
-  const auto& roll = context_.roll.stores();
   const std::size_t all = context_.books().stores.size();
-  const std::size_t heard = count_witnesses(context_, LogIndex{});
+  const std::size_t heard = count_answers();
   if (heard == all) return true;
   const std::size_t may_be_old = count_stores(context_, [&](const StoreLocation& store) {
-    return roll.contains(store.id) && !roll.at(store.id).beat.is_current;
+    const StoreBeat* answer = answer_of(store.id);
+    return answer != nullptr && !answer->is_current;
   });
   return 2 * (heard - std::min(may_be_old, (all - 1) / 2)) >= all;
 }
 
 /// An empty store agrees with any log, even another run's. The rest must share a store with every majority.
 bool Notary::has_evidence() const {
-  return !was_ever_witnessed(context_.books()) ||
-         2 * count_witnesses(context_, LogIndex{1}) >= context_.books().stores.size();
+  return !was_ever_witnessed(context_.books()) || 2 * count_answers(LogIndex{1}) >= context_.books().stores.size();
 }
 
 bool Notary::finds_stores_empty() const {
-  const std::size_t empty = count_witnesses(context_, LogIndex{}) - count_witnesses(context_, LogIndex{1});
+  const std::size_t empty = count_answers() - count_answers(LogIndex{1});
   return !trusted_ && hears_enough() && !has_evidence() && 2 * empty > context_.books().stores.size();
 }
 
@@ -90,7 +118,7 @@ std::vector<u32> Notary::stores_awaited() const {
   std::vector<u32> ids;
   if (trusted_ || !hears_enough()) return ids;
   for (const StoreLocation& store : context_.books().stores) {
-    if (!context_.roll.stores().contains(store.id)) ids.push_back(raw(store.id));
+    if (answer_of(store.id) == nullptr) ids.push_back(raw(store.id));
   }
   return ids;
 }
@@ -101,7 +129,8 @@ bool Notary::has_witnesses() const {
 }
 
 bool Notary::is_witnessed(LogIndex index) const {
-  return 2 * count_witnesses(context_, index) > context_.books().stores.size();
+  const auto is_witness = [&](const StoreLocation& store) { return has_witnessed(context_, store.id, index); };
+  return 2 * count_stores(context_, is_witness) > context_.books().stores.size();
 }
 
 std::vector<u32> Notary::stores_behind() const {
@@ -113,19 +142,34 @@ std::vector<u32> Notary::stores_behind() const {
   return ids;
 }
 
+bool Notary::is_new(const StoreBeat& beat) const {
+  const auto known = newcomers_.find(beat.location.id);
+  return !beat.is_current && (known == newcomers_.end() || known->second.incarnation != beat.incarnation);
+}
+
+void Notary::note_newcomer(const StoreBeat& beat) {
+  if (is_new(beat)) newcomers_[beat.location.id] = {beat.incarnation, context_.log.writes_begun() + 1};
+}
+
 void Notary::hear(const StoreBeat& beat) {
+  note_newcomer(beat);
+  if (beat.roll_call == roll_call_.number) answered_.insert(beat.location.id);
+  if (!trusts_log() && !answered_.contains(beat.location.id))
+    context_.effects.send(beat.location.address, Lane::control, roll_call_);
   // A new process follows no Keep until it has been called, even if it has nothing more to witness.
-  const bool is_new = !beat.is_current || beat.keep == LogIndex{};
-  if (trusts_log() && (beat.witnessed != context_.state().position() || is_new)) call_witness(beat, false);
+  const bool is_uncalled = !beat.is_current || beat.keep == LogIndex{};
+  if (trusted_ && (beat.witnessed != context_.state().position() || is_uncalled)) call_witness(beat, false);
 }
 
 void Notary::confirmed() {
+  if (trusted_) vouch_for_newcomers();
+}
+
+void Notary::vouch_for_newcomers() {
   for (const auto& [id, heard] : context_.roll.stores()) {
-    if (heard.beat.is_current) continue;
-    Newcomer& newcomer = newcomers_[id];
-    if (newcomer.write == 0 || newcomer.incarnation != heard.beat.incarnation)
-      newcomer = {heard.beat.incarnation, context_.log.writes_begun() + 1};
-    if (trusted_ && newcomer.write <= context_.log.writes_confirmed() && !std::exchange(newcomer.is_told, true))
+    const auto newcomer = newcomers_.find(id);
+    if (heard.beat.is_current || newcomer == newcomers_.end()) continue;
+    if (newcomer->second.write <= context_.log.writes_confirmed() && !std::exchange(newcomer->second.is_told, true))
       call_witness(heard.beat, false);
   }
 }

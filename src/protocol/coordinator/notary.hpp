@@ -8,18 +8,21 @@ namespace tickgrid {
 /// and halts. The loss of any later one may go unseen, so the run relies only on what the books list as Witnessed.
 class Notary {
  public:
-  explicit Notary(const LeaderContext& context) : context_(context) { note_claims(); }
+  Notary(const LeaderContext& context, Instant now);
 
-  /// Whether so many stores have been heard that one would have contradicted a log that has gone back. Until then a new
-  /// leader writes nothing, and asks no store to witness its log.
+  /// Whether so many stores have answered the roll call that one would have contradicted a log that has gone back.
+  /// Until then a leader adds nothing to its log, and asks no store to witness it.
   bool trusts_log();
   bool has_trusted_log() const { return trusted_; }
   /// The stores that have yet to be heard, if the log is not trusted only because those that were heard may be old.
   std::vector<u32> stores_awaited() const;
   /// Whether the log is not trusted because most stores have witnessed nothing, so that none that is away could help.
   bool finds_stores_empty() const;
-  /// Another may have led meanwhile, and etcd have gone back since. The log stays trusted only if a new leader would.
-  void note_lapse();
+  /// Call if another may have led until now, since etcd may have gone back after that. What the stores have said so far
+  /// no longer confirms the log.
+  void call_roll(Instant now);
+  /// Whether the log is not trusted, but the roll was called so lately that the answers may just be on their way.
+  bool awaits_answers(Instant now) const;
   /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few.
   bool take_operators_word();
   /// Whether the log is trusted, and enough stores are up to witness more of it.
@@ -29,6 +32,8 @@ class Notary {
   /// The ids of the stores that have not synced the oldest entry that still needs witnesses, if there is one.
   std::vector<u32> stores_behind() const;
 
+  /// Whether this is the first beat to be heard from a process that may have an old disk.
+  bool is_new(const StoreBeat& beat) const;
   void hear(const StoreBeat& beat);
   /// Call when etcd has confirmed a write, unless the log is in doubt.
   void confirmed();
@@ -58,10 +63,16 @@ class Notary {
   };
 
   bool confirms_log() const { return hears_enough() && allows_for_old_disks() && has_evidence(); }
+  /// The last beat of a living store that has answered the roll call, or null.
+  const StoreBeat* answer_of(StoreId store) const;
+  /// How many of the listed stores have answered, and have witnessed this entry.
+  std::size_t count_answers(LogIndex witnessed = {}) const;
   bool hears_enough() const;
   bool allows_for_old_disks() const;
   bool has_evidence() const;
   void trust();
+  void note_newcomer(const StoreBeat& beat);
+  void vouch_for_newcomers();
   void note_claims();
   void call_witnesses() const;
   void call_witness(const StoreBeat& beat, bool urgent) const;
@@ -69,6 +80,9 @@ class Notary {
 
   const LeaderContext& context_;
   bool trusted_ = false;
+  RollCall roll_call_;
+  Instant called_at_;
+  std::set<StoreId> answered_;
   std::deque<Claim> claims_;
   std::map<StoreId, Newcomer> newcomers_;
 };

@@ -58,6 +58,7 @@ class Store final : public Machine {
                    },
                    [&](const ChunkMissing& missing) { keeper_.fetcher().handle(now, missing); },
                    [&](const ChunkRequest& request) { serve(now, from, request); },
+                   [&](const RollCall& call) { beat(from, call.number); },
                    [&](const Witness& witness) { bear_witness(from, witness); },
                    [&](const Leave& leave) { effects_.exit |= leave.now && leave.incarnation == options_.incarnation; },
                    [&](Keep& keep) {
@@ -89,14 +90,14 @@ class Store final : public Machine {
   }
 
   /// A store says nothing until it knows what it has witnessed, or it would vouch for a log that has gone back.
-  void beat(const Address& to) {
+  void beat(const Address& to, u64 roll_call = 0) {
     if (!witnessed_) return;
     options_.remember(is_current() ? witnessed_->index : LogIndex{});
     const std::vector<Shortfall> shortfalls = keeper_.shortfalls();
     effects_.send(to, Lane::control,
                   StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(), shortfalls.size(),
                             disk_.trouble(), disk_backlog_, shortfalls, keeper_.inspection(), leaving_, provenance_,
-                            is_current()});
+                            is_current(), roll_call});
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }
