@@ -232,7 +232,8 @@ class Layer:
 def warp(view, grid, resampling):
     target = grid.raster(gdal.GDT_Float32)
     target.GetRasterBand(1).Fill(math.nan)
-    gdal.Warp(target, view, resampleAlg=resampling, errorThreshold=0)
+    # Overviews may be out of date, and may have averaged aspects and fuel codes.
+    gdal.Warp(target, view, resampleAlg=resampling, errorThreshold=0, overviewLevel="NONE")
     return target.ReadAsArray()
 
 
@@ -250,20 +251,26 @@ def open_raster(key, path):
         refuse(f"landscape.{key}", f"cannot read {path} as a raster; paths are relative to the scenario ({error})")
 
 
-def guess_bands(dataset):
+def guess_bands(dataset, numbered, has_fuel):
+    """The bands of the layers that the scenario has not numbered. `has_fuel` says that it has given the fuel somehow."""
     names = [dataset.GetRasterBand(n + 1).GetDescription().lower() for n in range(dataset.RasterCount)]
     bands = {}
     for key, pattern in BAND_NAMES.items():
-        matching = [n + 1 for n, name in enumerate(names) if re.search(pattern, name)]
-        if matching:
+        matching = [
+            n + 1 for n, name in enumerate(names) if re.search(pattern, name) and n + 1 not in numbered.values()
+        ]
+        if matching and key not in numbered:
             bands[key] = matching[0]
     count = dataset.RasterCount - bool(alpha_band_of(dataset))
-    if "fuel" not in bands and count >= 5:
+    in_order = dict(zip(BAND_NAMES, range(1, count + 1)))
+    is_named = "fuel" in bands or (has_fuel and bands)
+    if not is_named and count >= 5 and ("fuel" not in numbered or numbered.items() <= in_order.items()):
         note("the bands are not named, so they are taken in FARSITE's order: " + ", ".join(BAND_NAMES))
-        return dict(zip(BAND_NAMES, range(1, count + 1)))
-    if count == 1:
+        return in_order
+    if count == 1 and not has_fuel:
         return {"fuel": 1}
-    note("by their names, the bands are: " + ", ".join(f"{key} = {band}" for key, band in bands.items()))
+    if bands:
+        note("by their names, the bands are: " + ", ".join(f"{key} = {band}" for key, band in bands.items()))
     return bands
 
 
@@ -272,7 +279,7 @@ def open_layers(options):
     numbered = {key: int(options[f"{key}_band"]) for key in BAND_NAMES if f"{key}_band" in options}
     if "file" in options:
         dataset = open_raster("file", options["file"])
-        bands = numbered if "fuel" in numbered else guess_bands(dataset) | numbered
+        bands = guess_bands(dataset, numbered, "fuel" in numbered or "fuel" in options) | numbered
         for key, band in bands.items():
             layers[key] = Layer(key, options["file"], dataset, band, alpha_band_of(dataset, bands.values()))
     elif numbered:

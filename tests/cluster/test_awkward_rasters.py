@@ -282,3 +282,26 @@ def test_an_empty_xdg_cache_home_counts_as_unset(land):
     scenario = land.scenario({"fuel": land.layers()["fuel"]}, ticks=1)
     tickgrid("reference", scenario, cwd=land.folder, env=os.environ | {"XDG_CACHE_HOME": "", "HOME": str(land.folder)})
     assert list(land.folder.glob(".cache/tickgrid/*.index")) and not (land.folder / "tickgrid").exists()
+
+
+def test_overviews_are_not_read(land):
+    aspect = np.random.default_rng(1).choice([350, 10], (130 * 3, 150 * 3))
+    layers = {key: land.layers()[key] for key in ("fuel", "slope")} | {"slope_unit": "degrees"}
+    layers["aspect"] = land.write("fine.tif", aspect, plot_m=10)
+    plain = imported_ground(land, layers)
+    gdal.Open(str(land.folder / "fine.tif")).BuildOverviews("AVERAGE", [2, 3])
+    assert (imported_ground(land, layers) == plain).all()
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_giving_the_fuels_band_loses_no_other(land, is_named):
+    names = ["US_ELEV", "US_SLPD", "US_ASP", "US_FBFM40", "US_CC", "US_CH"] if is_named else ()
+    stack = {"file": land.write("stack.tif", list(land.values.values()), descriptions=names)}
+    assert (imported_ground(land, stack | {"fuel_band": "4"}) == imported_ground(land, stack)).all()
+
+
+def test_named_bands_are_not_taken_in_order_when_the_fuel_has_a_file_of_its_own(land):
+    terrain = {key: values for key, values in reversed(land.values.items()) if key != "fuel"}
+    stack = land.write("stack.tif", list(terrain.values()), descriptions=list(terrain))
+    layers = land.layers()
+    assert (imported_ground(land, {"file": stack, "fuel": layers["fuel"]}) == imported_ground(land, layers)).all()
