@@ -9,8 +9,22 @@ namespace {
 
 /// A line of this half width leaves no gap between cells, not even at their corners.
 constexpr double kThinnestHalfWidth = 0.75;
+/// An edge of this half width takes only cells that it passes through, and none that it merely borders.
+constexpr double kHalfWidthOfRim = 0.49;
 constexpr double kWidest_m = 20'000;
 constexpr double kUsualFirebreak_m = 10;
+
+/// Whether the ring might fit between the cells that a rim takes. Twice the area over the length is 0.5 for a whole
+/// cell, and at most 0.22 for what fits there.
+bool is_sliver(const std::vector<Vector>& ring) {
+  double twice_area = 0;
+  double around = 0;
+  for (std::size_t n = 1; n < ring.size(); ++n) {
+    twice_area += cross(ring[n - 1] - ring[0], ring[n] - ring[0]);
+    around += length(ring[n] - ring[n - 1]);
+  }
+  return std::abs(twice_area) <= 0.4 * around;
+}
 
 }  // namespace
 
@@ -46,7 +60,8 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
       chains.back().push_back(chains.back().front());
     }
     if (chains.empty()) rings->refuse("must have at least one ring of points");
-    return {Polyline(chains), true, std::max(radius, kThinnestHalfWidth)};
+    const double least = std::ranges::any_of(chains, is_sliver) ? kThinnestHalfWidth : kHalfWidthOfRim;
+    return {Polyline(chains), true, std::max(radius, least)};
   }
   const auto cell = [&](std::string_view key, std::int64_t cells) {
     const double at = table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;

@@ -546,6 +546,16 @@ TEST(Wildfire, APerimeterBurnsAtItsRimAtItsTime) {
   EXPECT_EQ(fire.total("burning_cells"), 4 * 199);
 }
 
+TEST(Wildfire, APerimeterAlongTheBordersOfCellsTakesNoneBeyondThem) {
+  Fire fire({.tick_s = 1, .ignition = "perimeter = [[[900, 900], [910, 900], [910, 910], [900, 910]]]"});
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 10 * 10);
+}
+
+TEST(Wildfire, APerimeterThatHoldsNoCellLightsThoseAroundIt) {
+  Fire fire({.tick_s = 1, .ignition = "perimeter = [[[899.9, 900], [900.1, 899.9], [900, 900.1]]]"});
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 4);
+}
+
 TEST(Wildfire, AWholeNumberOfDegreesMayHaveADecimalPoint) {
   const auto digest = [](const char* slope_deg) {
     const std::string text = fmt::format(
