@@ -20,6 +20,7 @@ except ImportError:
     refuse("writing GeoTIFFs needs GDAL; install it with: apt install python3-gdal")
 
 BLOCK = 256
+IN_MEMORY = "/vsimem/perimeter.geojson"
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER"]
 
 
@@ -107,7 +108,8 @@ class Export:
 
     def write_perimeter(self):
         _source, patches = self.outlines()
-        target = ogr.GetDriverByName("GeoJSON").CreateDataSource(os.path.join(self.folder, "perimeter.geojson"))
+        # The driver ignores a write that fails, so it is given memory to write to.
+        target = ogr.GetDriverByName("GeoJSON").CreateDataSource(IN_MEMORY)
         layer = target.CreateLayer("perimeter", self.crs, ogr.wkbPolygon, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
         for name in [*self.moment, "area_ha"]:
             layer.CreateField(ogr.FieldDefn(name, ogr.OFTInteger64 if name == "tick" else ogr.OFTReal))
@@ -117,6 +119,9 @@ class Export:
             for name, value in (self.moment | {"area_ha": patch.geometry().Area() / 1e4}).items():
                 feature.SetField(name, value)
             layer.CreateFeature(feature)
+        del layer, target
+        with open(os.path.join(self.folder, "perimeter.geojson"), "wb") as file:
+            file.write(gdal.VSIGetMemFileBuffer_unsafe(IN_MEMORY))
 
     def finish(self):
         for raster in self.rasters.values():
@@ -124,6 +129,9 @@ class Export:
         if self.outlined:
             self.write_perimeter()
         self.rasters.clear()
+        for name in os.listdir(self.folder):
+            with open(os.path.join(self.folder, name), "rb") as file:
+                os.fsync(file)
 
 
 def remove_sidecars(name):

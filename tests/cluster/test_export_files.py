@@ -36,3 +36,18 @@ def test_a_field_that_has_no_layer_is_exported(tmp_path):
     framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
     subprocess.run(command, input=framed, cwd=tmp_path, check=True, timeout=PATIENCE_S)
     assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
+
+
+def test_a_perimeter_that_cannot_be_written_whole_replaces_nothing(tmp_path):
+    place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=64, height=64)
+    layer = dict(field="fire", title="Fire", outlined=True, stops=[dict(value=1)])
+    model = dict(place=place, fields=[dict(name="fire", type="uint32", unit="")], layers=[layer], tick_s=None)
+    islands = [(x, y, 1) for x in range(0, 64, 2) for y in range(0, 64, 2)]
+    records = [json.dumps(model).encode(), np.array(islands, "<u4").tobytes(), b""]
+    # The raster fits in 32 KiB, and the perimeter does not.
+    command = ["sh", "-c", 'ulimit -f 64; "$@" 3<&0', "sh", sys.executable, ROOT / "src/cli/write_rasters.py", "0", "1"]
+    framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
+    (tmp_path / "perimeter.geojson").write_text("{}")
+    done = subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=PATIENCE_S)
+    assert done.returncode == 2 and b"cannot write the files" in done.stderr
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"perimeter.geojson": "{}"}
