@@ -302,7 +302,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
     checkpoints_.order(now, comes_to_rest ? std::optional(seal.horizon - 1) : std::nullopt, entry);
   }
-  const Duration tick = context_.options.period > Duration{} ? context_.options.period : publisher_.interval();
+  const Duration tick = std::max(context_.options.period, publisher_.interval());
   notary_.move_ceiling(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick, entry);
   if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
   if (is_sound) inputs_.vet_next(entry);

@@ -9,6 +9,8 @@ namespace {
 /// It is moved to half as far again, and brought down if it is twice as far: a crash costs that much replay.
 constexpr Duration kLeastHeadroom = 2s;
 constexpr Tick kLeastHeadroomTicks = 4;
+/// The next leader owes all those ticks, which may be far slower than the present ones. It is twice the longest lead.
+constexpr Tick kMostHeadroomTicks = 128;
 /// While no majority answers, the newest claim stands for all beyond these.
 constexpr std::size_t kMostClaims = 64;
 /// Well below the time for which a standby lets the head stand still.
@@ -246,7 +248,7 @@ Tick Notary::highest_horizon(const Entry& entry) const {
 }
 
 void Notary::move_ceiling(Tick horizon, Tick limit, Duration tick, Entry& entry) const {
-  const Tick headroom = std::max<Tick>(kLeastHeadroom / (tick + 1ns), kLeastHeadroomTicks);
+  const Tick headroom = std::clamp<Tick>(kLeastHeadroom / (tick + 1ns), kLeastHeadroomTicks, kMostHeadroomTicks);
   const auto beyond_horizon = [&](Tick ticks) {
     return std::max({horizon, context_.must_reach() + 1, std::min(horizon + ticks, limit)});
   };
