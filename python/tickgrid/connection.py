@@ -11,6 +11,7 @@ import urllib.request
 BROKEN = (OSError, http.client.HTTPException)
 # A gateway holds a query for at most two minutes, and sends something on a quiet stream far more often.
 SILENCE_S = 130
+LEAST_TRY_S = 1
 # These refuse the request itself. The others, such as 401, are the word of one gateway alone.
 VERDICTS = (400, 409, 413)
 
@@ -30,17 +31,20 @@ class Unavailable(TimeoutError):
 
 
 class Patience:
-    """Counts from the first of a series of failures, or from `began`."""
+    """Counts from the last sign that the run can be served."""
 
-    def __init__(self, seconds, began=None):
-        self.seconds, self.began, self.pause_s = seconds, began, 0.05
+    def __init__(self, seconds):
+        self.seconds = seconds
+        self.renew()
 
     def renew(self):
-        self.began, self.pause_s = None, 0.05
+        self.ends, self.pause_s = time.monotonic() + self.seconds, 0.05
+
+    def left_s(self):
+        return self.ends - time.monotonic()
 
     def pause(self, obstacle):
-        self.began = self.began or time.monotonic()
-        if time.monotonic() + self.pause_s > self.began + self.seconds:
+        if self.pause_s > self.left_s():
             raise Unavailable(obstacle) from None
         time.sleep(self.pause_s)
         self.pause_s = min(2 * self.pause_s, 1)
@@ -76,11 +80,11 @@ class Connection:
 
     def request(self, path, body=None, headers=None, patience=None):
         """The headers and the body of the answer. It is a POST if there is a `body`."""
-        patience = patience or Patience(self.patience_s, time.monotonic())
+        patience = patience or Patience(self.patience_s)
         may_have_acted = False
         while True:
             try:
-                with self._open(path, body, headers) as answer:
+                with self._open(path, body, headers, max(patience.left_s(), LEAST_TRY_S)) as answer:
                     return answer.headers, answer.read()
             except BROKEN as error:
                 obstacle = self._obstacle_in(error, may_have_acted)
@@ -102,7 +106,8 @@ class Connection:
         Ends when the stream does, or breaks, or cannot be had.
         """
         try:
-            with self._open(path) as stream:
+            # If it is silent, there must be time left to ask why.
+            with self._open(path, most_s=self.patience_s / 2) as stream:
                 for line in stream:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         yield json.loads(line[5:])
@@ -118,10 +123,10 @@ class Connection:
         if patience:
             patience.pause(left + obstacle)
 
-    def _open(self, path, body=None, headers=None):
+    def _open(self, path, body=None, headers=None, most_s=SILENCE_S):
         credentials = {"Authorization": f"Bearer {self._token}"} if self._token else {}
         request = urllib.request.Request(self.urls[0] + path, body, credentials | (headers or {}))
-        return self._opener.open(request, timeout=min(SILENCE_S, self.patience_s / len(self.urls)))
+        return self._opener.open(request, timeout=min(SILENCE_S, most_s, self.patience_s / len(self.urls)))
 
     def _obstacle_in(self, error, may_have_acted=False):
         """What stands in the way for now. Raises what another attempt would not mend."""

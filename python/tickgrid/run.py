@@ -1,7 +1,6 @@
 import io
 import json
 import math
-import time
 import uuid
 from contextlib import closing
 from urllib.parse import urlencode
@@ -54,7 +53,7 @@ class Run:
 
     def status(self):
         """From a gateway that hears a leader, if there is one."""
-        return self._status("/v1/status", Patience(self._connection.patience_s, time.monotonic()))
+        return self._status("/v1/status", Patience(self._connection.patience_s))
 
     def _status(self, path, patience):
         status = json.loads(self._connection.request(path, patience=patience)[1])
@@ -72,10 +71,10 @@ class Run:
 
         It waits for as long as the run is paused or slow, but only for `patience_s` while no gateway can serve it.
         """
-        tick, run, patience = start, None, Patience(self._connection.patience_s, time.monotonic())
+        tick, run, patience = start, None, Patience(self._connection.patience_s)
         while True:
             status = self._status(BRIEF_STATUS, patience)
-            if status["run"] != (run := run or status["run"]):
+            if status["run"] not in (None, run := run or status["run"]):
                 raise Refused(409, "another run has taken this one's address; make a new Run to follow that")
             if tick is None and status["leader"] is not None and status["tick"] is not None:
                 tick = max(self.min_tick, status["tick"])
@@ -83,15 +82,16 @@ class Run:
                 return
             if not why_no_tick(status, tick):
                 patience.renew()
-            # A gateway that hears no leader can give old ticks, but does not know the latest.
-            if tick is not None or status["leader"] is not None:
+            # A gateway that hears no leader can give old ticks, but does not know the latest. One that has
+            # never heard any does not know its run.
+            if status["run"] is not None and (tick is not None or status["leader"] is not None):
                 for record in self._stream(tick, patience):
                     tick = self._saw(record["tick"]) + 1
                     yield record
                     if tick > last_tick_in(status):
                         # A run that has finished may be gone by now.
                         status = self._connection.glance(BRIEF_STATUS) or status
-                        if status["run"] != run or tick > last_tick_in(status):
+                        if status["run"] not in (None, run) or tick > last_tick_in(status):
                             return
             self._connection.turn_to_next(patience, f"/v1/ticks: {why_no_tick(status, tick) or 'the stream broke'}")
 
@@ -105,6 +105,7 @@ class Run:
                 if record and (tick is not None or record["tick"] >= self.min_tick):
                     tick = record["tick"] + 1
                     yield record
+                    patience.renew()
 
     def cells(self, x, y, width, height, step=1, min_tick=0):
         """The tick, and a numpy record array of the window's active cells in it."""

@@ -116,10 +116,21 @@ class Hold {
     holder_ = 1 + (random_word() >> 2);
     if (status->intent == "run")
       fmt::print(stderr, "tickgrid: pausing the run, as one query cannot hold the grid; --step N avoids that\n");
-    tick_ = json::parse(send_order(gateway, fmt::format("/v1/pause?holder={}", holder_))).at("tick").as_int64();
+    try {
+      tick_ = json::parse(send_order(gateway, fmt::format("/v1/pause?holder={}", holder_))).at("tick").as_int64();
+    } catch (const std::exception&) {
+      // The pause may have taken effect all the same.
+      release();
+      throw;
+    }
   }
   Hold(const Hold&) = delete;
-  ~Hold() {
+  ~Hold() { release(); }
+
+  Tick tick() const { return tick_; }
+
+ private:
+  void release() noexcept {
     try {
       if (holder_ != 0) send_order(gateway_, fmt::format("/v1/resume?holder={}", holder_));
     } catch (const std::exception& error) {
@@ -127,9 +138,6 @@ class Hold {
     }
   }
 
-  Tick tick() const { return tick_; }
-
- private:
   GatewayClient& gateway_;
   u64 holder_ = 0;
   Tick tick_ = 0;

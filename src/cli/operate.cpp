@@ -65,9 +65,11 @@ std::vector<HttpServer> gateways_of(const RunLocation& where) {
 
 HttpAnswer insist(const GatewayClient& gateway, const std::function<HttpAnswer()>& request) {
   const Instant deadline = std::chrono::steady_clock::now() + kOrderPatience;
+  const bool was_there = gateway.has_answered();
   HttpAnswer answer = request();
-  if (answer.status == 503) fmt::print(stderr, "tickgrid: {}; trying again\n", complaint(gateway, answer));
-  while (answer.status == 503 && std::chrono::steady_clock::now() < deadline) {
+  const auto may_pass = [&] { return answer.status == 503 || (answer.status == 0 && was_there); };
+  if (may_pass()) fmt::print(stderr, "tickgrid: {}; trying again\n", complaint(gateway, answer));
+  while (may_pass() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(500ms);
     answer = request();
   }

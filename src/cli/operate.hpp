@@ -8,7 +8,8 @@ namespace tickgrid {
 
 std::vector<HttpServer> gateways_of(const RunLocation& where);
 
-/// Repeats a request for as long as the gateway says that the run cannot take it just now, up to two minutes.
+/// Repeats a request for as long as the gateway says that the run cannot take it just now, or is away though it
+/// has answered an earlier one, up to two minutes.
 HttpAnswer insist(const GatewayClient& gateway, const std::function<HttpAnswer()>& request);
 
 /// Throws the gateway's complaint unless the status is 2xx.

@@ -166,7 +166,6 @@ int run(const GatewayArguments& gateway, Models models) {
     http.read_token = read_token(secrets.read_token());
     http.operator_token = read_token(secrets.operator_token());
   }
-  http.run = hash_pair(hash_text(RunIdentity::of_cluster(role.cluster, 0).name), scenario.fingerprint);
   Host host(crowded_host_options(role, scenario));
   return run_gateway(host, scenario,
                      {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)},

@@ -120,6 +120,7 @@ HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& requ
       current_ = next;
     }
   }
+  has_answered_ |= best.status != 0;
   return best;
 }
 

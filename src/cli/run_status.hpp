@@ -85,12 +85,15 @@ class GatewayClient {
 
   /// Of the gateway whose answer was returned last.
   const std::string& url() const { return gateways_[current_].url(); }
+  /// Whether any has ever answered, so that a silence is no mistake in the address.
+  bool has_answered() const { return has_answered_; }
 
  private:
   HttpAnswer ask(const std::function<HttpAnswer(HttpClient&)>& request, bool is_status);
 
   std::vector<HttpClient> gateways_;
   std::size_t current_ = 0;
+  bool has_answered_ = false;
 };
 
 }  // namespace tickgrid

@@ -381,6 +381,8 @@ struct GatewayBeat {
   Incarnation incarnation{};
   LogPosition position;
   Term term{};
+  /// Rises whenever the gateway needs to know that its log is up to date.
+  u64 question = 0;
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
@@ -443,6 +445,9 @@ struct Feed {
   /// Where the log ends. A gateway that cannot reach it with `entries` has missed a feed.
   LogPosition position;
   Status status;
+  RunId run{};
+  /// The sender still led after it had heard this GatewayBeat::question.
+  u64 answered = 0;
 };
 
 /// A standby's answer to a gateway's heartbeat, while something that an operator must fix keeps it from leading.

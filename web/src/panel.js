@@ -120,7 +120,8 @@ export function showPanel(model, run) {
   const poll = async () => {
     const signal = AbortSignal.timeout(2 * OLD_STATUS_MS);
     const [status, { moves }] = await Promise.all([getJson("v1/status", { signal }), getJson("v1/moves", { signal })]);
-    if (status.run !== run.id) return location.reload();
+    run.id ??= status.run;
+    if ((status.run ?? run.id) !== run.id) return location.reload();
     Object.assign(run, { tick: status.tick ?? 0, moves, heardAt: performance.now() });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";

@@ -13,7 +13,6 @@ namespace tickgrid::http {
 struct Services {
   const Scenario& scenario;
   const Description description;
-  const u64 run;  ///< HttpOptions::run
   const Host& host;
   GatewayQueue& gateway;
   TickStreams& streams;

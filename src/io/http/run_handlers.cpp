@@ -26,6 +26,13 @@ Task<Response> command(Services& services, const Request& request, gateway::Requ
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(reply->get<gateway::Done>().tick)}}));
 }
 
+/// A gateway that has just been cut off does not know it yet, so only this shows that something does not exist.
+Task<void> catch_up(Services& services, const Request& request) {
+  const gateway::Request ask = gateway::AskNews{};
+  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  reply->get<gateway::Done>();
+}
+
 Task<Response> set_intent(Services& services, const Request& request, Intent intent) {
   const auto holder = request.find_integer("holder", 1, std::numeric_limits<i64>::max());
   if (!holder) return command(services, request, intent);
@@ -37,7 +44,7 @@ Task<Response> set_intent(Services& services, const Request& request, Intent int
 Task<Response> get_status(Services& services, const Request& request) {
   const bool with_workers = request.choice("workers", {"true", "false"}) == "true";
   const gateway::Overview run = co_await overview(services);
-  co_return respond_with_json(status_json(run, services.run, with_workers));
+  co_return respond_with_json(status_json(run, with_workers));
 }
 
 Task<Response> get_model(Services& services, const Request&) {
@@ -49,7 +56,11 @@ Task<Response> get_model(Services& services, const Request&) {
 Task<Response> get_table(Services& services, const Request& request) {
   const auto number = request.find_integer("epoch", 0, std::numeric_limits<i64>::max());
   const gateway::Request ask = gateway::AskTable{number ? std::optional(Epoch(*number)) : std::nullopt};
-  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  if (reply->refusal() != nullptr && reply->refusal()->kind == gateway::Refusal::Kind::not_found) {
+    co_await catch_up(services, request);
+    reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  }
   co_return respond_with_json(table_json(reply->get<gateway::EpochTable>()));
 }
 
@@ -75,7 +86,8 @@ Task<Response> get_trace(Services& services, const Request& request) {
   co_return respond_with_json(trace_json(timings, run.status.period));
 }
 
-Task<Response> get_inputs(Services& services, const Request&) {
+Task<Response> get_inputs(Services& services, const Request& request) {
+  co_await catch_up(services, request);
   const auto look = [&text = services.input_log](const Gateway& gateway) -> std::variant<gateway::Refusal, Bytes> {
     const auto inputs = gateway.inputs();
     if (const auto* refusal = std::get_if<gateway::Refusal>(&inputs)) return *refusal;

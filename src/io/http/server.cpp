@@ -22,7 +22,7 @@ class Server final : public gateway::Gateway {
         access_(http, listener_.on_loopback()),
         queue_(*this, [this] { host_.post([this] { queue_.serve(); }); }),
         streams_(scenario.kernel->schema(), queue_),
-        services_{scenario, scenario.kernel->describe(), http.run, host, queue_, streams_, meters_, renderers_} {
+        services_{scenario, scenario.kernel->describe(), host, queue_, streams_, meters_, renderers_} {
     listener_.start(access_, [this](Connection& connection, Request request) {
       return answer(services_, access_, connection, std::move(request));
     });

@@ -24,8 +24,6 @@ struct HttpOptions {
   bool port_is_kept = false;
   /// Allows listening beyond loopback without both HTTPS and an operator's token.
   bool insecure = false;
-  /// Tells clients this run from another at the same address. It is the same on every gateway, and after a resume.
-  u64 run = 0;
 };
 
 /// Returns as Host::run() does. Throws a UserError if it cannot listen, or may not listen so.

@@ -119,7 +119,7 @@ std::string_view name_of(SlowCause cause) {
       .at(raw(cause));
 }
 
-std::string status_json(const gateway::Overview& run, u64 run_id, bool with_workers) {
+std::string status_json(const gateway::Overview& run, bool with_workers) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
@@ -127,7 +127,7 @@ std::string status_json(const gateway::Overview& run, u64 run_id, bool with_work
   return json_text(
       {{"state", name_of(run.status.phase)},
        {"reason", run.status.reason},
-       {"run", fmt::format("{:016x}", run_id)},
+       {"run", run.run != RunId{} ? json::value(fmt::format("{:016x}", raw(run.run))) : json::value()},
        {"tick", json_tick(run.tick)},
        {"saved_tick", json_tick(run.saved_tick)},
        {"save_pending", run.save_pending},

@@ -10,7 +10,7 @@ namespace tickgrid::http {
 std::string_view name_of(RunPhase phase);
 std::string_view name_of(SlowCause cause);
 
-std::string status_json(const gateway::Overview& run, u64 run_id, bool with_workers);
+std::string status_json(const gateway::Overview& run, bool with_workers);
 std::string model_json(const Scenario& scenario, const Description& description, const Status& status);
 std::string table_json(const gateway::EpochTable& epoch);
 std::string moves_json(std::span<const gateway::MoveStory> moves);

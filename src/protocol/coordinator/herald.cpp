@@ -151,6 +151,10 @@ void Herald::hear(const Address& gateway, const GatewayBeat& beat) {
   if (!std::exchange(reader.unbroken, true) || feed_bytes(beat.position.index, reader.sent) <= kMostRepeatedBytes)
     reader.sent = beat.position.index;
   reader.status.reset();
+  if (reader.answered == reader.question && beat.question > reader.question) {
+    reader.question = beat.question;
+    reader.answering_write = context_.log.writes_begun() + 1;
+  }
 }
 
 u64 Herald::feed_bytes(LogIndex from, LogIndex through) const {
@@ -175,13 +179,19 @@ void Herald::feed(const Status& status) {
   const bool is_confirmed = status.credit == LogCredit::confirmed;
   std::erase_if(readers_, [&](const auto& reader) { return !context_.roll.gateways().contains(reader.first); });
   for (auto& [gateway, reader] : readers_) {
+    if (reader.answered != reader.question && reader.answering_write <= log.writes_confirmed()) {
+      reader.answered = reader.question;
+      reader.status.reset();
+    }
     const bool has_news = reader.status != status || (is_confirmed && reader.sent != end.index);
     if (reader.after_write > log.writes_confirmed() || !has_news) continue;
     Feed feed{.gateway = reader.incarnation,
               .term = log.term(),
               .leader = context_.options.id,
               .position = end,
-              .status = status};
+              .status = status,
+              .run = log.run(),
+              .answered = reader.answered};
     if (is_confirmed) {
       if (reader.sent < log.base().position.index) feed.image = log.base();
       for (const StoredLog::Link& link : log.links_after(reader.sent)) feed.entries.push_back(link.entry);

@@ -35,6 +35,10 @@ class Herald {
     std::optional<Status> status;
     /// Its link has not broken since `sent` was last taken from a beat.
     bool unbroken = false;
+    /// Its last question to be taken up, the write whose confirmation answers that, and the last that it was answered.
+    u64 question = 0;
+    u64 answering_write = 0;
+    u64 answered = 0;
   };
 
   /// A worker has been sent much, and has yet to show that it has all of it.

@@ -32,10 +32,14 @@ struct AskRecords {
   Tick from = 0;
 };
 
+/// Answered with Done once the gateway's log holds all that any gateway could show when this was asked. Until then,
+/// what is not in it may exist nevertheless.
+struct AskNews {};
+
 inline constexpr Tick kRecordsInAnswer = 128;  ///< at most
 
 /// An action is answered with Done. An input without a key is given one.
-using Request = std::variant<AskCells, AskTable, AskRecords, Command::Action>;
+using Request = std::variant<AskCells, AskTable, AskRecords, AskNews, Command::Action>;
 
 // ---- Answers ----
 

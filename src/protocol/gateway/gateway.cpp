@@ -73,6 +73,8 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
 
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
+    run_ = feed.run;
+    news_.settle(feed.answered, answers_);
     watch_stall(now, feed.status);
     status_ = std::move(feed.status);
     announced_ = std::max(announced_, status_.tick);
@@ -81,7 +83,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
     last_fed_ = now;
     out_of_touch_ = is_long_unconfirmed_ = false;
   } else if (feed.position.index > state_.position().index) {
-    next_beat_ = std::min(next_beat_, last_beat_ + kLeastBetweenBeats);
+    beat_soon();
   }
 }
 
@@ -160,11 +162,14 @@ void Gateway::raise_alarm(Instant now, std::string reason) {
 
 void Gateway::beat(Instant now) {
   for (const Address& coordinator : options_.coordinators) {
-    effects_.send(coordinator, Lane::control, GatewayBeat{options_.incarnation, state_.position(), term_});
+    effects_.send(coordinator, Lane::control,
+                  GatewayBeat{options_.incarnation, state_.position(), term_, news_.question()});
   }
   last_beat_ = now;
   next_beat_ = now + kBeatEvery;
 }
+
+void Gateway::beat_soon() { next_beat_ = std::min(next_beat_, last_beat_ + kLeastBetweenBeats); }
 
 Instant Gateway::advance(Instant now) {
   if (!last_fed_) last_fed_ = now;
@@ -177,6 +182,7 @@ Instant Gateway::advance(Instant now) {
   }
   if (now >= next_beat_) beat(now);
   if (!trouble().empty()) queries_.refuse_all(trouble(), answers_);
+  news_.give_up(now, trouble(), answers_);
   // Before the first whole feed the status is not the leader's, and its last tick of 0 would be taken at its word.
   const Instant queries = leader_ ? queries_.advance(now, {state_, status_, ticks_}, effects_, answers_) : kNever;
   return std::min({next_beat_, queries, commands_.advance(now, leader_address_, state_, effects_, answers_),
@@ -197,6 +203,7 @@ void Gateway::ask(Instant now, RequestId request, Request what) {
                  [&](const AskCells& query) { ask_cells(now, request, query); },
                  [&](const AskTable& table) { ask_table(now, request, table.epoch); },
                  [&](const AskRecords& records) { ask_records(now, request, records.from); },
+                 [&](AskNews) { ask_news(now, request); },
                  [&](Command::Action action) { commands_.ask(now, request, std::move(action), answers_); },
              },
              std::move(what));
@@ -226,6 +233,12 @@ void Gateway::ask_table(Instant now, RequestId request, std::optional<Epoch> epo
   if (archives.empty() || wanted > archives.back().last_epoch)
     return answers_.push_back({{request}, Refusal{Refusal::Kind::not_found, "a rollback skipped that epoch"}});
   archives_.ask(now, request, wanted, answers_);
+}
+
+void Gateway::ask_news(Instant now, RequestId request) {
+  // Those that come while one waits share a later beat.
+  if (news_.is_empty()) beat_soon();
+  news_.ask(now, request);
 }
 
 void Gateway::ask_records(Instant now, RequestId request, Tick from) {
@@ -261,6 +274,7 @@ Overview Gateway::overview() const {
   const Schedule& schedule = state_.schedule();
   const TickRecord* highest = ticks_.find(ticks_.highest());
   Overview overview{.status = status_,
+                    .run = run_,
                     .intent = state_.books().intent,
                     .stop_id = state_.books().intent == Intent::stop ? state_.books().commanded.holder : 0,
                     .alarm = alarm_.empty() ? state_.books().alarm : alarm_,

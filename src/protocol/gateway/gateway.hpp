@@ -4,6 +4,7 @@
 #include "protocol/gateway/archive_reader.hpp"
 #include "protocol/gateway/commands.hpp"
 #include "protocol/gateway/move_log.hpp"
+#include "protocol/gateway/news_requests.hpp"
 #include "protocol/gateway/options.hpp"
 #include "protocol/gateway/overview.hpp"
 #include "protocol/gateway/queries.hpp"
@@ -55,9 +56,11 @@ class Gateway : public Machine {
   void apply(const Entry& entry);
   void raise_alarm(Instant now, std::string reason);
   void beat(Instant now);
+  void beat_soon();
 
   void ask_cells(Instant now, RequestId request, const AskCells& query);
   void ask_table(Instant now, RequestId request, std::optional<Epoch> epoch);
+  void ask_news(Instant now, RequestId request);
   void ask_records(Instant now, RequestId request, Tick from);
 
   Epoch current_epoch() const;
@@ -89,6 +92,7 @@ class Gateway : public Machine {
   };
   std::optional<Standstill> standstill_;
 
+  RunId run_{};
   RunState state_;
   Status status_;
   Tick announced_ = kNoTick;  ///< the highest tick in any status
@@ -101,6 +105,7 @@ class Gateway : public Machine {
 
   Queries queries_;
   Commands commands_;
+  NewsRequests news_;
   ArchiveReader archives_;
   Answers answers_;
 };

@@ -8,6 +8,7 @@ namespace tickgrid::gateway {
 struct Overview {
   /// The leader's, unless the gateway cannot vouch for that.
   Status status;
+  RunId run{};  ///< 0 until a leader has been heard
   Intent intent = Intent::run;
   u64 stop_id = 0;  ///< 0 unless the intent is to stop
   std::string alarm;

@@ -72,6 +72,17 @@ TEST_F(GatewayFollows, AMissedFeedPromptsABeat) {
   EXPECT_EQ(take_sent<GatewayBeat>().at(0).position, held);
 }
 
+TEST_F(GatewayFollows, OnlyAFeedThatAnswersALaterBeatIsNews) {
+  take_sent<GatewayBeat>();
+  ask(AskNews{});
+  wait(20ms);
+  const u64 question = take_sent<GatewayBeat>().at(0).question;
+  feed();
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  hear(Feed{.gateway = kIncarnation, .term = term, .position = log.position(), .status = status, .answered = question});
+  take_answer<Done>();
+}
+
 TEST_F(GatewayFollows, SilenceHaltsAllButThePast) {
   wait(3s);
   EXPECT_EQ(gateway.overview().status.phase, RunPhase::halted);
