@@ -12,3 +12,4 @@ if they all lack it. If one has it, the others fetch it from there.
 
 **Cost.** A tick that really is lost is given up about a second later. A chunk that is found in this way has a copy on every store until the next checkpoint.
 If a store dies for good during the search, the run waits for it, or for an empty one in its place, as for any store that may have the last copy.
+That search [has since been replaced](bug-search-misses-copies.md).

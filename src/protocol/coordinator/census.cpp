@@ -66,12 +66,32 @@ bool may_be_held(const Census::Copy& copy) { return copy.standing != Standing::g
 
 bool is_proven(const Census::Copy& copy) { return may_be_held(copy) && (copy.state == State::held || copy.is_fresh); }
 
+/// Whom a search for the chunk must hear. A store that was never known to have it is not waited for without end.
+std::set<StoreId> find_awaited(const Census::Chunk& chunk, const Books& books, const Roll& roll) {
+  std::set<StoreId> awaited;
+  for (const StoreLocation& store : books.stores) {
+    if (!roll.stores().contains(store.id) && !roll.has_given_up_on(store.id)) awaited.insert(store.id);
+  }
+  for (const auto& [id, heard] : roll.stores()) {
+    if (!chunk.search.denials.contains(heard.beat.incarnation) && !roll.has_hung_disk(id)) awaited.insert(id);
+  }
+  for (const Census::Copy& copy : chunk.copies) awaited.erase(copy.store);
+  return awaited;
+}
+
 std::string describe_danger(const Census::Chunk& chunk, Tick tick) {
   const auto unreadable = std::ranges::find(chunk.copies, State::unreadable, &Census::Copy::state);
   if (unreadable != chunk.copies.end())
     return fmt::format("store {} cannot read a chunk of saved tick {}", raw(unreadable->store), tick);
-  return fmt::format("a chunk of saved tick {} has {} on the stores that are up", tick,
-                     chunk.machines(may_be_held) == 0 ? "no copy" : "only one copy");
+  if (chunk.machines(may_be_held) > 0)
+    return fmt::format("a chunk of saved tick {} has only one copy on the stores that are up", tick);
+  std::set<u32> awaited;
+  for (const StoreId store : chunk.search.awaited) awaited.insert(raw(store));
+  for (const Census::Copy& copy : chunk.copies) {
+    if (copy.state == State::out_of_reach) awaited.insert(raw(copy.store));
+  }
+  return fmt::format("a chunk of saved tick {} has no copy on the stores that are up{}{}", tick,
+                     awaited.empty() ? "" : ", but may be on store ", fmt::join(awaited, ", "));
 }
 
 }  // namespace
@@ -81,7 +101,7 @@ void Census::list(const RunState& log, LogIndex counted) {
   const auto add = [&](const ChunkRef& ref, Use use) {
     if (ref.size == 0) return;
     const std::vector<Copy>& before = known[ref.name].copies;
-    Chunk& chunk = chunks_[ref.name] = {use, {}};
+    Chunk& chunk = chunks_[ref.name] = {use, ref.hash, {}, {.denials = known[ref.name].search.denials}};
     for (const StoreId store : ref.stores) {
       const auto copy = std::ranges::find(before, store, &Copy::store);
       const bool is_fresh = use == Use::saved && ref.name.entry == counted;
@@ -101,6 +121,15 @@ void Census::list(const RunState& log, LogIndex counted) {
 void Census::await_inspection(u64 inspection) {
   inspection_ = inspection;
   due_at_ = Instant::min();
+}
+
+void Census::note_answer(const ChunkName& name, const StoreBeat& store, bool has_file) {
+  const auto chunk = chunks_.find(name);
+  if (chunk == chunks_.end() || !chunk->second.search.awaited.contains(store.location.id)) return;
+  if (has_file)
+    chunk->second.search.finders.insert(store.location.id);
+  else
+    chunk->second.search.denials.insert(store.incarnation);
 }
 
 void Census::take(Instant now, const Books& books, const Roll& roll) {
@@ -138,18 +167,19 @@ void Census::sum_up(const Books& books, const Roll& roll) {
   danger_.clear();
   has_lost_saved_tick_ = false;
   for (auto& [name, chunk] : chunks_) {
-    chunk.unasked.clear();
+    const auto may_supply = [](const Copy& copy) { return copy.state <= State::untold; };
+    if (chunk.use == Use::previous || std::ranges::any_of(chunk.copies, may_supply))
+      chunk.search = {};
+    else
+      chunk.search.awaited = find_awaited(chunk, books, roll);
     const std::size_t copies = chunk.machines(may_be_held);
     if (chunk.use != Use::previous) missing_copies_ += kCopies - std::min(copies, kCopies);
     if (chunk.use != Use::archive && chunk.machines(is_proven) < kQuorum) unproven_.insert(name.entry);
     if (chunk.use != Use::saved || copies >= kQuorum) continue;
     if (danger_.empty()) danger_ = describe_danger(chunk, books.saved.value().tick);
-    if (!std::ranges::all_of(chunk.copies, [](const Copy& one) { return one.state == State::absent; })) continue;
-    for (const StoreLocation& store : books.stores) {
-      if (roll.is_usable(store) && std::ranges::count(chunk.copies, store.id, &Copy::store) == 0)
-        chunk.unasked.push_back(store.id);
-    }
-    has_lost_saved_tick_ |= chunk.unasked.empty();
+    const auto is_absent = [](const Copy& copy) { return copy.state == State::absent; };
+    const bool is_nowhere_else = chunk.search.awaited.empty() && chunk.search.finders.empty();
+    has_lost_saved_tick_ |= std::ranges::all_of(chunk.copies, is_absent) && is_nowhere_else;
   }
 }
 

@@ -40,13 +40,24 @@ class Census {
     bool is_overdue = false;
   };
 
+  /// A store keeps the files of a chunk for which it is no longer listed, even once it is retired. So if none of a
+  /// chunk's own stores can supply it, all the others are asked.
+  struct Search {
+    /// The processes that have no such file. The next may have another disk.
+    std::set<Incarnation> denials;
+    /// The stores that have one, which is sound or may be.
+    std::set<StoreId> finders;
+    /// Those that have not denied it, and are up or may be back soon.
+    std::set<StoreId> awaited;
+  };
+
   struct Chunk {
     enum class Use : u8 { saved, previous, archive };
 
     Use use{};
+    u64 hash = 0;
     std::vector<Copy> copies;
-    /// If it is of the saved tick and all its copies are absent, the other stores. One may have kept it from earlier.
-    std::vector<StoreId> unasked;
+    Search search;
 
     /// On how many separate machines there is a copy that passes the test.
     std::size_t machines(auto&& test) const {
@@ -63,6 +74,8 @@ class Census {
   void list(const RunState& log, LogIndex counted = {});
   /// From now on, a store vouches for the saved tick only once it has carried out this Keep::inspection.
   void await_inspection(u64 inspection);
+  /// A store's answer in the search for a chunk.
+  void note_answer(const ChunkName& name, const StoreBeat& store, bool has_file);
   /// Reads the stores' heartbeats, unless it has just done so.
   void take(Instant now, const Books& books, const Roll& roll);
 
@@ -77,7 +90,7 @@ class Census {
   bool vouches_for(LogIndex order) const { return !unproven_.contains(order); }
   /// In words for the operator, if a chunk of the saved tick is known not to be. Otherwise empty.
   const std::string& danger() const { return danger_; }
-  /// Whether, for some chunk of the saved tick, its own stores and all others that are up have no sound copy.
+  /// Whether, for some chunk of the saved tick, its own stores have no sound copy, and the search has found none.
   bool has_lost_saved_tick() const { return has_lost_saved_tick_; }
 
  private:

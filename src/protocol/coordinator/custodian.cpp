@@ -15,7 +15,7 @@ using State = Census::State;
 using Use = Census::Chunk::Use;
 
 constexpr std::size_t kMostRehomedAtOnce = 4096;
-/// One that is found nowhere settles the matter.
+/// On each store. Those of the saved tick come first.
 constexpr std::size_t kMostSoughtAtOnce = 16;
 
 bool is_held(const Copy& copy) { return copy.state == State::held && copy.standing != Standing::gone; }
@@ -37,6 +37,12 @@ void Custodian::hear(const StoreBeat& beat) {
   if (beat.keep >= nothing_.version && beat.inspection >= nothing_.inspection) return;
   const auto keep = keeps_.find(beat.location.id);
   context_.effects.send(store, Lane::control, keep != keeps_.end() ? keep->second : nothing_);
+}
+
+void Custodian::hear(const Address& from, const ChunkName& name, bool has_file) {
+  for (const auto& [id, heard] : context_.roll.stores()) {
+    if (heard.beat.location.address == from) census_.note_answer(name, heard.beat, has_file);
+  }
 }
 
 void Custodian::inspect() {
@@ -105,9 +111,10 @@ void Custodian::propose(Entry& entry, const std::set<StoreId>& receiving) {
     entry.books.emplace_back(Previous::released);
 
   const std::vector<StoreLocation> able = hosts();
-  if (Rehome search = seek_lost_chunks(); !search.chunks.empty()) {
-    context_.effects.warn("seeking_chunks", fmt::format("all stores look for {} lost chunks", search.chunks.size()));
-    entry.books.emplace_back(std::move(search));
+  seek_lost_chunks();
+  if (Rehome found = list_finders(); !found.chunks.empty()) {
+    context_.effects.warn("chunks_found", fmt::format("{} lost chunks are on other stores", found.chunks.size()));
+    entry.books.emplace_back(std::move(found));
   } else if (Rehome rehome = find_homes(able); !rehome.chunks.empty()) {
     context_.effects.info("rehoming", fmt::format("{} chunks change their stores", rehome.chunks.size()));
     entry.books.emplace_back(std::move(rehome));
@@ -131,6 +138,11 @@ void Custodian::enlist(Entry& entry) const {
 
 bool Custodian::is_needed(StoreId store) const { return keeps_.contains(store) && needed_stores().contains(store); }
 
+bool Custodian::is_being_searched(StoreId store) const {
+  return std::ranges::any_of(census_.chunks() | std::views::values,
+                             [&](const Census::Chunk& chunk) { return chunk.search.awaited.contains(store); });
+}
+
 bool Custodian::saved_has_all_copies() const {
   return std::ranges::all_of(census_.chunks() | std::views::values, [](const Census::Chunk& chunk) {
     const std::size_t wanted = std::clamp(chunk.copies.size(), kQuorum, kCopies);
@@ -146,18 +158,28 @@ std::vector<StoreLocation> Custodian::hosts() const {
   return found;
 }
 
-Rehome Custodian::seek_lost_chunks() const {
-  Rehome search;
-  if (census_.has_lost_saved_tick()) return search;
+void Custodian::seek_lost_chunks() const {
+  std::map<StoreId, std::size_t> questions;
   for (const auto& [name, chunk] : census_.chunks()) {
-    if (chunk.unasked.empty()) continue;
+    for (const StoreId store : chunk.search.awaited) {
+      const auto heard = context_.roll.stores().find(store);
+      if (heard != context_.roll.stores().end() && ++questions[store] <= kMostSoughtAtOnce)
+        context_.effects.send(heard->second.beat.location.address, Lane::control, ChunkRequest{name, chunk.hash, 0, 0});
+    }
+  }
+}
+
+Rehome Custodian::list_finders() const {
+  Rehome found;
+  for (const auto& [name, chunk] : census_.chunks()) {
+    if (chunk.search.finders.empty()) continue;
     std::vector<StoreId> stores;
     std::ranges::transform(chunk.copies, std::back_inserter(stores), &Copy::store);
-    std::ranges::copy(chunk.unasked, std::back_inserter(stores));
-    search.chunks.push_back({name, std::move(stores)});
-    if (search.chunks.size() == kMostSoughtAtOnce) break;
+    std::ranges::copy(chunk.search.finders, std::back_inserter(stores));
+    found.chunks.push_back({name, std::move(stores)});
+    if (found.chunks.size() == kMostRehomedAtOnce) break;
   }
-  return search;
+  return found;
 }
 
 Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
@@ -233,7 +255,8 @@ void Custodian::retire(Entry& entry, std::span<const StoreLocation> hosts, const
 void Custodian::dismiss(const std::set<StoreId>& receiving) const {
   for (const auto& [id, heard] : context_.roll.stores()) {
     if (!census_.may_leave(id) || receiving.contains(id) || !notary_.is_witnessed(rearranged_in_)) continue;
-    if (std::ranges::count(context_.books().stores, id, &StoreLocation::id) == 0 && !is_needed(id))
+    if (std::ranges::count(context_.books().stores, id, &StoreLocation::id) == 0 && !is_needed(id) &&
+        !is_being_searched(id))
       context_.effects.send(heard.beat.location.address, Lane::control, Leave{heard.beat.incarnation, true});
   }
 }

@@ -11,6 +11,8 @@ class Custodian {
   Custodian(const LeaderContext& context, Census& census, const Notary& notary);
 
   void hear(const StoreBeat& beat);
+  /// The answer of the store at this address to the question whether it has a lost chunk.
+  void hear(const Address& from, const ChunkName& name, bool has_file);
   /// Has the stores read the saved tick from their disks, before it is confirmed once more.
   void inspect();
   void committed(const Entry& entry);
@@ -21,11 +23,14 @@ class Custodian {
   void revise_keeps(LogIndex counted = {});
   void enlist(Entry& entry) const;
   bool is_needed(StoreId store) const;
+  bool is_being_searched(StoreId store) const;
   bool saved_has_all_copies() const;
   /// The stores that can be given chunks.
   std::vector<StoreLocation> hosts() const;
-  /// Lists a chunk that all its stores lack on every other store, which then looks for it on its disk.
-  Rehome seek_lost_chunks() const;
+  /// Asks each store that a search awaits for none of the chunk's bytes, which makes it check its file.
+  void seek_lost_chunks() const;
+  /// Lists the chunks on the stores on which they have been found.
+  Rehome list_finders() const;
   Rehome find_homes(std::span<const StoreLocation> hosts) const;
   /// How many of the machines that stay must hold a chunk before one of its stores may leave.
   std::size_t copies_to_leave_behind(std::span<const StoreLocation> hosts) const;

@@ -62,6 +62,8 @@ void Leader::handle(Instant now, Received received) {
                    if (notary_.trusts_log()) custodian_.hear(beat);
                  },
                  [&](ChunkAck& ack) { archiver_.handle(now, ack); },
+                 [&](ChunkPart& part) { custodian_.hear(received.from, part.name, true); },
+                 [&](ChunkMissing& missing) { custodian_.hear(received.from, missing.name, missing.unreadable); },
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
                  [&](GatewayBeat& beat) {
                    cross_check(beat.position);

@@ -140,11 +140,15 @@ bool Roll::has_given_up_on(StoreId store) const {
   return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_) >= kGiveUpOnStoreAfter;
 }
 
-bool Roll::has_dead_disk(StoreId store) const {
+bool Roll::has_hung_disk(StoreId store) const {
   const auto known = stores_.find(store);
-  if (known == stores_.end()) return false;
+  return known != stores_.end() && known->second.beat.disk_backlog >= kGiveUpOnStoreAfter;
+}
+
+bool Roll::has_dead_disk(StoreId store) const {
+  if (!stores_.contains(store)) return false;
   const auto failing = disks_failing_since_.find(store);
-  return known->second.beat.disk_backlog >= kGiveUpOnStoreAfter ||
+  return has_hung_disk(store) ||
          (failing != disks_failing_since_.end() && now_ - failing->second >= kGiveUpOnStoreAfter);
 }
 

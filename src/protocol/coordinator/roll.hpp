@@ -63,7 +63,9 @@ class Roll {
   bool is_prompt(StoreId store) const;
   /// Whether the store has been silent for so long that the run carries on without it.
   bool has_given_up_on(StoreId store) const;
-  /// Whether it lives, but its disk has failed or hung for as long.
+  /// Whether it lives, but its disk has hung for as long.
+  bool has_hung_disk(StoreId store) const;
+  /// The same, or its disk has failed for as long.
   bool has_dead_disk(StoreId store) const;
 
   /// Whether a quorum of stores is leaving, and no living store or worker stays.

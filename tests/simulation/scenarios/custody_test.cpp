@@ -170,6 +170,20 @@ TEST_F(Custody, ACopyThatIsNoLongerListedSavesTheTick) {
   EXPECT_EQ(status().given_up_tick, kNoTick);
 }
 
+TEST_F(Custody, AStoreThatDiesInTheSearchForALostChunkIsNotWaitedForWithoutEnd) {
+  start(5);
+  const ChunkRef chunk = saved_chunk();
+  StoreId other{};
+  while (std::ranges::count(chunk.stores, other) > 0) other = successor(other);
+  excuse_lost_checkpoint();
+  erase_everywhere(chunk);
+  destroy(other);
+  roll_back();
+  const std::string reason = fmt::format("may be on store {}", raw(other));
+  EXPECT_TRUE(within(10s, [&] { return status().reason.ends_with(reason); })) << status().reason;
+  EXPECT_TRUE(within(30s, [&] { return status().given_up_tick == resting_tick; })) << status().reason;
+}
+
 TEST_F(Custody, AStoreDrainsOnlyOnceItsChunksAreOnThreeOtherMachines) {
   start(7);
   for (int removed = 0; removed < 4; ++removed) {

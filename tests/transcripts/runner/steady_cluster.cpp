@@ -208,8 +208,8 @@ void SteadyCluster::restart(const std::string& name) {
 
 void SteadyCluster::freeze(const std::string& name, Duration length) { living(name).pause(length + kRound / 2); }
 
-void SteadyCluster::terminate(const std::string& name) {
-  world_.timeline.after(kRound / 2, [&process = living(name)] { process.deliver(Terminate{}); });
+void SteadyCluster::terminate(const std::string& name, Terminate request) {
+  world_.timeline.after(kRound / 2, [&process = living(name), request] { process.deliver(request); });
 }
 
 void SteadyCluster::break_links(const std::string& name) {

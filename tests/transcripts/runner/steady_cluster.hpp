@@ -40,7 +40,7 @@ class SteadyCluster {
   void kill(const std::string& name);  ///< unlike a crash, it spares the supervisor
   void restart(const std::string& name);
   void freeze(const std::string& name, Duration length);
-  void terminate(const std::string& name);
+  void terminate(const std::string& name, Terminate request = {});
   void break_links(const std::string& name);
   void add_worker();
 

@@ -227,6 +227,8 @@ bool Story::obey_fault(std::string_view verb, std::string_view rest) {
     cluster().restart(text);
   else if (verb == "terminate")
     cluster().terminate(text);
+  else if (verb == "remove")
+    cluster().terminate(text, {.for_good = true});
   else if (verb == "break-links")
     cluster().break_links(text);
   else if (const Words words = split_words(rest); verb == "freeze" && words.size() == 3 && words[1] == "for")
