@@ -16,7 +16,8 @@ constexpr Duration kScrubAfter = 30s;
 
 Shelf::Shelf(Disk& disk, Effects& effects, std::span<const std::string> files) : disk_(disk), effects_(effects) {
   for (const std::string& file : files)
-    if (const auto key = parse_chunk_file_name(file)) files_[*key].condition = Condition::unchecked;
+    if (const auto key = parse_chunk_file_name(file))
+      files_[*key] = {.condition = Condition::unchecked, .may_exist = true};
   for (const auto& [key, file] : files_) unchecked_.push_back(key);
 }
 
@@ -81,8 +82,9 @@ void Shelf::advance() {
     unchecked_.pop_back();
   }
   while (under_way_ < kRequestsAtOnce && !queue_.empty()) {
-    start(queue_.front());
+    const ChunkKey key = queue_.front();
     queue_.pop_front();
+    start(key);
   }
 }
 
@@ -105,10 +107,15 @@ void Shelf::start(const ChunkKey& key) {
   ++under_way_;
   File& file = files_.at(key);
   file.at_disk = true;
+  const bool is_pruned = file.condition == Condition::absent && file.readers.empty();
   if (file.unwritten) {
+    file.may_exist = true;
     disk_.write(chunk_file_name(key), *file.unwritten,
                 [this, key](Instant now, const DiskResult& result) { finish_write(now, key, result); });
-  } else if (file.condition == Condition::absent && file.readers.empty()) {
+  } else if (is_pruned && !file.may_exist) {
+    // A disk that lags would otherwise spend on each chunk that it skips as long as on one that it writes.
+    finish(key);
+  } else if (is_pruned) {
     disk_.remove(chunk_file_name(key), [this, key](Instant, const DiskResult&) { finish(key); });
   } else {
     disk_.read(chunk_file_name(key),

@@ -53,6 +53,7 @@ class Shelf {
     Instant checked_at;
     bool on_disk_queue = false;  ///< it waits in `queue_`, or the disk is at work on it
     bool at_disk = false;
+    bool may_exist = false;  ///< it was found at the start, or the disk has been asked to write it
     bool write_failed = false;
     bool in_doubt = false;
     std::optional<Bytes> unwritten;

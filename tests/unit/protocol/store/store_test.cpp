@@ -49,6 +49,7 @@ class StoreTest : public testing::Test {
   std::string read_error;
   std::string witness_read_error;
   std::optional<StoreBeat> beat;
+  std::size_t removals = 0;
 
  private:
   Lines advance() {
@@ -62,6 +63,7 @@ class StoreTest : public testing::Test {
 
   DiskResult perform(const DiskRequest& request) {
     using enum DiskRequest::Kind;
+    removals += request.kind == remove ? 1 : 0;
     if (request.kind == remove) files.erase(request.file);
     if (request.kind == write && write_error.empty()) files[request.file] = request.bytes;
     if (request.kind != read) return {request.id, request.kind == write ? write_error : ""};
@@ -182,6 +184,15 @@ TEST_F(StoreTest, DoesNotWriteTheQueuedChunksOfADeadCheckpoint) {
   for (u64 entry = 1; entry <= 20; ++entry) receive("w", Chunk("a", entry).whole());
   receive("leader", Keep{.version = LogIndex{30}, .dead_before = LogIndex{20}});
   EXPECT_THAT(work_disk(), testing::Contains("w: synced 1").Times(5)) << "four had begun, and the last is alive";
+}
+
+TEST_F(StoreTest, SpendsNoTimeOfTheDiskOnDeadChunksThatItNeverWrote) {
+  start();
+  for (u64 entry = 1; entry <= 200; ++entry) receive("w", Chunk("a", entry).whole());
+  receive("leader", Keep{.version = LogIndex{300}, .dead_before = LogIndex{200}});
+  wait(1s);
+  EXPECT_EQ(removals, 4u) << "only four had begun";
+  EXPECT_THAT(files, testing::ElementsAre(testing::Key(Chunk("a", 200).file_name())));
 }
 
 TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
