@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "protocol/transfer/bulk_window.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -9,6 +11,9 @@ namespace {
 constexpr Duration kDeadline = 25s;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
+constexpr Duration kProbeEvery = 2s;
+/// A worker asks again within this time, however long its stores have been silent.
+constexpr Duration kLoadersTurn = 6s;
 constexpr std::size_t kMostLosses = 10'000;
 constexpr u32 kMostDoublings = 5;
 
@@ -73,13 +78,43 @@ bool Blockage::stores_can_serve() const {
          });
 }
 
-std::optional<Blockage::Verdict> Blockage::judge() const {
+void Blockage::probe_stores(Instant now) {
+  if (stuck_for({Need::chunks}).empty()) return served_at_.clear();
+  if (now < probe_at_) return;
+  probe_at_ = now + kProbeEvery;
+  std::set<StoreId> asked;
+  for (const auto& [name, chunk] : context_.census.chunks()) {
+    for (const Census::Copy& copy : chunk.copies) {
+      const Address* store = chunk.use == Census::Chunk::Use::saved ? holder_of(copy) : nullptr;
+      if (store != nullptr && !served_at_.contains(*store) && asked.insert(copy.store).second)
+        context_.effects.send(*store, Lane::bulk, ChunkRequest{name, chunk.hash, 0, BulkWindow::kLeastBytes});
+    }
+  }
+}
+
+const Address* Blockage::holder_of(const Census::Copy& copy) const {
+  const auto heard = context_.roll.stores().find(copy.store);
+  const bool holds = copy.state == Census::State::held && heard != context_.roll.stores().end();
+  return holds ? &heard->second.beat.location.address : nullptr;
+}
+
+bool Blockage::stores_are_cleared(Instant now) const {
+  const auto has_served = [&](const Census::Copy& copy) {
+    const Address* store = holder_of(copy);
+    return store != nullptr && served_at_.contains(*store) && now - served_at_.at(*store) >= kLoadersTurn;
+  };
+  return std::ranges::all_of(context_.census.chunks() | std::views::values, [&](const Census::Chunk& chunk) {
+    return chunk.use != Census::Chunk::Use::saved || std::ranges::any_of(chunk.copies, has_served);
+  });
+}
+
+std::optional<Blockage::Verdict> Blockage::judge(Instant now) const {
   const auto is_overdue = [](const TimedWait& timed) { return timed.length >= kDeadline; };
   if (std::ranges::none_of(waits_ | std::views::values, is_overdue)) return std::nullopt;
   std::optional<Verdict> verdict =
       judge_links_to_leader(stuck_for({Need::schedule, Need::load_order, Need::pages}), SlowCause::leader_unheard);
   if (!verdict) verdict = judge_links_to_leader(stuck_for({Need::own_report}), SlowCause::reports_lost);
-  if (!verdict) verdict = judge_loaders();
+  if (!verdict) verdict = judge_loaders(now);
   if (!verdict) verdict = judge_neighbours();
   // A bad link is usually the whole machine's, and its spares would only block the next generation.
   if (verdict) verdict->remedies.insert(verdict->remedies.begin(), whole_machines_of(verdict->remedies.front()));
@@ -106,14 +141,16 @@ std::optional<Blockage::Verdict> Blockage::judge_links_to_leader(Roster stuck, S
   return Verdict{cause, {std::move(stuck)}};
 }
 
-std::optional<Blockage::Verdict> Blockage::judge_loaders() const {
+std::optional<Blockage::Verdict> Blockage::judge_loaders(Instant now) const {
   Roster stuck = stuck_for({Need::chunks});
   if (stuck.empty()) return std::nullopt;
   const auto was_served = [&](const Member& member) {
     const WorkerBeat* beat = context_.current_beat(member);
     return beat != nullptr && beat->whole_tick && beat->tile_bytes > 0;
   };
-  const bool blames = are_few(stuck) && std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served);
+  const bool blames = are_few(stuck) &&
+                      std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served) &&
+                      stores_are_cleared(now);
   const auto has_had_turn = [&](const auto& each) { return each.second.length >= turn_; };
   if (!blames && std::ranges::none_of(waits_, has_had_turn)) return std::nullopt;
   return Verdict{SlowCause::stores_unreachable, {std::move(stuck)}, blames};

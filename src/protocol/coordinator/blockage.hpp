@@ -20,8 +20,11 @@ class Blockage {
   /// Stores that have answered nobody in so many rounds of turns may just be slow, so each round is twice as long.
   void restart(u32 rounds);
   void hear(Instant now, const WorkerBeat& beat);
+  /// While workers have long waited for chunks, the leader asks the stores for a part too, to see whether they serve.
+  void probe_stores(Instant now);
+  void hear_part(Instant now, const Address& store) { served_at_.try_emplace(store, now); }
   /// Nothing until some worker has waited in vain for longer than relays and new connections take to help.
-  std::optional<Verdict> judge() const;
+  std::optional<Verdict> judge(Instant now) const;
 
   /// The generation is ending. This notes which of its workers have been taken for dead.
   void note_losses();
@@ -49,11 +52,16 @@ class Blockage {
   std::map<Need, Wait> waits_of(const WorkerBeat& beat) const;
   const Member* member_of(WorkerId worker) const;
   bool stores_can_serve() const;
+  /// Whether every chunk of the saved tick is on a store that has served the leader, well before the workers' time ran
+  /// out.
+  bool stores_are_cleared(Instant now) const;
+  /// Where the copy can be had, or null.
+  const Address* holder_of(const Census::Copy& copy) const;
   /// Those that have long waited for any of these.
   Roster stuck_for(std::initializer_list<Need> needs) const;
   bool are_few(const Roster& stuck) const { return 2 * stuck.size() <= context_.roll.workers().size(); }
   std::optional<Verdict> judge_links_to_leader(Roster stuck, SlowCause cause) const;
-  std::optional<Verdict> judge_loaders() const;
+  std::optional<Verdict> judge_loaders(Instant now) const;
   std::optional<Verdict> judge_neighbours() const;
   /// The workers, with all others on their machines.
   Roster whole_machines_of(const Roster& workers) const;
@@ -61,6 +69,9 @@ class Blockage {
   const LeaderContext& context_;
   const Publisher& publisher_;
   std::map<std::pair<WorkerId, Need>, TimedWait> waits_;
+  /// When each store first answered the probe, since workers have been stuck.
+  std::map<Address, Instant> served_at_;
+  Instant probe_at_ = Instant::min();
   /// How long a worker's turn at loading lasts if nothing arrives.
   Duration turn_{};
   /// The generations that each process was lost in, while this tick was the saved one.

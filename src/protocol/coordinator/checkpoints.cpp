@@ -95,6 +95,10 @@ void Checkpoints::add(PartStored part) {
   current_->parts[part.worker] = std::move(part);
 }
 
+void Checkpoints::handle(Instant now, const ChunkAck& ack) {
+  if (current_ && current_->probe) current_->probe->handle(now, ack);
+}
+
 bool Checkpoints::awaits(WorkerId worker) const {
   return current_ && current_->writers && find_member(*current_->writers, worker) != nullptr &&
          !current_->parts.contains(worker);
@@ -108,6 +112,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
   if (!current_) return;
   note_progress(now);
   if (!stores_keep_up()) stores_troubled_at_ = now;
+  probe_stores(now);
   if (current_->writers && current_->parts.size() == current_->writers->size()) {
     if (!context_.saved_is_witnessed()) return;
     entry.books.emplace_back(assemble());
@@ -144,7 +149,10 @@ void Checkpoints::note_progress(Instant now) {
 }
 
 bool Checkpoints::stores_keep_up() const {
-  const auto is_prompt = [&](const StoreLocation& store) { return context_.roll.is_prompt(store.id); };
+  // The order may name the address that a store had before it restarted.
+  const auto is_prompt = [&](const StoreLocation& store) {
+    return context_.roll.is_usable(store) && context_.roll.is_prompt(store.id);
+  };
   return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
     return std::cmp_greater_equal(std::ranges::count_if(stores, is_prompt), kQuorum);
   });
@@ -175,6 +183,17 @@ Roster Checkpoints::stuck_writers(Instant now) const {
   return stuck;
 }
 
+void Checkpoints::probe_stores(Instant now) {
+  std::vector<Copyset> silent;
+  for (const Member& writer : stuck_writers(now)) {
+    const Copyset& stores = current_->order.copyset_of(writer);
+    if (std::ranges::count(silent, stores) == 0) silent.push_back(stores);
+  }
+  if (silent.empty()) return current_->probe.reset();
+  if (!current_->probe) current_->probe.emplace(now, current_->order.id, current_->probes++, std::move(silent));
+  current_->probe->send(now, context_.effects);
+}
+
 std::vector<Copyset> Checkpoints::working_copysets() const {
   std::vector<Copyset> working;
   for (const Member& writer : *current_->writers) {
@@ -186,17 +205,30 @@ std::vector<Copyset> Checkpoints::working_copysets() const {
   return working;
 }
 
+/// A writer is evicted only if its stores have been seen to work while it was stuck. Even so, if most of all the
+/// workers are stuck, spares included, or if only other stores have taken a part, the fault may be the stores'. The
+/// next attempt then sends all to those that have taken one, which settles the matter.
 void Checkpoints::blame(Instant now, Roster stuck) {
   if (stuck.empty()) return;
-  blame_ = fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(stuck.front().id));
-  // If most of all the workers cannot, spares included, the fault is more likely the stores', and so it is if only
-  // other stores have taken a part. The next attempt then sends all to those that have, which settles the matter.
   std::vector<Copyset> working = working_copysets();
+  const auto took_probe = [&](const Member& worker) {
+    return current_->probe.value().clears(now, current_->order.copyset_of(worker));
+  };
+  const auto took_part = [&](const Member& worker) {
+    return std::ranges::count(working, current_->order.copyset_of(worker)) > 0;
+  };
   const bool are_few = 2 * stuck.size() <= context_.roll.workers().size();
   const auto is_excused = [&](const Member& worker) {
-    const bool its_stores_work = std::ranges::count(working, current_->order.copyset_of(worker)) > 0;
-    return its_stores_work ? !are_few && !current_->is_trial : !are_few || !working.empty();
+    if (current_->is_trial && took_part(worker)) return false;
+    return !are_few || !took_probe(worker) || (!took_part(worker) && !working.empty());
   };
+
+  const auto named =
+      std::ranges::find_if(stuck, [&](const Member& one) { return took_probe(one) || !is_excused(one); });
+  blame_ = named != stuck.end()
+               ? fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(named->id))
+               : fmt::format("nothing is being saved: the stores take no chunks from worker {}, nor from the leader",
+                             raw(stuck.front().id));
   if (std::erase_if(stuck, is_excused) > 0) trial_ = std::move(working);
   for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
 }
@@ -231,7 +263,7 @@ std::string_view Checkpoints::hopeless(Instant now) const {
     return awaits(writer.id) && (was_released || roll.is_dead(writer));
   };
   if (std::ranges::any_of(*current_->writers, lost)) return "a worker is gone with its part";
-  if (!stuck_writers(now).empty()) return "a worker cannot reach its stores";
+  if (current_->probe && current_->probe->is_over(now)) return "a worker gets no answer from its stores";
   const Duration patience = current_->order.spread + kPatience * (1 << std::min(failures_, kMostDoublings));
   return now - progressed_at_ > patience ? "it is making no progress" : "";
 }

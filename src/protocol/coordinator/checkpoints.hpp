@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/publisher.hpp"
+#include "protocol/coordinator/store_probe.hpp"
 
 namespace tickgrid {
 
@@ -24,6 +25,7 @@ class Checkpoints {
   void restart(Instant now);
   void observe(const TickRecord& record);
   void add(PartStored part);
+  void handle(Instant now, const ChunkAck& ack);
   /// The next checkpoint is ordered at once, unless this tick is saved by then.
   void request(Tick tick) { requested_ = std::max(requested_, tick); }
 
@@ -60,6 +62,9 @@ class Checkpoints {
     u64 arrived_bytes = 0;
     bool is_hurried = false;
     bool is_trial = false;
+    /// For as long as writers are stuck.
+    std::optional<StoreProbe> probe;
+    u32 probes = 0;
   };
 
   bool can_save_again(Tick tick) const;
@@ -71,6 +76,7 @@ class Checkpoints {
   void note_progress(Instant now);
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers(Instant now) const;
+  void probe_stores(Instant now);
   bool stores_keep_up() const;
   /// Those that have taken some worker's part.
   std::vector<Copyset> working_copysets() const;
@@ -93,7 +99,7 @@ class Checkpoints {
   /// The copysets that took a part when a failure may have been the stores' fault. The next attempt is a trial on these
   /// alone.
   std::vector<Copyset> trial_;
-  /// Of the last failure, if it was a worker's.
+  /// Of the last failure, if writers were stuck.
   std::string blame_;
 };
 

@@ -12,6 +12,9 @@ namespace {
 constexpr double kOutlier = 4;
 /// Any path may have been waited for this long.
 constexpr Duration kUsualWait = 3s;
+/// So much of the wait for the next part of a chunk is put down to the worker's link. That alone makes no culprit.
+constexpr Duration kLongestPart = 8s;
+static_assert(kLongestPart < kOutlier * kUsualWait);
 constexpr Duration kLeastTimeToHandOver = 10s;
 constexpr u32 kMostDoublings = 10;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
@@ -27,6 +30,7 @@ void Holdups::restart() {
 
 void Holdups::forget() {
   heard_at_.clear();
+  arrivals_.clear();
   waits_.clear();
   culprits_.clear();
 }
@@ -39,6 +43,13 @@ const WorkerBeat* Holdups::beat_of(WorkerId worker) const {
 bool Holdups::stores_are_prompt() const {
   return std::ranges::all_of(context_.books().stores,
                              [&](const StoreLocation& store) { return context_.roll.is_prompt(store.id); });
+}
+
+/// If nothing arrives at all, it takes Blockage to find out whether the stores serve anybody.
+bool Holdups::is_being_served(Instant now, const WorkerBeat& loader) {
+  Arrival& last = arrivals_[loader.member.id];
+  if (std::exchange(last.count, loader.activity.received) != loader.activity.received) last.at = now;
+  return now < last.at + kLongestPart && stores_are_prompt() && !context_.saved_is_in_danger();
 }
 
 void Holdups::note_saved_tick(Instant now) {
@@ -60,7 +71,7 @@ void Holdups::hear(Instant now, const WorkerBeat& beat) {
   const bool uploads = beat.upload_lags && checkpoints_.awaits(self.id);
   if (uploads || beat.activity.awaits_stores) {
     // A fault of the stores is never blamed on the workers, not even after it is over.
-    const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now) : stores_are_prompt();
+    const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now) : is_being_served(now, beat);
     Wait& wait = waits_[{self.id, std::nullopt}];
     wait = {{self.machine}, wait.length + passed, wait.blamed + (stores_are_sound ? passed : 0s)};
   }

@@ -38,6 +38,11 @@ class Holdups {
     bool involves(const Machines& machines) const;
   };
   /// The waits of one machine.
+  /// Activity::received of a worker that is loading, and when it last changed.
+  struct Arrival {
+    u64 count = 0;
+    Instant at = Instant::min();
+  };
   struct Suspect {
     Duration total{};
     u64 tile_bytes = 0;
@@ -48,6 +53,7 @@ class Holdups {
   bool is_out_of_time(Instant now) const;
   const WorkerBeat* beat_of(WorkerId worker) const;
   bool stores_are_prompt() const;
+  bool is_being_served(Instant now, const WorkerBeat& loader);
   std::map<std::string, Suspect> suspects() const;
   Machines find_culprits() const;
   Duration longest_wait_without(const Machines& machines) const;
@@ -56,6 +62,7 @@ class Holdups {
   const LeaderContext& context_;
   const Checkpoints& checkpoints_;
   std::map<WorkerId, Instant> heard_at_;
+  std::map<WorkerId, Arrival> arrivals_;
   std::map<Path, Wait> waits_;
   /// The saved tick to which the waits belong.
   Tick saved_tick_ = kNoTick;

@@ -61,8 +61,14 @@ void Leader::handle(Instant now, Received received) {
                    notary_.hear(beat);
                    if (notary_.trusts_log()) custodian_.hear(beat);
                  },
-                 [&](ChunkAck& ack) { archiver_.handle(now, ack); },
-                 [&](ChunkPart& part) { custodian_.hear(received.from, part.name, true); },
+                 [&](ChunkAck& ack) {
+                   archiver_.handle(now, ack);
+                   checkpoints_.handle(now, ack);
+                 },
+                 [&](ChunkPart& part) {
+                   custodian_.hear(received.from, part.name, true);
+                   if (!part.bytes.empty()) recovery_.hear_part(now, received.from);
+                 },
                  [&](ChunkMissing& missing) { custodian_.hear(received.from, missing.name, missing.unreadable); },
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
                  [&](GatewayBeat& beat) {

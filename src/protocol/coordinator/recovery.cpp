@@ -115,7 +115,8 @@ void Recovery::evict_blockers(Instant now) {
     passed_over_.clear();
     rounds_ = 0;
   }
-  const std::optional<Blockage::Verdict> verdict = blockage_.judge();
+  blockage_.probe_stores(now);
+  const std::optional<Blockage::Verdict> verdict = blockage_.judge(now);
   if (!verdict || !size_up(Leavers::excused)) return;
   const auto remedy = std::ranges::find_if(
       verdict->remedies, [&](const Roster& workers) { return can_do_without(workers, Leavers::called); });

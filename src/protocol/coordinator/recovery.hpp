@@ -24,6 +24,8 @@ class Recovery {
 
   void restart();
   void hear(Instant now, const WorkerBeat& beat);
+  /// The store has sent the leader a part of a chunk.
+  void hear_part(Instant now, const Address& store) { blockage_.hear_part(now, store); }
 
   /// Looks for a reason to end the generation. `outgrown`: the workers were full, and more have come.
   void examine(Instant now, bool outgrown);

@@ -133,9 +133,10 @@ Instant CheckpointWriter::release_chunks(Instant now) {
 void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
   uploader_.handle(now, ack);
   // A store that cannot write answers for ever, and brings no chunk nearer to its quorum.
-  // One that has only given up on a chunk whose parts were long in coming has received none of it.
+  // One that has only given up on a chunk whose parts were long in coming has received none of it, and one that
+  // drops a chunk of an earlier checkpoint is only pruning.
   const bool has_failed = ack.state == ChunkAck::State::failed;
-  if (has_failed && ack.received > 0) failing_stores_.insert(ack.store);
+  if (has_failed && ack.received > 0 && ack.name.entry == part_.order) failing_stores_.insert(ack.store);
   if (ack.state == ChunkAck::State::synced) failing_stores_.erase(ack.store);
   if (!has_failed && !failing_stores_.contains(ack.store)) unanswered_since_.reset();
 }

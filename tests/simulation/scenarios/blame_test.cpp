@@ -33,6 +33,17 @@ TEST(Blame, AFewWorkersWhoseStoresTakeNothingAreSentToOthers) {
   EXPECT_GT(run.ticks.back().saved_tick, 80);
 }
 
+TEST(Blame, NobodyIsEvictedForChunksThatTheirStoresCannotRead) {
+  WatchedRun run(steady_plan(12, 10));
+  run.run_ticks(80);
+  run.plan().weather = Weather::rough;
+  run.world().on_note = [](Process&, const Note& note) { EXPECT_FALSE(note.event.ends_with("_evicted")) << note.text; };
+  for (const StoreId holder : run.referee().state().books().saved->chunks.front().ref.stores)
+    run.cluster().posts_of(Role::store).at(raw(holder))->drive->unreadable = true;
+  run.cluster().posts_of(Role::worker).back()->process.kill();
+  run.world().timeline.run_until(run.now() + 60s, [] { return false; });
+}
+
 /// Five workers, each with a store beside it.
 class MostWorkersCannotSave : public testing::Test {
  protected:

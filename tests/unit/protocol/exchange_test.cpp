@@ -133,6 +133,23 @@ TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent)
   }
 }
 
+TEST_F(Exchange, AStoreThatPrunesAnEarlierCheckpointIsNotTakenToBeFailing) {
+  const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
+  context.schedule.apply(CheckpointOrder{LogIndex{2}, 4, {stores}});
+  const auto shard = Shard::create(context.kernel->schema(), 1);
+  shard->accept_messages(batch_of(Contents::far_messages, 1 * MiB));
+  const MemoryBudget budget(1024 * MiB, 1);
+  CheckpointWriter writer(context, budget, effects);
+  writer.begin_if_ordered(now, *shard, 4, {kAllKeys});
+  run_jobs(effects, writer);
+  writer.handle(now, ChunkAck{{.entry = LogIndex{1}}, StoreId{1}, ChunkAck::State::failed, 1 * KiB});
+  for (int second = 0; second < 10; ++second) {
+    writer.advance(now += 1s, true);
+    ASSERT_EQ(writer.stuck_order(), LogIndex{});
+    writer.handle(now, ChunkAck{{.entry = LogIndex{2}}, StoreId{1}, ChunkAck::State::receiving, 1 * KiB});
+  }
+}
+
 TEST_F(Exchange, OnlyTheUnacknowledgedFramesOfAFinishedTickAreRelayed) {
   for (int frame = 0; frame < 3; ++frame) post_to(1, 100 * KiB);
   for (const Instant end = now + 1s; now < end;) EXPECT_TRUE(stall({1}).empty());
