@@ -219,3 +219,16 @@ def test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt(machin
     cluster.start(2)
     verdict = eventually("its verdict", lambda: re.search("stays out|rejoins", cluster.said(2)[said:]))
     assert verdict[0] == "stays out"
+
+
+def test_a_member_whose_log_files_are_gone_does_not_vote(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000, radius=20).write(tmp_path), 3, tick_ms=20, insecure=True)
+    cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    cluster.crash()
+    for log in (cluster.data(0) / "etcd/member/wal").glob("*.wal"):
+        log.unlink()
+    # The one that is left may be behind, so its log must not be elected.
+    shutil.rmtree(cluster.data(1) / "etcd/member")
+    cluster.start(0, 1, 2)
+    eventually("it to say why it waits", lambda: "cannot start from its data" in cluster.said(0))

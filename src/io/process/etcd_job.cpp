@@ -154,7 +154,11 @@ class EtcdJob final : public Service {
     return *log_;
   }
 
-  bool has_sound_log() const { return disk_.has_data() && log().damage.empty(); }
+  /// On a log without entries etcd would take its old identity, and vote as if it had never held anything.
+  bool has_sound_log() const {
+    const WalReading reading = log();
+    return disk_.has_data() && reading.damage.empty() && reading.position != RaftPosition{};
+  }
 
   void forget_the_data() {
     scrubber_.start_afresh();
@@ -373,7 +377,7 @@ class EtcdJob final : public Service {
       wait("has committed entries that the other members have lost, and keeps its data and stays out");
       return std::nullopt;
     }
-    const bool cannot_start = !has_sound_log() || log().position == RaftPosition{} || (leader && !has_vote(*leader));
+    const bool cannot_start = !has_sound_log() || (leader && !has_vote(*leader));
     if (cannot_start || is_rotten_ || failures_on_data_ >= kMostFailedStarts) {
       const std::string obstacle = obstacle_to_rejoining(leader);
       if (obstacle.empty()) return rejoin(leader.value());
