@@ -12,7 +12,7 @@ namespace tickgrid {
 /// Raised with every change to a message. Processes of different versions refuse each other.
 inline constexpr u32 kWireVersion = 12;
 /// Raised with every change to what is kept in etcd or in a chunk.
-inline constexpr u32 kStorageVersion = 8;
+inline constexpr u32 kStorageVersion = 9;
 
 /// The value of "head" in etcd: who leads, and where the log ends.
 struct Head {

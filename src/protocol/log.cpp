@@ -87,6 +87,7 @@ void RunState::apply(const BookChange& change) {
                  [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
                  [&](Ceiling ceiling) { books_.ceiling = ceiling.tick; },
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
+                 [&](Impasse impasse) { books_.impasse = impasse; },
                  [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
                  [&](const SlowMachines& slow) { books_.slow_machines = slow.machines; },
                  [&](Repartition asked) { books_.owes_repartition = asked.is_owed; },
@@ -143,7 +144,8 @@ void RunState::retire(StoreId store) {
 }
 
 void RunState::note_restart() {
-  books_.replay_through = std::max(books_.replay_through, schedule_.horizon() - 1);
+  books_.replay_through = std::max(books_.replay_through, last_reachable_tick());
+  books_.impasse = {};
   // Nothing runs until a new ceiling is witnessed, so no tick names a generation that may be issued again.
   books_.ceiling = kNoTick;
   books_.last_tally = books_.saved ? books_.saved->tally : Tally{};

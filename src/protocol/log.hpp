@@ -92,6 +92,11 @@ struct Replay {
   Tick through = kNoTick;
 };
 
+/// A worker has overflowed without reporting this tick, so the generation never publishes it, whatever is sealed.
+struct Impasse {
+  Tick tick = std::numeric_limits<Tick>::max();
+};
+
 /// What a majority of the stores has witnessed, so that etcd cannot lose it unnoticed. Clients are told only this.
 struct Witnessed {
   Tick saved_tick = kNoTick;
@@ -185,7 +190,7 @@ struct Repartition {
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
                                 Commanded, Alarm, Ceiling, Replay, Witnessed, Build, Reservation, RefusedInput,
-                                FailedAttempts, SlowMachines, Repartition>;
+                                FailedAttempts, SlowMachines, Repartition, Impasse>;
 
 struct Entry {
   LogIndex index{};
@@ -234,6 +239,7 @@ struct Books {
   FailedAttempts failures;
   std::vector<SlowMachine> slow_machines;
   bool owes_repartition = false;
+  Impasse impasse;
 };
 
 struct RunImage {
@@ -267,6 +273,8 @@ class RunState {
 
   Tick saved_tick() const { return books_.saved ? books_.saved->tick : kNoTick; }
   LogIndex saved_order() const { return books_.saved ? books_.saved->order : LogIndex{}; }
+  /// The last tick that this generation can publish, unless more is sealed.
+  Tick last_reachable_tick() const { return std::min(schedule_.horizon(), books_.impasse.tick) - 1; }
   /// What will have been witnessed once position() is.
   Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), books_.ceiling, saved_order()}; }
   std::span<const Input> witnessed_inputs() const {

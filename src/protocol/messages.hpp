@@ -228,6 +228,8 @@ struct WorkerBeat {
   /// It has no room for the tick after `whole_tick`, which would add this load. Nothing of it has been timed, so a
   /// piece's cost is its bytes of tiles.
   std::optional<std::vector<RangeLoad>> overflow;
+  /// The first tick that it will then never report. It has reported one that it has stepped, but cannot hold whole.
+  Impasse impasse;
 };
 
 struct LoadOrder {

@@ -41,7 +41,11 @@ struct LeaderContext {
   /// Whether the saved tick is known to have lost them, so that the workers' own state is not to be thrown away.
   bool saved_is_in_danger() const { return !census.danger().empty(); }
   /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.
-  Tick must_reach() const { return std::max(books().replay_through, inherited_ceiling - 1); }
+  Tick must_reach() const {
+    return std::max(books().replay_through, std::min(inherited_ceiling, books().impasse.tick) - 1);
+  }
+  /// The same, with the ticks that may yet be published without another seal.
+  Tick last_owed_tick() const { return std::max(must_reach(), state().last_reachable_tick()); }
 
   /// Whether clients may have ticks of which the log has no record, as after a crash. Nothing can be compared with
   /// them.

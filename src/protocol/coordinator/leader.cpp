@@ -274,6 +274,7 @@ void Leader::draft(Instant now, Entry& entry) {
     custodian_.propose(entry, receiving);
     if (may_compute && context_.begun()) draft_ticks(now, entry);
   }
+  recovery_.propose_impasse(entry);
   inputs_.propose_refusals(entry);
   notary_.propose(entry);
   rollback_limit_.propose(entry);
@@ -320,7 +321,7 @@ bool Leader::stores_have_quorum() const { return !choose_copysets(context_, 0).e
 
 bool Leader::is_stopped_at_start() const {
   return intents_.stops_this_launch() && recovery_.may_be_cold() &&
-         context_.books().witnessed.saved_tick >= std::max(context_.must_reach(), context_.rest_tick());
+         context_.books().witnessed.saved_tick >= context_.last_owed_tick();
 }
 
 Tick Leader::seal_limit() const {

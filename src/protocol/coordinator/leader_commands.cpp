@@ -28,7 +28,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   }
   if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
   // Before any tick is published, a save waits for the first.
-  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, published_before_, Tick{0}});
+  const Tick before = std::min(published_before_, context_.last_owed_tick());
+  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, before, Tick{0}});
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
   if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
@@ -87,7 +88,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
     if (is_overruled)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
     if (!is_intent_witnessed() || !rollback_limit_.is_logged()) return std::nullopt;
-    return CommandReply{.tick = std::max(context_.rest_tick(), context_.must_reach())};
+    return CommandReply{.tick = context_.last_owed_tick()};
   };
   return std::visit(
       Overloaded{

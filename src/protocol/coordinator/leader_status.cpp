@@ -29,8 +29,9 @@ Status Leader::status(Instant now) const {
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
                 .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
-                .at_rest = recovery_.may_be_cold() ? is_stopped_at_start() && is_intent_witnessed()
-                                                   : publisher_.tick() == context_.rest_tick() && held,
+                .at_rest = recovery_.may_be_cold()
+                               ? is_stopped_at_start() && is_intent_witnessed()
+                               : (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held,
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
@@ -60,7 +61,7 @@ std::optional<Ending> Leader::ending(Instant now) const {
   if (!is_finished && books.intent != Intent::stop) return Ending{term};
   if (!context_.saved_is_held()) return std::nullopt;
   if (is_finished) return Ending{term, Ending::Kind::finished, saved};
-  if (saved < publisher_.tick()) return std::nullopt;
+  if (saved < publisher_.tick() && !recovery_.is_out_of_memory()) return std::nullopt;
   const Status run = status(now);
   if (!run.at_rest || run.phase != RunPhase::halted) return std::nullopt;
   return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};

@@ -33,6 +33,7 @@ void Recovery::restart() {
   chunk_lost_ = false;
   cutter_.clear();
   overflowed_.clear();
+  impasse_ = {};
   if (overflow_) overflow_->cut_for = context_.schedule().generation_first_tick() >= overflow_->tick;
   added_loads_.erase(added_loads_.begin(), added_loads_.lower_bound(context_.schedule().generation_first_tick()));
 }
@@ -47,6 +48,7 @@ void Recovery::hear(Instant now, const WorkerBeat& beat) {
   chunk_lost_ |= beat.chunk_lost;
   if (!beat.overflow) return;
 
+  impasse_.tick = std::min(impasse_.tick, beat.impasse.tick);
   const Tick tick = beat.whole_tick.value_or(kNoTick) + 1;
   const std::size_t workers = context_.schedule().newest().roster->size();
   if (overflow_ && overflow_->generation != generation) {
@@ -79,6 +81,14 @@ void Recovery::send_load_order(const Member& member) const {
   std::ranges::copy_if(context_.books().stores, std::back_inserter(order.stores),
                        [&](const StoreLocation& store) { return stores.contains(store.id); });
   context_.effects.send(member.address, Lane::control, std::move(order));
+}
+
+void Recovery::propose_impasse(Entry& entry) const {
+  if (impasse_.tick < context_.books().impasse.tick) entry.books.emplace_back(impasse_);
+}
+
+bool Recovery::is_out_of_memory() const {
+  return obstacle_.lasting && overflow_ && overflow_->tick == context_.books().witnessed.saved_tick + 1;
 }
 
 std::optional<Tick> Recovery::barrier() const {
@@ -359,6 +369,8 @@ u32 Recovery::workers_to_ask_for(const MemoryFit& fit) {
 }
 
 bool Recovery::propose(Instant now, Entry& entry) {
+  // What the next generation owes depends on the impasse, so that goes first.
+  if (impasse_.tick < context_.books().impasse.tick) return false;
   if (cause_.empty() || now < next_attempt_ || !muster(now)) return false;
   std::optional<Prospect> prospect = size_up_best();
   if (prospect && !prospect->fit().fits()) prospect = size_up_last_resort();

@@ -48,6 +48,11 @@ class Recovery {
   /// Whether the tick after the saved one could fit in the workers that are here. Nothing while jobs are finding out.
   std::optional<bool> next_tick_may_fit() const;
 
+  /// Adds to the entry where an overflow has ended the generation, unless the log has that already.
+  void propose_impasse(Entry& entry) const;
+  /// Whether the tick after the saved one has overflowed, and no generation can be begun for it.
+  bool is_out_of_memory() const;
+
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
   std::optional<Tick> barrier() const;
 
@@ -117,6 +122,7 @@ class Recovery {
   std::shared_ptr<const StartingLoad> load_of_cut_;
   /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
+  Impasse impasse_;
   /// How many workers the operator has been asked for because of it.
   u32 workers_advised_ = 0;
   /// What the ticks that overflowed would add. One may be started from again after a later one has overflowed too.

@@ -440,7 +440,10 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.activity.received = received_;
   beat.activity.awaits_pages = std::holds_alternative<AwaitingPages>(phase_) && !shard_job_.running();
   beat.activity.awaited_reporters = reporter_.awaited();
-  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
+  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) {
+    beat.overflow = overflowed->load;
+    beat.impasse = {last_outcome_.overflowed ? tick_ : tick_ + 1};
+  }
 }
 
 /// There is no catch-all case, so that a new phase does not compile until it can say what it is waiting for.

@@ -277,6 +277,7 @@ Line word(const gateway::Overview& overview) {
              field("generation", overview.generation), field("epoch", overview.epoch)},
             overview.status.reason};
   if (overview.leader) line.details.push_back(fmt::format("leader=coordinator{}", raw(*overview.leader)));
+  if (overview.status.at_rest) line.details.emplace_back("at_rest");
   if (overview.roster) line.details.push_back(list("workers", *overview.roster));
   std::string reason = overview.status.reason;
   std::ranges::replace(reason, ' ', '_');
