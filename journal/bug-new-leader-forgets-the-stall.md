@@ -5,7 +5,7 @@ In the simulator, a leader whose machine had been suspended for 11 s did the sam
 
 **Cause.** A leader times a stall by its own clock, from when it began to watch.
 
-**Fix.** The gateway times the standstill too. If the leader has changed or been silent meanwhile, and gives no reason for an overdue tick, the gateway says so.
+**Fix.** The gateway times the standstill too. If the leader gives no reason for an overdue tick, the gateway says so.
 
 **Test.** The second half of transcript 43. The simulator's `explained` checker judges what leaders say, so it now counts from when a suspended leader woke.
 

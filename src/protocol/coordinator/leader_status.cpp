@@ -172,8 +172,11 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
     if (saved >= context_.last_tick() && !missing.empty()) return {halted, missing};
   }
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
-  if (stall && stall->is_blocked) return {halted, stall->reason};
-  const auto stall_or = [&](const std::string& usual) { return stall ? stall->reason : usual; };
+  const bool is_stuck = stall && stall->is_unusual;
+  if (is_stuck && stall->is_blocked) return {halted, stall->reason};
+  const auto stall_or = [&](const std::string& usual) {
+    return is_stuck || (stall && usual.empty()) ? stall->reason : usual;
+  };
   const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);
   if (cold) return {starting, stall_or(beginning)};
   if (publisher_.tick() < context_.books().replay_through) {
@@ -181,7 +184,7 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
                                              context_.books().replay_through))};
   }
   // A checkpoint may only be waiting for the tick that stands still.
-  if (stall && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
+  if (is_stuck && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
   std::string trouble = checkpoints_.trouble(now);
   const bool begins = publisher_.tick() < schedule.generation_first_tick();
   if (trouble.empty()) return {running, stall_or(begins ? beginning : describe_health())};

@@ -59,11 +59,13 @@ std::string explain_missing_seal(const LeaderContext& context, const Notary& not
 std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const Publisher& publisher,
                                 const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model,
                                 const Sealer& sealer) {
-  if (now - publisher.published_at() <= kStall + 2 * (context.options.period + publisher.interval()))
-    return std::nullopt;
-  if (publisher.tick() < context.rest_tick() || context.schedule().awaits_commit())
-    return blame_a_worker(now, context, publisher);
-  return Stall{explain_missing_seal(context, notary, checkpoints, model, sealer)};
+  const Duration waited = now - publisher.published_at();
+  if (waited <= kStall + context.options.period) return std::nullopt;
+  Stall stall = publisher.tick() < context.rest_tick() || context.schedule().awaits_commit()
+                    ? blame_a_worker(now, context, publisher)
+                    : Stall{explain_missing_seal(context, notary, checkpoints, model, sealer)};
+  stall.is_unusual = waited > kStall + 2 * (context.options.period + publisher.interval());
+  return stall;
 }
 
 std::string explain_missing_state(Instant now, const LeaderContext& context, const Publisher& publisher) {

@@ -12,9 +12,12 @@ struct Stall {
   std::string reason;
   /// Whether something that was sent or asked for does not arrive. Otherwise the work is only slow.
   bool is_blocked = false;
+  /// Whether the tick is far later than recent ones were. Until then the run may just be slow, and any other trouble is
+  /// the better reason.
+  bool is_unusual = false;
 };
 
-/// Nothing unless the next tick is long overdue. The next tick is always waiting for a worker, for the workers' reports
+/// Nothing unless the next tick is overdue. The next tick is always waiting for a worker, for the workers' reports
 /// or for its seal, so an overdue tick always gets an explanation. The run must have begun.
 std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const Publisher& publisher,
                                 const Notary& notary, const Checkpoints& checkpoints, const LeaderModel& model,

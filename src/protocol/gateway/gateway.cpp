@@ -11,8 +11,8 @@ constexpr Duration kLongestSilence = 2500ms;
 /// A feed that leaves a gap prompts a beat, and a beat prompts a feed: this keeps the two from spinning.
 constexpr Duration kLeastBetweenBeats = 10ms;
 constexpr Duration kResendAfterBreak = 50ms;
-/// By then a tick that stands still must have a reason.
-constexpr Duration kOverdue = 3500ms;
+/// By then a tick that stands still must have a reason. The leader has had half a second to send its own.
+constexpr Duration kOverdue = 4s;
 
 /// Replies that were meant for an earlier process at this address must match no request of this one.
 u64 first_number(Incarnation incarnation) { return hash_pair(raw(incarnation), 1) >> 1; }
@@ -73,7 +73,6 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
 
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
-    watch_stall(now, feed.status);
     status_ = std::move(feed.status);
     announced_ = std::max(announced_, status_.tick);
     caught_up_ |= status_.caught_up;
@@ -85,13 +84,10 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   }
 }
 
-void Gateway::watch_stall(Instant now, const Status& status) {
-  if (status.tick != status_.tick || !standstill_) {
-    standstill_ = {now};
-  } else {
-    standstill_->lost_touch |= out_of_touch_;
-    standstill_->is_overdue = now - standstill_->since > kOverdue + 2 * status.period;
-  }
+void Gateway::watch_stall(Instant now) {
+  const Tick tick = std::max(status_.tick, ticks_.current());
+  if (!standstill_ || standstill_->tick != tick) standstill_ = {tick, now};
+  standstill_->is_overdue = now - standstill_->since > kOverdue + status_.period;
 }
 
 /// Takes from the status only what does not depend on the leader's log.
@@ -175,6 +171,7 @@ Instant Gateway::advance(Instant now) {
   if (ticks_.diverged() && alarm_.empty()) {
     raise_alarm(now, fmt::format("a gateway saw tick {} published twice with different results", *ticks_.diverged()));
   }
+  if (leader_) watch_stall(now);
   if (now >= next_beat_) beat(now);
   if (!trouble().empty()) queries_.refuse_all(trouble(), answers_);
   // Before the first whole feed the status is not the leader's, and its last tick of 0 would be taken at its word.
@@ -289,15 +286,14 @@ Overview Gateway::overview() const {
   return overview;
 }
 
-/// A leader explains a stall that it has watched. One that is new, or was not being run, has watched too briefly.
+/// The last resort, which needs nothing but this gateway's clock. A leader may be new, or its word may be late.
 std::string Gateway::describe_stall() const {
   if (!standstill_) return {};
   if (standstill_->takeovers > 1) {
     return fmt::format("the leader has changed {} times since the last tick; see the coordinators' logs",
                        standstill_->takeovers);
   }
-  if (!standstill_->is_overdue || (standstill_->takeovers == 0 && !standstill_->lost_touch)) return {};
-  return "the next tick is overdue; the leader has changed or been silent meanwhile, and has yet to find the cause";
+  return standstill_->is_overdue ? "the next tick is overdue, and this gateway has yet to hear why from a leader" : "";
 }
 
 std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {

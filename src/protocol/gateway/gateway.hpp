@@ -61,7 +61,7 @@ class Gateway : public Machine {
   void ask_records(Instant now, RequestId request, Tick from);
 
   Epoch current_epoch() const;
-  void watch_stall(Instant now, const Status& status);
+  void watch_stall(Instant now);
   std::string describe_stall() const;
 
   GatewayOptions options_;
@@ -80,11 +80,11 @@ class Gateway : public Machine {
   Instant last_beat_;
   Instant next_beat_;
 
-  /// What has happened since the leader's tick last changed.
+  /// What has happened since the status's tick last changed.
   struct Standstill {
+    Tick tick = kNoTick;
     Instant since;
     u32 takeovers = 0;
-    bool lost_touch = false;
     bool is_overdue = false;
   };
   std::optional<Standstill> standstill_;
