@@ -13,8 +13,10 @@ in its log, so a machine could no longer change its address.
 
 **Cost.** What a member sends on connections that it has dialled passes through its `node`, as what it receives already did, and under a second layer of TLS.
 Another user of the machine who floods that port from 127.0.0.1 can hold up that member's new connections. Clusters that go by addresses are unchanged.
-With `--insecure`, or an etcd of your own, etcd still needs the name server to connect again. `tests/known_issues/test_name_server.py` shows that.
+An etcd of your own is not started by a `node`, and still needs the name server to connect again.
 
-**Still open.** The supervisor's own calls to the other members remember no address either. While the name server is silent it waits out a lookup for each,
-so a member that died was started again 20 s late, and a second death in that time halted the run until then. The same file shows it. Remembering addresses for the
-beacons alone would be worse: a supervisor that hears that another member waits, and cannot see the quorum, ends its own member's turn.
+**Without TLS.** etcd then honours `HTTP_PROXY`, but would send an HTTP proxy the requests for all its peers on one connection. So the dialler speaks SOCKS there.
+It can ask for no certificate, and so dials no port but that of etcd's peers. What a member sends on the connections that it has dialled now passes through its `node`
+in such a cluster too. `tests/faults/test_fault_name_server.py` fails without it.
+
+The supervisor's own calls [had the same fault](bug-lookups-were-forgotten.md).

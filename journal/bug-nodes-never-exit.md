@@ -19,5 +19,4 @@ lifts a stop no sooner than 10 s after it obeyed it. And a node that no gateway 
 **Cost.** Two new messages, `AskEnding` and `Ending`: one a second from each store, gateway and coordinator to each coordinator,
 and from the workers of machines without a store. The status has `stop_id`, and a node's folder has two more small files.
 
-**Still open.** A machine that hears nothing until all the others have gone cannot tell the end from an outage, and waits. So does
-one with no role of tickgrid's own, if no gateway is up. Lifting a stop that a machine has missed needs a gateway.
+**Still open.** A machine that hears nothing until all the others have gone cannot tell the end from an outage, and waits. Lifting a stop that a machine has missed needs a gateway.

@@ -11,8 +11,7 @@ A dial that has such an address waits 100 ms for the lookup. It used to wait a s
 
 **Test.** `LinksTest.AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve`, which fails without the fix, and `resolver_test.cpp`.
 
-**Cost.** None while names resolve. A standby that has led before has looked the names up, and still gives a silent name server a second, since nothing checks who answers
-at an address that a lookup once gave. Two processes of which neither has ever resolved the other's name still need the name server.
+**Cost.** None while names resolve. Two processes of which neither has ever resolved the other's name still need the name server.
 
 **A call need not come from where its member listens.** It may have passed a proxy, or left by another of its machine's addresses. If another member listened
 on the same port there, it got the messages, for as long as the link lasted. So on a link to such an address, messages wait until the answer to the greeting

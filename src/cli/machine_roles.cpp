@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
 #include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
@@ -50,6 +51,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
                            Notify notify)
     : cluster_(cluster),
       run_(RunIdentity::of_cluster(cluster.name, scenario.fingerprint)),
+      scenario_fingerprint_(scenario.fingerprint),
       notify_(std::move(notify)),
       name_(own_name(node, cluster)),
       workers_(own_workers(node, cluster, name_)),
@@ -93,6 +95,7 @@ void MachineRoles::reserve_ports() {
   }
   if (place_of(name_, cluster_.coordinators)) reserve_role(Port::coordinator);
   if (has_store()) reserve_role(Port::store);
+  if (!has_lasting_role()) ports_.reserve(listen(Port::store));
   for (u32 i = 0; i < workers_.count; ++i) reserve_role(Port::first_worker, i);
 }
 
@@ -111,6 +114,7 @@ bool MachineRoles::start() {
     check_store_folder(data_.store(), store_owner(*machine, run_));
   }
 
+  if (!has_lasting_role()) watch_for_ending();
   if (seat) start_etcd(*seat);
   if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);
   if (const auto id = place_of(name_, cluster_.gateways)) {
@@ -145,6 +149,22 @@ std::optional<u32> MachineRoles::number() try {
 }
 
 bool MachineRoles::has_store() const { return !place_of(name_, cluster_.no_store); }
+
+// Workers can be drained, and etcd hears nothing from the leader.
+bool MachineRoles::has_lasting_role() const {
+  return has_store() || place_of(name_, cluster_.coordinators) || place_of(name_, cluster_.gateways);
+}
+
+// The leader answers at the port of the store that this machine does not have.
+void MachineRoles::watch_for_ending() {
+  ending_watcher_.emplace(HostOptions{.listen = listen(Port::store),
+                                      .advertised_host = name_,
+                                      .cluster = cluster_.name,
+                                      .scenario_fingerprint = scenario_fingerprint_,
+                                      .credentials = tls_from(cluster_.credentials()),
+                                      .on_ending = EndingWriter(data_.ending()),
+                                      .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator)});
+}
 
 // Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
 Address MachineRoles::listen(Port port, u32 offset) const {
@@ -204,9 +224,9 @@ void MachineRoles::start_etcd(u32 seat) {
     options.listen_peer_url = "unixs://peers:0";
     etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials);
-    if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
-      options.dialler_url = etcd_dialler_.emplace(*options.credentials).url();
   }
+  if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
+    options.dialler_url = etcd_dialler_.emplace(options.credentials, parse_address(listen(Port::etcd_peer)).port).url();
   etcd_metrics_relay_.emplace(metrics(Port::etcd_client), data_.sockets() / "metrics:0");
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),

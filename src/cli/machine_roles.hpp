@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
+#include "io/ending_watcher.hpp"
 #include "io/process/folder_owner.hpp"
 #include "io/process/member_proxy.hpp"
 #include "io/process/metrics_relay.hpp"
@@ -52,9 +53,12 @@ class MachineRoles {
   RoleArguments role(u32 id, Port port, u32 offset = 0) const;
   void start_etcd(u32 seat);
   void start_coordinator(u32 id);
+  bool has_lasting_role() const;
+  void watch_for_ending();
 
   const ClusterFile& cluster_;
   RunIdentity run_;
+  u64 scenario_fingerprint_;
   Notify notify_;
   std::string name_;
   WorkerLayout workers_;
@@ -68,6 +72,7 @@ class MachineRoles {
   std::optional<MemberProxy> etcd_peer_proxy_;
   std::optional<MemberDialler> etcd_dialler_;
   std::optional<MetricsRelay> etcd_metrics_relay_;
+  std::optional<EndingWatcher> ending_watcher_;
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;

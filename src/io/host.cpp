@@ -28,14 +28,13 @@ constexpr Duration kTurn = 1ms;
 constexpr Duration kLinger = 200ms;
 /// Longer than the usual time between checkpoints, so that each finds the memory of the one before.
 constexpr Duration kReleaseEvery = 12s;
-constexpr Duration kAskForEndingEvery = 1s;
+
+}  // namespace
 
 const Ending* ending_in(const Event& event) {
   const auto* received = std::get_if<Received>(&event);
   return received != nullptr ? std::get_if<Ending>(&received->message) : nullptr;
 }
-
-}  // namespace
 
 class Host::Loop {
  public:

@@ -50,6 +50,10 @@ struct HostOptions {
   std::vector<Address> coordinators;
 };
 
+inline constexpr Duration kAskForEndingEvery = std::chrono::seconds(1);
+/// Null unless the event brings one.
+const Ending* ending_in(const Event& event);
+
 class Host {
  public:
   /// Binds its addresses, and from now on catches SIGTERM and SIGINT. Throws a UserError if it cannot have an address,

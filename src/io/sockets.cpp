@@ -22,26 +22,25 @@ std::vector<Tcp::endpoint> ipv4_first(const Tcp::resolver::results_type& results
 }  // namespace
 
 void resolve(asio::io_context& context, const Address& address, std::function<void(std::vector<Tcp::endpoint>)> done) {
+  resolve(context, address, Haste::none,
+          [done = std::move(done)](std::vector<Tcp::endpoint> found, bool /*is_guess*/) { done(std::move(found)); });
+}
+
+void resolve(asio::io_context& context, const Address& address, Haste haste,
+             std::function<void(std::vector<Tcp::endpoint>, bool is_guess)> done) {
   const auto parts = split_address(address);
-  if (!parts) return asio::post(context, [done = std::move(done)] { done({}); });
+  if (!parts) return asio::post(context, [done = std::move(done)] { done({}, false); });
 
   ErrorCode not_numeric;
   const Tcp::endpoint numeric(asio::ip::make_address(parts->host, not_numeric), parts->port);
-  if (!not_numeric) return asio::post(context, [numeric, done = std::move(done)] { done({numeric}); });
+  if (!not_numeric) return asio::post(context, [numeric, done = std::move(done)] { done({numeric}, false); });
 
   asio::use_service<Resolver>(context).resolve(
-      parts->host, [port = parts->port, done = std::move(done)](const Resolver::Addresses& found) {
+      parts->host, haste, [port = parts->port, done = std::move(done)](const Resolver::Addresses& found, bool is_guess) {
         std::vector<Tcp::endpoint> endpoints;
         for (const asio::ip::address& each : found) endpoints.emplace_back(each, port);
-        done(std::move(endpoints));
+        done(std::move(endpoints), is_guess);
       });
-}
-
-bool is_guessed(asio::io_context& context, const Address& address) {
-  const auto parts = split_address(address);
-  ErrorCode not_numeric;
-  if (parts) asio::ip::make_address(parts->host, not_numeric);
-  return not_numeric && asio::use_service<Resolver>(context).only_guesses(parts->host);
 }
 
 void set_option(Tcp::socket& socket, int level, int name, int value) {

@@ -23,8 +23,12 @@ inline Instant clock_now() { return std::chrono::steady_clock::now(); }
 /// Calls `done` later, with IPv4 addresses first, or with none if there are none. A name is looked up by the
 /// context's Resolver, so only the one thread that runs the context may call this.
 void resolve(asio::io_context& context, const Address& address, std::function<void(std::vector<Tcp::endpoint>)> done);
-/// Whether resolve() now gives only the place from which a member of that name has called.
-bool is_guessed(asio::io_context& context, const Address& address);
+
+enum class Haste : u8 { none, may_guess };
+/// The same, for a caller that checks who answers at a guess. That is the place from which a member of that name has
+/// called or, in haste, an address that the name server has yet to confirm.
+void resolve(asio::io_context& context, const Address& address, Haste haste,
+             std::function<void(std::vector<Tcp::endpoint>, bool is_guess)> done);
 
 /// Best effort, because older kernels lack some options.
 void set_option(Tcp::socket& socket, int level, int name, int value);

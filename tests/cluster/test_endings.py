@@ -46,6 +46,15 @@ def test_nodes_exit_at_the_last_tick_without_a_gateway(machines):
         assert node.wait(60) == 0
 
 
+def test_a_node_that_runs_only_etcd_exits_without_a_gateway(machines):
+    bare = {"no_workers": machine_name(1), "no_store": machine_name(1), "coordinators": machine_name(2)}
+    cluster = machines(TINY, 5, tick_ms=20, threads=1, **bare)
+    cluster.start(*range(5))
+    cluster.await_tick(10)
+    cluster.kill(0)
+    cluster.await_exit(1, 2, 3, 4)
+
+
 def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machines, endless):
     """Of one machine only the node is paused, and of another every process."""
     cluster = machines(endless, 5, tick_ms=20, threads=1)

@@ -102,10 +102,10 @@ void Outbound::flush() {
 
 void Outbound::dial() {
   next_dial_ = clock_now() + kRedialGap;
-  resolve(common_.context, peer_, in_this_attempt([this](const std::vector<Tcp::endpoint>& endpoints) {
+  resolve(common_.context, peer_, haste_, in_this_attempt([this](const std::vector<Tcp::endpoint>& endpoints, bool is_guess) {
             if (endpoints.empty()) throw LinkError("its name does not resolve");
             introduction_.reset();
-            if (is_guessed(common_.context, peer_)) introduction_.emplace();
+            if (is_guess) introduction_.emplace();
             connect(endpoints[attempt_ % endpoints.size()]);
           }));
 }
@@ -160,8 +160,10 @@ bool Outbound::read_answer() {
   std::span<const std::byte> bytes(space.data(), transfer.bytes);
   if (const auto theirs = answer_ ? answer_->feed(bytes) : std::nullopt) {
     require_alike(common_.self, *theirs);
-    if (introduction_ && theirs->address != peer_)
-      throw LinkError(fmt::format("its name does not resolve, and {} is where it called from", theirs->address));
+    if (introduction_ && theirs->address != peer_) {
+      haste_ = Haste::none;
+      throw LinkError(fmt::format("its name has not resolved, and {} is where it was last known to be", theirs->address));
+    }
     introduction_.reset();
     answer_.reset();
     timer_.expires_at(kNever);

@@ -82,6 +82,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
   /// Holds the hello alone if the peer's address is a guess, until the answer has shown that the peer is there.
   std::optional<SendQueue> introduction_;
+  /// A peer that is dialled by an alias answers with another name, so it can be reached only without guessing.
+  Haste haste_ = Haste::may_guess;
   bool write_scheduled_ = false;
   bool unprobed_ = false;
 };

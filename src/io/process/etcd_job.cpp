@@ -37,16 +37,27 @@ constexpr u64 kFoundingTerm = 1;
 
 /// Ours, without what would contradict the flags or send the members' traffic to somebody else's proxy.
 std::vector<std::string> environment_for_etcd(const std::string& dialler_url) {
-  // etcd dials its own clients' socket too, to serve JSON, and its gRPC takes the whole URL for a host.
-  std::vector<std::string> variables{"GOMAXPROCS=4", "HTTPS_PROXY=" + dialler_url,
-                                     dialler_url.empty() ? "NO_PROXY=*" : "NO_PROXY=clients:0,[unix://clients]:0"};
+  std::vector<std::string> variables{"GOMAXPROCS=4"};
+  if (dialler_url.empty()) {
+    variables.emplace_back("NO_PROXY=*");
+  } else if (dialler_url.starts_with("https:")) {
+    // etcd dials its own clients' socket too, to serve JSON, and its gRPC takes the whole URL for a host.
+    variables.insert(variables.end(), {"HTTPS_PROXY=" + dialler_url, "NO_PROXY=clients:0,[unix://clients]:0"});
+  } else {
+    // That dialler takes only names.
+    variables.insert(variables.end(), {"HTTP_PROXY=" + dialler_url, "NO_PROXY=0.0.0.0/0,::/0"});
+  }
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
-    if (!text.starts_with("ETCD_") && !text.starts_with("NO_PROXY=") && !text.starts_with("HTTPS_PROXY="))
+    const std::string_view name = text.substr(0, text.find('='));
+    if (!name.starts_with("ETCD_") && !name.ends_with("_PROXY") && !name.ends_with("_proxy"))
       variables.emplace_back(text);
   }
   return variables;
 }
+
+/// A beacon first says whose it is. Another member may have the address that its name last had, and must not count twice.
+std::string heading_of(const EtcdSeat& seat) { return seat.name + "\n"; }
 
 class EtcdJob final : public Service {
  public:
@@ -59,7 +70,7 @@ class EtcdJob final : public Service {
         scrubber_(every_member(), options_.own_seat, disk_),
         may_refound_(options_.may_refound),
         is_excused_(options_.trusts_disk),
-        beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
+        beacon_(options_.listen_beacon, options_.credentials, [this] { return heading_of(seat_) + to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
     served_ = false;
@@ -250,7 +261,10 @@ class EtcdJob final : public Service {
   }
 
   std::optional<Standing> ask(const EtcdSeat& seat) const {
-    return &seat == &seat_ ? standing() : parse_standing(Beacon::read(seat.beacon, options_.credentials));
+    if (&seat == &seat_) return standing();
+    const std::string answer = Beacon::read(seat.beacon, options_.credentials);
+    const std::string heading = heading_of(seat);
+    return answer.starts_with(heading) ? parse_standing(answer.substr(heading.size())) : std::nullopt;
   }
 
   AllStandings ask_everybody() const {

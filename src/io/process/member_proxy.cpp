@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 
 #include <boost/asio/connect.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
@@ -13,6 +14,8 @@
 
 namespace tickgrid {
 namespace {
+
+using std::string_view_literals::operator""sv;
 
 /// A target that is paused accepts connections and never answers. Without this, they would pile up.
 constexpr Duration kConnectTimeout = 10s;
@@ -22,6 +25,11 @@ constexpr int kKeepAliveSeconds = 30;
 constexpr Duration kDialTimeout = 2s;
 constexpr std::string_view kConnect = "CONNECT ";
 constexpr std::string_view kConnected = "HTTP/1.1 200 OK\r\n\r\n";
+/// SOCKS 5, as in RFC 1928, with no authentication. A request goes on with a name's length, the name and a port.
+constexpr std::string_view kSocksHello = "\5\1\0"sv;
+constexpr std::string_view kSocksWelcome = "\5\0"sv;
+constexpr std::string_view kSocksConnect = "\5\1\0\3"sv;
+constexpr std::string_view kSocksConnected = "\5\0\0\1\0\0\0\0\0\0"sv;
 
 void keep_alive(Tcp::socket& socket) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -49,7 +57,16 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     close_after(kDialTimeout);
     member_->use([this](auto& stream) {
       asio::async_read_until(stream, asio::dynamic_buffer(request_, sizeof(Buffer)), "\r\n\r\n",
-                             then([this](std::size_t) { look_up_target(); }));
+                             then([this](std::size_t) { read_http_target(); }));
+    });
+  }
+
+  /// The same in SOCKS. Anybody may ask, so no other port than this can be reached in the name of this process's user.
+  void open_as_asked_in_socks(std::uint16_t port) {
+    close_after(kDialTimeout);
+    receive(kSocksHello.size(), [this, port] {
+      if (request_ != kSocksHello) return close();
+      say(kSocksWelcome, [this, port] { receive(kSocksConnect.size() + 1, [this, port] { read_socks_target(port); }); });
     });
   }
 
@@ -76,9 +93,34 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     });
   }
 
-  void look_up_target() {
+  /// Replaces the request with the member's next bytes.
+  void receive(std::size_t bytes, const std::function<void()>& next) {
+    request_.resize(bytes);
+    member_->use(
+        [&](auto& stream) { asio::async_read(stream, asio::buffer(request_), then([next](std::size_t) { next(); })); });
+  }
+
+  void say(std::string_view constant, const std::function<void()>& next) {
+    member_->use(
+        [&](auto& stream) { asio::async_write(stream, asio::buffer(constant), then([next](std::size_t) { next(); })); });
+  }
+
+  void read_http_target() {
     if (!request_.starts_with(kConnect)) return close();
-    const Address target = request_.substr(kConnect.size(), request_.find(' ', kConnect.size()) - kConnect.size());
+    look_up(request_.substr(kConnect.size(), request_.find(' ', kConnect.size()) - kConnect.size()), kConnected);
+  }
+
+  void read_socks_target(std::uint16_t port) {
+    if (!request_.starts_with(kSocksConnect)) return close();
+    const std::size_t length = u8(request_.back());
+    receive(length + sizeof port, [this, length, port] {
+      if (u8(request_[length]) * 256 + u8(request_[length + 1]) != port) return close();
+      look_up(join_address({request_.substr(0, length), port}), kSocksConnected);
+    });
+  }
+
+  void look_up(const Address& target, std::string_view answer) {
+    answer_ = answer;
     resolve(static_cast<asio::io_context&>(deadline_.get_executor().context()), target,
             [self = shared_from_this()](const std::vector<Tcp::endpoint>& found) { self->dial(found); });
   }
@@ -92,9 +134,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
   void answer() {
     keep_alive(target_.socket());
-    member_->use([this](auto& stream) {
-      asio::async_write(stream, asio::buffer(kConnected), then([this](std::size_t) { shake_hands(); }));
-    });
+    say(answer_, [this] { shake_hands(); });
   }
 
   void shake_hands() {
@@ -123,6 +163,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   MemberStream target_;
   asio::steady_timer deadline_;
   std::string request_;
+  std::string_view answer_;
   Buffer inward_{};
   Buffer outward_{};
 };
@@ -139,18 +180,20 @@ MemberProxy::MemberProxy(const Address& listen, const Path& target, const Creden
 
 MemberProxy::~MemberProxy() = default;
 
-MemberDialler::MemberDialler(const Credentials& credentials) {
-  const auto serve = [](std::shared_ptr<MemberStream> member) {
+MemberDialler::MemberDialler(const std::optional<Credentials>& credentials, std::uint16_t peer_port)
+    : is_secure_(credentials.has_value()) {
+  const auto serve = [is_secure = is_secure_, peer_port](std::shared_ptr<MemberStream> member) {
     Tcp::socket socket(member->socket().get_executor());
-    std::make_shared<Tunnel>(std::move(member), std::move(socket), nullptr)->open_as_asked();
+    const auto tunnel = std::make_shared<Tunnel>(std::move(member), std::move(socket), nullptr);
+    is_secure ? tunnel->open_as_asked() : tunnel->open_as_asked_in_socks(peer_port);
   };
-  server_ = std::make_unique<MemberServer>("127.0.0.1:0", load_credentials(credentials), serve);
+  server_ = std::make_unique<MemberServer>("127.0.0.1:0", credentials ? load_credentials(*credentials) : nullptr, serve);
 }
 
 MemberDialler::~MemberDialler() = default;
 
 std::string MemberDialler::url() const {
-  return fmt::format("https://{}:{}", server_->bound().host, server_->bound().port);
+  return fmt::format("{}://{}:{}", is_secure_ ? "https" : "socks5", server_->bound().host, server_->bound().port);
 }
 
 }  // namespace tickgrid

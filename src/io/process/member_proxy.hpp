@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "io/address.hpp"
 #include "io/process/files.hpp"
@@ -24,15 +25,17 @@ class MemberProxy {
 
 /// Dials for etcd, which remembers no address, and so could not reach its peers again while the name server is down.
 /// It is an HTTPS proxy on loopback that only members can use. It passes on their own TLS without reading it.
+/// Without TLS it speaks SOCKS, since etcd would send an HTTP proxy the requests for all its peers on one connection.
 class MemberDialler {
  public:
   /// Throws a UserError if it cannot listen.
-  explicit MemberDialler(const Credentials& credentials);
+  MemberDialler(const std::optional<Credentials>& credentials, std::uint16_t peer_port);
   ~MemberDialler();
 
   std::string url() const;
 
  private:
+  bool is_secure_;
   std::unique_ptr<MemberServer> server_;
 };
 

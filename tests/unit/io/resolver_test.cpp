@@ -20,12 +20,13 @@ class ResolverTest : public testing::Test {
 
   ResolverTest() {
     server->test_over = test_over.get_future();
-    asio::use_service<Resolver>(context).look_up = [server = server](const std::string& host) -> Resolver::Addresses {
+    lookups = std::make_shared<Lookups>([server = server](const std::string& host) -> Resolver::Addresses {
       if (host != "lost" || !server->is_silent) return {asio::ip::make_address("192.0.2.1")};
       ++server->silent_lookups;
       server->test_over.wait();
       return {};
-    };
+    });
+    asio::use_service<Resolver>(context).lookups = lookups;
   }
 
   std::vector<Tcp::endpoint> endpoints_of(const Address& address) {
@@ -37,8 +38,17 @@ class ResolverTest : public testing::Test {
     return found.value();
   }
 
+  /// Timers fire in the order of their deadlines, however busy the machine is.
+  void expect_soon(const bool& is_answered) {
+    asio::steady_timer limit(context, std::chrono::milliseconds(250));
+    limit.async_wait([&](ErrorCode) { EXPECT_TRUE(is_answered); });
+    context.restart();
+    context.run();
+  }
+
   std::promise<void> test_over;
   std::shared_ptr<NameServer> server = std::make_shared<NameServer>();
+  std::shared_ptr<Lookups> lookups;
   asio::io_context context;
   const std::vector<Tcp::endpoint> expected{{asio::ip::make_address("192.0.2.1"), 80}};
 };
@@ -61,10 +71,32 @@ TEST_F(ResolverTest, ALookupThatHangsCostsADialLittleOfATakeoversTime) {
   server->is_silent = true;
   bool is_answered = false;
   resolve(context, "lost:80", [&](const auto&) { is_answered = true; });
-  // Timers fire in the order of their deadlines, however busy the machine is.
-  asio::steady_timer limit(context, std::chrono::milliseconds(250));
-  limit.async_wait([&](ErrorCode) { EXPECT_TRUE(is_answered); });
-  context.run();
+  expect_soon(is_answered);
+}
+
+TEST_F(ResolverTest, ALinkSoonTriesTheLastAddressAsAGuess) {
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  server->is_silent = true;
+  bool has_guessed = false;
+  resolve(context, "lost:80", Haste::may_guess,
+          [&](const auto& found, bool is_guess) { has_guessed = is_guess && found == expected; });
+  expect_soon(has_guessed);
+}
+
+TEST_F(ResolverTest, ALookupThatHangsIsWaitedForOnlyOnce) {
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  server->is_silent = true;
+  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  bool is_answered = false;
+  resolve(context, "lost:80", [&](const auto& found) { is_answered = found == expected; });
+  expect_soon(is_answered);
+}
+
+TEST_F(ResolverTest, ABlockingCallKnowsWhatAnEarlierOneFound) {
+  asio::io_context earlier, later;
+  resolve(earlier, "localhost:80", [](const auto&) {});
+  earlier.run();
+  EXPECT_FALSE(asio::use_service<Resolver>(later).lookups->known("localhost").last_found.empty());
 }
 
 TEST_F(ResolverTest, ACallersAddressServesThoseWhoWaitForItsName) {
