@@ -17,6 +17,8 @@ A member whose sockets had been deleted ran on where nobody could connect to it,
 can hold sockets, and a program that copies it must allow for them. This was run only with etcd 3.4.23. etcd dials its own socket for the JSON
 interface, in a form that the gRPC library of some releases of 3.5 may refuse.
 
-**Still open** (`tests/known_issues/test_etcd_on_loopback.py`). Under `up` the members still have ports for clients and metrics. The same guard there would make
-every write wait for `up` itself, which today can be paused without stopping the run. The coordinators would have to dial the sockets themselves, and that
-has not been tried.
+**Under `up`** the members had ports for clients and metrics for longer, since the same guard would have made every write wait for `up` itself, which can be paused without stopping the run.
+Now they have only sockets there too, in `etcd/`. The coordinators, the supervisor and the commands that read the log dial those. `up` guards and keeps the ports that
+`processes.json` lists, for other tools, so these do not answer while it is paused. That costs it six threads. `tests/cluster/test_etcd_access.py` and `test_kept_ports.py` fail without it.
+
+**Still open** (`tests/known_issues/test_insecure_etcd.py`). With `--insecure` nothing tells a stranger from a member, so no guard could turn away the one and serve the other.

@@ -26,5 +26,4 @@ machine, and give the other users one share of their own.
 The difference is within the noise. Larger fires were not measured. Other users can no longer read a local run either, so a Prometheus that
 runs as another user cannot read the gateway's `/metrics`. On a kernel without `inet_diag` the gateway of an `up` serves nobody.
 
-**Left open.** Another user can take a port of etcd's while its member is down ([the other ports are kept](bug-taken-ports.md)), and so keep it from
-starting. They cannot pose as it. `tests/known_issues/test_taken_ports.py` shows this.
+Another user could still take a port of etcd's while its member was down, until [`up` came to listen on them itself](bug-etcd-on-loopback.md).

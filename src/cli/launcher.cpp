@@ -30,6 +30,8 @@ void Launcher::start(const CoordinatorArguments& coordinator) {
   std::vector<std::string> more = coordinator.run.arguments();
   more.push_back(fmt::format("--workers={}", coordinator.workers));
   more.push_back(fmt::format("--etcd={}", fmt::join(coordinator.etcd, ",")));
+  for (const auto& [endpoint, socket] : coordinator.etcd_sockets)
+    more.push_back(fmt::format("--etcd-socket={}={}", endpoint, socket.string()));
   more.push_back("--etcd-prefix=" + coordinator.etcd_prefix);
   if (!coordinator.etcd_credentials.empty())
     more.push_back("--etcd-credentials=" + coordinator.etcd_credentials.string());

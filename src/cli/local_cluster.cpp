@@ -108,10 +108,11 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   replace_file(folder_.gateway_url(), url_, Keeping::transient);
 
   const EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_,
-                                            supervisor_, notify_, up_.refound_etcd);
+                                            etcd_guards_, supervisor_, notify_, up_.refound_etcd);
   for (u32 id = 0; id < kCoordinators; ++id) {
     const CoordinatorArguments coordinator{.role = role(id),
                                            .etcd = etcd.endpoints,
+                                           .etcd_sockets = etcd.sockets,
                                            .etcd_credentials = folder_.etcd_credentials(),
                                            .workers = workers_.count,
                                            .run = up.run};
@@ -161,23 +162,29 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 }
 
 // A member's disk remembers its peers' addresses, and a port may be taken by the time that the run is resumed. So the
-// members reach each other by Unix sockets in the folder, which its permissions protect. The client ports are open to
-// every local user and to any web page, so they need a certificate.
+// members reach each other by Unix sockets in the folder, which its permissions protect. Our own clients use sockets
+// there too. The client ports, which are for other tools, are open to every local user and to any web page, so they
+// need a certificate. etcd could neither bound what strangers cost it there nor keep a port while it is down.
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
-                             DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
+                             DamagedMember damaged_member, PortBook& ports, EtcdGuards& guards, Supervisor& supervisor,
                              const Notify& notify, bool may_refound) {
   create_private_folder(run.path / "etcd");
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
   std::vector<EtcdSeat> seats;
   std::vector<Address> endpoints;
+  std::map<Address, Path> sockets;
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     endpoints.push_back(ports.reserve_any());
+    sockets[endpoints.back()] = run.etcd_socket(id);
     seats.push_back(
         {fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back(), ports.reserve_any()});
   }
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     const Address metrics = ports.reserve_any();
+    const std::string metrics_socket = fmt::format("peer-{}-metrics:0", id);
+    guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls());
+    guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket);
     const EtcdJobOptions member{.program = program,
                                 .seats = seats,
                                 .own_seat = id,
@@ -185,10 +192,11 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .run = identity,
                                 .cluster = "local",
                                 .listen_peer_url = seats[id].peer_url,
-                                .listen_client_url = "https://" + endpoints[id],
+                                .listen_client_url = "unixs://" + run.etcd_socket(id).filename().string(),
                                 .listen_beacon = seats[id].beacon,
-                                .listen_metrics_url = "http://" + metrics,
+                                .listen_metrics_url = "unix://" + metrics_socket,
                                 .socket_folder = run.path / "etcd",
+                                .client_sockets = sockets,
                                 .credentials = credentials.tls(),
                                 .may_refound = may_refound,
                                 .stores = RunFolder::kStores,
@@ -197,7 +205,7 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .notify = notify};
     supervisor.start({"etcd", id, member.folder, endpoints[id], metrics}, etcd_job(member));
   }
-  return {.endpoints = endpoints, .credentials = credentials.tls()};
+  return {.endpoints = endpoints, .credentials = credentials.tls(), .sockets = sockets};
 }
 
 void LocalCluster::scale(u32 workers) {

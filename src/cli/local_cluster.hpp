@@ -1,10 +1,14 @@
 // A whole cluster on this machine, on loopback, with everything that it keeps in one folder.
 #pragma once
 
+#include <list>
+
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
 #include "io/process/etcd_job.hpp"
+#include "io/process/member_proxy.hpp"
+#include "io/process/metrics_relay.hpp"
 #include "io/process/ports.hpp"
 
 namespace tickgrid {
@@ -17,6 +21,7 @@ struct RunFolder {
   Path path;
 
   Path etcd(u32 id) const { return path / "etcd" / std::to_string(id); }
+  Path etcd_socket(u32 id) const { return path / "etcd" / ("peer-" + std::to_string(id) + "-clients:0"); }
   /// The links use them too.
   Path etcd_credentials() const { return path / "etcd" / "credentials"; }
   Path store(u32 id) const { return path / "stores" / std::to_string(id); }
@@ -38,9 +43,15 @@ struct RunFolder {
   std::vector<Path> data_folders() const;
 };
 
+/// What listens on the ports of a local etcd in its members' place.
+struct EtcdGuards {
+  std::list<MemberProxy> proxies;
+  std::list<MetricsRelay> relays;
+};
+
 /// Returns how to reach it. Only the owner of the folder can: the credentials are new, and nobody else may read them.
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
-                             DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
+                             DamagedMember damaged_member, PortBook& ports, EtcdGuards& guards, Supervisor& supervisor,
                              const Notify& notify, bool may_refound = false);
 
 class LocalCluster {
@@ -76,6 +87,7 @@ class LocalCluster {
   std::string name_;
   std::vector<Address> coordinators_;
   u32 next_worker_ = 0;
+  EtcdGuards etcd_guards_;
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
 };

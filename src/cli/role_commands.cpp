@@ -59,6 +59,12 @@ void add_coordinator(CommandLine& line) {
       ->required()
       ->delimiter(',')
       ->allow_extra_args(false);
+  const auto add_socket = [&sockets = coordinator.etcd_sockets](const std::vector<std::string>& pairs) {
+    for (const std::string& pair : pairs) sockets[pair.substr(0, pair.find('='))] = pair.substr(pair.find('=') + 1);
+  };
+  command.add_option_function<std::vector<std::string>>("--etcd-socket", add_socket)
+      ->allow_extra_args(false)
+      ->group("");
   command.add_option("--etcd-prefix", coordinator.etcd_prefix, "Of the run's keys")->capture_default_str();
   command.add_option("--etcd-credentials", coordinator.etcd_credentials,
                      "A folder with authority.pem, member.pem and member.key");

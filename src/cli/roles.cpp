@@ -119,7 +119,8 @@ int run(const CoordinatorArguments& coordinator, Models models) {
   }
   HostOptions hosting = crowded_host_options(role, scenario);
   hosting.threads = kCoordinatorThreads;
-  hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials)};
+  hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials),
+                  coordinator.etcd_sockets};
   Host host(hosting);
   CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
   options.id = CoordinatorId{role.id};

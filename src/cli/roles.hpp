@@ -37,6 +37,7 @@ struct WorkerArguments {
 struct CoordinatorArguments {
   RoleArguments role;
   std::vector<Address> etcd;
+  std::map<Address, Path> etcd_sockets;
   std::string etcd_prefix = "/tickgrid/";
   Path etcd_credentials;
   u32 workers = 1;

@@ -20,13 +20,15 @@ constexpr const char* kNoEtcd = "too few of etcd's members have data to start fr
 /// Long enough for members that have only just been started.
 constexpr Duration kEtcdPatience = 10s;
 
-std::vector<Address> running_etcd(const RunFolder& run) {
-  std::vector<Address> endpoints;
+EtcdOptions running_etcd(const RunFolder& run) {
+  EtcdOptions etcd{.credentials = tls_from(run.etcd_credentials())};
   const boost::json::value processes = boost::json::parse(read_required_file(run.path / "processes.json"));
   for (const boost::json::value& process : processes.as_array()) {
-    if (process.at("role") == "etcd") endpoints.emplace_back(process.at("address").as_string());
+    if (process.at("role") != "etcd") continue;
+    const Address& endpoint = etcd.endpoints.emplace_back(process.at("address").as_string());
+    etcd.sockets[endpoint] = run.etcd_socket(process.at("id").to_number<u32>());
   }
-  return endpoints;
+  return etcd;
 }
 
 /// Waits for all the members, but not for long.
@@ -97,7 +99,7 @@ RunState read_log(const EtcdOptions& etcd, const StoreFolders& stores) {
 RunStorage::RunStorage(const Path& dir, Models models)
     : run_(existing_run(dir)), scenario_(load_scenario(scenario_copy_in(run_.path), models)) {
   if (FolderLock::is_held(run_.path)) {
-    etcd_ = {.endpoints = running_etcd(run_), .credentials = tls_from(run_.etcd_credentials())};
+    etcd_ = running_etcd(run_);
     return;
   }
   const RunIdentity identity = run_.identify(scenario_);
@@ -113,7 +115,8 @@ RunStorage::RunStorage(const Path& dir, Models models)
   // What happens to the copies is of no concern to the operator.
   const Notify ignore = [](const std::string& /*text*/) {};
   supervisor_.emplace(copy.path, scratch_->lock(), ignore);
-  etcd_ = start_local_etcd(copy, identity, find_etcd(), DamagedMember::is_left_alone, ports_, *supervisor_, ignore);
+  etcd_ = start_local_etcd(copy, identity, find_etcd(), DamagedMember::is_left_alone, ports_, etcd_guards_,
+                           *supervisor_, ignore);
 }
 
 bool RunStorage::copy_member(u32 id, const RunFolder& copy) try {

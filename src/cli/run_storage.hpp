@@ -51,6 +51,7 @@ class RunStorage {
   AuditReport etcd_disks_;
   std::optional<ScratchFolder> scratch_;
   PortBook ports_;
+  EtcdGuards etcd_guards_;
   std::optional<Supervisor> supervisor_;
   EtcdOptions etcd_;
 };

@@ -18,6 +18,12 @@ struct EtcdOptions {
   /// Put before every key, so that runs can share an etcd.
   std::string prefix = "/tickgrid/";
   std::optional<Credentials> credentials;
+  /// For any of the endpoints, a Unix socket that is dialled in its place.
+  std::map<Address, std::filesystem::path> sockets;
+
+  std::filesystem::path socket_of(const Address& endpoint) const {
+    return sockets.contains(endpoint) ? sockets.at(endpoint) : std::filesystem::path();
+  }
 };
 
 struct EtcdMember {

@@ -36,7 +36,8 @@ void resolve(asio::io_context& context, const Address& address, Haste haste,
   if (!not_numeric) return asio::post(context, [numeric, done = std::move(done)] { done({numeric}, false); });
 
   asio::use_service<Resolver>(context).resolve(
-      parts->host, haste, [port = parts->port, done = std::move(done)](const Resolver::Addresses& found, bool is_guess) {
+      parts->host, haste,
+      [port = parts->port, done = std::move(done)](const Resolver::Addresses& found, bool is_guess) {
         std::vector<Tcp::endpoint> endpoints;
         for (const asio::ip::address& each : found) endpoints.emplace_back(each, port);
         done(std::move(endpoints), is_guess);

@@ -1,5 +1,8 @@
 """Reaches the members of a local run's etcd, and their databases."""
 
+import http.client
+import os
+import socket
 import ssl
 from pathlib import Path
 
@@ -18,6 +21,27 @@ class OwnersClient(Gateway):
         context = ssl.create_default_context(cafile=self.own / "authority.pem")
         context.load_cert_chain(self.presented / "member.pem", self.presented / "member.key")
         return context
+
+
+class SocketClient(OwnersClient):
+    """Dials the member's own socket, as the coordinators do, and so is served while `up` is frozen."""
+
+    def __init__(self, member):
+        super().__init__(member)
+        self.socket_file = self.own.with_name(f"peer-{member['id']}-clients:0")
+
+    def connect(self):
+        connection = http.client.HTTPConnection("127.0.0.1")
+        # The socket's path may be too long for an address.
+        file = os.open(self.socket_file, os.O_PATH)
+        with socket.socket(socket.AF_UNIX) as link:
+            try:
+                link.settimeout(self.patience_s)
+                link.connect(f"/proc/self/fd/{file}")
+            finally:
+                os.close(file)
+            connection.sock = self.tls().wrap_socket(link, server_hostname="127.0.0.1")
+        return connection
 
 
 def database_of(etcd_folder):

@@ -2,14 +2,16 @@
 
 import json
 import os
+import socket
 import ssl
 import subprocess
 from contextlib import suppress
 
 import pytest
-from cluster import TINY, eventually, tickgrid
+from cluster import PATIENCE_S, TINY, eventually, tickgrid
 from harness.gateway import UNREACHABLE, Gateway
 from local_etcd import OwnersClient
+from test_http_overload import is_closed
 from test_etcd_members import Etcd, call, encode
 
 EVERY_KEY = json.dumps({"key": encode("\0"), "range_end": encode("\0")})
@@ -57,11 +59,22 @@ def test_no_port_serves_a_client_without_the_runs_own_certificate(etcd, tmp_path
     etcd.assert_nothing_lost()
 
 
-def test_it_listens_on_no_other_port(etcd):
+def test_it_listens_on_no_port_itself(etcd):
     listening = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout.splitlines()
+
+    def addresses_of(pid):
+        return {line.split()[3] for line in listening if f"pid={pid}," in line}
+
     for member in etcd.members():
-        addresses = {line.split()[3] for line in listening if f"pid={member['pid']}," in line}
-        assert addresses == {member["address"], member["metrics"]}
+        assert not addresses_of(member["pid"])
+        assert addresses_of(etcd.cluster.up.pid) >= {member["address"], member["metrics"]}
+
+
+def test_a_stranger_is_not_waited_for_with_a_long_hello(etcd):
+    host, _, port = etcd.members()[0]["address"].rpartition(":")
+    with socket.create_connection((host, int(port)), PATIENCE_S) as link:
+        link.sendall(b"\x16\x03\x01\x00\x04\x01" + (60000).to_bytes(3, "big"))
+        eventually("the connection to be closed", lambda: is_closed(link))
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
@@ -75,7 +88,9 @@ def test_another_user_reaches_neither_its_peers_nor_its_files(etcd):
     connect, read = "socket.socket(socket.AF_UNIX).connect(sys.argv[1])", "open(sys.argv[1])"
     folder = etcd.cluster.run_dir / "etcd"
     assert succeeds(read, etcd.cluster.run_dir / "processes.json", NOBODY)
-    attempts = [(connect, folder / f"peer-{member}:0") for member in range(3)]
+    attempts = [
+        (connect, folder / f"peer-{member}{use}:0") for member in range(3) for use in ("", "-clients", "-metrics")
+    ]
     attempts += [(read, folder / "credentials" / "member.key"), (read, folder / "0" / "member" / "snap" / "db")]
     for code, path in attempts:
         assert succeeds(code, path, 0) and not succeeds(code, path, NOBODY), path

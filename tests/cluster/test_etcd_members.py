@@ -15,13 +15,13 @@ from pathlib import Path
 import pytest
 from cluster import TINY, eventually
 from harness.gateway import UNREACHABLE
-from local_etcd import OwnersClient, database_of
+from local_etcd import SocketClient, database_of
 
 
 def call(member, path, **request):
     """etcd's answer, or None."""
     with suppress(*UNREACHABLE):
-        reply = OwnersClient(member).request("POST", f"/v3/{path}", json.dumps(request))
+        reply = SocketClient(member).request("POST", f"/v3/{path}", json.dumps(request))
         return reply.json() if reply.status == 200 else None
 
 

@@ -12,17 +12,18 @@ from test_other_users import NOBODY, SQUATTER, states_of
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
-def test_no_other_user_can_take_the_port_of_a_dead_worker(tmp_path):
+@pytest.mark.parametrize("role", ["worker", "etcd"])
+def test_no_other_user_can_take_the_port_of_a_dead_process(tmp_path, role):
     with ExitStack() as stack:
         cluster = Cluster(TINY, 1, tmp_path, tick_ms=0, ticks=5, stay=True)
         stack.callback(cluster.crash)
         cluster.await_state("finished")
-        worker = cluster.processes("worker")[0]
+        process = cluster.processes(role)[0]
         cluster.up.send_signal(signal.SIGSTOP)
         eventually("up to be paused", lambda: states_of(cluster.up.pid) == {"T"})
-        os.kill(worker["pid"], signal.SIGKILL)
-        eventually("the worker to die", lambda: states_of(worker["pid"]) <= {"Z"})
-        command = ["/usr/bin/python3", "-c", SQUATTER, worker["address"]]
+        os.kill(process["pid"], signal.SIGKILL)
+        eventually("the process to die", lambda: states_of(process["pid"]) <= {"Z"})
+        command = ["/usr/bin/python3", "-c", SQUATTER, process["address"]]
         assert subprocess.run(command, user=NOBODY, cwd="/", timeout=60).returncode != 0
 
 

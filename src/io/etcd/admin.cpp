@@ -18,7 +18,7 @@ json::object call(const EtcdOptions& options, Duration patience, std::string_vie
   EtcdAnswer failure{"etcd has no endpoints"};
   for (const Address& address : options.endpoints) {
     asio::io_context context(1);
-    EtcdEndpoint endpoint(context, address, tls);
+    EtcdEndpoint endpoint(context, address, tls, options.socket_of(address));
     EtcdAnswer answer;
     endpoint.post(path, request, clock_now() + patience, [&](EtcdAnswer given) { answer = std::move(given); });
     context.run();

@@ -15,7 +15,8 @@ EtcdClient::EtcdClient(asio::io_context& context, std::vector<Event>& events, co
     : events_(events), prefix_(options.prefix) {
   if (options.endpoints.empty()) throw UserError("etcd has no endpoints: give at least one, as HOST:PORT");
   const TlsContext tls = options.credentials ? load_credentials(*options.credentials) : nullptr;
-  for (const Address& address : options.endpoints) members_.emplace_back(context, address, tls);
+  for (const Address& address : options.endpoints)
+    members_.emplace_back(context, address, tls, options.socket_of(address));
 }
 
 void EtcdClient::submit(const Transaction& transaction) {

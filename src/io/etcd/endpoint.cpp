@@ -9,6 +9,8 @@
 #include <boost/beast/ssl.hpp>
 #include <boost/json/parse.hpp>
 
+#include "io/process/socket_file.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -67,6 +69,8 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
       connection_->tcp.expires_at(deadline_);
       return send();
     }
+    if (!endpoint_.socket_.empty())
+      return asio::post(endpoint_.context_, [self = shared_from_this()] { self->connect_to_socket(); });
     resolve(endpoint_.context_, endpoint_.address_,
             [self = shared_from_this()](const std::vector<Tcp::endpoint>& found) { self->connect(found); });
   }
@@ -80,10 +84,20 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void connect(const std::vector<Tcp::endpoint>& found) {
     if (found.empty()) return finish({"its name does not resolve"});
+    begin_connection();
+    connection_->tcp.async_connect(found, then(&Exchange::secure));
+  }
+
+  void connect_to_socket() {
+    begin_connection();
+    connection_->tcp.socket() = connect_to_socket_file(endpoint_.context_.get_executor(), endpoint_.socket_);
+    connection_->tcp.socket().is_open() ? secure() : finish({"its socket takes no connection"});
+  }
+
+  void begin_connection() {
     connection_ = std::make_unique<Connection>(endpoint_.context_);
     connection_->buffer.reserve(64 * KiB);
     connection_->tcp.expires_at(deadline_);
-    connection_->tcp.async_connect(found, then(&Exchange::secure));
   }
 
   /// An etcd that others run may share its authority with much else, so its name is checked too.
@@ -132,8 +146,8 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
   http::response_parser<http::string_body> parser_;
 };
 
-EtcdEndpoint::EtcdEndpoint(asio::io_context& context, Address address, TlsContext tls)
-    : context_(context), address_(std::move(address)), tls_(std::move(tls)) {}
+EtcdEndpoint::EtcdEndpoint(asio::io_context& context, Address address, TlsContext tls, std::filesystem::path socket)
+    : context_(context), address_(std::move(address)), tls_(std::move(tls)), socket_(std::move(socket)) {}
 
 EtcdEndpoint::~EtcdEndpoint() = default;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -22,7 +23,8 @@ struct EtcdAnswer {
 /// can still run.
 class EtcdEndpoint {
  public:
-  EtcdEndpoint(asio::io_context& context, Address address, TlsContext tls);
+  /// If there is a `socket`, that is dialled, and the address only names the member.
+  EtcdEndpoint(asio::io_context& context, Address address, TlsContext tls, std::filesystem::path socket = {});
   ~EtcdEndpoint();
 
   /// Calls `done` later, and by the deadline unless a name takes longer than that to resolve, or the answer is still
@@ -36,6 +38,7 @@ class EtcdEndpoint {
   asio::io_context& context_;
   Address address_;
   TlsContext tls_;
+  std::filesystem::path socket_;
   std::vector<std::unique_ptr<Connection>> idle_;
 };
 

@@ -102,7 +102,8 @@ void Outbound::flush() {
 
 void Outbound::dial() {
   next_dial_ = clock_now() + kRedialGap;
-  resolve(common_.context, peer_, haste_, in_this_attempt([this](const std::vector<Tcp::endpoint>& endpoints, bool is_guess) {
+  resolve(common_.context, peer_, haste_,
+          in_this_attempt([this](const std::vector<Tcp::endpoint>& endpoints, bool is_guess) {
             if (endpoints.empty()) throw LinkError("its name does not resolve");
             introduction_.reset();
             if (is_guess) introduction_.emplace();
@@ -162,7 +163,8 @@ bool Outbound::read_answer() {
     require_alike(common_.self, *theirs);
     if (introduction_ && theirs->address != peer_) {
       haste_ = Haste::none;
-      throw LinkError(fmt::format("its name has not resolved, and {} is where it was last known to be", theirs->address));
+      throw LinkError(
+          fmt::format("its name has not resolved, and {} is where it was last known to be", theirs->address));
     }
     introduction_.reset();
     answer_.reset();

@@ -56,7 +56,8 @@ std::vector<std::string> environment_for_etcd(const std::string& dialler_url) {
   return variables;
 }
 
-/// A beacon first says whose it is. Another member may have the address that its name last had, and must not count twice.
+/// A beacon first says whose it is. Another member may have the address that its name last had, and must not count
+/// twice.
 std::string heading_of(const EtcdSeat& seat) { return seat.name + "\n"; }
 
 class EtcdJob final : public Service {
@@ -70,7 +71,8 @@ class EtcdJob final : public Service {
         scrubber_(every_member(), options_.own_seat, disk_),
         may_refound_(options_.may_refound),
         is_excused_(options_.trusts_disk),
-        beacon_(options_.listen_beacon, options_.credentials, [this] { return heading_of(seat_) + to_text(standing()); }) {}
+        beacon_(options_.listen_beacon, options_.credentials,
+                [this] { return heading_of(seat_) + to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
     served_ = false;
@@ -435,11 +437,13 @@ class EtcdJob final : public Service {
   }
 
   EtcdAdmin admin_of(const EtcdSeat& seat) const {
-    return EtcdAdmin({.endpoints = {seat.client}, .credentials = options_.credentials}, kCallPatience);
+    return EtcdAdmin(
+        {.endpoints = {seat.client}, .credentials = options_.credentials, .sockets = options_.client_sockets},
+        kCallPatience);
   }
 
   EtcdAdmin others() const {
-    EtcdOptions etcd{.credentials = options_.credentials};
+    EtcdOptions etcd{.credentials = options_.credentials, .sockets = options_.client_sockets};
     for (const EtcdSeat& seat : options_.seats) {
       if (&seat != &seat_) etcd.endpoints.push_back(seat.client);
     }
@@ -447,7 +451,8 @@ class EtcdJob final : public Service {
   }
 
   EtcdOptions every_member() const {
-    EtcdOptions etcd{.prefix = options_.prefix, .credentials = options_.credentials};
+    EtcdOptions etcd{
+        .prefix = options_.prefix, .credentials = options_.credentials, .sockets = options_.client_sockets};
     for (const EtcdSeat& seat : options_.seats) etcd.endpoints.push_back(seat.client);
     return etcd;
   }

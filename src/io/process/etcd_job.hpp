@@ -37,6 +37,8 @@ struct EtcdJobOptions {
   std::string dialler_url;
   /// Where etcd makes the sockets that its URLs name. Only the owner can enter it.
   Path socket_folder;
+  /// As in EtcdOptions, for members on this machine.
+  std::map<Address, Path> client_sockets;
   std::optional<Credentials> credentials;
   /// The operator vouches that the disk is not an old one.
   bool trusts_disk = false;

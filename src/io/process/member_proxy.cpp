@@ -66,7 +66,8 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     close_after(kDialTimeout);
     receive(kSocksHello.size(), [this, port] {
       if (request_ != kSocksHello) return close();
-      say(kSocksWelcome, [this, port] { receive(kSocksConnect.size() + 1, [this, port] { read_socks_target(port); }); });
+      say(kSocksWelcome,
+          [this, port] { receive(kSocksConnect.size() + 1, [this, port] { read_socks_target(port); }); });
     });
   }
 
@@ -101,8 +102,9 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   }
 
   void say(std::string_view constant, const std::function<void()>& next) {
-    member_->use(
-        [&](auto& stream) { asio::async_write(stream, asio::buffer(constant), then([next](std::size_t) { next(); })); });
+    member_->use([&](auto& stream) {
+      asio::async_write(stream, asio::buffer(constant), then([next](std::size_t) { next(); }));
+    });
   }
 
   void read_http_target() {
@@ -187,7 +189,8 @@ MemberDialler::MemberDialler(const std::optional<Credentials>& credentials, std:
     const auto tunnel = std::make_shared<Tunnel>(std::move(member), std::move(socket), nullptr);
     is_secure ? tunnel->open_as_asked() : tunnel->open_as_asked_in_socks(peer_port);
   };
-  server_ = std::make_unique<MemberServer>("127.0.0.1:0", credentials ? load_credentials(*credentials) : nullptr, serve);
+  server_ =
+      std::make_unique<MemberServer>("127.0.0.1:0", credentials ? load_credentials(*credentials) : nullptr, serve);
 }
 
 MemberDialler::~MemberDialler() = default;

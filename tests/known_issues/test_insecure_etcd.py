@@ -1,0 +1,59 @@
+"""Without TLS, etcd listens on its ports itself, and nothing guards them."""
+
+import os
+import signal
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+from cluster import TINY, eventually
+from harness.local import listed_processes
+from machines import Machines
+from test_http_overload import is_closed
+from test_other_users import NOBODY, SQUATTER, states_of
+
+
+@pytest.fixture
+def first_machine(tmp_path):
+    """Its node, and its member of etcd."""
+    with ExitStack() as stack:
+        machines = Machines(TINY, 3, tmp_path, ticks=5, threads=1, insecure=True)
+        stack.callback(machines.forget_disks)
+        stack.callback(machines.crash)
+        machines.start(0, 1, 2, stay=True)
+        (member,) = eventually("etcd", lambda: listed_processes(machines.data(0), "etcd"))
+        eventually("its port", lambda: is_listening(member))
+        yield machines.nodes[0], member
+
+
+def endpoint_of(member):
+    host, _, port = member["address"].rpartition(":")
+    return host, int(port)
+
+
+def is_listening(member):
+    with socket.socket() as link:
+        return link.connect_ex(endpoint_of(member)) == 0
+
+
+@pytest.mark.xfail(strict=False, reason="without a certificate, nothing tells a stranger from a member")
+def test_a_strangers_endless_request_is_not_waited_for(first_machine):
+    _, member = first_machine
+    with socket.create_connection(endpoint_of(member), 60) as link:
+        link.sendall(b"GET / HTTP/1.1\r\nHost: " + b"a" * 60000)
+        time.sleep(3)
+        assert is_closed(link)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+@pytest.mark.xfail(strict=False, reason="etcd cannot share its ports with a supervisor that keeps them")
+def test_no_other_user_can_take_the_port_of_a_dead_member(first_machine):
+    node, member = first_machine
+    node.send_signal(signal.SIGSTOP)
+    eventually("the node to be paused", lambda: states_of(node.pid) == {"T"})
+    os.kill(member["pid"], signal.SIGKILL)
+    eventually("the member to die", lambda: states_of(member["pid"]) <= {"Z"})
+    command = ["/usr/bin/python3", "-c", SQUATTER, member["address"]]
+    assert subprocess.run(command, user=NOBODY, cwd="/", timeout=60).returncode != 0
