@@ -4,7 +4,7 @@
 where 2 s are promised. Found by the outside audit.
 
 **Cause.** Addresses were remembered for each `io_context`, and each of the supervisor's blocking calls makes its own. So every call waited out a whole lookup.
-Where an address was remembered, every dial still gave the name server a second. That is the likely cause of the slow takeover, which was not seen again.
+Where an address was remembered, every dial still gave the name server a second. A takeover can need two dials in a row, of the dead leader and of the new one, and the logs of a slow one show both waits.
 
 **Fix.** A process remembers its lookups in one place, `Lookups`. The second is counted from the start of the lookup, so it is waited once and not by every caller,
 and a name whose last lookup was slow gets 100 ms. A link waits only 100 ms in any case, and then tries the last address as
