@@ -118,12 +118,15 @@ void HealthMonitor::examine_processors(ClusterHealth& health) const {
   const auto stolen_share = [](const Sums& sums) { return in_ms(sums.stolen) / in_ms(sums.busy + 1ns); };
   const double most_stolen = std::max(kOutlier * median_over_machines(stolen_share), kLeastStolenShare);
   const double budget_ms = in_ms(health.tick_budget);
+  // A step that fits the budget still makes its tick late if it takes much longer than the steps before it.
+  const double usual_step_ms = median_over_machines([](const Sums& sums) { return sums.mean_ms(&Sums::busy); });
+  const double late_step_ms = std::min(budget_ms, usual_step_ms + (kLateTick - 1) * budget_ms);
   for (const auto& [name, sums] : window_->machines) {
     if (stolen_share(sums) < most_stolen || sums.mean_ms(&Sums::stolen) < kLeastStolenShareOfBudget * budget_ms)
       continue;
     MachineHealth& machine = health.machines[name];
     machine.symptom = SlowCause::processor;
-    machine.overran_a_tick = sums.longest_step > health.tick_budget;
+    machine.overran_a_tick = in_ms(sums.longest_step) > late_step_ms;
   }
 }
 

@@ -16,7 +16,7 @@ struct MachineHealth {
   /// Whether the symptom makes some ticks late, and whether it makes most of them very late.
   bool delays_ticks = false;
   bool delays_most_ticks = false;
-  /// Whether it lost so much processor time that a step took longer than the budget. Time is stolen in lumps, so such
+  /// Whether it lost so much processor time that a step made its tick late. Time is stolen in lumps, so such
   /// steps come only now and then, and go on coming however little the balancer gives it to do.
   bool overran_a_tick = false;
   Verdict verdict = Verdict::none;
