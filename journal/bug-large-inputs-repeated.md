@@ -16,4 +16,4 @@ The checker allows two copies. A worker that asks for an entry while its broadca
 **One more case.** A leader that woke from a stall announced a large entry, and then answered the heartbeats that had queued up, which said that the entry was missed.
 With a broken link among them, one worker was sent it three times. A large entry is now repeated only once it is a heartbeat old, whatever the worker says, which delays
 one that was really missed by up to half a second. Seed 72 of `simulate --large-inputs` failed `no-pile-up` without this.
-Seed 65 then showed a third copy in the image of a restart. While large news is on its way to any worker, a restart is now told to each worker by itself.
+That has since become [three heartbeats](bug-large-inputs-on-a-slow-link.md). Seed 65 then showed a third copy in the image of a restart. While large news is on its way to any worker, a restart is now told to each worker by itself.

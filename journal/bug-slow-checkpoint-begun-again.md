@@ -11,4 +11,4 @@ progress too, as long as the stores keep up. If they do not, other stores are tr
 **Test.** `SharedSlowLink.IsLeftToFinishItsCheckpoint` fails without the fix. Its last tick is now saved after 155 s, where it took 218.
 
 **Cost.** A heartbeat has one more number. The saving still takes as long as such a link needs, which in that seed was over 80 s for the two copies that crossed it.
-A seed like it fails `progress` with or without the fix.
+[Later fixes](bug-shared-link-half-used.md) made better use of such a link.

@@ -31,4 +31,4 @@ A bulletin lists the machines that are evicted for their links, and a heartbeat 
   one end once the other stands out. The same scenario shows that.
 - A fault that follows the tiles cost a rollback every 28 s. Each one that leads to no save now doubles the time to hand over. (`ThatFollowsTheTilesIsGivenLongerAfterEachRollback`)
 
-**Still open.** If two links carry 30 kB/s or less and the grid needs one of the two machines, they still take turns. `tests/known_issues/test_simulated.py` shows that.
+Two machines with links of 30 kB/s or less [still took turns](bug-hopeless-links-take-turns.md), and [a shared link](bug-shared-link-half-used.md) was badly used.

@@ -134,6 +134,13 @@ struct LinkStalled {
   bool is_moving = false;
 };
 
+/// A message from the peer has been arriving for a while, and more of it has just come. On a slow link one message can
+/// take a minute, and this is all that tells such a link from a silent one. It recurs at most once in kBeatEvery.
+struct LinkReceiving {
+  Address peer;
+  Lane lane = Lane::control;
+};
+
 struct TransactionResult {
   /// After `refused` the transaction may still have applied earlier, in an attempt whose answer was lost.
   enum class Outcome : u8 { applied, refused, unknown };
@@ -171,8 +178,8 @@ struct Terminate {
   bool for_good = false;
 };
 
-using Event =
-    std::variant<Received, LinkBroken, LinkStalled, TransactionResult, DiskResult, JobOutput, JobDone, Terminate>;
+using Event = std::variant<Received, LinkBroken, LinkStalled, LinkReceiving, TransactionResult, DiskResult, JobOutput,
+                           JobDone, Terminate>;
 
 /// A measurement for Prometheus. A name that ends in "_total" is a counter. Readings of one name are listed together.
 struct Reading {

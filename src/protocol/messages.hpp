@@ -165,7 +165,7 @@ struct Bulletin {
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
   bool pass_down = false;
-  /// The machines that are evicted for their links. The hand-over needs all that such a link can carry.
+  /// The machines that are evicted because their links are full. The hand-over needs all that such a link can carry.
   std::vector<std::string> slow_links;
 };
 
@@ -220,6 +220,8 @@ struct WorkerBeat {
   /// The time over which its part was to be spread is over, and some chunk that is ready does not count yet.
   bool upload_lags = false;
   Activity activity;
+  /// The lanes on which it has lately had LinkReceiving.
+  std::vector<Lane> receiving_lanes;
   /// A violation or an error of the model, in `generation`.
   std::string alarm;
   /// While loading: whether it needs a fresh LoadOrder, and whether all stores of some chunk deny having it.
@@ -228,6 +230,8 @@ struct WorkerBeat {
   /// It has no room for the tick after `whole_tick`, which would add this load. Nothing of it has been timed, so a
   /// piece's cost is its bytes of tiles.
   std::optional<std::vector<RangeLoad>> overflow;
+
+  bool is_receiving(Lane lane) const { return std::ranges::count(receiving_lanes, lane) > 0; }
 };
 
 struct LoadOrder {

@@ -43,6 +43,8 @@ struct Inbound::Connection {
   Address peer;  ///< where it dialled from, until its hello says where it listens
   Lane lane = Lane::control;
   MessageReader messages;
+  /// When LinkReceiving is next due for the message that is arriving.
+  std::optional<Instant> report_at;
 };
 
 Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handshakes)
@@ -166,10 +168,19 @@ bool Inbound::receive(Connection& member) {
     const std::size_t direct = std::min(transfer.bytes, space.size());
     take(member, direct);
     copy_in(member, std::span(overflow_).first(transfer.bytes - direct));
+    if (transfer.bytes > 0) report_progress(member);
     if (transfer.blocked) return false;
     total += transfer.bytes;
   }
   return true;
+}
+
+void Inbound::report_progress(Connection& member) {
+  if (!member.messages.is_amid_contents()) return;
+  const Instant now = clock_now();
+  if (member.report_at && now < *member.report_at) return;
+  if (std::exchange(member.report_at, now + kBeatEvery))
+    common_.events.emplace_back(LinkReceiving{member.peer, member.lane});
 }
 
 void Inbound::copy_in(Connection& member, std::span<const std::byte> bytes) {
@@ -187,6 +198,7 @@ void Inbound::take(Connection& member, std::size_t count) {
   counts.received_bytes += count;
   if (std::optional<Message> message = member.messages.filled(count)) {
     ++counts.received_messages;
+    member.report_at.reset();
     common_.events.emplace_back(Received{member.peer, std::move(*message)});
   }
 }

@@ -30,6 +30,7 @@ class Inbound {
   bool greet(Connection& stranger);
   void admit(Connection& stranger, const Hello& theirs);
   bool receive(Connection& member);
+  void report_progress(Connection& member);
   void copy_in(Connection& member, std::span<const std::byte> bytes);
   void take(Connection& member, std::size_t count);
   void close(Connection& connection, const LinkError& error);

@@ -1,4 +1,4 @@
-// All of a process's links. They turn Sends into bytes, and bytes into Received, LinkBroken and LinkStalled.
+// All of a process's links. They turn Sends into bytes, and bytes into Received and the events of links.
 #pragma once
 
 #include <map>

@@ -72,6 +72,7 @@ class MessageReader {
   std::span<std::byte> space();
   /// The first `count` bytes of space() have been filled.
   std::optional<Message> filled(std::size_t count);
+  bool is_amid_contents() const { return !missing_.empty(); }
 
  private:
   void begin_contents();

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kDeadline = 25s;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
+/// While a message is arriving, a wait counts for this much less. The link works, and Holdups judges its speed. But one
+/// that breaks in the midst of every attempt must not be waited for without end.
+constexpr u32 kPatienceWhileReceiving = 10;
 constexpr std::size_t kMostLosses = 10'000;
 constexpr u32 kMostDoublings = 5;
 
@@ -46,6 +49,23 @@ std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerBeat& be
   return waits;
 }
 
+std::optional<Lane> Blockage::lane_of(Need need) {
+  switch (need) {
+    case Need::schedule:
+    case Need::load_order:
+    case Need::branch_reports:
+      return Lane::control;
+    case Need::chunks:
+      return Lane::bulk;
+    case Need::frames:
+    case Need::pages:
+      return Lane::tick;
+    case Need::own_report:
+      break;
+  }
+  return std::nullopt;
+}
+
 void Blockage::hear(Instant now, const WorkerBeat& beat) {
   const WorkerId id = beat.member.id;
   std::map<Need, Wait> waits = waits_of(beat);
@@ -53,7 +73,10 @@ void Blockage::hear(Instant now, const WorkerBeat& beat) {
     at = waits.contains(at->first.second) ? std::next(at) : waits_.erase(at);
   for (auto& [need, wait] : waits) {
     TimedWait& known = waits_.try_emplace({id, need}, TimedWait{.heard_at = now}).first->second;
-    const Duration length = known.wait == wait ? known.length + std::min(now - known.heard_at, kLongestBeatGap) : 0s;
+    Duration passed = std::min(now - known.heard_at, kLongestBeatGap);
+    if (const std::optional<Lane> lane = lane_of(need); lane && beat.is_receiving(*lane))
+      passed /= kPatienceWhileReceiving;
+    const Duration length = known.wait == wait ? known.length + passed : 0s;
     known = {beat.member, std::move(wait), now, length};
   }
 }

@@ -11,6 +11,16 @@ constexpr u64 kMostUpdates = 128;
 constexpr u64 kMostRepeatedBytes = 32 * KiB;
 /// A larger image is not broadcast, since most workers have nearly all of it, and the rest would be sent it twice.
 constexpr u64 kMostBroadcastBytes = 512 * KiB;
+/// A worker's beats show by then that a large entry is arriving.
+constexpr Duration kTimeToShowArrival = 3 * kBeatEvery;
+
+/// A recent entry is probably on its way, and so is any while a message is slow to arrive. A large one may be on its
+/// way even to a worker that says it has missed it.
+bool has_missed(Instant now, const WorkerBeat& beat, const StoredLog::Link& lacking) {
+  if (beat.is_receiving(Lane::control)) return false;
+  if (lacking.bytes > kMostRepeatedBytes) return lacking.committed_at < now - kTimeToShowArrival;
+  return beat.missed_bulletin || lacking.committed_at < now - kBeatEvery;
+}
 
 }  // namespace
 
@@ -44,14 +54,20 @@ bool Herald::needs_image(LogIndex known) const {
          (known == LogIndex{} || known < context_.log.base().position.index || raw(end) - raw(known) > kMostUpdates);
 }
 
+Herald::UnderWay* Herald::under_way_to(const Member& worker, LogIndex known) {
+  const auto found = under_way_.find(worker.address);
+  if (found == under_way_.end()) return nullptr;
+  return found->second.incarnation == worker.incarnation && found->second.through > known ? &found->second : nullptr;
+}
+
 void Herald::tell(Instant now, const Member& worker, LogIndex known, bool pass_down) {
   const LogIndex end = context_.state().position().index;
-  const auto earlier = under_way_.find(worker.address);
-  const bool follows = earlier != under_way_.end() && earlier->second.incarnation == worker.incarnation &&
-                       earlier->second.through > known;
-  Bulletin bulletin = bulletin_after(now, follows ? earlier->second.through : known);
+  const UnderWay* earlier = under_way_to(worker, known);
+  // An image would repeat what is on its way, so it waits until that has arrived.
+  if (earlier != nullptr && needs_image(earlier->through)) return;
+  Bulletin bulletin = bulletin_after(now, earlier != nullptr ? earlier->through : known);
   bulletin.pass_down = pass_down;
-  if (follows || bulletin.news.size() > kMostRepeatedBytes) {
+  if (earlier != nullptr || bulletin.news.size() > kMostRepeatedBytes) {
     under_way_[worker.address] = {worker.incarnation, end};
   } else {
     under_way_.erase(worker.address);
@@ -101,7 +117,12 @@ void Herald::announce(Instant now) {
     if (cutover == nullptr) continue;
     for (const Member& joiner : cutover->joining) tell(now, joiner, position_of(joiner), true);
   }
-  for (const Member* member : top_of_tree(roster)) context_.effects.send(member->address, Lane::control, bulletin);
+  for (const Member* member : top_of_tree(roster)) {
+    context_.effects.send(member->address, Lane::control, bulletin);
+    // It arrives just behind what is on its way, so it need not be repeated either.
+    UnderWay* earlier = under_way_to(*member, position_of(*member));
+    if (earlier != nullptr && successor(earlier->through) == entry.index) earlier->through = entry.index;
+  }
   // Those that are about to leave have ticks to step, but no place in the newest tree.
   std::set<Address> leavers;
   for (const Roster* earlier : schedule.rosters()) {
@@ -129,10 +150,8 @@ void Herald::answer(Instant now, const WorkerBeat& beat) {
   if (may_be_outdated(now, beat)) return;
   const StoredLog& log = context_.log;
   const auto lacking = log.links_after(beat.position.index);
-  // A recent entry is probably on its way, and one that a new worker lacks is of no use to it before the next restart.
-  // A large entry may be on its way even to a worker that says it has missed it.
-  const bool behind = !lacking.empty() && ((beat.missed_bulletin && lacking.front().bytes <= kMostRepeatedBytes) ||
-                                           lacking.front().committed_at < now - kBeatEvery);
+  const bool behind = !lacking.empty() && has_missed(now, beat, lacking.front());
+  // What a new worker lacks is of no use to it before the next restart.
   const bool useful = context_.begun() && context_.can_hold_inputs(beat) &&
                       !context_.roll.is_dead(context_.schedule().newest().roster->front());
   const Metronome& metronome = publisher_.metronome();

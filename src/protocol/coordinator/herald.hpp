@@ -43,6 +43,8 @@ class Herald {
     LogIndex through{};
   };
 
+  /// Null unless more than the worker has at `known` is on its way to it.
+  UnderWay* under_way_to(const Member& worker, LogIndex known);
   /// Sends a worker at `known` all that it lacks and that is not on its way.
   void tell(Instant now, const Member& worker, LogIndex known, bool pass_down);
   /// Where the worker is, by its last beat.

@@ -58,6 +58,10 @@ void Holdups::hear(Instant now, const WorkerBeat& beat) {
 
   const Member& self = beat.member;
   const bool uploads = beat.upload_lags && checkpoints_.awaits(self.id);
+  if (beat.position.index < context_.state().position().index && beat.is_receiving(Lane::control)) {
+    Wait& wait = waits_[{self.id, self.id}];
+    wait = {{self.machine}, wait.length + passed, wait.blamed + passed};
+  }
   if (uploads || beat.activity.awaits_stores) {
     // A fault of the stores is never blamed on the workers, not even after it is over.
     const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now) : stores_are_prompt();

@@ -27,7 +27,8 @@ class Holdups {
 
  private:
   using Machines = std::set<std::string>;
-  /// A worker, and the worker whose frames it has waited for. Without one, it has waited for the stores.
+  /// A worker, and the worker whose frames it has waited for. Without one, it has waited for the stores, and with
+  /// itself, for large news of the log.
   using Path = std::pair<WorkerId, std::optional<WorkerId>>;
   struct Wait {
     Machines ends;

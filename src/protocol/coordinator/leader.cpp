@@ -198,6 +198,10 @@ Instant Leader::advance(Instant now) {
     weigh_strangers();
     if (!doubt_) notary_.trusts_log();
     context_.census.take(now, context_.books(), context_.roll);
+    if (sealer_.workers_needed() > 0)
+      context_.quarantine.note_halt_for_memory();
+    else if (checkpoints_.arrears(now) >= kLongArrears)
+      context_.quarantine.note_arrears(now);
     context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
     if (const std::optional<Holdups::Verdict> verdict = holdups_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_found_room());

@@ -17,8 +17,8 @@ constexpr std::size_t kMachinesPerEviction = 10;
 /// are on time again soonest if there are few of them, each with many tiles.
 constexpr double kUsualShipping = 0.25;
 constexpr double kUrgentShipping = 8;
-/// If the messages alone take longer than this, or the saving is held up, short ticks are no longer the aim. The tiles
-/// then get that many times as long as such a tick, so that nearly all of the link goes to the hand-over.
+/// Each tick of an urgent hand-over pays for its messages again, so the tiles also get that many times as long as those
+/// take. If the saving is held up, short ticks are no longer the aim, and the messages count as taking at least this.
 constexpr Duration kLongTick = 1s;
 
 }  // namespace
@@ -42,7 +42,7 @@ void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evic
   }
   for (auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.lifted) continue;
-    if (sanction.share == 0 && !may_evict && now >= sanction.barred_until) ease(now, subject, sanction);
+    if (sanction.share == 0 && !may_evict && !sanction.must_pass_probe) ease(now, subject, sanction);
     const auto machine = health.machines.find(subject.machine);
     if (machine == health.machines.end()) continue;
     if (machine->second.symptom == sanction.cause)
@@ -90,7 +90,7 @@ void Quarantine::size_slices(Instant now, Sanction& sanction, const MachineHealt
                              const ClusterHealth& health) {
   // Urgent slices keep the ticks late themselves, so the urgency lasts until the tiles have left.
   sanction.urgent = sanction.share < 1 && health.is_late && (sanction.urgent || machine.delays_most_ticks);
-  const bool holds_up_saving = now < sanction.barred_until;
+  const bool holds_up_saving = now < sanction.hurried_until;
   sanction.urgent |= holds_up_saving;
   // A window gives only a lower bound on the speed, unless its ticks were longer than any slice should make them.
   const bool has_slowed =
@@ -99,8 +99,8 @@ void Quarantine::size_slices(Instant now, Sanction& sanction, const MachineHealt
     sanction.link_bytes_per_ms = machine.link_bytes_per_ms;
   sanction.message_time = sanction.urgent ? std::min(sanction.message_time, health.tick_interval) : Duration::max();
   double shipping_ms = (sanction.urgent ? kUrgentShipping : kUsualShipping) * in_ms(health.tick_budget);
-  if (holds_up_saving || (sanction.urgent && sanction.message_time > kLongTick))
-    shipping_ms = std::max(shipping_ms, kUrgentShipping * in_ms(std::max(sanction.message_time, kLongTick)));
+  if (sanction.urgent) shipping_ms = std::max(shipping_ms, kUrgentShipping * in_ms(sanction.message_time));
+  if (holds_up_saving) shipping_ms = std::max(shipping_ms, kUrgentShipping * in_ms(kLongTick));
   sanction.slice_bytes = u64(sanction.link_bytes_per_ms * shipping_ms) / machine.workers;
 }
 
@@ -114,7 +114,8 @@ void Quarantine::add_unable_to_save(Instant now, const Member& worker, SlowCause
 
 void Quarantine::add_too_slow_to_save(Instant now, const std::string& machine) {
   Sanction& sanction = impose(now, {machine}, SlowCause::link);
-  sanction.barred_until = sanction.until;
+  sanction.hurried_until = sanction.until;
+  sanction.urgent = sanction.must_pass_probe = true;
   if (std::exchange(sanction.share, 0) > 0)
     effects_.warn("machine_evicted", describe({machine, std::nullopt, sanction.cause, 0}));
 }
@@ -130,6 +131,17 @@ void Quarantine::note_replayed_tick(Instant now) {
     if (sanction.cause == SlowCause::stores_unreachable && sanction.share == 0)
       sanction.until = std::max(sanction.until, now + kTrialStep);
   }
+}
+
+void Quarantine::note_arrears(Instant now) {
+  for (auto& [subject, sanction] : sanctions_) {
+    if (sanction.cause == SlowCause::link && !sanction.lifted)
+      sanction.until = std::max(sanction.until, now + kTrialStep);
+  }
+}
+
+void Quarantine::note_halt_for_memory() {
+  for (auto& [subject, sanction] : sanctions_) sanction.must_pass_probe = false;
 }
 
 void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room) {
@@ -151,7 +163,8 @@ void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule,
     if (now < sanction.until) continue;
     // A machine that is gone cannot be probed, and a slow one is better than a run that has halted for memory.
     const auto is_there = [&](const auto& worker) { return covers(worker.second.beat.member); };
-    const bool needs_probe = sanction.share == 0 && sanction.cause == SlowCause::link && !is_short_of_room &&
+    const bool needs_probe = sanction.share == 0 && sanction.cause == SlowCause::link &&
+                             (!is_short_of_room || sanction.must_pass_probe) &&
                              std::ranges::any_of(roll.workers(), is_there);
     const std::optional<bool> passed = needs_probe ? probe_.test(now, subject.machine, roll) : true;
     if (passed == true) ease(now, subject, sanction);
@@ -196,7 +209,8 @@ bool Quarantine::doubts_link_of(const std::string& machine) const {
 std::vector<std::string> Quarantine::slow_links() const {
   std::vector<std::string> machines;
   for (const auto& [subject, sanction] : sanctions_) {
-    if (sanction.cause == SlowCause::link && sanction.share == 0) machines.push_back(subject.machine);
+    if (sanction.cause == SlowCause::link && sanction.share == 0 && sanction.urgent)
+      machines.push_back(subject.machine);
   }
   return machines;
 }

@@ -32,6 +32,11 @@ class Quarantine {
   void note_saved(WorkerId worker);
   /// A worker that could not reach the stores sits a replay out, or it might spoil the save at the end of every one.
   void note_replayed_tick(Instant now);
+  /// The saving is long in arrears. Ticks may then be too few to show a symptom, and tiles that were moved over a slow
+  /// link would hold it up further. So no link is tried with more.
+  void note_arrears(Instant now);
+  /// The run has halted for memory, so even a machine that has held up the saving is better than none.
+  void note_halt_for_memory();
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
   /// Lets those whose wait is over go one step back. The wait of an evicted machine begins when it has no more tiles.
   void review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room);
@@ -42,7 +47,7 @@ class Quarantine {
   bool avoids_stores_of(const std::string& machine) const { return sanction_of({machine}) != nullptr; }
   /// Whether the machine is in quarantine for its link, or has lately been.
   bool doubts_link_of(const std::string& machine) const;
-  /// The machines that are evicted for their links.
+  /// The machines that are evicted for their links, and whose hand-over needs all that those can carry.
   std::vector<std::string> slow_links() const;
   /// The part of its usual load that the worker should get, if it gets any.
   double share_of(const Member& worker) const;
@@ -75,8 +80,10 @@ class Quarantine {
     u64 slice_bytes = 0;
     /// The shortest that its ticks have been since the urgency began, which is what their messages take.
     Duration message_time = Duration::max();
-    /// It has held up the saving, so until then it stays evicted even if the rest cannot keep the pace.
-    Instant barred_until = Instant::min();
+    /// It has held up the saving, so until then its link serves the hand-over alone.
+    Instant hurried_until = Instant::min();
+    /// It has held up the saving, so it returns only by passing the probe, even if the rest are crowded or late.
+    bool must_pass_probe = false;
   };
 
   /// Null unless one is in force.

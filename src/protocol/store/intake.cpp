@@ -34,6 +34,15 @@ void Intake::handle(Instant now, const Address& from, const ChunkPart& part) {
   if (partial.received() == partial.size) shelve(key, take(key));
 }
 
+void Intake::handle(Instant now, const LinkReceiving& receiving) {
+  if (receiving.lane != Lane::bulk) return;
+  for (auto& [key, partial] : partials_) {
+    if (partial.sender != receiving.peer) continue;
+    partial.heard_at = now;
+    acknowledge(partial.sender, key, State::receiving, partial.received());
+  }
+}
+
 void Intake::advance() {
   if (shelf_.backlogged()) return;
   for (const auto& [key, ack] : std::exchange(withheld_, {}))

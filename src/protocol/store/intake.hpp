@@ -11,6 +11,9 @@ class Intake {
   Intake(StoreId self, Shelf& shelf, Effects& effects) : self_(self), shelf_(shelf), effects_(effects) {}
 
   void handle(Instant now, const Address& from, const ChunkPart& part);
+  /// While a part is arriving, its sender's uploads are not abandoned, and the sender is told so, lest it send it
+  /// again.
+  void handle(Instant now, const LinkReceiving& receiving);
   /// Sends what was withheld, if the disk has caught up.
   void advance();
   void drop_abandoned(Instant now);

@@ -24,6 +24,7 @@ class Store final : public Machine {
   void handle(Instant now, Event event) override {
     std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
                           [&](const LinkBroken& broken) { keeper_.fetcher().handle(now, broken); },
+                          [&](const LinkReceiving& receiving) { intake_.handle(now, receiving); },
                           [&](const DiskResult& result) { disk_.handle(now, result); },
                           [&](const Terminate& asked) { terminate(asked); }, [](const auto&) {}},
                event);

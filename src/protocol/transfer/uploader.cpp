@@ -104,10 +104,7 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   for (auto& [id, route] : routes_) {
     if (route.copies.empty()) continue;
     route.window.set_overdue(overdue_);
-    if (now >= route.timeout_at) {
-      effects.debug("upload_resent", "the store at " + route.address + " is silent");
-      rewind(route, now);
-    }
+    if (now >= route.timeout_at) enquire(now, route, effects);
     if (now < route.resume_at)
       next = std::min(next, route.resume_at);
     else if (!yield)
@@ -126,6 +123,18 @@ std::size_t Uploader::unsent_chunks() const {
 
 bool Uploader::all_count() const {
   return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= kQuorum; });
+}
+
+/// A link loses nothing unless it breaks, so the parts are still on their way, or else their answers were lost. To send
+/// them again would only lengthen the queue of a slow link. An empty part asks the store what it has.
+void Uploader::enquire(Instant now, Route& route, Effects& effects) {
+  effects.debug("upload_resent", "the store at " + route.address + " is silent");
+  for (const Copy& copy : route.copies) {
+    if (copy.sent == copy.received && !copy.finished) continue;
+    const Upload& upload = *copy.upload;
+    effects.send(route.address, Lane::bulk, ChunkPart{upload.name, upload.bytes.size(), upload.hash, copy.sent, {}});
+  }
+  route.timeout_at = now + kSilence;
 }
 
 /// A copy that has arrived whole is followed by an empty part, which asks the store what became of it.

@@ -77,6 +77,7 @@ class Uploader {
   };
 
   void note_received(Upload& upload, StoreId store, u64 bytes);
+  static void enquire(Instant now, Route& route, Effects& effects);
   static void rewind(Route& route, Instant resume_at);
   void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
   void release(std::list<Upload>::iterator upload);

@@ -171,7 +171,7 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
 void CheckpointWriter::adjust_pressure(Instant now) {
   const Instant before = std::exchange(advanced_at_, now);
   const Duration passed = presses(now) ? now - std::max(before, deadline_) : 0s;
-  const bool rises = is_crowded_ || !context_.paced;
+  const bool rises = is_crowded_ || !context_.paced || is_awaited();
   pressure_ = presses(now) ? std::max(pressure_ + (rises ? passed : -passed), 0ns) : 0s;
   uploader_.set_overdue(pressure_);
 }

@@ -12,6 +12,10 @@ namespace {
 
 /// Neighbours cannot get far without this worker, so only strays could reach this.
 constexpr std::size_t kMostEarlyMessages = 65'536;
+/// A spare copy of a bulletin saves a moment if a link stalls. One of more than this would cost a slow link far more.
+constexpr u64 kMostSpareCopyBytes = 32 * KiB;
+/// A slow link that loses a packet brings nothing for a while.
+constexpr Duration kReceivingLasts = 2s;
 
 std::optional<Generation> generation_of(const Message& message) {
   return std::visit(
@@ -38,6 +42,10 @@ class Worker final : public Machine {
                      },
                      [&](LinkStalled& stalled) {
                        if (loop_) loop_->handle(stalled);
+                     },
+                     [&](LinkReceiving& receiving) {
+                       receiving_until_[receiving.lane] = now + kReceivingLasts;
+                       if (loop_) loop_->handle(now, receiving);
                      },
                      [&](JobOutput& output) {
                        model_.handle(output);
@@ -203,7 +211,8 @@ class Worker final : public Machine {
     bulletin.pace = context_.metronome.pace(now);
     const TreePlace place = place_in_tree(*layout.roster, *self);
     for (const Member* child : place.children) effects_.send(child->address, Lane::control, bulletin);
-    if (context_.paced && place.parent == nullptr && place.opposite != nullptr && !is_image) {
+    const bool is_small = !is_image && bulletin.news.size() <= kMostSpareCopyBytes;
+    if (context_.paced && place.parent == nullptr && place.opposite != nullptr && is_small) {
       effects_.send(place.opposite->address, Lane::control, bulletin);
     }
   }
@@ -241,6 +250,9 @@ class Worker final : public Machine {
                     .links_ready = link_warmer_.is_ready(),
                     .leaving = leaving_,
                     .alarm = alarm_};
+    for (const auto& [lane, until] : receiving_until_) {
+      if (now < until) beat.receiving_lanes.push_back(lane);
+    }
     if (loop_) loop_->describe(beat);
     return beat;
   }
@@ -254,6 +266,7 @@ class Worker final : public Machine {
   std::vector<Received> early_;
   /// Of the frames that it has passed on, and that its links still hold.
   std::shared_ptr<std::atomic<u64>> relayed_bytes_ = std::make_shared<std::atomic<u64>>(0);
+  std::map<Lane, Instant> receiving_until_;
   std::string alarm_;
   bool leaving_ = false;
   bool news_ = false;

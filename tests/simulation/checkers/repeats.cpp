@@ -45,7 +45,13 @@ std::map<std::string, u64> RepeatsChecker::pieces_of(const Address& from, const 
   return pieces;
 }
 
+void RepeatsChecker::see_worker(const Member& worker) {
+  if (std::exchange(incarnations_[worker.address], worker.incarnation) == worker.incarnation) return;
+  std::erase_if(links_, [&](const auto& link) { return std::get<1>(link.first) == worker.address; });
+}
+
 void RepeatsChecker::see_queued(const Endpoint& from, const Send& send, Network::Place place) {
+  if (const auto* beat = std::get_if<WorkerBeat>(&send.message)) see_worker(beat->member);
   if (place.number == 1) links_.erase({from.address, send.to, send.lane});
   const std::map<std::string, u64> pieces = pieces_of(from.address, send.message);
   if (pieces.empty()) return;

@@ -13,12 +13,15 @@ class RepeatsChecker {
   void see_fed(const Address& gateway, Term term) { terms_[gateway] = std::max(terms_[gateway], term); }
 
  private:
+  /// What was sent to an earlier process at its address is not on its way to this one.
+  void see_worker(const Member& worker);
   /// The size of each part of a message that may be large, by a name that its copies share.
   std::map<std::string, u64> pieces_of(const Address& from, const Message& message);
 
   /// For each link, the numbers of the packets that hold each piece.
   std::map<std::tuple<Address, Address, Lane>, std::multimap<std::string, u64>> links_;
   std::map<Address, Term> terms_;
+  std::map<Address, Incarnation> incarnations_;
 };
 
 }  // namespace tickgrid::sim

@@ -211,8 +211,7 @@ TEST(FarTooSlowLink, IsKeptIfTheGridWouldFitOnlyWithAnotherThatIsEvicted) {
   EXPECT_EQ(run.events["generation_over"], rollbacks);
 }
 
-/// tests/known_issues/test_simulated.py runs it, and expects it to fail.
-TEST(KnownIssue, TwoFarTooSlowLinksDoNotTakeTurnsIfTheGridNeedsOneOfThem) {
+TEST(FarTooSlowLink, DoesNotTakeTurnsWithAnotherIfTheGridNeedsOneOfThem) {
   Plan plan = steady_plan(4, 40);
   plan.scarce_memory_bytes = 6500 * KiB;
   CappedRun run(plan);
@@ -223,6 +222,31 @@ TEST(KnownIssue, TwoFarTooSlowLinksDoNotTakeTurnsIfTheGridNeedsOneOfThem) {
   run.cap(1, 30'000);
   EXPECT_TRUE(run.saves_beyond(run.referee().state().schedule().horizon(), 1200s));
   EXPECT_EQ(run.events["generation_over"], rollbacks);
+}
+
+TEST(FarTooSlowLink, ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted) {
+  Plan plan = steady_plan(4, 40);
+  plan.scarce_memory_bytes = 6500 * KiB;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(2, 15'000);
+  ASSERT_TRUE(run.saves_soon());
+  const int rollbacks = run.events["generation_over"];
+  run.cap(1, 8'000);
+  for (int save = 0; save < 2; ++save) EXPECT_TRUE(run.saves_beyond(run.referee().state().schedule().horizon(), 2400s));
+  EXPECT_EQ(run.events["generation_over"], rollbacks);
+}
+
+/// No machine can be evicted, and the delays of lost packets look like a queue.
+TEST(SharedSlowLink, IsFilledByTheLastCheckpointThoughItLosesPackets) {
+  Plan plan = steady_plan(2, 400);
+  plan.workers_per_node = 2;
+  plan.stores = 3;
+  plan.run.ticks = 83;
+  CappedRun run(plan);
+  run.referee().slow_nodes.insert(0);
+  run.world().network.impair(0, {.bytes_per_s = 4e6, .loss = 0.2});
+  EXPECT_TRUE(run.saves_beyond(81));
 }
 
 /// The first chunk takes a minute.

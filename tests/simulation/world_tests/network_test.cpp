@@ -25,6 +25,7 @@ class CappedLink : public testing::TestWithParam<bool> {
   CappedLink() {
     for (NodeId node = 0; node <= kPeers; ++node) {
       endpoints_.push_back(network_.open(std::to_string(node), node, [this, node](const Event& event) {
+        if (std::holds_alternative<LinkReceiving>(event)) return;
         const NodeId peer = node == kCapped ? NodeId(std::stoul(std::get<Received>(event).from)) : node;
         arrivals_.push_back({peer, timeline_.now(), total_bytes(&Endpoint::received)});
       }));

@@ -30,6 +30,8 @@ void Puppet::handle(Instant /*now*/, Event event) {
   const std::lock_guard lock(mutex_);
   if (const auto* stall = std::get_if<LinkStalled>(&event)) {
     stall_ = *stall;
+  } else if (const auto* receiving = std::get_if<LinkReceiving>(&event)) {
+    receiving_ = *receiving;
   } else {
     events_.push_back(std::move(event));
   }
@@ -41,6 +43,11 @@ LinkStalled Puppet::next_stall() {
   stall_.reset();
   ensure(arrived_.wait_for(lock, kTestTimeout, [this] { return stall_.has_value(); }), "no link stalled");
   return *stall_;
+}
+
+std::optional<LinkReceiving> Puppet::last_receiving() {
+  const std::lock_guard lock(mutex_);
+  return receiving_;
 }
 
 Event Puppet::next_event() {

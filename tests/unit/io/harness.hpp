@@ -41,6 +41,8 @@ class Puppet : private Machine {
   bool has_events();
   /// Reports of stalled links are kept apart from the events, since they recur and their number depends on timing.
   LinkStalled next_stall();
+  /// So are reports of a message that is arriving.
+  std::optional<LinkReceiving> last_receiving();
 
   /// The value of one sample on its metrics page.
   double metric(const std::string& sample);
@@ -55,6 +57,7 @@ class Puppet : private Machine {
   std::condition_variable arrived_;
   std::deque<Event> events_;
   std::optional<LinkStalled> stall_;
+  std::optional<LinkReceiving> receiving_;
   std::thread thread_;
 };
 

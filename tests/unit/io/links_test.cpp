@@ -161,6 +161,21 @@ TEST(Links, AFloodFromOneAddressDoesNotPushOutAMemberThatIsSlowToGreet) {
   EXPECT_EQ(receiver.next_message<Receipt>().tick, 7);
 }
 
+TEST(Links, AMessageThatIsSlowToArriveIsReported) {
+  Puppet receiver;
+  const Stranger member(receiver.address());
+  member.say(hello_line({.build = build_id(), .cluster = hash_text(""), .lane = Lane::tick, .address = "somewhere:1"}));
+  const EncodedMessage message = put_in_envelope(Probe{1, patterned(3000)});
+  const std::string bytes = message.head + std::string(message.body.text());
+  std::size_t said = 0;
+  for (; said + 1 < bytes.size() && !receiver.last_receiving(); std::this_thread::sleep_for(10ms))
+    member.say(bytes.substr(said++, 1));
+  EXPECT_EQ(receiver.last_receiving().value().peer, "somewhere:1");
+  EXPECT_EQ(receiver.last_receiving().value().lane, Lane::tick);
+  member.say(bytes.substr(said));
+  EXPECT_EQ(receiver.next_message<Probe>().id, 1);
+}
+
 TEST(Links, AnotherAuthorityIsRefused) {
   const TemporaryFolder ours;
   const TemporaryFolder theirs;

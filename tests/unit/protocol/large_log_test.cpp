@@ -10,6 +10,8 @@ namespace {
 
 constexpr double kLinkBytesPerSecond = 12.5e6;
 constexpr u32 kWorkers = 4;
+/// It has a worker, and no coordinator.
+constexpr NodeId kLastNode = kWorkers - 1;
 
 Plan slow_plan() {
   const std::string text =
@@ -53,22 +55,26 @@ class LargeLog : public testing::Test {
     return within(limit, [this, event, before = notes[event]] { return notes[event] > before; });
   }
 
-  /// With inputs that ignite nothing, one after another.
-  void add_inputs(u64 bytes) {
-    ASSERT_TRUE(goes_on_within(20s));
+  /// A large one that ignites nothing.
+  void add_input(u64 number) {
     std::vector<std::string> keys;
     for (int n = 0; n < 2000; ++n) keys.push_back(fmt::format("[{},1000000,1000000,0,0]", 10'000'000 + n));
     const std::string json = fmt::format(R"({{"spot":{{"rounds":1,"keys":[{}]}}}})", fmt::join(keys, ","));
-    for (u64 n = 1; log_bytes < bytes; ++n, log_bytes += json.size()) {
-      Post& post = gateway();
-      post.process.post([&](Instant at) {
-        post.gateway->ask(at, gateway::RequestId{n}, Command::AddInput{std::to_string(n), json});
-      });
-      std::vector<gateway::Answer> answers;
-      ASSERT_TRUE(within(20s, [&] { return !(answers = post.gateway->take_answers()).empty(); }));
-      const auto* refusal = std::get_if<gateway::Refusal>(&answers.front().result);
-      ASSERT_EQ(refusal, nullptr) << refusal->detail;
-    }
+    Post& post = gateway();
+    post.process.post([&](Instant at) {
+      post.gateway->ask(at, gateway::RequestId{number}, Command::AddInput{std::to_string(number), json});
+    });
+    std::vector<gateway::Answer> answers;
+    ASSERT_TRUE(within(20s, [&] { return !(answers = post.gateway->take_answers()).empty(); }));
+    const auto* refusal = std::get_if<gateway::Refusal>(&answers.front().result);
+    ASSERT_EQ(refusal, nullptr) << refusal->detail;
+    log_bytes += json.size();
+  }
+
+  /// One after another.
+  void add_inputs(u64 bytes) {
+    ASSERT_TRUE(goes_on_within(20s));
+    for (u64 n = 1; log_bytes < bytes; ++n) ASSERT_NO_FATAL_FAILURE(add_input(n));
   }
 
   void fill(u64 bytes = 15 * MiB) {
@@ -127,6 +133,34 @@ TEST_F(LargeLog, ALargeInputIsSentOnceAndItsAnswerAgainAfterABreak) {
   ASSERT_TRUE(within(1s, is_answered));
   EXPECT_TRUE(std::holds_alternative<gateway::Done>(answers.front().result));
   EXPECT_EQ(copies, 1);
+}
+
+TEST_F(LargeLog, AWorkerThatNeedsHalfAMinuteForOneEntryIsNotTakenForDeaf) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 1500});
+  ASSERT_NO_FATAL_FAILURE(add_input(1));
+  EXPECT_FALSE(happens_within(30s, "generation_over"));
+  world.network.impair(kLastNode, {});
+  EXPECT_TRUE(goes_on_within(20s));
+  EXPECT_EQ(notes["generation_begun"], 1);
+}
+
+TEST_F(LargeLog, AWorkerThatWouldNeedManyMinutesForOneEntryIsDropped) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 1500});
+  for (u64 n = 1; n <= 10; ++n) ASSERT_NO_FATAL_FAILURE(add_input(n));
+  EXPECT_TRUE(happens_within(50s, "generation_begun"));
+  EXPECT_TRUE(goes_on_within(10s));
+}
+
+TEST_F(LargeLog, ASlowLinkCarriesEachInputOnce) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 100'000});
+  for (u64 n = 1; n <= 10; ++n) ASSERT_NO_FATAL_FAILURE(add_input(n));
+  ASSERT_TRUE(goes_on_within(60s));
+  ASSERT_TRUE(goes_on_within(60s));
+  const Traffic& received = cluster.posts_of(Role::worker).back()->process.endpoint().received[raw(Lane::control)];
+  EXPECT_LT(received.bytes, 1.5 * double(log_bytes));
 }
 
 TEST_F(LargeLog, ArchivingItDelaysNoTickAndRepeatsNoPart) {

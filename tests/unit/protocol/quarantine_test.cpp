@@ -54,6 +54,23 @@ class QuarantineTest : public testing::Test {
 
 using testing::ElementsAre;
 
+TEST_F(QuarantineTest, OnlyALinkThatIsFullIsClosedToRelays) {
+  find_slow(1, SlowCause::link);
+  ASSERT_THAT(shares(), ElementsAre(0));
+  EXPECT_THAT(quarantine.slow_links(), ElementsAre());
+  quarantine.add_too_slow_to_save(now, "0");
+  EXPECT_THAT(quarantine.slow_links(), ElementsAre("0"));
+}
+
+TEST_F(QuarantineTest, OneThatHeldUpTheSavingReturnsUnprobedOnlyIfTheRunHaltsForMemory) {
+  find_slow(0, SlowCause::link);
+  quarantine.add_too_slow_to_save(now, "0");
+  is_short_of_room = true;
+  EXPECT_EQ(wait_for_change(1s), 5min);
+  quarantine.note_halt_for_memory();
+  EXPECT_LE(wait_for_change(1s), 10s);
+}
+
 TEST_F(QuarantineTest, OnlyTheMachineThatDelaysTicksIsEvicted) {
   find_slow(1, SlowCause::processor);
   EXPECT_THAT(shares(), ElementsAre(0));

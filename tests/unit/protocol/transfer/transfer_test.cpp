@@ -52,9 +52,21 @@ TEST_F(UploaderTest, KeepsAWindowOpenOnlyForAStoreThatAnswers) {
   uploader.keep_windows_open(MiB);
   uploader.add(large.ref, large.bytes, kStores);
   EXPECT_EQ(after(0ms), (Lines{"s0: part 0+204800", "s1: part 0+204800", "s2: part 0+204800"}));
+  for (const StoreLocation& store : kStores) uploader.handle(now, LinkBroken{store.address, Lane::bulk});
   EXPECT_EQ(after(2s), (Lines{"s0: part 0+16384", "s1: part 0+16384", "s2: part 0+16384"}));
   uploader.handle(now, large.ack(1, receiving, 16384));
   EXPECT_EQ(after(0ms), Lines{"s1: part 16384+188416"});
+}
+
+TEST_F(UploaderTest, AsksASilentStoreWhatItHasAndSendsAgainOnlyWhatItLacks) {
+  const Chunk large{std::string(200 * KiB, 'x')};
+  uploader.keep_windows_open(MiB);
+  uploader.add(large.ref, large.bytes, kStores);
+  after(0ms);
+  EXPECT_EQ(after(2s), (Lines{"s0: part 204800+0", "s1: part 204800+0", "s2: part 204800+0"}));
+  uploader.handle(now, large.ack(0, receiving, 204800));
+  uploader.handle(now, large.ack(1, ChunkAck::State::failed, 0));
+  EXPECT_EQ(after(500ms), Lines{"s1: part 0+204800"});
 }
 
 class FetcherTest : public testing::Test {

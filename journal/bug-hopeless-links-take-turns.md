@@ -1,0 +1,25 @@
+# Two machines with hopeless links were dropped in turn
+
+**How it showed.** Two of four machines had links of 30 kB/s or less, and the grid needed the memory of three. They were dropped in turn, with a rollback each time,
+and nothing was saved. Found by a second reader of [an earlier fix](bug-slow-link-stops-saving.md).
+
+**Cause.** There were two.
+
+- Every limit on silence counted whole messages. A frame that needed 25 s made its sender "cut off", a part of the saved tick made the stores "unreachable", and a store gave up
+  on an upload whose next part needed 4 s. Such verdicts are acted on even if the grid then needs a machine that was evicted for being slow.
+- The evicted machine was let back untested because the rest were crowded, and its share grew with time alone, since the ticks were too few to show a symptom.
+  The balancer then moved megabytes over both links.
+
+**Fix.** A link now reports a message that is still arriving (`LinkReceiving`), and a worker's heartbeat lists the lanes on which that happens.
+
+- A wait on such a lane counts for a tenth. It still counts, so that a link which breaks amid every attempt is dropped in the end. Slowness is left to `Holdups`, which
+  drops a machine only if the rest can do without every slow one.
+- A store keeps the uploads of a sender whose part is arriving, and a loader stays with a store whose part is.
+- A machine that has held up the saving returns only by passing the probe, or if the run has halted for memory. No link is tried with more while the saving is 15 s late.
+
+With the needed link at 30, 15 or 8 kB/s, there is now no rollback, and the run saves about every 7, 10 or 25 minutes.
+
+**Tests.** `FarTooSlowLink.DoesNotTakeTurnsWithAnotherIfTheGridNeedsOneOfThem` and `ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted` fail without the fix.
+`Links.AMessageThatIsSlowToArriveIsReported` checks the report on a real socket.
+
+**Cost.** A heartbeat has one more list. If no checkpoint is due, a link that only trickles can hold a tick up for 250 s, where it was dropped after 25.
