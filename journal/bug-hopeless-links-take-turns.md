@@ -14,7 +14,8 @@ and nothing was saved. Found by a second reader of [an earlier fix](bug-slow-lin
 
 - A wait on such a lane counts for a tenth. It still counts, so that a link which breaks amid every attempt is dropped in the end. Slowness is left to `Holdups`, which
   drops a machine only if the rest can do without every slow one.
-- A store keeps the uploads of a sender whose part is arriving, and a loader stays with a store whose part is.
+- A store keeps the uploads of a sender whose part is arriving. We also let a loader stay with a store whose part was arriving, and took that back,
+  since sound workers then stayed with the slow machine's store.
 - A machine that has held up the saving returns only by passing the probe, or if the run has halted for memory. No link is tried with more while the saving is 15 s late.
 
 With the needed link at 30, 15 or 8 kB/s, there is now no rollback, and the run saves about every 7, 10 or 25 minutes.

@@ -49,21 +49,10 @@ std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerBeat& be
   return waits;
 }
 
-std::optional<Lane> Blockage::lane_of(Need need) {
-  switch (need) {
-    case Need::schedule:
-    case Need::load_order:
-    case Need::branch_reports:
-      return Lane::control;
-    case Need::chunks:
-      return Lane::bulk;
-    case Need::frames:
-    case Need::pages:
-      return Lane::tick;
-    case Need::own_report:
-      break;
-  }
-  return std::nullopt;
+/// A worker's own report may be waiting for the news of a new leader.
+Lane Blockage::lane_of(Need need) {
+  if (need == Need::chunks) return Lane::bulk;
+  return need == Need::frames || need == Need::pages ? Lane::tick : Lane::control;
 }
 
 void Blockage::hear(Instant now, const WorkerBeat& beat) {
@@ -74,8 +63,7 @@ void Blockage::hear(Instant now, const WorkerBeat& beat) {
   for (auto& [need, wait] : waits) {
     TimedWait& known = waits_.try_emplace({id, need}, TimedWait{.heard_at = now}).first->second;
     Duration passed = std::min(now - known.heard_at, kLongestBeatGap);
-    if (const std::optional<Lane> lane = lane_of(need); lane && beat.is_receiving(*lane))
-      passed /= kPatienceWhileReceiving;
+    if (beat.is_receiving(lane_of(need))) passed /= kPatienceWhileReceiving;
     const Duration length = known.wait == wait ? known.length + passed : 0s;
     known = {beat.member, std::move(wait), now, length};
   }

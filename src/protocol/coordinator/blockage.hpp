@@ -46,8 +46,8 @@ class Blockage {
     Duration length{};
   };
 
-  /// The lane on which it comes to the worker.
-  static std::optional<Lane> lane_of(Need need);
+  /// The lane on which a slow message would hold it up.
+  static Lane lane_of(Need need);
   std::map<Need, Wait> waits_of(const WorkerBeat& beat) const;
   const Member* member_of(WorkerId worker) const;
   bool stores_can_serve() const;

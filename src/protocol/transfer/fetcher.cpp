@@ -91,14 +91,6 @@ void Fetcher::handle(Instant now, const LinkBroken& broken) {
   }
 }
 
-void Fetcher::handle(Instant now, const LinkReceiving& receiving) {
-  if (receiving.lane != Lane::bulk) return;
-  for (auto& [name, wanted] : wanted_) {
-    if (wanted.source && sources_.at(*wanted.source).location.address == receiving.peer)
-      wanted.due = now + patience(wanted.silences);
-  }
-}
-
 Instant Fetcher::advance(Instant now, Effects& effects) {
   std::size_t under_way = fetched_.size();
   const LogIndex newest = newest_within_reach();

@@ -29,8 +29,6 @@ class Fetcher {
   void handle(Instant now, const ChunkPart& part);
   void handle(Instant now, const ChunkMissing& missing);
   void handle(Instant now, const LinkBroken& broken);
-  /// A store whose part is arriving is not silent. To ask another would only add to the queue on a slow link.
-  void handle(Instant now, const LinkReceiving& receiving);
   /// Returns when to be called next.
   Instant advance(Instant now, Effects& effects);
 

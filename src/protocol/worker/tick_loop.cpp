@@ -102,10 +102,6 @@ Fetcher* TickLoop::fetcher() const {
   return loading != nullptr ? loading->fetcher.get() : nullptr;
 }
 
-void TickLoop::handle(Instant now, const LinkReceiving& receiving) {
-  if (fetcher() != nullptr) fetcher()->handle(now, receiving);
-}
-
 void TickLoop::handle(Instant now, const LinkBroken& broken) {
   if (fetcher() != nullptr) fetcher()->handle(now, broken);
   checkpoint_.handle(now, broken);

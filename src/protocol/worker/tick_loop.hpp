@@ -26,7 +26,6 @@ class TickLoop {
 
   void handle(Instant now, const Address& from, Message message);
   void handle(Instant now, const LinkBroken& broken);
-  void handle(Instant now, const LinkReceiving& receiving);
   void handle(const LinkStalled& stalled) { relay_.handle(stalled); }
   void handle(Instant now, JobOutput& output);
   /// Throws the job's error: one of the model's, or a Violation.

@@ -43,10 +43,7 @@ class Worker final : public Machine {
                      [&](LinkStalled& stalled) {
                        if (loop_) loop_->handle(stalled);
                      },
-                     [&](LinkReceiving& receiving) {
-                       receiving_until_[receiving.lane] = now + kReceivingLasts;
-                       if (loop_) loop_->handle(now, receiving);
-                     },
+                     [&](LinkReceiving& receiving) { receiving_until_[receiving.lane] = now + kReceivingLasts; },
                      [&](JobOutput& output) {
                        model_.handle(output);
                        if (loop_) loop_->handle(now, output);
