@@ -17,6 +17,7 @@ and nothing was saved. Found by a second reader of [an earlier fix](bug-slow-lin
 - A store keeps the uploads of a sender whose part is arriving. We also let a loader stay with a store whose part was arriving, and took that back,
   since sound workers then stayed with the slow machine's store.
 - A machine that has held up the saving returns only by passing the probe, or if the run has halted for memory. No link is tried with more while the saving is 15 s late.
+- A checkpoint can now get through during a slow hand-over. That save no longer cuts short the doubled time to hand over, which cost `ThatFollowsTheTilesIsGivenLongerAfterEachRollback` a rollback.
 
 With the needed link at 30, 15 or 8 kB/s, there is now no rollback, and the run saves about every 7, 10 or 25 minutes.
 

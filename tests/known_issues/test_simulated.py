@@ -9,8 +9,8 @@ from harness.local import TICKGRID
 
 # Each with a seed that has failed it, which is tried first.
 SLOW_MACHINE_SCENARIOS = {
-    "GapsStayShortLongAfterALinkIsCappedWithFewTiles": 14,
-    "HalfAProcessorAndSomeLossAreNamedAndRelieved": 27,
+    "GapsStayShortLongAfterALinkIsCappedWithFewTiles": 32,
+    "HalfAProcessorAndSomeLossAreNamedAndRelieved": 6,
     "UnequalMachinesWithStallsAndForcedMovesAreLeftAlone": 46,
 }
 

@@ -57,7 +57,8 @@ void Holdups::note_saved_tick(Instant now) {
   if (is_new || context_.schedule().recorded() <= saved_tick_ || now < unsaved_since_) unsaved_since_ = now;
   if (!is_new) return;
   waits_.clear();
-  drops_ = 0;
+  // A save that the culprits have held up does not cut short their time to hand over.
+  if (culprits_.empty()) drops_ = 0;
 }
 
 void Holdups::hear(Instant now, const WorkerBeat& beat) {

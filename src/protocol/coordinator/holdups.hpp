@@ -72,7 +72,7 @@ class Holdups {
   Instant blamed_at_;
   /// Since when the run has been doing the work that a rollback would undo.
   Instant unsaved_since_ = kNever;
-  /// How many generations have ended on culprits since a tick was last saved.
+  /// How many generations have ended on culprits since a tick was last saved without any.
   u32 drops_ = 0;
 };
 
