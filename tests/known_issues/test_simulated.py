@@ -26,3 +26,11 @@ def assert_passes(program, test, seed):
 def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
     for seed in [SLOW_MACHINE_SCENARIOS[scenario], *range(2, 42)]:
         assert_passes("slow_machine_tests", scenario, seed)
+
+
+@pytest.mark.xfail(strict=False, reason="each worker of a machine is sent copies of its own")
+def test_large_inputs_cost_no_rollback_on_a_slow_link_that_several_workers_share():
+    """A change to the protocol gives this seed another story."""
+    command = [Path(TICKGRID).with_name("simulate"), "--large-inputs", "--replay", "163"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
