@@ -57,7 +57,8 @@ void Holdups::note_saved_tick(Instant now) {
   if (is_new || context_.schedule().recorded() <= saved_tick_ || now < unsaved_since_) unsaved_since_ = now;
   if (!is_new) return;
   waits_.clear();
-  drops_ = 0;
+  // A save that the culprits have held up does not cut short their time to hand over.
+  if (culprits_.empty()) drops_ = 0;
 }
 
 void Holdups::hear(Instant now, const WorkerBeat& beat) {
@@ -69,6 +70,10 @@ void Holdups::hear(Instant now, const WorkerBeat& beat) {
 
   const Member& self = beat.member;
   const bool uploads = beat.upload_lags && checkpoints_.awaits(self.id);
+  if (beat.position.index < context_.state().position().index && beat.is_receiving(Lane::control)) {
+    Wait& wait = waits_[{self.id, self.id}];
+    wait = {{self.machine}, wait.length + passed, wait.blamed + passed};
+  }
   if (uploads || beat.activity.awaits_stores) {
     // A fault of the stores is never blamed on the workers, not even after it is over.
     const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now) : is_being_served(now, beat);
