@@ -7,13 +7,13 @@ namespace {
 
 constexpr i64 kTrustedConnectionsPerWeight = 64;
 
-std::size_t descriptor_limit() {
+}  // namespace
+
+std::size_t most_descriptors() {
   rlimit limit{};
   ensure(::getrlimit(RLIMIT_NOFILE, &limit) == 0, "cannot read the limit on file descriptors");
   return limit.rlim_cur;
 }
-
-}  // namespace
 
 Source source_of(const asio::ip::address& address) {
   if (address.is_v4()) return address.to_string();
@@ -42,7 +42,7 @@ void ConnectionTable::Remove::operator()(Entry* entry) const {
   delete entry;
 }
 
-ConnectionTable::ConnectionTable(std::size_t capacity) : capacity_(std::min(capacity, descriptor_limit() / 4)) {}
+ConnectionTable::ConnectionTable(std::size_t capacity) : capacity_(std::min(capacity, most_descriptors() / 4)) {}
 
 void ConnectionTable::update(const Source& source, auto&& change) {
   Group& group = groups_[source];

@@ -17,6 +17,9 @@ Source source_of(const asio::ip::address& address);
 /// Empty if the peer has gone already.
 Source source_of(const Tcp::socket& socket);
 
+/// How many files the process may have open.
+std::size_t most_descriptors();
+
 /// A bounded set of connections that never refuses a new one, so that nobody can lock others out by filling it. When it
 /// is full, the source that holds the most connections loses its oldest. For one thread at a time.
 class ConnectionTable {

@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t kMostStrangers = 1024;
 constexpr Duration kHandshakeTimeout = 10s;
 
+/// A supervisor has up to six of these ports, and needs descriptors for itself while all of them are full.
+std::size_t most_strangers() { return std::min(kMostStrangers, most_descriptors() / 16); }
+
 }  // namespace
 
 void MemberStream::shake_hands(asio::ssl::stream_base::handshake_type side, std::function<void(ErrorCode)> done) {
@@ -32,7 +35,7 @@ struct MemberServer::Stranger {
 };
 
 MemberServer::MemberServer(const Address& address, TlsContext tls, Handler serve)
-    : tls_(std::move(tls)), serve_(std::move(serve)), admission_(kMostStrangers), listener_(context_, address) {
+    : tls_(std::move(tls)), serve_(std::move(serve)), admission_(most_strangers()), listener_(context_, address) {
   listener_.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
     // No role shares this thread, and any rest would leave members in the kernel's queue behind strangers.

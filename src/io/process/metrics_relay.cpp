@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kPatience = 2s;
 
 /// Empty unless all of it came in time. In HTTP/1.0 the page is all that follows the head.
-std::string fetch_page(const Path& target) {
+std::string fetch_page(const Path& target) try {
   asio::io_context context(1);
   Tcp::socket socket = connect_to_socket_file(context.get_executor(), target);
   ErrorCode error;
@@ -24,6 +24,8 @@ std::string fetch_page(const Path& target) {
   const std::size_t head_end = answer.find("\r\n\r\n");
   if (error != asio::error::eof || !answer.starts_with("HTTP/1.0 200") || head_end == std::string::npos) return "";
   return answer.substr(head_end + 4);
+} catch (const std::exception&) {
+  return "";  // The supervisor is short of descriptors, and must outlive that.
 }
 
 }  // namespace
