@@ -22,3 +22,7 @@ Now they have only sockets there too, in `etcd/`. The coordinators, the supervis
 `processes.json` lists, for other tools, so these do not answer while it is paused. That costs it six threads. `tests/cluster/test_etcd_access.py` and `test_kept_ports.py` fail without it.
 
 **Still open** (`tests/known_issues/test_insecure_etcd.py`). With `--insecure` nothing tells a stranger from a member, so no guard could turn away the one and serve the other.
+
+**What that broke.** Found by a tester of the fix. Each guarded port could hold a quarter of the supervisor's descriptors, and `up` now had six. With a hard limit of 4,096 a stranger
+used them all up, and the next scrape of etcd's metrics aborted `up`. Each port now holds at most a sixteenth, and such a scrape is answered with 503.
+`tests/cluster/test_shortages.py` has a test for each, and both fail without the fix.

@@ -24,5 +24,5 @@ machine's store has a witness, and nobody founds etcd again while most of the ru
 `--trust-etcd-disk` is given too. `up` has no such option. Stores on machines without etcd are [seen by the leader](bug-empty-stores-confirm-any-log.md).
 
 And a survivor that had been put back without its `stamp` passed for blank, so the two empty members founded a rival cluster beside it.
-With the option, a member whose log has seen an election is no longer blank, and one that is blank founds nothing again.
+A member whose log has seen an election is no longer blank, and with the option one that is blank founds nothing again.
 `test_etcd_refounding.py` has a test for each, and both failed before.

@@ -65,7 +65,7 @@ as one full disk, changes nothing in the comparison. While it is left out it doe
 **Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own.
 
 **Founding.** An empty machine cannot tell a new cluster from an old one whose other members are down. So founding takes
-evidence from all of them: each supervisor says that its folder has no stamp. The
+evidence from all of them: each supervisor says that its folder has no stamp, and [no log that has seen an election](bug-founding-beside-unstamped-members.md). The
 price is that a new cluster waits for all of etcd's machines, not a majority.
 
 **Ports.** A disk remembers its peers' addresses, and `up` takes whichever ports are free. Its members therefore talk over

@@ -118,6 +118,27 @@ def test_a_member_whose_data_is_damaged_comes_back_as_somebody_new(etcd):
     etcd.assert_nothing_lost()
 
 
+def test_a_promotion_whose_answer_was_missed_is_still_announced(etcd):
+    etcd.await_whole()
+    victim, other, _ = etcd.members()
+    freeze(victim["pid"])
+    shutil.rmtree(Path(victim["data_dir"]) / "member")
+    os.kill(victim["pid"], signal.SIGKILL)
+    eventually("it to be started again", lambda: len(etcd.members()) == 3 and victim not in etcd.members())
+    freeze(etcd.cluster.up.pid)
+
+    def all_vote():
+        seats = (call(other, "cluster/member/list") or {}).get("members", [])
+        learners = [seat["ID"] for seat in seats if seat.get("isLearner")]
+        for learner in learners:
+            call(other, "cluster/member/promote", ID=learner)
+        return seats and not learners
+
+    eventually("its promotion", all_vote)
+    etcd.cluster.up.send_signal(signal.SIGCONT)
+    eventually("the announcement", lambda: "votes again" in etcd.cluster.complaints())
+
+
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_a_forgetful_member_and_a_lagging_one_elect_nobody(etcd, tmp_path, disk):
     forgetful, lagging, leader = etcd.leader_last()

@@ -143,6 +143,21 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
     assert_right_so_far(cluster, endless)
 
 
+def test_an_empty_disk_founds_nothing_beside_members_that_crashed_before_their_first_stamp(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
+    cluster.start(0, 1, 2)
+    saved = cluster.await_tick(10, "saved_tick")["saved_tick"]
+    cluster.crash()
+    shutil.rmtree(cluster.data(0))
+    (cluster.folder / "node-0.log").unlink()
+    for number in (1, 2):
+        (cluster.data(number) / "etcd" / "stamp").unlink(missing_ok=True)
+    cluster.start(0, 1, 2)
+    eventually("it to rejoin", lambda: "rejoins as a learner" in cluster.said(0))
+    assert "ID mismatch" not in (cluster.data(0) / "logs" / "etcd-0.log").read_text()
+    cluster.await_tick(saved + 20, "saved_tick")
+
+
 @pytest.fixture
 def crashed(machines, endless):
     """Three machines that have saved a tick and stamped etcd's disks, and have then all been killed."""

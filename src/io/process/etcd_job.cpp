@@ -247,10 +247,11 @@ class EtcdJob final : public Service {
 
   Standing standing() const {
     const WalReading reading = log();
-    // A survivor may have been put back without its stamp, and the others must not found a cluster beside its own.
-    const bool is_survivor = may_refound_ && reading.position.term > kFoundingTerm;
+    // The first stamp comes after the first writes, and a survivor may have been put back without its own. The others
+    // must not found a cluster beside either.
+    const bool has_seen_an_election = reading.position.term > kFoundingTerm;
     std::error_code unreadable;
-    return {.blank = !disk_.stamp_ms() && !is_survivor,
+    return {.blank = !disk_.stamp_ms() && !has_seen_an_election,
             .cleared = cleared_,
             .served = served_,
             .joining = is_leaving_ || disk_.is_joining(),
@@ -521,7 +522,7 @@ class EtcdJob final : public Service {
   bool win_vote() {
     // A learner refuses this call.
     if (admin_of(seat_).healthy()) {
-      disk_.set_joining(false);
+      end_joining();  // The answer to its promotion may have come too late.
       cleared_ = true;
       is_excused_ = false;
       failed_starts_ = 0;
@@ -539,13 +540,18 @@ class EtcdJob final : public Service {
     try {
       if (const auto self = find_self(others().members()); self && self->learner) {
         others().promote(self->id);
-        disk_.set_joining(false);
-        say("has caught up, and votes again");
+        end_joining();
       }
     } catch (const EtcdError&) {
       // It has not caught up yet, or there is no quorum just now.
     }
     return false;
+  }
+
+  void end_joining() {
+    const bool was_joining = disk_.is_joining();
+    disk_.set_joining(false);
+    if (was_joining) say("has caught up, and votes again");
   }
 
   Invocation as_seated(const std::string& state) const {
