@@ -21,3 +21,7 @@ tell that from having been suspended. Likewise if two stores of three lose their
 
 Two tests demanded what has been given up. In transcript 57 the store that returns is now killed under a supervisor that knows its disk. The planned restart of a `node` has gone from
 `test_trusted_log.py` to `tests/known_issues/test_two_of_three.py`, and a `node` no longer hands over the lead, which served only that case.
+
+**Later.** Found by a tester of this fix, on real processes: if a machine joined while three stores of seven were carrying on without the rest, its store had the roll called, which
+they could never answer. The run halted, and `trust-log` was refused. A new store that the log does not list is now ignored until most of the listed ones are heard, before which it could
+not be listed anyway (transcript 190). A listed store that returns still has the roll called, so the run may then need more stores, or the operator's word.

@@ -57,7 +57,7 @@ void Leader::handle(Instant now, Received received) {
                  [&](StoreBeat& beat) {
                    cross_check(beat);
                    weigh_strangers();
-                   if (doubt_) return;
+                   if (doubt_ || notary_.keeps_waiting(beat)) return;
                    if (notary_.is_new(beat) && context_.begun()) call_roll(now);
                    notary_.hear(beat);
                    if (notary_.trusts_log()) custodian_.hear(beat);

@@ -149,6 +149,11 @@ bool Notary::is_new(const StoreBeat& beat) const {
   return !beat.is_current && (known == newcomers_.end() || known->second.incarnation != beat.incarnation);
 }
 
+bool Notary::keeps_waiting(const StoreBeat& beat) const {
+  const bool is_listed = std::ranges::count(context_.books().stores, beat.location.id, &StoreLocation::id) > 0;
+  return is_new(beat) && !is_listed && trusted_ && context_.begun() && !is_witnessed(LogIndex{});
+}
+
 void Notary::note_newcomer(const StoreBeat& beat) {
   if (is_new(beat)) newcomers_[beat.location.id] = {beat.incarnation, context_.log.writes_begun() + 1};
 }

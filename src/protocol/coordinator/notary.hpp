@@ -34,6 +34,9 @@ class Notary {
 
   /// Whether this is the first beat to be heard from a process that may have an old disk.
   bool is_new(const StoreBeat& beat) const;
+  /// Whether that process is ignored for now. It could not be listed while most listed stores are away, and a roll call
+  /// for it would only keep the others from carrying on without them.
+  bool keeps_waiting(const StoreBeat& beat) const;
   void hear(const StoreBeat& beat);
   /// Call when etcd has confirmed a write, unless the log is in doubt.
   void confirmed();
