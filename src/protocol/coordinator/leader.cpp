@@ -58,6 +58,7 @@ void Leader::handle(Instant now, Received received) {
                    cross_check(beat);
                    weigh_strangers();
                    if (doubt_ || notary_.keeps_waiting(beat)) return;
+                   if (notary_.is_new(beat)) refuse_waiting_trust(beat.location.id);
                    if (notary_.is_new(beat) && context_.begun()) call_roll(now);
                    notary_.hear(beat);
                    if (notary_.trusts_log()) custodian_.hear(beat);
@@ -203,7 +204,8 @@ bool Leader::handle(Instant now, const TransactionResult& result) {
 void Leader::call_roll(Instant now) {
   notary_.call_roll(now);
   for (auto& [key, request] : requests_) {
-    const bool rests_on_log = !std::holds_alternative<Command::Drain>(request.action);
+    const bool rests_on_log = !std::holds_alternative<Command::Drain>(request.action) &&
+                              !std::holds_alternative<Command::TrustLog>(request.action);
     if (rests_on_log && !request.is_told) request.reply.reset();
   }
 }

@@ -87,6 +87,8 @@ class Leader {
   /// Whether the intent, as it is now, can no longer be lost.
   bool is_intent_witnessed() const;
   std::optional<CommandReply> trust_log(const Request& request);
+  /// The operator's word waits for etcd, and says nothing of a disk on which a store has started since.
+  void refuse_waiting_trust(StoreId started);
   std::optional<CommandReply> drain(WorkerId worker);
   /// Whether the worker says so, or has been asked to and may not have heard yet.
   bool is_leaving(const WorkerBeat& beat) const;

@@ -135,6 +135,15 @@ std::optional<CommandReply> Leader::trust_log(const Request& request) {
   return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
 }
 
+void Leader::refuse_waiting_trust(StoreId started) {
+  for (auto& [key, request] : requests_) {
+    if (request.reply || !std::holds_alternative<Command::TrustLog>(request.action)) continue;
+    request.reply = CommandReply{
+        .outcome = Outcome::conflict,
+        .detail = fmt::format("store {} has started meanwhile; see /v1/status, and check its disk", raw(started))};
+  }
+}
+
 /// The wish to leave is kept by the worker itself, so that it outlives this leader.
 std::optional<CommandReply> Leader::drain(WorkerId worker) {
   const auto& workers = context_.roll.workers();
