@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kDeadline = 25s;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
+/// While a message is arriving, a wait counts for this much less. The link works, and Holdups judges its speed. But one
+/// that breaks in the midst of every attempt must not be waited for without end.
+constexpr u32 kPatienceWhileReceiving = 10;
 constexpr Duration kProbeEvery = 2s;
 /// A worker asks again within this time, however long its stores have been silent.
 constexpr Duration kLoadersTurn = 6s;
@@ -51,6 +54,12 @@ std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerBeat& be
   return waits;
 }
 
+/// A worker's own report may be waiting for the news of a new leader.
+Lane Blockage::lane_of(Need need) {
+  if (need == Need::chunks) return Lane::bulk;
+  return need == Need::frames || need == Need::pages ? Lane::tick : Lane::control;
+}
+
 void Blockage::hear(Instant now, const WorkerBeat& beat) {
   const WorkerId id = beat.member.id;
   std::map<Need, Wait> waits = waits_of(beat);
@@ -58,7 +67,9 @@ void Blockage::hear(Instant now, const WorkerBeat& beat) {
     at = waits.contains(at->first.second) ? std::next(at) : waits_.erase(at);
   for (auto& [need, wait] : waits) {
     TimedWait& known = waits_.try_emplace({id, need}, TimedWait{.heard_at = now}).first->second;
-    const Duration length = known.wait == wait ? known.length + std::min(now - known.heard_at, kLongestBeatGap) : 0s;
+    Duration passed = std::min(now - known.heard_at, kLongestBeatGap);
+    if (beat.is_receiving(lane_of(need))) passed /= kPatienceWhileReceiving;
+    const Duration length = known.wait == wait ? known.length + passed : 0s;
     known = {beat.member, std::move(wait), now, length};
   }
 }

@@ -29,8 +29,9 @@ Status Leader::status(Instant now) const {
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
                 .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
-                .at_rest = recovery_.may_be_cold() ? is_stopped_at_start() && is_intent_witnessed()
-                                                   : publisher_.tick() == context_.rest_tick() && held,
+                .at_rest = recovery_.may_be_cold()
+                               ? is_stopped_at_start() && is_intent_witnessed()
+                               : (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held,
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
@@ -60,7 +61,7 @@ std::optional<Ending> Leader::ending(Instant now) const {
   if (!is_finished && books.intent != Intent::stop) return Ending{term};
   if (!context_.saved_is_held()) return std::nullopt;
   if (is_finished) return Ending{term, Ending::Kind::finished, saved};
-  if (saved < publisher_.tick()) return std::nullopt;
+  if (saved < publisher_.tick() && !recovery_.is_out_of_memory()) return std::nullopt;
   const Status run = status(now);
   if (!run.at_rest || run.phase != RunPhase::halted) return std::nullopt;
   return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
@@ -172,8 +173,11 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
     if (saved >= context_.last_tick() && !missing.empty()) return {halted, missing};
   }
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
-  if (stall && stall->is_blocked) return {halted, stall->reason};
-  const auto stall_or = [&](const std::string& usual) { return stall ? stall->reason : usual; };
+  const bool is_stuck = stall && stall->is_unusual;
+  if (is_stuck && stall->is_blocked) return {halted, stall->reason};
+  const auto stall_or = [&](const std::string& usual) {
+    return is_stuck || (stall && usual.empty()) ? stall->reason : usual;
+  };
   const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);
   if (cold) return {starting, stall_or(beginning)};
   if (publisher_.tick() < context_.books().replay_through) {
@@ -181,7 +185,7 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
                                              context_.books().replay_through))};
   }
   // A checkpoint may only be waiting for the tick that stands still.
-  if (stall && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
+  if (is_stuck && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
   std::string trouble = checkpoints_.trouble(now);
   const bool begins = publisher_.tick() < schedule.generation_first_tick();
   if (trouble.empty()) return {running, stall_or(begins ? beginning : describe_health())};
