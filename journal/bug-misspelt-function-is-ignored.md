@@ -7,9 +7,9 @@
 **The fix.** If a model lacks an optional function, `misspellings.hpp` asks for every name that is one slip away from it, and for a few likely others, such as
 `is_habitable` and `addInput`. A public member of such a name that can be called as the real one can is a compile error, which names the function that was meant.
 
-A name that is further off is still just another member, and `check` lists the functions that it did not find. To catch those too, every model would have to
-declare all four functions, or say which it leaves out. `tests/known_issues/test_misnamed_function.py` shows it.
+A name that was further off was still just another member, until [models had to say which functions they omit](bug-misnamed-function-is-ignored.md).
 
-**The tests.** `tests/api/test_compile_errors.py` has each kind of slip, and helpers with similar names that must still compile.
+**The tests.** `tests/api/test_compile_errors.py` has each kind of slip, and helpers with similar names that must still compile. Without
+the four assertions that use `misspellings.hpp`, each of the four slips fails its test.
 
 **The cost.** The example takes about 0.1 s longer to compile. A helper with such a name and signature must be renamed or made private.

@@ -18,6 +18,7 @@ class Blight {
   static constexpr std::tuple fields{Field{"sickness", &Cells::sickness, Visibility::near}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"sick"}, Total{"spores"}};
+  static constexpr std::array omits{Optional::habitable, Optional::pages, Optional::describe};
 
   struct Far {
     std::uint32_t vigour;

@@ -1,4 +1,5 @@
-// Finds an optional function whose name is misspelt. Models need nothing from this file: model_checks.hpp applies it.
+// Finds an optional function whose name is misspelt, even if the model still lists the right name in `omits`. Models
+// need nothing from this file: model_checks.hpp applies it.
 //
 // C++ cannot list the members of a class, so this asks for each name that is one slip away: a letter that is left out,
 // added, changed or swapped with the next. A member counts only if it is public and can be called as the real one can.

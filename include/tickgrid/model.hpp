@@ -7,6 +7,7 @@
 //   static constexpr std::tuple fields{Field{...}};  one Field for each plane of Cells
 //   static constexpr Neighbourhood neighbourhood;
 //   static constexpr std::array totals{Total{...}};
+//   static constexpr std::array omits{Optional::pages, ...};   those of the last four functions below that it lacks
 //   explicit Model(const Setup&);
 //   bool ignites(Square, Tick);   might a cell in the square become active in that tick with no message?
 //   void step(Tile<Model>&);      or step(Tile<Model>&, auto simd), with a type from simd.hpp
@@ -22,8 +23,8 @@
 //   std::vector<PageNumber> pages(Square) const;   the imported pages that step() may read for tiles in the square
 //   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
-// One of these that cannot be called as shown, or whose name is wrong by a letter, is a compile error. Under any other
-// name it is just another member, so `tickgrid check` lists those that it did not find.
+// Each of those four must either be there, as shown, or be listed in `omits`. Anything else is a compile error, so that
+// a function with a wrong name is not ignored. A model that has all four needs no `omits`.
 //
 // Each thread has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.

@@ -72,6 +72,23 @@ template <class M>
 concept HasDescribe = requires(const M& model) { model.describe(); };
 
 template <class M>
+constexpr bool omits(Optional function) {
+  if constexpr (requires { M::omits; }) {
+    return std::ranges::count(M::omits, function) > 0;
+  } else {
+    return false;
+  }
+}
+
+/// C++ cannot list a class's members, so a function with a wrong name shows only in that the right one is missing.
+#define TICKGRID_HAS_OR_OMITS(M, Has, hook)                                                            \
+  static_assert(Has<M> || omits<M>(Optional::hook),                                                    \
+                "the model has no `" #hook                                                             \
+                "`; if you wrote one, correct its name, and if it needs none, "                        \
+                "list it in a public `static constexpr std::array omits{Optional::" #hook ", ...};`"); \
+  static_assert(!Has<M> || !omits<M>(Optional::hook), "the model has `" #hook "`, so take it out of `omits`")
+
+template <class M>
 constexpr void check_declarations() {
   static_assert(cover_every_plane(M::fields),
                 "a member of Cells is missing from `fields`, or is listed twice; list each plane exactly once");
@@ -87,6 +104,10 @@ constexpr void check_declarations() {
                 "`pages` must be a public `std::vector<PageNumber> pages(Square) const`");
   static_assert(HasDescribe<M> || !TICKGRID_DECLARES(M, describe),
                 "`describe` must be a public `Description describe() const`");
+  TICKGRID_HAS_OR_OMITS(M, HasHabitable, habitable);
+  TICKGRID_HAS_OR_OMITS(M, HasAddInput, add_input);
+  TICKGRID_HAS_OR_OMITS(M, HasPages, pages);
+  TICKGRID_HAS_OR_OMITS(M, HasDescribe, describe);
   static_assert(HasHabitable<M> || !kMisspellsHabitable<M>,
                 "a public function looks like a misspelt `habitable`; correct its name, or make it private");
   static_assert(HasAddInput<M> || !kMisspellsAddInput<M>,
@@ -105,6 +126,7 @@ constexpr void check_declarations() {
   }
 }
 
+#undef TICKGRID_HAS_OR_OMITS
 #undef TICKGRID_DECLARES
 
 template <class M>

@@ -37,6 +37,9 @@ struct Total {
   Format format = Format::decimal;
 };
 
+/// The functions that a model may do without, if it lists them in `omits`.
+enum class Optional : std::uint8_t { habitable, add_input, pages, describe };
+
 inline constexpr std::size_t kMaxTotals = 12;
 inline constexpr std::size_t kMaxFarBytes = 16;
 

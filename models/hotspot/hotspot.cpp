@@ -41,6 +41,7 @@ class Hotspot {
 
   enum Totals : std::uint8_t { kCells, kEmbers, kChecksum };
   static constexpr std::array totals{Total{"cells"}, Total{"embers"}, Total{"checksum", Total::Format::hex}};
+  static constexpr std::array omits{Optional::pages, Optional::describe};
 
   /// An ember carries the heat of the cell that threw it.
   using Far = u32;

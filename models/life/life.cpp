@@ -20,6 +20,7 @@ class Life {
   static constexpr std::tuple fields{Field{"alive", &Cells::alive, Visibility::near}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
   static constexpr std::array totals{Total{"cells"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages, Optional::describe};
 
   explicit Life(const Setup& setup) {
     const Settings path = setup.settings["pattern"];

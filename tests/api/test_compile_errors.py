@@ -1,5 +1,6 @@
 """A mistake in a model's declarations is a compile error that says how to mend it. Each is one edit of the example."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -24,6 +25,8 @@ MISTAKES = {
     "a letter changed": (*member("bool habitible(Square, Tick) const;"), "misspelt `habitable`"),
     "a letter added": ("add_input", "add_inputs", "misspelt `add_input`"),
     "two letters swapped": (*member("std::vector<PageNumber> apges(Square) const;"), "misspelt `pages`"),
+    "a function that is there and omitted": (*member("Description describe() const;"), "take it out of `omits`"),
+    "a model from before omits": ("static constexpr std::array omits", "//", "omits{Optional::pages, ...}"),
     "misspelt Far": ("Far", "Fare", "needs a public type `Far`"),
     "plane missing from fields": ("struct Cells {", "struct Cells { Plane<float> age;", "missing from `fields`"),
     "plane listed twice": ("fields{", 'fields{Field{"again", &Cells::sickness}, ', "listed twice"),
@@ -64,3 +67,20 @@ def test_the_compiler_says_how_to_mend_a_mistake(mistake, tmp_path):
     assert right in EXAMPLE
     errors = compile_model(tmp_path, EXAMPLE.replace(right, wrong)).stderr.splitlines()
     assert any("static assertion failed" in line and advice in line for line in errors), errors
+
+
+@pytest.mark.parametrize(
+    "function, declaration",
+    [
+        ("describe", "Description discibe() const;"),
+        ("habitable", "bool can_hold_life(Square, Tick) const;"),
+        ("pages", "private: std::vector<PageNumber> needs(Square) const;"),
+        ("add_input", ""),
+    ],
+)
+def test_an_optional_function_under_any_other_name_does_not_compile(function, declaration, tmp_path):
+    text = re.sub(rf"Optional::{function}\b,?", "", EXAMPLE).replace(*member(declaration))
+    if function == "add_input":
+        text = text.replace("add_input", "take_order")
+    errors = compile_model(tmp_path, text).stderr.splitlines()
+    assert any("static assertion failed" in line and f"has no `{function}`" in line for line in errors), errors

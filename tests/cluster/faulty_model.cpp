@@ -18,6 +18,7 @@ class Faulty {
   static constexpr std::tuple fields{Field{"age", &Cells::age}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"tiles"}};
+  static constexpr std::array omits{Optional::add_input, Optional::pages, Optional::describe};
 
   explicit Faulty(const Setup& setup)
       : throws_(setup.settings["throws"].flag()), stall_(setup.settings["stall_s"].number(0, 60)) {}

@@ -21,6 +21,7 @@ class Heat {
   static constexpr std::tuple fields{Field{"heat", &Cells::heat}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"heat"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages};
 
   /// The plugin is opened in the step of tick `open_in_tick`, or here if that is -1.
   explicit Heat(const Setup& setup)

@@ -14,6 +14,7 @@ struct Sink {
   static constexpr std::tuple fields{Field{"unused", &Cells::unused}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"arrivals"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages, Optional::describe};
   using Far = std::array<std::uint32_t, 4>;
   static constexpr std::uint32_t kSide = 32 * kTileSide;
 

@@ -31,6 +31,7 @@ class Burrows {
   static constexpr std::tuple fields{Field{"mound", &Cells::mound, Visibility::near}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
   static constexpr std::array totals{Total{"cells"}};
+  static constexpr std::array omits{Optional::habitable, Optional::describe};
 
   explicit Burrows(const Setup& setup)
       : corner_(point_in(setup.settings)),

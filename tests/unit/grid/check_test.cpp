@@ -42,6 +42,7 @@ class Flawed {
   static constexpr std::tuple fields{Field{"heat", &Cells::heat, Visibility::near}, Field{"share", &Cells::share}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"sum"}};
+  static constexpr std::array omits{Optional::pages, Optional::describe};
   using Far = std::uint32_t;
   std::uint32_t reach() const { return kFlaw == Flaw::disowns_block ? kBlockSide : 10; }
 

@@ -24,6 +24,7 @@ struct Funnel {
   static constexpr std::tuple fields{Field{"got", &Cells::got}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"got"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages, Optional::describe};
   using Far = std::array<u32, 4>;
 
   explicit Funnel(const Setup& /*setup*/) {}

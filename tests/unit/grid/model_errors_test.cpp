@@ -20,6 +20,7 @@ class Thrower {
   static constexpr std::tuple fields{Field{"value", &Cells::value}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"cells"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages};
 
   explicit Thrower(const Setup& setup) : seed_(setup.seed) {}
 

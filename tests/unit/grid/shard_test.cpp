@@ -25,6 +25,7 @@ struct Drizzle {
                                      Field{"wet", &Cells::wet, Visibility::near}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
   static constexpr std::array totals{Total{"cells"}};
+  static constexpr std::array omits{Optional::add_input, Optional::pages, Optional::describe};
   using Far = std::array<u32, 3>;
   static constexpr i64 kSide = 700;
 

@@ -29,6 +29,7 @@ struct Blocks {
   static constexpr std::tuple fields{Field{"value", &Cells::value}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"none"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages, Optional::describe};
 
   explicit Blocks(const tickgrid::Setup& /*setup*/) {}
   static bool ignites(Square square, Tick /*tick*/) {

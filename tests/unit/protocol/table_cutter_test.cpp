@@ -21,6 +21,7 @@ struct Boaster {
   static constexpr std::tuple fields{Field{"heat", &Cells::heat}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"cells"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages, Optional::describe};
 
   explicit Boaster(const Setup& /*setup*/) {}
   static bool ignites(Square square, Tick /*tick*/) { return std::max(square.x, square.y) < i64{32} * kTileSide; }

@@ -162,6 +162,7 @@ struct Spring {
   static constexpr std::tuple fields{Field{"water", &Cells::water}};
   static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
   static constexpr std::array totals{Total{"cells"}};
+  static constexpr std::array omits{Optional::habitable, Optional::pages, Optional::describe};
   static inline int questions = 0;
 
   explicit Spring(const Setup& /*setup*/) {}

@@ -1,0 +1,19 @@
+# An optional function under another name was ignored
+
+**How it showed.** A model with `discibe()` or `can_hold_life()` compiled, and ran as if it had no such function. Found by a second reader of
+[the fix for slips of one letter](bug-misspelt-function-is-ignored.md).
+
+**The cause.** Silence meant that a model wanted no such function. C++20 cannot list the members of a class, so the two cases looked alike.
+
+**The fix.** Silence is now an error. Each of `habitable`, `add_input`, `pages` and `describe` must either be there or be listed in the model's
+`omits`, and never both. So whatever a function is called by mistake, the compiler says that the right one is missing.
+
+A list of those that a model *has* would not do, since forgetting it would again be silent. Nor would a base class with defaults, since `override` can be forgotten.
+
+**What no rule can catch.** A model that says that it omits `describe`, and has a function of another name, is taken at its word. It is the same text as a
+sound model with a helper of that name. The check for slips of one letter stays for that case, and `check` prints what a model omits.
+
+**The tests.** `test_an_optional_function_under_any_other_name_does_not_compile`, and two more mistakes in `tests/api/test_compile_errors.py`.
+
+**The cost.** The model's interface has changed. An earlier model that lacks any of the four functions does not compile until it gains one line, which the
+error spells out. Its results do not change.
