@@ -10,15 +10,34 @@ constexpr std::size_t kMostSampledTiles = 256;
 /// The sample is stepped in parts of this size, which bounds the memory for its tiles and messages.
 constexpr std::size_t kTilesAtOnce = 16;
 
-TickOutcome step_on_empty_grid(const std::shared_ptr<const Kernel>& model, Tick tick, const Ranges& ranges) {
-  const std::shared_ptr<ShardStepper> stepper = ShardStepper::create(Shard::create(model->schema(), 1));
-  return step_and_wait(*stepper, {.tick = tick, .model = model, .owned = ranges}).outcome;
+using Model = std::shared_ptr<const Kernel>;
+
+std::shared_ptr<ShardStepper> empty_grid(const Kernel& model) {
+  return ShardStepper::create(Shard::create(model.schema(), 1));
 }
 
-/// The mean of one figure of the outcome, for each tile.
-double mean_of(u64 TickOutcome::*figure, const Kernel& model, Tick tick, std::span<const TileKey> tiles) {
+/// Messages for other tiles are weighed as their receivers would weigh them, and thrown away.
+u64 most_sent_in_a_tick(const Model& model, Tick first, Tick last, const Ranges& tiles) {
+  const auto route = [&](TileKey key) {
+    const auto next = std::ranges::upper_bound(tiles, key, {}, &Range::end);
+    if (next == tiles.end()) return Route{1, kEndKey};
+    return key < next->from ? Route{1, next->from} : Route{0, next->end};
+  };
+  const std::shared_ptr<ShardStepper> stepper = empty_grid(*model);
+  u64 most = 0;
+  for (Tick tick = first; tick <= last; ++tick) {
+    const SteppedTick stepped = step_and_wait(*stepper, {.tick = tick, .model = model, .owned = tiles, .route = route});
+    u64 weight = stepped.outcome.local_bytes;
+    for (const SendBuffer& buffer : stepped.sent) weight += weight_of(buffer.batches.span());
+    most = std::max(most, weight);
+  }
+  return most;
+}
+
+/// The mean for each tile of what measure(model, some of the tiles) gives.
+double mean_of(const Kernel& model, std::span<const TileKey> tiles, auto&& measure) {
   if (tiles.empty()) return 0;
-  const std::shared_ptr<const Kernel> clone = model.clone();
+  const Model clone = model.clone();
   const std::size_t samples = std::min(tiles.size(), kMostSampledTiles);
   u64 sum = 0;
   Ranges part;
@@ -28,20 +47,25 @@ double mean_of(u64 TickOutcome::*figure, const Kernel& model, Tick tick, std::sp
     const std::size_t end = (n + 1) * tiles.size() / samples;
     const TileKey key = tiles[first + hash_pair(n, tiles.size()) % (end - first)];
     part.push_back({key, key + 1});
-    if (part.size() == kTilesAtOnce || n + 1 == samples)
-      sum += step_on_empty_grid(clone, tick, std::exchange(part, {})).*figure;
+    if (part.size() == kTilesAtOnce || n + 1 == samples) sum += measure(clone, std::exchange(part, {}));
   }
   return double(sum) / double(samples);
 }
 
 }  // namespace
 
-u64 estimate_sent_bytes(const Kernel& model, Tick tick, std::span<const TileKey> tiles) {
-  return u64(mean_of(&TickOutcome::sent_bytes, model, tick, tiles) * double(tiles.size()));
+u64 estimate_sent_bytes(const Kernel& model, Tick first, Tick last, std::span<const TileKey> tiles) {
+  const auto sent = [&](const Model& clone, const Ranges& part) {
+    return most_sent_in_a_tick(clone, first, last, part);
+  };
+  return u64(mean_of(model, tiles, sent) * double(tiles.size()));
 }
 
 double estimate_lit_share(const Kernel& model, Tick tick, std::span<const TileKey> tiles) {
-  return mean_of(&TickOutcome::tile_bytes, model, tick, tiles) / double(tile_bytes(model.schema()));
+  const auto held = [&](const Model& clone, const Ranges& part) {
+    return step_and_wait(*empty_grid(model), {.tick = tick, .model = clone, .owned = part}).outcome.tile_bytes;
+  };
+  return mean_of(model, tiles, held) / double(tile_bytes(model.schema()));
 }
 
 }  // namespace tickgrid

@@ -194,6 +194,8 @@ struct WorkerBeat {
   /// How much it may be given of tiles, and how much it holds.
   u64 capacity_bytes = 0;
   u64 tile_bytes = 0;
+  /// How much more of its capacity the latest tick's messages took.
+  u64 message_load_bytes = 0;
   /// See MemoryBudget::message_share(). Its capacity allows for that many messages.
   double message_share = 0;
   /// The most memory that it can ever give to the run's inputs.

@@ -128,3 +128,23 @@ def test_an_ignition_must_fit_with_the_messages_that_it_sends_at_once(up, tmp_pa
     last = reply.json()["tick"] + 10
     status = cluster.await_status("its ticks", lambda now: now["tick"] >= last or "out of memory" in now["reason"])
     assert status["tick"] >= last, status["reason"]
+
+
+def test_inputs_whose_embers_scatter_are_refused_before_they_fill_the_workers(up, tmp_path):
+    """A disc's embers all fly the same way in its first tick. From then on, each falls in a block of its own."""
+    path = Hotspot([spot((0, 90_000, 90_000, 10, 0))], ENDLESS, ember_rate=6000, ember_reach=30_000).write(tmp_path)
+    cluster = up(path, 2, worker_memory="96MiB")
+
+    def assert_it_reaches(tick):
+        status = cluster.await_status("its ticks", lambda now: now["tick"] >= tick or "out of memory" in now["reason"])
+        assert status["tick"] >= tick, status["reason"]
+
+    cluster.await_tick(3)
+    accepted = []
+    for n, radius in enumerate(range(1200, 100, -100)):
+        reply = submit(cluster, {"spot": spot((0, 200_000 * (n + 1), 500_000, radius, 0))}, f"disc-{n}")
+        assert reply.status in (200, 400)
+        if reply.status == 200:
+            accepted.append(reply.json()["tick"])
+            assert_it_reaches(accepted[-1] + 2)
+    assert_it_reaches(accepted[-1] + 15)

@@ -15,6 +15,9 @@ using Outcome = CommandReply::Outcome;
 
 u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
+/// The balancer cannot plan for where messages will arrive, so their load gets the same margin as after an overflow.
+u64 with_margin(u64 message_load_bytes) { return u64(double(message_load_bytes) / MemoryFit::kCrowded); }
+
 /// The tiles at an input's site that ignite.
 struct SiteTiles {
   std::vector<TileKey> keys;
@@ -42,10 +45,10 @@ SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& sit
   return tiles;
 }
 
-/// How many more bytes of messages the tiles send with the input than without it, in the tick in which they ignite.
-u64 added_sent_bytes(const Kernel& with, const Kernel& without, Tick tick, const SiteTiles& tiles) try {
-  const u64 before = tiles.added < tiles.keys.size() ? estimate_sent_bytes(without, tick, tiles.keys) : 0;
-  return minus(estimate_sent_bytes(with, tick, tiles.keys), before);
+/// How many more bytes of messages the tiles send in a tick with the input than without it.
+u64 added_sent_bytes(const Kernel& with, const Kernel& without, Tick first, Tick last, const SiteTiles& tiles) try {
+  const u64 before = tiles.added < tiles.keys.size() ? estimate_sent_bytes(without, first, last, tiles.keys) : 0;
+  return minus(estimate_sent_bytes(with, first, last, tiles.keys), before);
 } catch (const Violation&) {
   // This machine's copy of the imported pages may be damaged, and that is no fault of the input.
   return 0;
@@ -111,14 +114,15 @@ class Vetting {
       return too_large(fmt::format("in tick {} it ignites more than the {} cells for which the workers still have room",
                                    site.tick, (tiles.added - 1) * kTileSide * kTileSide));
     }
-    const u64 sent_bytes = added_sent_bytes(trial, *model_, site.tick, tiles);
+    // Cells that have only just appeared have heard nothing, so their first messages may be unlike all later ones.
+    const Tick tried_through = site.tick < room.needed_through ? site.tick + 1 : site.tick;
+    const u64 sent_bytes = added_sent_bytes(trial, *model_, site.tick, tried_through, tiles);
     const u64 for_tiles = tiles.added_weight;
-    const u64 for_messages = MemoryBudget::message_load_bytes(for_tiles, sent_bytes, room.message_share);
-    // The balancer cannot plan for where the messages will arrive, so they get the same margin as after an overflow.
-    const u64 bytes = for_tiles + u64(double(for_messages) / MemoryFit::kCrowded);
+    const u64 for_messages = MemoryBudget::message_load_bytes(for_tiles, sent_bytes, sent_bytes, room.message_share);
+    const u64 bytes = for_tiles + with_margin(for_messages);
     if (bytes > room.free_bytes) {
       return too_large(
-          fmt::format("in tick {} the cells that it ignites send {} KiB of messages, and with those it "
+          fmt::format("the cells that it ignites in tick {} send {} KiB of messages a tick, and with those it "
                       "takes {} KiB of the workers' capacity, of which {} KiB are free",
                       site.tick, sent_bytes / KiB, bytes / KiB, room.free_bytes / KiB));
     }
@@ -129,7 +133,7 @@ class Vetting {
     }
     room.free_bytes -= bytes;
     room.growth_bytes -= grown_tiles * bytes_each;
-    if (bytes > 0) reservations_.push_back({site.tick, bytes});
+    if (bytes > 0) reservations_.push_back({for_messages > 0 ? tried_through : site.tick, bytes});
     if (grown_tiles > 0) reservations_.push_back({.tick = site.grown_by, .growth_bytes = grown_tiles * bytes_each});
     return std::nullopt;
   }
@@ -167,7 +171,7 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
     room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, beat.most_input_bytes, beside_tiles});
     room.capacity_bytes += beat.capacity_bytes;
     workers.push_back({.id = id, .capacity_bytes = beat.capacity_bytes});
-    taken_bytes += held_bytes;
+    if (beat.generation == schedule.generation()) taken_bytes += held_bytes + with_margin(beat.message_load_bytes);
   }
   u64 growth_bytes = 0;
   for (const Reservation& reserved : context.books().reservations) {

@@ -79,10 +79,11 @@ class MemoryBudget {
     const double surplus = std::max(double(received_bytes) - received_share(message_share_) * double(tile_bytes), 0.0);
     return u64(kReceivedCopies * surplus / tile_copies());
   }
-  /// How much more capacity some new tiles take because of the messages that they send in a tick, wherever those
-  /// arrive, on workers that have this message_share() so far.
-  static u64 message_load_bytes(u64 tile_bytes, u64 sent_bytes, double message_share) {
-    const double memory = kTileCopies * double(tile_bytes) + (kSentCopies + kReceivedCopies) * double(sent_bytes);
+  /// How much more capacity some tiles take because of a tick's messages, on workers that have this message_share()
+  /// so far.
+  static u64 message_load_bytes(u64 tile_bytes, u64 sent_bytes, u64 received_bytes, double message_share) {
+    const double memory =
+        kTileCopies * double(tile_bytes) + kSentCopies * double(sent_bytes) + kReceivedCopies * double(received_bytes);
     return u64(std::max(memory / tile_copies(message_share) - double(tile_bytes), 0.0));
   }
   /// Fewer bytes of messages than this fit in what the balancer leaves free, wherever they arrive.

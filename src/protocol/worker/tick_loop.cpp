@@ -425,6 +425,8 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
   beat.whole_tick = whole_tick_;
   beat.tile_bytes = shard_->tiles().weight();
+  beat.message_load_bytes = MemoryBudget::message_load_bytes(beat.tile_bytes, last_outcome_.sent_bytes,
+                                                             waiting_message_bytes_, budget_.message_share());
   beat.missed_bulletin |= short_of_lookahead();
   beat.uploading = checkpoint_.uploading();
   beat.latest_order = checkpoint_.latest_order();

@@ -22,9 +22,10 @@ using Outcome = CommandReply::Outcome;
 constexpr u64 kAmpleBytes = 1024 * MiB;
 constexpr Tick kLastTick = 999'999;
 
-std::shared_ptr<const Kernel> hotspot(u32 ember_rate = 0) {
-  const std::string text = fmt::format(
-      "model = 'hotspot'\nseed = 1\nticks = 1000000\nhotspot = {{ ember_rate = {}, ember_reach = 0 }}", ember_rate);
+std::shared_ptr<const Kernel> hotspot(u32 ember_rate = 0, u32 ember_reach = 0) {
+  const std::string text =
+      fmt::format("model = 'hotspot'\nseed = 1\nticks = 1000000\nhotspot = {{ ember_rate = {}, ember_reach = {} }}",
+                  ember_rate, ember_reach);
   return read_scenario("test", text, models::bundled(), {}).kernel;
 }
 
@@ -115,6 +116,15 @@ TEST(Vetting, AnIgnitionNeedsRoomForTheMessagesThatItSendsAtOnce) {
   EXPECT_GT(taken.reservations[0].bytes, room_for_tiles(2500).free_bytes);
 }
 
+TEST(Vetting, AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick) {
+  // In its first tick, all of a hotspot's embers fly the same way.
+  const auto outcome = [](u32 ember_reach) {
+    return outcomes(vet(*hotspot(6000, ember_reach), std::array{disc(1000)}, room_for_tiles(2000), kLastTick));
+  };
+  EXPECT_THAT(outcome(100), ElementsAre(Outcome::done));
+  EXPECT_THAT(outcome(30'000), ElementsAre(Outcome::invalid));
+}
+
 TEST(Vetting, MoreCellsInTilesThatIgniteAnywayNeedRoomForTheirMessages) {
   // Both discs lie in the same four tiles, and the third adds no cell to the second.
   const std::array inputs{disc(2), disc(60), disc(60)};
@@ -128,7 +138,7 @@ TEST(Vetting, ASampleOfTheTilesGivesNearlyTheMessagesOfAll) {
   add_input(*model, disc(2000).json, 10);
   const auto stepper = ShardStepper::create(Shard::create(model->schema(), 1));
   const double sent_bytes = double(step_and_wait(*stepper, {.tick = 10, .model = model}).outcome.sent_bytes);
-  const u64 estimate = estimate_sent_bytes(*model, 10, igniting_tiles(*model, 10, {&kAllKeys, 1}));
+  const u64 estimate = estimate_sent_bytes(*model, 10, 10, igniting_tiles(*model, 10, {&kAllKeys, 1}));
   EXPECT_NEAR(double(estimate), sent_bytes, 0.05 * sent_bytes);
 }
 

@@ -1,0 +1,21 @@
+# An accepted input halted the run when its embers scattered
+
+**How it showed.** The largest hotspot disc that the workers would accept halted the run within a few ticks, as out of memory, in 6 of 8 settings with embers that fly
+far. The disc did not grow. Found by a second reader, who suspected it; it had no test.
+
+**The cause.** There were two.
+
+- Only an input's first tick was tried. Cells that have just appeared have heard nothing, and in hotspot all their embers then fly the same way. From the second tick on, each
+  falls in a block of its own, and [weighs 16 times as much](bug-indexes-outside-the-budget.md).
+- The room for an input was the capacity less the grid's *tiles*. The messages of earlier inputs counted only until those had ignited. With the first cause mended, a
+  series of smaller discs still halted the run in 5 of 5 settings.
+
+**The fix.** The sample is stepped for two ticks, and the heavier one counts. Its reservation lasts until the second has run. From then on each worker's heartbeat says how much of its
+capacity its messages take, and that counts with the same margin as an input's own.
+
+A model whose messages rise later still, like a fire that grows, can fill the cluster. No trial of a bounded length can foresee that, and the run then halts and asks for workers.
+
+**The tests.** `Vetting.AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick` and `test_inputs_whose_embers_scatter_are_refused_before_they_fill_the_workers`.
+
+**The cost.** `WorkerBeat` has a new field. The trial takes twice as long. A sample's messages share fewer blocks than the whole input's, so some inputs that would have fitted are refused:
+in one setting that had run well, the largest radius fell from 1,308 to 662.
