@@ -27,6 +27,8 @@ Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseco
 
 double on_step(double cells) { return std::floor(cells * Path::kStepsInCell + 0.5) / Path::kStepsInCell; }
 
+float flame_m_of(double intensity_kw_m) { return float(flame_length_ft(intensity_kw_m / kKwMInOneBtuFtS) * kFoot_m); }
+
 /// Of the runs from a cell to another a few cells ahead, the one that keeps closest to this direction.
 Vector nearest_leap(Vector direction) {
   const Vector step = direction * (1 / std::max(std::abs(direction.x), std::abs(direction.y)));
@@ -51,13 +53,14 @@ double chance_of_ignition(double moisture_pct) {
 
 bool Front::Later::operator()(const Letter& a, const Letter& b) const {
   const auto order = [](const Letter& l) {
-    return std::tie(l.path.due_ms, l.path.left_ms, l.to.y, l.to.x, l.path.from_y, l.path.from_x);
+    const Path& p = l.path;
+    return std::tuple(p.due_ms, p.left_ms, l.to.y, l.to.x, p.from_y, p.from_x, p.course, p.bearing, p.progress);
   };
   return order(a) > order(b);
 }
 
 Front::Front(const Options& options, Behaviour& behaviour, const Events& events, const Weather& weather, Tick tick,
-             Point origin, Cells& cells)
+             Point origin, Cells& cells, const Halo& halo)
     : options_(options),
       behaviour_(behaviour),
       present_(weather.at(options.start_of(tick))),
@@ -65,17 +68,18 @@ Front::Front(const Options& options, Behaviour& behaviour, const Events& events,
       tick_(tick),
       origin_(origin),
       cells_(cells),
+      halo_(halo),
       firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
       conditions_changed_(present_.start_ms == options.start_of(tick) || firebreaks_.any_is_new()) {}
 
 void Front::receive(Point cell, Path path) {
-  if (has_burnt(cell)) return;
+  if (!awaits_fire(cell)) return;
   const bool is_ember = path.from_x == 0 && path.from_y == 0;
   if (is_ember && goes_out(cell, path.due_ms)) return;
   if (conditions_changed_ && !is_ember) {
-    time_again({cell, path});
+    time_again({cell, path, !is_mine(cell)});
   } else {
-    route({cell, path});
+    route({cell, path, !is_mine(cell)});
   }
 }
 
@@ -90,14 +94,14 @@ bool Front::can_ever_burn(Point cell) {
 }
 
 /// The fire of a perimeter is at its rim. What lies within has burnt already.
-void Front::light(const Ignition& ignition) {
-  const Shape::Cover cover = ignition.shape.cover(origin_);
+void Front::light(const Ignition& ignition, Point origin) {
+  const Shape::Cover cover = ignition.shape.cover(origin);
   for (int r = 0; r < kTileSide; ++r) {
     for_each_column(cover.all[r], [&](int c) {
-      const Point cell{origin_.x + c, origin_.y + r};
-      if (has_burnt(cell) || !can_ever_burn(cell)) return;
+      const Point cell{origin.x + c, origin.y + r};
+      if (!awaits_fire(cell) || !can_ever_burn(cell)) return;
       if ((cover.rim[r] >> c & 1) != 0) {
-        route({cell, {.left_ms = ignition.at_ms, .due_ms = ignition.at_ms}});
+        route({cell, Path{.left_ms = ignition.at_ms, .due_ms = ignition.at_ms}, !is_mine(cell)});
       } else {
         record(cell, kBurnt, ignition.at_ms, 0);
       }
@@ -109,32 +113,40 @@ void Front::advance() {
   while (!due_.empty()) {
     const Letter letter = due_.top();
     due_.pop();
-    if (has_burnt(letter.to) || !can_ever_burn(letter.to)) continue;
-    letter.path.course == Course::open ? settle(letter) : catch_fire(letter);
+    const bool arrives = awaits_fire(letter.to) && can_ever_burn(letter.to);
+    if (arrives && letter.path.course == Course::open) {
+      settle(letter);
+      continue;
+    }
+    // The cell's own tile may not have foreseen this path.
+    if (!letter.is_copy && !is_mine(letter.to)) letters_.push_back(letter);
+    if (arrives) catch_fire(letter);
   }
   // A path that another will beat is kept, as the weather may yet change in its favour.
   std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
 }
 
-void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Path& parent) {
+void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent) {
+  const bool is_copy = !is_mine(parent.to);
+  if (is_copy ? !awaits_fire(cell) : has_burnt(cell)) return;
   const Segment line{from, centre_of(cell)};
   if (line.from == line.to || firebreaks_.block(line)) return;
   const Vector steps = (line.from - line.to) * Path::kStepsInCell;
-  Path path{std::int16_t(steps.x), std::int16_t(steps.y), left_ms};
+  Path path{.from_x = std::int32_t(steps.x), .from_y = std::int32_t(steps.y), .left_ms = left_ms};
   std::optional<Timing> timing;
   if (left_ms >= present_.start_ms) {
     timing = behaviour_.time_along(line, left_ms);
   } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
     path.course = Course::open;
-    path.bearing = guess_bearing(line, left_ms, parent);
+    path.bearing = guess_bearing(line, left_ms, parent.path);
     timing = behaviour_.time_front(line, heading(degrees_of(path.bearing)), left_ms);
   }
-  if (timing) route({cell, timed(path, *timing)});
+  if (timing) route({cell, timed(path, *timing), is_copy});
 }
 
-/// Progress is rounded up in some ticks and down in others, so that the errors of many small steps do not add up.
+/// Progress is rounded up in some periods and down in others, so that the errors of many small steps do not add up.
 Path Front::timed(Path path, Timing timing) const {
-  const double dither = std::uint32_t(tick_) * 0x9e3779b9U / 0x1p32;
+  const double dither = Random(0, {}, present_.start_ms).uniform();
   path.due_ms = rounded(timing.due_ms);
   path.progress = std::uint32_t(std::clamp(timing.progress * Path::kWholeWay + dither, 0.0, Path::kWholeWay - 1));
   return path;
@@ -180,24 +192,25 @@ void Front::settle(Letter letter) {
     const Timing front = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms).value();
     if (front.due_ms > present_.start_ms) way.timing.progress = front.progress;
   }
-  route({letter.to, timed(path, way.timing)});
+  route({letter.to, timed(path, way.timing), letter.is_copy});
 }
 
 void Front::route(const Letter& letter) {
-  if (is_mine(letter.to) && letter.path.due_ms < options_.start_of(tick_ + 1)) {
+  if (awaits_fire(letter.to) && letter.path.due_ms < options_.start_of(tick_ + 1)) {
     due_.push(letter);
-  } else {
+  } else if (!letter.is_copy) {
     letters_.push_back(letter);
   }
 }
 
 void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m) {
+  if (!is_mine(cell)) return halo_.burn(cell);
   const std::uint32_t r = cell.y - origin_.y;
   const std::uint32_t c = cell.x - origin_.x;
   cells_.phase[r][c] = phase;
   // Zero would mean that it has not burnt.
   cells_.arrival_s[r][c] = float(std::max(at_ms, Milliseconds{1}) / 1000.0);
-  cells_.flame_m[r][c] = float(flame_length_ft(intensity_kw_m / kKwMInOneBtuFtS) * kFoot_m);
+  cells_.flame_m[r][c] = flame_m_of(intensity_kw_m);
   cells_.intensity_kw_m[r][c] = std::uint16_t(std::min<double>(intensity_kw_m + 0.5, UINT16_MAX));
 }
 
@@ -209,10 +222,11 @@ void Front::catch_fire(const Letter& letter) {
   if (letter.path.course == Course::tacking) {
     run = behaviour_.ellipse_at(centre, burns_ms).facing(heading(degrees_of(letter.path.bearing))).velocity;
   }
-  record(letter.to, kFlaming, letter.path.due_ms, behaviour_.intensity_kw_m(centre, run, burns_ms));
-  caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
+  const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, burns_ms);
+  record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
+  if (is_mine(letter.to)) caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);
-  throw_embers(letter.to, letter.path.due_ms);
+  throw_embers(letter.to, letter.path.due_ms, flame_m_of(intensity_kw_m));
 }
 
 std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
@@ -243,23 +257,22 @@ void Front::spread_from(const Letter& letter) {
   for (int dy = -1; dy <= 1; ++dy) {
     for (int dx = -1; dx <= 1; ++dx) {
       const Point next{letter.to.x + dx, letter.to.y + dy};
-      if (has_burnt(next) || (next.x | next.y) >= kMapSide) continue;
-      offer(next, centre, letter.path.due_ms, letter.path);
-      if (trail) offer(next, trail->start, trail->left_ms, letter.path);
+      if ((next.x | next.y) >= kMapSide) continue;
+      offer(next, centre, letter.path.due_ms, letter);
+      if (trail) offer(next, trail->start, trail->left_ms, letter);
     }
   }
   if (!trail) return;
   const Vector ahead = centre + nearest_leap(centre - trail->start);
   if (ahead.x <= 0 || ahead.y <= 0) return;
-  offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms, letter.path);
+  offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms, letter);
 }
 
 /// An ember rises in proportion to the flames, and is carried by the wind while it falls.
-void Front::throw_embers(Point cell, Milliseconds at_ms) {
+void Front::throw_embers(Point cell, Milliseconds at_ms, double flame_m) {
   constexpr double kLoftInFlames = 12;
   constexpr double kFall_m_s = 4;
   constexpr double kScatter = 0.25;
-  const double flame_m = cells_.flame_m[cell.y - origin_.y][cell.x - origin_.x];
   if (flame_m < options_.embers.least_flame_m) return;
 
   Random random(options_.seed, cell, 0);
@@ -272,9 +285,10 @@ void Front::throw_embers(Point cell, Milliseconds at_ms) {
     const bool lights = random.uniform() < chance_of_ignition(present_.moisture_pct[kDead1h]);
     if (!lights || length(flight_m) > options_.embers.farthest_m || std::min(landing.x, landing.y) < 0) continue;
     const Milliseconds lands_ms = rounded(at_ms + 1000 * flight_s);
-    letters_.push_back(
-        {{std::uint32_t(landing.x), std::uint32_t(landing.y)}, {.left_ms = lands_ms, .due_ms = lands_ms}});
-    ++caught_.embers;
+    if (is_mine(cell)) ++caught_.embers;
+    const Point target{std::uint32_t(landing.x), std::uint32_t(landing.y)};
+    if (awaits_fire(target) && goes_out(target, lands_ms)) continue;
+    route({target, Path{.left_ms = lands_ms, .due_ms = lands_ms}, !is_mine(cell)});
   }
 }
 

@@ -8,14 +8,15 @@
 // A path that has seen the weather change may tack (tacking.hpp). Finding that way is slow, so it is put off until the
 // path could be due, and most paths are beaten before then.
 //
-// Paths are taken in order of time, so the fire may cross many cells in a tick. One that enters another tile may be a
-// tick late, but keeps its time, and the fire catches up.
+// Paths are taken in order of time, so the fire may cross many cells in a tick. The tile follows those in its halo too.
+// One that comes from beyond that within a tick is a tick late, but keeps its time, and the fire catches up.
 #pragma once
 
 #include <queue>
 
 #include "wildfire/behaviour.hpp"
 #include "wildfire/events.hpp"
+#include "wildfire/halo.hpp"
 #include "wildfire/state.hpp"
 #include "wildfire/tacking.hpp"
 
@@ -33,13 +34,14 @@ class Front {
   static constexpr int kTrail = 32;
   static constexpr int kLongestLeap = 12;
   /// It reads the ground no further than this from its tile.
-  static constexpr int kMargin = kTrail + kLongestLeap + Tacking::kWidestTack + 4;
+  static constexpr int kMargin = int(Halo::kWidth) + kTrail + kLongestLeap + Tacking::kWidestTack + 4;
 
   Front(const Options& options, Behaviour& behaviour, const Events& events, const Weather& weather, Tick tick,
-        Point origin, Cells& cells);
+        Point origin, Cells& cells, const Halo& halo);
 
   void receive(Point cell, Path path);
-  void light(const Ignition& ignition);
+  /// Lights what the tile and its halo hold of the tile at `origin`.
+  void light(const Ignition& ignition, Point origin);
   /// Follows every path that is due in this tick.
   void advance();
 
@@ -61,9 +63,11 @@ class Front {
   bool has_burnt(Point cell) const {
     return is_mine(cell) && cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
   }
+  /// Whether this tile follows the cell's fire, and it has not burnt.
+  bool awaits_fire(Point cell) const { return is_mine(cell) ? !has_burnt(cell) : halo_.is_unburnt(cell); }
   bool goes_out(Point cell, Milliseconds lands_ms);
   bool can_ever_burn(Point cell);
-  void offer(Point cell, Vector from, Milliseconds left_ms, const Path& parent);
+  void offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent);
   Path timed(Path path, Timing timing) const;
   std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, const Path& like);
   void time_again(Letter letter);
@@ -73,7 +77,7 @@ class Front {
   void catch_fire(const Letter& letter);
   std::optional<Trail> trail_of(const Letter& letter);
   void spread_from(const Letter& letter);
-  void throw_embers(Point cell, Milliseconds at_ms);
+  void throw_embers(Point cell, Milliseconds at_ms, double flame_m);
 
   const Options& options_;
   Behaviour& behaviour_;
@@ -83,6 +87,7 @@ class Front {
   Tick tick_;
   Point origin_;
   Cells& cells_;
+  Halo halo_;
 
   Firebreaks::Nearby firebreaks_;
   bool conditions_changed_;

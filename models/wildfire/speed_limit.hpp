@@ -1,5 +1,6 @@
-// Fire that enters another tile is heard of there a tick later. It catches up if it crosses no more than one border in
-// a tick, and otherwise falls further and further behind. So a tick or a wind that could make it do so is refused.
+// Fire that comes from beyond a tile's halo is heard of there a tick later. It catches up if it crosses no more than
+// one border in a tick, and otherwise may fall further and further behind. So a tick or a wind that could make it do so
+// is refused.
 #pragma once
 
 #include "wildfire/landscape.hpp"

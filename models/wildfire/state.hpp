@@ -19,7 +19,11 @@ struct Cells {
   Plane<float> flame_m;
 };
 
-enum class Kind : std::uint32_t { path, puff };
+/// A path has only one bit to spare for this, so the others are odd.
+enum class Kind : std::uint32_t { path = 0, puff = 1, report = 3 };
+
+/// Along which axes the cell of a message lies outside the tile that gets it. See halo.hpp.
+enum class Beyond : std::uint32_t { neither, x, y, both };
 
 /// What is known of how a path runs.
 enum class Course : std::uint32_t {
@@ -36,12 +40,13 @@ struct Path {
   static constexpr std::uint32_t kBearings = 1U << 10;
   static constexpr double kWholeWay = 1U << 19;
 
-  std::int16_t from_x = 0;  ///< relative to the cell, in steps
-  std::int16_t from_y = 0;
+  std::int32_t from_x : 15 = 0;  ///< relative to the cell, in steps
+  std::int32_t from_y : 15 = 0;
+  Beyond beyond : 2 = Beyond::neither;
   Milliseconds left_ms = 0;
-  Milliseconds due_ms = 0;  ///< if the weather holds
-  Kind kind : 1;            ///< zero, which is Kind::path
-  Course course : 2;        ///< zero, which is Course::steady
+  Milliseconds due_ms = 0;     ///< if the weather holds
+  std::uint32_t kind : 1 = 0;  ///< Kind::path
+  Course course : 2;           ///< zero, which is Course::steady
   /// Unless it is steady: which way its piece of the front faces, out of kBearings, and how far that had got when the
   /// present period of weather began, out of kWholeWay. At the next change of weather the front is timed on from there,
   /// so that the cost of a change does not grow with the number of earlier ones.
@@ -57,16 +62,28 @@ struct Puff {
   Kind kind = Kind::puff;
 };
 
-/// A Path or a Puff.
+/// Which cells are unburnt, in some rows of a quarter of a tile that are all alike. It is sent to the first of those
+/// cells.
+struct Report {
+  std::uint32_t unburnt = 0;  ///< a bit for each column
+  std::uint16_t rows = 0;
+  std::uint16_t wants_reports = 0;  ///< whether the sender has fire in or near it
+  Beyond beyond = Beyond::neither;
+  Kind kind = Kind::report;
+};
+
+/// A Path, a Puff or a Report.
 struct Message {
-  std::array<std::uint32_t, 3> body;
-  Kind kind : 1;
-  std::uint32_t tail : 31;
+  std::array<std::uint32_t, 4> words;
+
+  Kind kind() const { return words.back() % 2 == 0 ? Kind::path : Kind(words.back()); }
 };
 
 struct Letter {
   Point to;
   Path path;
+  /// Another tile has the same one, and sends it on. Here it only counts if it is due in this tick.
+  bool is_copy = false;
 };
 
 }  // namespace tickgrid::models::fire

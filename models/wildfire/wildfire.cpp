@@ -67,7 +67,8 @@ class Wildfire {
 
   std::uint32_t reach() const {
     const double embers = options_.embers.per_hectare > 0 ? options_.embers.farthest_m / options_.cell_m : 0;
-    return std::uint32_t(std::max(embers, smoke_.reach(weather_.strongest_wind_m_s()))) + Front::kLongestLeap;
+    return std::uint32_t(std::max(embers, smoke_.reach(weather_.strongest_wind_m_s()))) + Front::kLongestLeap +
+           kTileSide;
   }
 
   bool ignites(Square square, Tick tick) const { return habitable(square, tick) && events_.ignites(square, tick); }
@@ -102,10 +103,12 @@ class Wildfire {
     const Period present = weather_.at(options_.start_of(tile.tick()));
     behaviour_.begin_step(tile.pages(), weather_, present);
     smoke_.begin(tile.origin());
-    const bool fire_arrives = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
+    const News news = take_in_smoke(tile);
+    const bool fire_arrives = news.paths || ignites(tile.square(), tile.tick());
     const Catch caught = fire_arrives ? spread(tile) : Catch{};
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
+    if (fire_arrives || news.wants_reports) report(tile, fire_arrives);
     smoke_.blow(present.wind_m_s);
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
@@ -186,26 +189,76 @@ class Wildfire {
     return has_fuel;
   }
 
-  /// Returns whether anything else has arrived.
-  bool take_in_smoke(const Tile<Wildfire>& tile) {
-    bool others = false;
+  /// What else has arrived.
+  struct News {
+    bool paths = false;
+    bool wants_reports = false;
+  };
+
+  News take_in_smoke(const Tile<Wildfire>& tile) {
+    News news;
     for (const auto& arrival : tile.arrivals()) {
-      if (arrival.message().kind == Kind::puff) smoke_.receive(std::bit_cast<Puff>(arrival.message()));
-      others |= arrival.message().kind != Kind::puff;
+      const Message message = arrival.message();
+      if (message.kind() == Kind::puff) smoke_.receive(std::bit_cast<Puff>(message));
+      news.paths |= message.kind() == Kind::path;
+      news.wants_reports |= message.kind() == Kind::report && std::bit_cast<Report>(message).wants_reports != 0;
     }
-    return others;
+    return news;
+  }
+
+  /// Calls receive(cell, message) for each arrival of that kind, whose cell may be in the halo.
+  template <class T>
+  static void for_each_arrival(const Tile<Wildfire>& tile, Kind kind, auto&& receive) {
+    for (const auto& arrival : tile.arrivals()) {
+      if (arrival.message().kind() != kind) continue;
+      const auto message = std::bit_cast<T>(arrival.message());
+      const Point to{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
+      receive(Halo::cell_of({to, message.beyond}), message);
+    }
+  }
+
+  static void send_to_halos(Tile<Wildfire>& tile, Point cell, auto message) {
+    for (const auto [to, beyond] : Halo::addresses_of(cell)) {
+      message.beyond = beyond;
+      tile.send(to, std::bit_cast<Message>(message));
+    }
   }
 
   Catch spread(Tile<Wildfire>& tile) {
-    Front front(options_, behaviour_, events_, weather_, tile.tick(), tile.origin(), tile.cells());
-    for (const auto& arrival : tile.arrivals()) {
-      const Point cell{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
-      if (arrival.message().kind == Kind::path) front.receive(cell, std::bit_cast<Path>(arrival.message()));
+    Halo halo(tile.origin(), tile.tick());
+    for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo.receive(cell, heard); });
+    Front front(options_, behaviour_, events_, weather_, tile.tick(), tile.origin(), tile.cells(), halo);
+    for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) { front.receive(cell, path); });
+    for (const int dy : {-kTileSide, 0, kTileSide}) {
+      for (const int dx : {-kTileSide, 0, kTileSide}) {
+        const Point origin{tile.origin().x + dx, tile.origin().y + dy};
+        const Square square{origin.x, origin.y, kTileSide};
+        if (!habitable(square, tile.tick())) continue;
+        for (const Ignition* ignition : events_.ignitions(square, tile.tick())) front.light(*ignition, origin);
+      }
     }
-    for (const Ignition* ignition : events_.ignitions(tile.square(), tile.tick())) front.light(*ignition);
     front.advance();
-    for (const auto& [to, path] : front.letters()) tile.send(to, std::bit_cast<Message>(path));
+    for (const Letter& letter : front.letters()) {
+      tile.send(letter.to, std::bit_cast<Message>(letter.path));
+      send_to_halos(tile, letter.to, letter.path);
+    }
     return front.caught();
+  }
+
+  /// Tells the tiles around which cells are unburnt.
+  static void report(Tile<Wildfire>& tile, bool wants_reports) {
+    constexpr std::uint32_t kHalf = Halo::kWidth;
+    Mask unburnt;
+    for (int r = 0; r < kTileSide; ++r) unburnt[r] = ~at_least<std::uint8_t>(tile.cells().phase[r], kBurnt);
+    for (const std::uint32_t left : {0U, kHalf}) {
+      for (std::uint32_t top = 0; top < kTileSide;) {
+        Report alike{.unburnt = std::uint32_t(unburnt[top] >> left), .rows = 1, .wants_reports = wants_reports};
+        while ((top + alike.rows) % kHalf != 0 && std::uint32_t(unburnt[top + alike.rows] >> left) == alike.unburnt)
+          ++alike.rows;
+        send_to_halos(tile, {tile.origin().x + left, tile.origin().y + top}, alike);
+        top += alike.rows;
+      }
+    }
   }
 
   /// Ages the cells that are alight, and returns how many still are. One that has just caught shows as flaming.

@@ -192,3 +192,23 @@ def test_a_wind_that_swings_quickly_burns_no_less_than_a_steady_one(tmp_path):
         return golden.reference(scenario)[-1]["totals"]["burnt_cells"]
 
     assert burnt_cells(15) >= 0.97 * burnt_cells(0)
+
+
+def test_arrival_times_do_not_depend_on_the_tick(tmp_path):
+    def arrivals(tick_s):
+        scenario = write_scenario(
+            tmp_path,
+            1800 // tick_s,
+            tick_s=tick_s,
+            cell_m=5,
+            landscape=dict(generate="uniform", fuel=4, side_m=4000, slope_deg=20, aspect_deg=200),
+            weather=CALM | dict(wind_m_s=4, wind_from_deg=250),
+            ignitions=[dict(x=200, y=400)],
+            embers=dict(per_hectare=0),
+            smoke=dict(g_per_kg=0),
+        )
+        return exported(tmp_path, "--scenario", scenario)["arrival_s"].ReadAsArray()
+
+    short, long = arrivals(1), arrivals(60)
+    both = (short > 0) & (long > 0)
+    assert np.abs(long - short)[both].max() < 0.01

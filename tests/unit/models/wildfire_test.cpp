@@ -200,6 +200,39 @@ TEST(Wildfire, AtTheLongestTickTheFireIsNeverMoreThanTwoTicksBehind) {
   }
 }
 
+TEST(Wildfire, ArrivalTimesDoNotDependOnTheTick) {
+  for (const int per_hectare : {0, 1}) {
+    const auto arrivals_s = [&](int tick_s) {
+      Fire fire(
+          {.wind_m_s = 3,
+           .from_deg = 250,
+           .tick_s = double(tick_s),
+           .more = fmt::format("smoke.g_per_kg = 0\nembers = {{ per_hectare = {}, farthest_m = 200 }}", per_hectare),
+           .ignition = "x = 1022, y = 1025"});
+      for (const double from_deg : {290, 230, 270}) fire.run(300 / tick_s).input(wind_input(3, from_deg));
+      std::map<std::pair<double, double>, float> times;
+      for (const Cell& cell : fire.run(300 / tick_s).cells()) times[{cell.at.x, cell.at.y}] = cell.arrival_s;
+      return times;
+    };
+    const auto expected = arrivals_s(5);
+    EXPECT_GT(expected.size(), 2000);
+    EXPECT_TRUE(arrivals_s(100) == expected) << per_hectare;
+  }
+}
+
+TEST(Wildfire, ASleepingScarDoesNotBurnAgainInTheHaloOfTheNextTile) {
+  const auto digest = [](bool lit_again) {
+    Fire fire({.tick_s = 120, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 100"});
+    fire.input(R"({"kind":"firebreak","width_m":0,"line":[[995,990],[1020,990],[1020,1010],[995,1010],[995,990]]})");
+    EXPECT_EQ(fire.run(150).tally().sent.count, 0);
+    fire.input(wind_input(5, 270));
+    fire.input(R"({"kind":"ignite","x":1085,"y":965})");
+    if (lit_again) fire.input(R"({"kind":"ignite","x":1012,"y":1000,"radius_m":50})");
+    return fire.run(3).tally().digest;
+  };
+  EXPECT_EQ(digest(true), digest(false));
+}
+
 TEST(Wildfire, AReadingInEveryTickLeavesTheEllipseAsItIs) { expect_ellipse({7, 112}, 300, true); }
 
 TEST(Wildfire, FlamesAtTheHeadAreByrams) {
