@@ -40,7 +40,7 @@ path instead of four. Its trial borrowed the bits from the clock, and let no til
 
 Where a halo's fire differs from the true one, a cell at the border can be lit by a path or an ember that the neighbour never sends. It is still one that a fire could take.
 
-A line of the forecast still takes effect at the nearest start of a tick. A path is timed in one present weather, and timed again only between ticks.
+The times of the forecast [depended on the tick too](bug-forecast-rounded-to-ticks.md).
 
 **The tests.** `Wildfire.ArrivalTimesDoNotDependOnTheTick`, `Wildfire.ASleepingScarDoesNotBurnAgainInTheHaloOfTheNextTile`, and
 `test_arrival_times_do_not_depend_on_the_tick` in `test_wildfire.py`.

@@ -73,6 +73,8 @@ class Behaviour {
 
   /// Must be called in each step before what follows.
   void begin_step(const Pages& pages, const Weather& weather, const Period& present);
+  /// Must be called if the weather changes within the step.
+  void begin_period(const Period& present) { present_ = present; }
   /// Enough for ground(), outside a step.
   void use_pages(const Pages& pages) { landscape_.begin_step(pages); }
   /// Must be called when a period is added or changed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "tickgrid/random.hpp"
 
@@ -63,29 +64,39 @@ Front::Front(const Options& options, Behaviour& behaviour, const Events& events,
              Point origin, Cells& cells, const Halo& halo)
     : options_(options),
       behaviour_(behaviour),
-      present_(weather.at(options.start_of(tick))),
-      progress_ms_(weather.at(options.start_of(std::max<Tick>(tick - 1, 0))).start_ms),
-      tick_(tick),
+      weather_(weather),
+      tick_ends_ms_(options.start_of(tick + 1)),
       origin_(origin),
       cells_(cells),
       halo_(halo),
-      firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
-      conditions_changed_(present_.start_ms == options.start_of(tick) || firebreaks_.any_is_new()) {}
-
-void Front::receive(Point cell, Path path) {
-  if (!awaits_fire(cell)) return;
-  const bool is_ember = path.from_x == 0 && path.from_y == 0;
-  if (is_ember && goes_out(cell, path.due_ms)) return;
-  if (conditions_changed_ && !is_ember) {
-    time_again({cell, path, !is_mine(cell)});
-  } else {
-    route({cell, path, !is_mine(cell)});
-  }
+      firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick) {
+  enter_period(options.start_of(tick));
+  conditions_changed_ |= firebreaks_.any_is_new();
 }
 
-/// Whether an ember lands in this tick, on fuel that is too wet or on none. All other fire waits for its fuel to dry.
+void Front::enter_period(Milliseconds from_ms) {
+  present_ = weather_.at(from_ms);
+  start_ms_ = from_ms;
+  end_ms_ = std::min(weather_.next_line_ms(from_ms), tick_ends_ms_);
+  progress_ms_ = weather_.at(std::max(from_ms, 1U) - 1).start_ms;
+  conditions_changed_ = present_.start_ms == from_ms;
+  behaviour_.begin_period(present_);
+}
+
+void Front::receive(Point cell, Path path) {
+  if (awaits_fire(cell)) take_up({cell, path, !is_mine(cell)});
+}
+
+/// A path that has been waiting since before this period, or this tick.
+void Front::take_up(const Letter& letter) {
+  const bool is_ember = letter.path.from_x == 0 && letter.path.from_y == 0;
+  if (is_ember && goes_out(letter.to, letter.path.due_ms)) return;
+  conditions_changed_ && !is_ember ? time_again(letter) : route(letter);
+}
+
+/// Whether an ember lands here and now, on fuel that is too wet or on none. All other fire waits for its fuel to dry.
 bool Front::goes_out(Point cell, Milliseconds lands_ms) {
-  return lands_ms < options_.start_of(tick_ + 1) && behaviour_.intensity_kw_m(centre_of(cell), {}, lands_ms) == 0;
+  return awaits_fire(cell) && lands_ms < end_ms_ && behaviour_.intensity_kw_m(centre_of(cell), {}, lands_ms) == 0;
 }
 
 bool Front::can_ever_burn(Point cell) {
@@ -110,6 +121,19 @@ void Front::light(const Ignition& ignition, Point origin) {
 }
 
 void Front::advance() {
+  for (;;) {
+    for (const auto& [ignition, origin] : ignitions_) {
+      if (ignition->at_ms >= start_ms_ && ignition->at_ms < end_ms_) light(*ignition, origin);
+    }
+    follow_paths();
+    if (end_ms_ == tick_ends_ms_) break;
+    enter_period(end_ms_);
+    for (const Letter& letter : std::exchange(letters_, {})) take_up(letter);
+  }
+  std::erase_if(letters_, [](const Letter& letter) { return letter.is_copy; });
+}
+
+void Front::follow_paths() {
   while (!due_.empty()) {
     const Letter letter = due_.top();
     due_.pop();
@@ -187,7 +211,7 @@ void Front::settle(Letter letter) {
       Tacking(behaviour_, firebreaks_, line, path.left_ms).quickest(degrees_of(path.bearing), path.due_ms);
   path.course = way.tacks ? Course::tacking : Course::straight;
   path.bearing = nearest_bearing(way.bearing_deg);
-  if (!way.tacks && way.timing.due_ms >= options_.start_of(tick_ + 1) - 1) {
+  if (!way.tacks && way.timing.due_ms >= end_ms_ - 1) {
     // A later wind may yet make a tack pay. But where the ground forbids that, the front says nothing once it is past.
     const Timing front = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms).value();
     if (front.due_ms > present_.start_ms) way.timing.progress = front.progress;
@@ -196,9 +220,9 @@ void Front::settle(Letter letter) {
 }
 
 void Front::route(const Letter& letter) {
-  if (awaits_fire(letter.to) && letter.path.due_ms < options_.start_of(tick_ + 1)) {
+  if (awaits_fire(letter.to) && letter.path.due_ms < end_ms_) {
     due_.push(letter);
-  } else if (!letter.is_copy) {
+  } else if (!letter.is_copy || awaits_fire(letter.to)) {
     letters_.push_back(letter);
   }
 }
@@ -287,7 +311,7 @@ void Front::throw_embers(Point cell, Milliseconds at_ms, double flame_m) {
     const Milliseconds lands_ms = rounded(at_ms + 1000 * flight_s);
     if (is_mine(cell)) ++caught_.embers;
     const Point target{std::uint32_t(landing.x), std::uint32_t(landing.y)};
-    if (awaits_fire(target) && goes_out(target, lands_ms)) continue;
+    if (goes_out(target, lands_ms)) continue;
     route({target, Path{.left_ms = lands_ms, .due_ms = lands_ms}, !is_mine(cell)});
   }
 }

@@ -40,9 +40,9 @@ class Front {
         Point origin, Cells& cells, const Halo& halo);
 
   void receive(Point cell, Path path);
-  /// Lights what the tile and its halo hold of the tile at `origin`.
-  void light(const Ignition& ignition, Point origin);
-  /// Follows every path that is due in this tick.
+  /// For as much of the tile at `origin` as this tile and its halo hold. The ignition must be due in this tick.
+  void schedule(const Ignition& ignition, Point origin) { ignitions_.emplace_back(&ignition, origin); }
+  /// Follows every path that is due in this tick, through each period of weather in turn.
   void advance();
 
   /// After advance(): the paths to send, embers among them.
@@ -65,6 +65,10 @@ class Front {
   }
   /// Whether this tile follows the cell's fire, and it has not burnt.
   bool awaits_fire(Point cell) const { return is_mine(cell) ? !has_burnt(cell) : halo_.is_unburnt(cell); }
+  void enter_period(Milliseconds from_ms);
+  void take_up(const Letter& letter);
+  void light(const Ignition& ignition, Point origin);
+  void follow_paths();
   bool goes_out(Point cell, Milliseconds lands_ms);
   bool can_ever_burn(Point cell);
   void offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent);
@@ -81,16 +85,21 @@ class Front {
 
   const Options& options_;
   Behaviour& behaviour_;
+  const Weather& weather_;
   Period present_;
-  /// When the period of the tick before began, which is what the paths that arrive have their progress for.
-  Milliseconds progress_ms_;
-  Tick tick_;
+  /// The part of the tick that is in the present period.
+  Milliseconds start_ms_ = 0;
+  Milliseconds end_ms_ = 0;
+  /// When the period before that part began, which is what the waiting paths have their progress for.
+  Milliseconds progress_ms_ = 0;
+  Milliseconds tick_ends_ms_;
   Point origin_;
   Cells& cells_;
   Halo halo_;
 
   Firebreaks::Nearby firebreaks_;
-  bool conditions_changed_;
+  bool conditions_changed_ = false;
+  std::vector<std::pair<const Ignition*, Point>> ignitions_;
   std::priority_queue<Letter, std::vector<Letter>, Later> due_;
   std::vector<Letter> letters_;
   Catch caught_;

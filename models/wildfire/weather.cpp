@@ -45,7 +45,7 @@ std::optional<std::int64_t> parse_time(const std::string& text) {
   return (sys_days(date) + hours(part(4)) + minutes(part(5)) + seconds(part(6)) - zone).time_since_epoch().count();
 }
 
-Weather::Weather(const Setup& setup, const Options& options, double true_north_deg) : true_north_deg_(true_north_deg) {
+Weather::Weather(const Setup& setup, double true_north_deg) : true_north_deg_(true_north_deg) {
   if (const auto start = setup.settings.find("start")) {
     start_time_ = parse_time(start->text());
     if (!start_time_) start->refuse(kTimeMend);
@@ -53,7 +53,7 @@ Weather::Weather(const Setup& setup, const Options& options, double true_north_d
   const Settings source = setup.settings["weather"];
   std::map<Milliseconds, Row> rows;
   if (source.is_text()) {
-    rows = read_csv(source, setup.read_file(source), options.tick_ms);
+    rows = read_csv(source, setup.read_file(source));
   } else {
     const auto [wind, moisture_pct] =
         read_weather([&](std::string_view key) { return source.find(key).has_value(); },
@@ -74,8 +74,7 @@ Weather::Weather(const Setup& setup, const Options& options, double true_north_d
   forecast_ = std::make_shared<const Forecast>(std::move(forecast));
 }
 
-std::map<Milliseconds, Weather::Row> Weather::read_csv(const Settings& path, const std::string& text,
-                                                       Milliseconds tick_ms) try {
+std::map<Milliseconds, Weather::Row> Weather::read_csv(const Settings& path, const std::string& text) try {
   const Csv csv(text);
   if (csv.rows() == 0) throw UserError("there must be a line of headings and at least one of weather");
   if (!csv.has("time") && !csv.has("hour"))
@@ -95,7 +94,7 @@ std::map<Milliseconds, Weather::Row> Weather::read_csv(const Settings& path, con
     const auto [wind, moisture_pct] = read_weather(
         [&](std::string_view key) { return csv.has(key); },
         [&](std::string_view key, double least, double most) { return csv.number(row, key, least, most); });
-    const double start_ms = std::max(0.0, std::floor(seconds_at(row) * 1000 / tick_ms + 0.5) * tick_ms);
+    const double start_ms = std::max(0.0, std::floor(seconds_at(row) * 1000 + 0.5));
     if (start_ms < kNeverMs) rows[Milliseconds(start_ms)] = {wind, moisture_pct};
   }
   return rows;
@@ -112,6 +111,21 @@ Period Weather::at(Milliseconds time_ms) const {
   const Period& forecast = *std::prev(forecast_after(time_ms));
   const LiveWind* live = live_winds_.latest_by(time_ms);
   return live != nullptr ? forecast.with_wind(live->wind_m_s, live->start_ms) : forecast;
+}
+
+Milliseconds Weather::next_line_ms(Milliseconds time_ms) const {
+  const auto next = forecast_after(time_ms);
+  return next != forecast_->end() ? next->start_ms : kNeverMs;
+}
+
+Vector Weather::mean_wind_m_s(Milliseconds start_ms, Milliseconds end_ms) const {
+  Vector mean;
+  for (Milliseconds from_ms = start_ms; from_ms < end_ms;) {
+    const Milliseconds until_ms = std::min(next_line_ms(from_ms), end_ms);
+    mean = mean + at(from_ms).wind_m_s * (double(until_ms - from_ms) / (end_ms - start_ms));
+    from_ms = until_ms;
+  }
+  return mean;
 }
 
 }  // namespace tickgrid::models::fire

@@ -1,4 +1,5 @@
-// Wind and fuel moisture, which are the same everywhere and change only between ticks.
+// Wind and fuel moisture, which are the same everywhere. The forecast may change within a tick, but a live wind only
+// at the start of one.
 #pragma once
 
 #include <map>
@@ -37,13 +38,17 @@ std::optional<std::int64_t> parse_time(const std::string& text);
 class Weather {
  public:
   /// `true_north_deg` is where north lies, clockwise from the top of the map.
-  Weather(const Setup& setup, const Options& options, double true_north_deg);
+  Weather(const Setup& setup, double true_north_deg);
 
   /// From then on this wind blows in place of the forecast's.
   void turn_wind(const Settings& input, Milliseconds from_ms);
 
   /// The period that is under way at that time.
   Period at(Milliseconds time_ms) const;
+  /// When the forecast's next line after that time starts, if it ever does.
+  Milliseconds next_line_ms(Milliseconds time_ms) const;
+  /// Over one tick.
+  Vector mean_wind_m_s(Milliseconds start_ms, Milliseconds end_ms) const;
 
   /// Calls ends_in(period, end_ms) for the period at `from_ms` and each after it, until that returns true or the next
   /// is the one at `now_ms`. Later periods are kept from the fire, as a live input may yet change them.
@@ -67,7 +72,7 @@ class Weather {
     ByClass moisture_pct;
   };
 
-  std::map<Milliseconds, Row> read_csv(const Settings& path, const std::string& text, Milliseconds tick_ms);
+  std::map<Milliseconds, Row> read_csv(const Settings& path, const std::string& text);
   Forecast::const_iterator forecast_after(Milliseconds time_ms) const {
     return std::ranges::upper_bound(*forecast_, time_ms, {}, &Period::start_ms);
   }

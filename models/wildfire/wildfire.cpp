@@ -109,7 +109,7 @@ class Wildfire {
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
     if (fire_arrives || news.wants_reports) report(tile, fire_arrives);
-    smoke_.blow(present.wind_m_s);
+    smoke_.blow(weather_.mean_wind_m_s(options_.start_of(tile.tick()), options_.start_of(tile.tick() + 1)));
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
     const bool only_scar = show(tile, may_have_burnt);
@@ -128,7 +128,7 @@ class Wildfire {
       : ticks_(setup.ticks),
         options_(setup, site.landscape.place().cell_m),
         grid_(divided_into_cells(site.landscape.place(), options_.cell_m)),
-        weather_(setup, options_, site.landscape.true_north_deg()),
+        weather_(setup, site.landscape.true_north_deg()),
         events_(grid_, options_.tick_ms, weather_.start_time()),
         behaviour_(site.landscape, options_),
         smoke_(options_, grid_, setup.settings["tick_s"]),
@@ -234,7 +234,7 @@ class Wildfire {
         const Point origin{tile.origin().x + dx, tile.origin().y + dy};
         const Square square{origin.x, origin.y, kTileSide};
         if (!habitable(square, tile.tick())) continue;
-        for (const Ignition* ignition : events_.ignitions(square, tile.tick())) front.light(*ignition, origin);
+        for (const Ignition* ignition : events_.ignitions(square, tile.tick())) front.schedule(*ignition, origin);
       }
     }
     front.advance();

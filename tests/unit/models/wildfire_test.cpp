@@ -200,24 +200,35 @@ TEST(Wildfire, AtTheLongestTickTheFireIsNeverMoreThanTwoTicksBehind) {
   }
 }
 
-TEST(Wildfire, ArrivalTimesDoNotDependOnTheTick) {
-  for (const int per_hectare : {0, 1}) {
-    const auto arrivals_s = [&](int tick_s) {
-      Fire fire(
-          {.wind_m_s = 3,
-           .from_deg = 250,
-           .tick_s = double(tick_s),
-           .more = fmt::format("smoke.g_per_kg = 0\nembers = {{ per_hectare = {}, farthest_m = 200 }}", per_hectare),
-           .ignition = "x = 1022, y = 1025"});
-      for (const double from_deg : {290, 230, 270}) fire.run(300 / tick_s).input(wind_input(3, from_deg));
-      std::map<std::pair<double, double>, float> times;
-      for (const Cell& cell : fire.run(300 / tick_s).cells()) times[{cell.at.x, cell.at.y}] = cell.arrival_s;
-      return times;
-    };
-    const auto expected = arrivals_s(5);
-    EXPECT_GT(expected.size(), 2000);
-    EXPECT_TRUE(arrivals_s(100) == expected) << per_hectare;
+/// Twenty minutes of a fire that is lit near the corner of four tiles. Without a forecast, the wind turns after each
+/// five.
+std::map<std::pair<double, double>, float> arrivals_s(Plan plan, int tick_s) {
+  plan.tick_s = tick_s;
+  plan.ignition = "x = 1022, y = 1025";
+  Fire fire(plan);
+  for (const double from_deg : {290, 230, 270}) {
+    fire.run(300 / tick_s);
+    if (plan.weather_csv.empty()) fire.input(wind_input(3, from_deg));
   }
+  std::map<std::pair<double, double>, float> times;
+  for (const Cell& cell : fire.run(300 / tick_s).cells()) times[{cell.at.x, cell.at.y}] = cell.arrival_s;
+  EXPECT_GT(times.size(), 2000);
+  return times;
+}
+
+constexpr const char* kNearEmbers = "smoke.g_per_kg = 0\nembers = { per_hectare = 1, farthest_m = 200 }";
+
+TEST(Wildfire, ArrivalTimesDoNotDependOnTheTick) {
+  for (const Plan& plan : {Plan{3, 250}, Plan{.wind_m_s = 3, .from_deg = 250, .more = kNearEmbers}})
+    EXPECT_TRUE(arrivals_s(plan, 100) == arrivals_s(plan, 5)) << plan.more;
+}
+
+TEST(Wildfire, ALineOfTheForecastActsAtItsOwnTimeWithinATick) {
+  Plan plan{.more = kNearEmbers, .weather_csv = kCsvHeadings};
+  plan.weather_csv +=
+      "0,3,250,4,5,6,30,60\n0.09,2,290,4,5,6,30,60\n0.095,4,200,4,5,6,30,60\n0.105,3,270,60,60,60,200,200\n"
+      "0.12,3,270,4,5,6,30,60\n";
+  EXPECT_TRUE(arrivals_s(plan, 100) == arrivals_s(plan, 2));
 }
 
 TEST(Wildfire, ASleepingScarDoesNotBurnAgainInTheHaloOfTheNextTile) {
@@ -542,7 +553,7 @@ TEST(Wildfire, TheWindsOfAWetNightCostNothingInTheMorning) {
   const Landscape landscape = read_site(setup).landscape;
   const Options options(setup, landscape.place().cell_m);
   const auto timing_and_cost = [&](Tick readings) {
-    Weather weather(setup, options, 0);
+    Weather weather(setup, 0);
     for (Tick n = readings; n > 0; --n) {
       const Document wind = Document::from_json("input", wind_input(3, double(260 + n % 20)));
       weather.turn_wind(wind.root(), options.start_of(kDawn - n));
