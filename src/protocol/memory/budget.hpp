@@ -79,12 +79,15 @@ class MemoryBudget {
     const double surplus = std::max(double(received_bytes) - received_share(message_share_) * double(tile_bytes), 0.0);
     return u64(kReceivedCopies * surplus / tile_copies());
   }
-  /// How much more capacity some tiles take because of a tick's messages, on workers that have this message_share()
-  /// so far.
+  /// How much more capacity some tiles may take because of a tick's messages, on workers that have this message_share()
+  /// so far. Any that are beyond the usual share may land on empty land, where no tile brings room for them.
   static u64 message_load_bytes(u64 tile_bytes, u64 sent_bytes, u64 received_bytes, double message_share) {
-    const double memory =
-        kTileCopies * double(tile_bytes) + kSentCopies * double(sent_bytes) + kReceivedCopies * double(received_bytes);
-    return u64(std::max(memory / tile_copies(message_share) - double(tile_bytes), 0.0));
+    const double tiles = double(tile_bytes);
+    const double sent = kSentCopies * double(sent_bytes);
+    const double room_to_receive = received_share(share(tile_bytes, sent_bytes)) * tiles;
+    const double strays = std::max(double(received_bytes) - kUsualMessageShare * tiles, 0.0);
+    const double memory = kTileCopies * tiles + sent + kReceivedCopies * (room_to_receive + strays);
+    return u64(std::max(memory / tile_copies(message_share) - tiles, 0.0));
   }
   /// Fewer bytes of messages than this fit in what the balancer leaves free, wherever they arrive.
   u64 negligible_message_bytes() const { return u64(spendable() / 64); }
