@@ -140,11 +140,15 @@ def test_inputs_whose_embers_scatter_are_refused_before_they_fill_the_workers(up
         assert status["tick"] >= tick, status["reason"]
 
     cluster.await_tick(3)
-    accepted = []
-    for n, radius in enumerate(range(1200, 100, -100)):
+    radius, last = 1200, None
+    for n in range(100):
         reply = submit(cluster, {"spot": spot((0, 200_000 * (n + 1), 500_000, radius, 0))}, f"disc-{n}")
-        assert reply.status in (200, 400)
         if reply.status == 200:
-            accepted.append(reply.json()["tick"])
-            assert_it_reaches(accepted[-1] + 2)
-    assert_it_reaches(accepted[-1] + 15)
+            last = reply.json()["tick"]
+            assert_it_reaches(last + 2)
+            continue
+        assert reply.status == 400
+        radius = radius * 9 // 10
+        if radius < 250:
+            break
+    assert_it_reaches(last + 15)
