@@ -46,5 +46,6 @@ The times of the forecast [depended on the tick too](bug-forecast-rounded-to-tic
 `test_arrival_times_do_not_depend_on_the_tick` in `test_wildfire.py`.
 
 **The cost.** The fire's spread takes two to four times the processor time, and sends four times the messages, and the reports besides. So an ignition needs more room to be accepted.
+With smoke, `reference` took 31 s instead of 15 for the example's first 1,200 ticks, and 15 s instead of 10 for Santa Ana's first 200.
 The model's reach is 64 cells longer, and it reads the ground 32 cells further out. Every wildfire has other digests, and `tests/golden/santa-ana.jsonl` was made again. The
 messages in a checkpoint have another layout, so a wildfire that an earlier build began cannot be upgraded, and must not be forced.

@@ -11,11 +11,12 @@ far. The disc did not grow. Found by a second reader, who suspected it; it had n
   series of smaller discs still halted the run in 5 of 5 settings.
 
 **The fix.** The sample is stepped for two ticks, and the heavier one counts. Its reservation lasts until the second has run. From then on each worker's heartbeat says how much of its
-capacity its messages take, and that counts with the same margin as an input's own.
+capacity its messages take, and that counts with the same margin as an input's own. That alone still halted 4 of the 5, since the balancer counts mail on
+empty land in full. So all messages beyond the usual share are now weighed as if they landed there. None of the 5 then halted, though most had a rollback.
 
 A model whose messages rise later still, like a fire that grows, can fill the cluster. No trial of a bounded length can foresee that, and the run then halts and asks for workers.
 
 **The tests.** `Vetting.AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick` and `test_inputs_whose_embers_scatter_are_refused_before_they_fill_the_workers`.
 
 **The cost.** `WorkerBeat` has a new field. The trial takes twice as long. A sample's messages share fewer blocks than the whole input's, so some inputs that would have fitted are refused:
-in one setting that had run well, the largest radius fell from 1,308 to 662.
+in one setting that had run well, the largest radius fell by half.
