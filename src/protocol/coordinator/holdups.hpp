@@ -27,7 +27,8 @@ class Holdups {
 
  private:
   using Machines = std::set<std::string>;
-  /// A worker, and the worker whose frames it has waited for. Without one, it has waited for the stores.
+  /// A worker, and the worker whose frames it has waited for. Without one, it has waited for the stores, and with
+  /// itself, for large news of the log.
   using Path = std::pair<WorkerId, std::optional<WorkerId>>;
   struct Wait {
     Machines ends;
@@ -71,7 +72,7 @@ class Holdups {
   Instant blamed_at_;
   /// Since when the run has been doing the work that a rollback would undo.
   Instant unsaved_since_ = kNever;
-  /// How many generations have ended on culprits since a tick was last saved.
+  /// How many generations have ended on culprits since a tick was last saved without any.
   u32 drops_ = 0;
 };
 
