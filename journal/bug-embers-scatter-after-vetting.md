@@ -16,7 +16,10 @@ empty land in full. So all messages beyond the usual share are now weighed as if
 
 A model whose messages rise later still, like a fire that grows, can fill the cluster. No trial of a bounded length can foresee that, and the run then halts and asks for workers.
 
-**The tests.** `Vetting.AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick` and `test_inputs_whose_embers_scatter_are_refused_before_they_fill_the_workers`.
+**The tests.** `Vetting.AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick` and `test_an_ignition_must_fit_with_embers_that_scatter_later`.
+
+**What is left.** `tests/known_issues/test_scattering_inputs.py` sends such a series. It fails without the second part of the fix. With it, it passed 30 times and failed once, on a busy machine.
+That failure's message was not kept, so its cause is not known. The leader's forecast may have taken the series for a trend, in which case the halt ends by itself after 10 s.
 
 **The cost.** `WorkerBeat` has a new field. The trial takes twice as long. A sample's messages share fewer blocks than the whole input's, so some inputs that would have fitted are refused:
 in one setting that had run well, the largest radius fell by half.

@@ -130,25 +130,31 @@ def test_an_ignition_must_fit_with_the_messages_that_it_sends_at_once(up, tmp_pa
     assert status["tick"] >= last, status["reason"]
 
 
-def test_inputs_whose_embers_scatter_are_refused_before_they_fill_the_workers(up, tmp_path):
+def scattering_embers(folder):
     """A disc's embers all fly the same way in its first tick. From then on, each falls in a block of its own."""
-    path = Hotspot([spot((0, 90_000, 90_000, 10, 0))], ENDLESS, ember_rate=6000, ember_reach=30_000).write(tmp_path)
-    cluster = up(path, 2, worker_memory="96MiB")
+    return Hotspot([spot((0, 90_000, 90_000, 10, 0))], ENDLESS, ember_rate=6000, ember_reach=30_000).write(folder)
+
+
+def ignite_the_largest_discs(cluster, most):
+    """Each is tried smaller until it is accepted, and the run must then have room for it."""
 
     def assert_it_reaches(tick):
         status = cluster.await_status("its ticks", lambda now: now["tick"] >= tick or "out of memory" in now["reason"])
         assert status["tick"] >= tick, status["reason"]
 
     cluster.await_tick(3)
-    radius, last = 1200, None
-    for n in range(100):
-        reply = submit(cluster, {"spot": spot((0, 200_000 * (n + 1), 500_000, radius, 0))}, f"disc-{n}")
+    radius, ticks = 1200, []
+    while radius >= 250 and len(ticks) < most:
+        disc = spot((0, 200_000 * (len(ticks) + 1), 500_000, radius, 0))
+        reply = submit(cluster, {"spot": disc}, f"disc-{len(ticks)}-{radius}")
         if reply.status == 200:
-            last = reply.json()["tick"]
-            assert_it_reaches(last + 2)
-            continue
-        assert reply.status == 400
-        radius = radius * 9 // 10
-        if radius < 250:
-            break
-    assert_it_reaches(last + 15)
+            ticks.append(reply.json()["tick"])
+            assert_it_reaches(ticks[-1] + 2)
+        else:
+            assert reply.status == 400
+            radius = radius * 9 // 10
+    assert_it_reaches(ticks[-1] + 15)
+
+
+def test_an_ignition_must_fit_with_embers_that_scatter_later(up, tmp_path):
+    ignite_the_largest_discs(up(scattering_embers(tmp_path), 2, worker_memory="96MiB"), most=1)
