@@ -5,12 +5,14 @@
 #include "cli/store_folder.hpp"
 #include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
+#include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
 
 constexpr std::string_view kMachineRole = "machine ";
+constexpr Duration kEtcdPatience = 1s;
 
 /// Worker 17003 is the fourth on machine 17.
 constexpr u32 kWorkerIdsPerMachine = 1000;
@@ -35,6 +37,18 @@ WorkerLayout own_workers(const NodeArguments& node, const ClusterFile& cluster, 
   const std::optional<u32> in_file = place_of(name, cluster.no_workers) ? 0 : cluster.workers_per_machine;
   return WorkerLayout::choose({node.workers ? node.workers : in_file, cluster.threads, cluster.worker_memory_bytes},
                               usable_cores(), usable_numa_nodes());
+}
+
+/// From each member that takes a write now, and then has an undamaged log. The one in `own_seat` is not asked.
+std::vector<Head> heads_of_sound_members(EtcdOptions etcd, std::optional<u32> own_seat) {
+  if (own_seat) etcd.endpoints.erase(etcd.endpoints.begin() + *own_seat);
+  const auto members = EtcdAdmin(etcd, kEtcdPatience).sample();
+  std::vector<Head> heads;
+  for (std::size_t each = 0; each < members.size(); ++each) {
+    if (!members[each] || !find_damage(members, each).empty()) continue;
+    if (const auto head = head_in(members[each]->second_head)) heads.push_back(*head);
+  }
+  return heads;
 }
 
 }  // namespace
@@ -126,6 +140,26 @@ bool MachineRoles::start() {
 
 void MachineRoles::drain_workers() {
   for (const u32 worker : supervisor_.workers()) supervisor_.drain(worker);
+}
+
+std::optional<std::string> MachineRoles::step_down() {
+  const std::optional<u32> seat = place_of(name_, cluster_.etcd);
+  const bool coordinates = place_of(name_, cluster_.coordinators).has_value();
+  if (!seat && !coordinates) return std::nullopt;
+  const bool had_ended = !supervisor_.runs("etcd") && !supervisor_.runs("coordinator");
+  const std::vector<Head> heads = heads_of_sound_members(cluster_.etcd_options(), seat);
+  if (seat && 2 * heads.size() <= cluster_.etcd.size()) return "etcd has no sound majority without it";
+  // Only what the others do from now on counts, or two machines that leave at once would each rely on the other.
+  supervisor_.retire("etcd");
+  supervisor_.retire("coordinator");
+  if (!had_ended) return "the others have not been seen to go on without it";
+  if (!coordinates) return std::nullopt;
+  if (!heads.empty()) {
+    const Head& newest = *std::ranges::max_element(heads, is_older);
+    if (!head_at_parting_) head_at_parting_ = newest;
+    if (is_older(*head_at_parting_, newest)) return std::nullopt;
+  }
+  return "no other coordinator leads";
 }
 
 // A newcomer takes the first number that is free or is its own already. The keys are beside the run's, not among them.

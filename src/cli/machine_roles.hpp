@@ -8,6 +8,7 @@
 #include "io/process/member_proxy.hpp"
 #include "io/process/metrics_relay.hpp"
 #include "io/process/ports.hpp"
+#include "protocol/codec.hpp"
 
 namespace tickgrid {
 
@@ -40,6 +41,9 @@ class MachineRoles {
   bool has_store() const;
   /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
   bool drain_store() { return supervisor_.drain_store(); }
+  /// Ends its member of etcd and its coordinator. It must be called until it returns nothing, which means that the
+  /// others have been seen to go on without them. Until then it says what is lacking.
+  std::optional<std::string> step_down();
 
  private:
   std::optional<u32> number();
@@ -69,6 +73,8 @@ class MachineRoles {
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;
+  /// The first head of the log that was read after its coordinator had ended.
+  std::optional<Head> head_at_parting_;
 };
 
 }  // namespace tickgrid

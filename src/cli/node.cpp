@@ -19,6 +19,8 @@ constexpr Duration kLinger = 2 * kPollEvery + kStatusPatience;
 constexpr Duration kSignalSpread = 2s;
 /// By then every node that has heard of a stop has lingered and gone.
 constexpr Duration kTimeToObey = 2 * kLinger;
+/// Several times what an election in etcd and a takeover need.
+constexpr Duration kTimeToStepDown = 10s;
 
 /// When the others will have obeyed the stop that this file records. A clock that was set back adds nothing to the
 /// wait.
@@ -149,21 +151,29 @@ class Node {
         return 0;
       } else if (waited() > kSignalSpread && (roles_.has_store() || (answered && status_.leader)) && drain_the_rest()) {
         // Only a leader can tell that the others do not need this machine for a save. A store waits for one by itself.
-        return 0;
+        return step_down();
       }
     }
-    if (!roles_.has_store() && drain_the_rest()) return 0;
+    if (!roles_.has_store() && drain_the_rest()) return step_down();
     display_.notify(roles_.any_worker_runs()
                         ? "this machine stops without having drained; the run will go back to its saved tick"
                         : "this machine stops without having drained; keep its disk, which the run may still need");
     return 1;
   }
 
-  /// Returns whether the machine has nothing left that the run needs.
-  bool drain_the_rest() {
-    if (roles_.any_worker_runs() || may_be_stopping() || !roles_.drain_store()) return false;
+  /// Returns whether the machine has no tiles and no chunks left.
+  bool drain_the_rest() { return !roles_.any_worker_runs() && !may_be_stopping() && roles_.drain_store(); }
+
+  /// The last step of leaving. Returns the exit status.
+  int step_down() {
+    const Instant deadline = std::chrono::steady_clock::now() + kTimeToStepDown;
+    while (const std::optional<std::string> need = roles_.step_down()) {
+      if (std::chrono::steady_clock::now() < deadline && !signals_.wait(200ms)) continue;
+      display_.notify(fmt::format("this machine stops, though {}; keep its disk, and start it again", *need));
+      return 1;
+    }
     display_.notify("drained; this machine stops");
-    return true;
+    return 0;
   }
 
   /// The last tick that was seen before all the workers were leaving. Whichever node first asks for a save covers it.

@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 
-from cluster import assert_published
+from cluster import PATIENCE_S, assert_published, eventually, tickgrid
 from harness import golden
 from hotspot import steady_fire
 from machines import machine_name
@@ -66,3 +66,31 @@ def test_sigterm_to_all_ends_a_run_that_has_no_workers(machines, tmp_path):
     for node in cluster.nodes.values():
         node.terminate()
     cluster.await_exit()
+
+
+def test_a_head_is_drained_only_while_the_others_go_on_without_it(machines, tmp_path):
+    heads, gateway = ",".join(map(machine_name, range(3))), machine_name(3)
+    options = {"no_workers": heads, "no_store": heads, "coordinators": heads, "gateways": gateway}
+    cluster = machines(steady_fire(1_000_000, radius=30).write(tmp_path), 6, threads=1, **options)
+    cluster.start(*range(6))
+    eventually("a leader", lambda: "running" in tickgrid("status", "--cluster", cluster.cluster, "--json").stdout)
+    cluster.nodes[0].terminate()
+    cluster.await_exit(0)
+    assert "drained; this machine stops" in cluster.said(0)
+    assert_is_needed(cluster, 1, "etcd has no sound majority without it")
+
+
+def test_the_last_coordinator_is_not_drained(machines, tmp_path):
+    head = machine_name(3)
+    options = {"no_workers": head, "no_store": head, "coordinators": head}
+    cluster = machines(steady_fire(1_000_000, radius=30).write(tmp_path), 4, threads=1, **options)
+    cluster.start(*range(4))
+    cluster.await_tick(3)
+    assert_is_needed(cluster, 3, "no other coordinator leads")
+
+
+def assert_is_needed(cluster, number, why):
+    node = cluster.nodes.pop(number)
+    node.terminate()
+    assert node.wait(PATIENCE_S) == 1
+    assert f"{why}; keep its disk" in cluster.said(number) and "drained;" not in cluster.said(number)

@@ -214,6 +214,22 @@ bool Supervisor::drain_store() {
   return true;
 }
 
+void Supervisor::retire(std::string_view role) {
+  const std::lock_guard guard(mutex_);
+  for (const auto& keeper : keepers_) {
+    if (keeper->listing.role != role) continue;
+    keeper->retire(SIGKILL);
+    keeper->request_stop();
+  }
+}
+
+bool Supervisor::runs(std::string_view role) const {
+  const std::lock_guard guard(mutex_);
+  return std::ranges::any_of(keepers_, [&](const auto& keeper) {
+    return keeper->listing.role == role && (keeper->child || !keeper->retired);
+  });
+}
+
 void Supervisor::write_listings() {
   boost::json::array listings;
   for (const auto& keeper : keepers_) {

@@ -57,6 +57,10 @@ class Supervisor {
   /// Asks the store to exit once others hold its chunks, and returns whether it has. If it dies instead it is started
   /// again, so ask until then.
   bool drain_store();
+  /// Kills this role's processes, and does not start them again.
+  void retire(std::string_view role);
+  /// Whether one of them runs, or is to be started again.
+  bool runs(std::string_view role) const;
 
  private:
   class Keeper;

@@ -1,0 +1,18 @@
+# A `node` said "drained" while the run needed its member of etcd
+
+**How it showed.** One head of three was down. The other two were replaced one at a time, as the guide says, and each said `drained` and exited 0. The second held the only copy of the
+log's end, so an acknowledged input and the saved tick were gone for good. With no fault at all, removing two of the first three machines halted the run.
+
+Found by a tester of the operator's tools and by a tester of the core.
+
+**Cause.** A leaving `node` looked only at its workers and its store. One without a store even said `drained` because nobody led, which is when its disk matters most.
+
+**Fix.** A machine is drained only once the others have been seen to go on without it (`MachineRoles::step_down`). It waits until a majority of etcd's seats, not counting its own, each take
+a write and have an undamaged log. Then it ends its member and its coordinator, and requires the same again, so that two machines that leave at once cannot rely on each other. If it had a
+coordinator, the log's head must also change afterwards, which shows another leader. Otherwise it says what is lacking and exits 1.
+
+The last gateway may still leave. It keeps nothing, the run goes on and ends without it, and the default layout has only one.
+
+**Tests.** `test_a_head_is_drained_only_while_the_others_go_on_without_it` and `test_the_last_coordinator_is_not_drained`, in `tests/cluster/test_removal.py`.
+
+**Cost.** Such a machine leaves a takeover later, and reads the other members' logs a few times. One that is needed waits for 10 s and exits 1, also when a cluster is shut down one machine after another.
