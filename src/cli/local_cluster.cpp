@@ -165,7 +165,8 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 // every local user and to any web page, so they need a certificate.
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
                              DamagedMember damaged_member, PortBook& ports, Supervisor& supervisor,
-                             const Notify& notify, bool may_refound) {
+                             const Notify& notify, bool may_refound,
+                             const std::function<void(std::size_t)>& on_bad_data) {
   create_private_folder(run.path / "etcd");
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
@@ -194,7 +195,8 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .stores = RunFolder::kStores,
                                 .witness = run.store(id) / kWitnessFile,
                                 .damaged_member = damaged_member,
-                                .notify = notify};
+                                .notify = notify,
+                                .on_bad_data = on_bad_data};
     supervisor.start({"etcd", id, member.folder, endpoints[id], metrics}, etcd_job(member));
   }
   return {.endpoints = endpoints, .credentials = credentials.tls()};

@@ -102,26 +102,30 @@ RunStorage::RunStorage(const Path& dir, Models models)
   }
   const RunIdentity identity = run_.identify(scenario_);
   const RunFolder copy{fs::canonical(scratch_.emplace().path())};
-  u32 usable = 0;
-  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) usable += copy_member(id, copy) ? 1 : 0;
+  std::map<u32, WalReading> logs;
+  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
+    if (auto log = copy_member(id, copy)) logs[id] = *std::move(log);
+  }
   require_undisturbed();
   // Members that are all empty would found a new cluster, whose log says that nothing was ever saved.
-  if (2 * usable <= RunFolder::kEtcdMembers) {
+  if (2 * logs.size() <= RunFolder::kEtcdMembers) {
     etcd_disks_.fail(kNoEtcd);
     return;
   }
-  // What happens to the copies is of no concern to the operator.
+  compare_logs(logs);
+  // How the copies come to an agreement is of no concern to the operator.
   const Notify ignore = [](const std::string& /*text*/) {};
   supervisor_.emplace(copy.path, scratch_->lock(), ignore);
-  etcd_ = start_local_etcd(copy, identity, find_etcd(), DamagedMember::is_left_alone, ports_, *supervisor_, ignore);
+  etcd_ = start_local_etcd(copy, identity, find_etcd(), DamagedMember::is_left_alone, ports_, *supervisor_, ignore,
+                           false, [this](std::size_t id) { has_bad_data_[id] = true; });
 }
 
-bool RunStorage::copy_member(u32 id, const RunFolder& copy) try {
+std::optional<WalReading> RunStorage::copy_member(u32 id, const RunFolder& copy) try {
   const Path from = run_.etcd(id);
   const Path to = create_writable_folder(copy.etcd(id));
   if (!EtcdDisk(from).has_data()) {
     etcd_disks_.lines.push_back(fmt::format("missing: the data of etcd member {}, in {}", id, from.string()));
-    return false;
+    return std::nullopt;
   }
   for (auto entry = fs::recursive_directory_iterator(from); entry != fs::end(entry); ++entry) {
     const Path name = entry->path().lexically_relative(from);
@@ -133,12 +137,41 @@ bool RunStorage::copy_member(u32 id, const RunFolder& copy) try {
       fs::copy_file(entry->path(), to / name);
     }
   }
-  const std::string damage = EtcdDisk(to).read_log().damage;
-  if (!damage.empty())
-    etcd_disks_.fail(fmt::format("damaged: the write-ahead log in {}, at {}", from.string(), damage));
-  return damage.empty();
+  if (!EtcdDisk(to).has_database())
+    etcd_disks_.fail(fmt::format("damaged: the database in {} is gone or empty", from.string()));
+  WalReading log = EtcdDisk(to).read_log();
+  if (log.damage.empty()) return log;
+  etcd_disks_.fail(fmt::format("damaged: the write-ahead log in {}, at {}", from.string(), log.damage));
+  return std::nullopt;
 } catch (const fs::filesystem_error& error) {
   throw UserError(fmt::format("cannot copy etcd's data to read it; is there room in TMPDIR? ({})", error.what()));
+}
+
+// Any stop or crash can leave one member behind the others, but never a majority.
+void RunStorage::compare_logs(const std::map<u32, WalReading>& logs) {
+  RaftPosition committed;
+  for (const auto& [id, log] : logs) committed = std::max(committed, log.committed);
+  std::size_t whole = 0;
+  for (const auto& [id, log] : logs) {
+    const std::string name = "the write-ahead log in " + run_.etcd(id).string();
+    if (log.position >= committed) {
+      ++whole;
+    } else if (looks_truncated(log)) {
+      etcd_disks_.fail(fmt::format("damaged: {} has lost its end", name));
+    } else {
+      etcd_disks_.lines.push_back(
+          fmt::format("behind: {} ends at entry {} of {}", name, log.position.index, committed.index));
+    }
+  }
+  if (2 * whole <= RunFolder::kEtcdMembers) etcd_disks_.fail("only one copy left: the end of etcd's log");
+}
+
+AuditReport RunStorage::etcd_disks() const {
+  AuditReport report = etcd_disks_;
+  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
+    if (has_bad_data_[id]) report.fail(fmt::format("damaged: etcd cannot start from {}", run_.etcd(id).string()));
+  }
+  return report;
 }
 
 const EtcdOptions& RunStorage::etcd() const {

@@ -1,9 +1,13 @@
 // The log and the stores' folders of an `up`, for commands that read them whether or not it is running.
 #pragma once
 
+#include <array>
+#include <atomic>
+
 #include "cli/audit.hpp"
 #include "cli/local_cluster.hpp"
 #include "io/etcd.hpp"
+#include "io/process/etcd_wal.hpp"
 #include "io/process/scratch_folder.hpp"
 
 namespace tickgrid {
@@ -37,18 +41,21 @@ class RunStorage {
   bool has_etcd() const { return !etcd_.endpoints.empty(); }
   const EtcdOptions& etcd() const;
   StoreFolders folders() const;
-  /// What is wrong with the disks of etcd's members, if the run is down.
-  const AuditReport& etcd_disks() const { return etcd_disks_; }
+  /// What is wrong with the disks of etcd's members, if the run is down. The copies mend themselves as they run, so
+  /// what they answer cannot show this. It is complete once all have answered.
+  AuditReport etcd_disks() const;
   /// Throws a UserError if the run was down and has been started, so that what was read of it may not fit together.
   void require_undisturbed() const;
 
  private:
-  /// Returns whether the member can start from the copy.
-  bool copy_member(u32 id, const RunFolder& copy);
+  /// Returns the copy's log, if the member can start from it.
+  std::optional<WalReading> copy_member(u32 id, const RunFolder& copy);
+  void compare_logs(const std::map<u32, WalReading>& logs);
 
   RunFolder run_;
   Scenario scenario_;
   AuditReport etcd_disks_;
+  std::array<std::atomic<bool>, RunFolder::kEtcdMembers> has_bad_data_{};
   std::optional<ScratchFolder> scratch_;
   PortBook ports_;
   std::optional<Supervisor> supervisor_;

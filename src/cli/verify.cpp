@@ -61,7 +61,7 @@ AuditReport audit_local_run(const Path& dir, Models models) {
   const RunStorage run(dir, models);
   AuditReport report = run.has_etcd() ? audit(run.etcd(), run.folders(), run.scenario()) : audit_files(run.folders());
   run.require_undisturbed();
-  const AuditReport& disks = run.etcd_disks();
+  const AuditReport disks = run.etcd_disks();
   report.lines.insert(report.lines.end(), disks.lines.begin(), disks.lines.end());
   report.sound &= disks.sound;
   return with_imported_pages(std::move(report), run.scenario(), true);

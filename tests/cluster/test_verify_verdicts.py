@@ -1,6 +1,8 @@
 """`tickgrid verify` vouches only for what it has checked, and changes nothing."""
 
+import os
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -73,3 +75,40 @@ def test_one_machine_vouches_for_its_own_copies_alone(machines, tmp_path):
 
     cluster.crash()
     assert verdict(*on, *map(cluster.data, range(3))) == (3, "UNKNOWN")
+
+
+def zero_the_head_of_the_database(member):
+    with open(member / "snap" / "db", "r+b") as database:
+        database.write(bytes(8192))
+
+
+def delete_the_database(member):
+    (member / "snap" / "db").unlink()
+
+
+def cut_the_log(member):
+    os.truncate(max((member / "wal").glob("*.wal")), 4099)
+
+
+@pytest.mark.parametrize("harm", [zero_the_head_of_the_database, delete_the_database, cut_the_log])
+def test_a_member_is_judged_as_it_lies_and_not_as_etcd_would_mend_it(run, harm):
+    harm(run / "etcd" / "1" / "member")
+    result = tickgrid("verify", "--dir", run)
+    damage = [line for line in result.stdout.splitlines() if line.startswith("damaged")]
+    assert result.returncode == 1 and damage and all(str(run / "etcd" / "1") in line for line in damage), result.stdout
+
+
+def test_one_member_may_be_behind_but_not_two(up):
+    first = up(TINY, 1, tick_ms=0, ticks=20)
+    first.finish()
+    etcd, old = first.run_dir / "etcd", first.run_dir.parent / "old"
+    old.mkdir()
+    subprocess.run(["cp", "-a", etcd / "1", etcd / "2", old], check=True)
+    up(TINY, 1, tick_ms=0, ticks=40).finish()
+    shutil.rmtree(etcd / "1")
+    (old / "1").rename(etcd / "1")
+    result = tickgrid("verify", "--dir", first.run_dir)
+    assert f"behind: the write-ahead log in {etcd / '1'}" in result.stdout and "damaged" not in result.stdout
+    shutil.rmtree(etcd / "2")
+    (old / "2").rename(etcd / "2")
+    assert verdict("--dir", first.run_dir) == (1, "NOT SOUND")

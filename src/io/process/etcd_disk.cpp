@@ -66,6 +66,8 @@ std::optional<u64> find_difference_from_cache(const Path& path) {
 
 }  // namespace
 
+bool EtcdDisk::has_database() const { return fs::exists(database_in(folder_)) && !fs::is_empty(database_in(folder_)); }
+
 std::string EtcdDisk::find_rot() const {
   for (const Path& file : wal_files(folder_)) ::posix_fadvise(open_to_read(file).get(), 0, 0, POSIX_FADV_DONTNEED);
   // A write that is under way looks like damage only once.

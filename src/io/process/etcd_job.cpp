@@ -102,6 +102,7 @@ class EtcdJob final : public Service {
     if (served_ || is_taker_) return;
     ++failed_starts_;
     if (blames_its_data(exit.output)) ++failures_on_data_;
+    if (failures_on_data_ >= kMostFailedStarts && options_.on_bad_data) options_.on_bad_data(options_.own_seat);
     if (looks_left_out_ >= most_looks_left_out_) most_looks_left_out_ *= 2;
   }
 

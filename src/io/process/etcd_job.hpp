@@ -50,6 +50,8 @@ struct EtcdJobOptions {
   bool remembers_disk = false;
   DamagedMember damaged_member = DamagedMember::rejoins;
   Notify notify;
+  /// If set, it is called with the member's seat once etcd has proved its data bad, and before that is replaced.
+  std::function<void(std::size_t)> on_bad_data;
 };
 
 inline FolderOwner etcd_owner(std::size_t seat, const RunIdentity& run) {

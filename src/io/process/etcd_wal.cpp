@@ -379,6 +379,13 @@ WalReading read_wal(const Path& data_dir) {
   return reading;
 }
 
+bool looks_truncated(const WalReading& reading) {
+  constexpr u64 kAllocatedBytes = 64'000'000;
+  if (reading.end.file.empty()) return true;
+  const u64 size = fs::file_size(reading.end.file);
+  return size < kAllocatedBytes && (size == 0 || size != reading.end.frame);
+}
+
 void follow_wal(const Path& data_dir, WalReading& reading) {
   for (const Path& path : wal_files(data_dir)) {
     if (path < reading.end.file) continue;

@@ -70,6 +70,9 @@ bool has_wal(const Path& data_dir);
 WalReading read_wal(const Path& data_dir);
 /// Adds what has been written since the reading was made, and looks for no damage.
 void follow_wal(const Path& data_dir, WalReading& reading);
+/// Whether the log has no file, or its newest has less than the size that etcd gives it and ends within a record.
+/// etcd takes that for a write that was cut short, which it can be only after an earlier one has been repaired.
+bool looks_truncated(const WalReading& reading);
 /// Oldest first.
 std::vector<Path> wal_files(const Path& data_dir);
 
