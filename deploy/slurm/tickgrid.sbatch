@@ -45,7 +45,7 @@ if [ -n "$(comm -23 <(scontrol show hostnames "$home" | sort) <(scontrol show ho
 fi
 
 out_of_time=false
-trap 'out_of_time=true; "$TICKGRID" stop --cluster "$dir" || true' USR1
+trap 'out_of_time=true; "$TICKGRID" stop --keep-pause --cluster "$dir" || true' USR1
 # On preemption Slurm sends every node SIGTERM, and they save. This shell only has to wait for them.
 trap : TERM
 

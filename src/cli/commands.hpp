@@ -79,6 +79,8 @@ struct OrderArguments {
   RunLocation where;
   /// "pause", "resume", "save", "stop" or "trust-log".
   std::string order;
+  /// With "stop": a run that the operator has paused is still paused when it is started again.
+  bool keep_pause = false;
 };
 
 struct UpgradeArguments {

@@ -17,6 +17,8 @@ namespace json = boost::json;
 constexpr Duration kStatusPatience = 5s;
 /// An order may have to wait for a checkpoint.
 constexpr Duration kOrderPatience = 120s;
+/// A gateway answers `trust-log` within 8 s.
+constexpr Duration kWordPatience = 15s;
 
 std::string complaint(const GatewayClient& gateway, const HttpAnswer& answer) {
   if (answer.status == 0) return fmt::format("no answer from {}: {}", gateway.url(), answer.body);
@@ -104,7 +106,10 @@ int run(const OrderArguments& order) {
   static const std::map<std::string, std::string_view> outcomes{
       {"pause", "pausing at tick"}, {"save", "saved tick"}, {"stop", "saving and stopping at tick"}};
   GatewayClient gateway(gateways_of(order.where));
-  const std::string answer = send_order(gateway, "/v1/" + order.order);
+  const std::string target = "/v1/" + order.order + (order.keep_pause ? "?keep_pause=true" : "");
+  // The operator has vouched for the log as it is now. A repetition might reach a leader that has read another.
+  const std::string answer = order.order == "trust-log" ? body_of(gateway, gateway.post_once(target, kWordPatience))
+                                                        : send_order(gateway, target);
   if (const auto outcome = outcomes.find(order.order); outcome != outcomes.end()) {
     fmt::print("{} {}\n", outcome->second, json::serialize(json::parse(answer).at("tick")));
   } else {

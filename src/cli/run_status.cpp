@@ -102,6 +102,11 @@ HttpAnswer GatewayClient::post(const std::string& target, Duration patience) {
   return ask([&](HttpClient& gateway) { return gateway.post(target, patience); }, false);
 }
 
+HttpAnswer GatewayClient::post_once(const std::string& target, Duration patience) {
+  if (gateways_.size() > 1) brief_status(kGlancePatience);
+  return gateways_[current_].post(target, patience);
+}
+
 std::optional<RunStatus> GatewayClient::status(Duration patience) { return status_in(get("/v1/status", patience)); }
 
 std::optional<RunStatus> GatewayClient::brief_status(Duration patience) {

@@ -79,6 +79,8 @@ class GatewayClient {
 
   HttpAnswer get(const std::string& target, Duration patience);
   HttpAnswer post(const std::string& target, Duration patience);
+  /// For an order that must not be repeated: it goes to one gateway, whatever that answers.
+  HttpAnswer post_once(const std::string& target, Duration patience);
   std::optional<RunStatus> status(Duration patience);
   /// The status without its workers, which costs the gateway the same however many there are.
   std::optional<RunStatus> brief_status(Duration patience);

@@ -125,7 +125,7 @@ class Up {
       display_.notify("saving before it stops");
       // Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
       const Instant deadline = std::chrono::steady_clock::now() + kPartingPatience;
-      gateway_.post("/v1/stop", kPartingPatience);
+      gateway_.post("/v1/stop?keep_pause=true", kPartingPatience);
       while (refresh(kPartingPatience) && !status_.stopped() && !status_.finished() &&
              std::chrono::steady_clock::now() < deadline)
         std::this_thread::sleep_for(kPollEvery);

@@ -171,6 +171,8 @@ void add_order(CommandLine& line, const char* name, const char* summary) {
   auto [command, order] = line.add<OrderArguments>(kOperate, name, summary);
   order.order = name;
   add_location(command, order.where);
+  if (order.order == "stop")
+    command.add_flag("--keep-pause", order.keep_pause, "If the run is paused, it still is when it is started again");
 }
 
 }  // namespace

@@ -72,6 +72,8 @@ struct Commanded {
   u64 holder = 0;
   /// If the last was a stop during a start from cold: the processes that were there. That start does not lift it.
   std::vector<Incarnation> launch;
+  /// The last was a Command::Suspend of a run that the operator had paused.
+  bool keeps_pause = false;
 
   friend bool operator==(const Commanded&, const Commanded&) = default;
 };

@@ -484,8 +484,11 @@ struct Command {
   };
   /// The operator's word that the log is this run's and lacks nothing, where the stores that are up cannot show it.
   struct TrustLog {};
+  /// A stop that a program gives, and not the operator. It does not overrule the operator's pause, which comes back
+  /// when the stop is lifted.
+  struct Suspend {};
   /// An Alarm says that the gateway saw a tick published twice with different tallies.
-  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog>;
+  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog, Suspend>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;

@@ -55,6 +55,19 @@ def test_a_holder_lifts_only_a_pause_that_is_its_own(up, tmp_path):
     assert intent_after("pause?holder=7", "resume?holder=7") == "pause"
 
 
+def test_ctrl_c_does_not_undo_a_pause_that_has_not_come_to_rest(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=500)
+    cluster.await_tick(0)
+    tick = cluster.gateway.insist("POST", "/v1/pause").json()["tick"]
+    cluster.up.send_signal(signal.SIGINT)
+    cluster.up.wait(PATIENCE_S)
+    status = up(scenario, 1, tick_ms=20).await_status(
+        "it to rest or go on", lambda now: "paused" in now["reason"] or now["intent"] == "run" and now["tick"]
+    )
+    assert status["intent"] == "pause" and status["current_tick"] >= tick
+
+
 def test_an_export_does_not_undo_the_operators_pause(up, tmp_path):
     scar = {"perimeter": [[[100, 100], [2300, 100], [2300, 2300], [100, 2300]]]}
     landscape = dict(generate="uniform", fuel=2, side_m=24_000)

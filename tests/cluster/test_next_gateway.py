@@ -48,3 +48,12 @@ def test_the_commands_leave_a_gateway_that_hears_no_leader(tmp_path):
             assert json.loads(tickgrid("status", "--cluster", cluster, "--json").stdout)["state"] == "running"
             assert tickgrid("save", "--cluster", cluster).returncode == 0
             assert (cut_off, well) == ([], ["/v1/save"])
+
+
+def test_the_operators_word_is_given_once(tmp_path):
+    names, cluster = ",".join(map(machine_name, range(3))), tmp_path / "cluster"
+    options = ["--machines", names, "--gateways", names, "--base-port", BASE_PORT, "--insecure"]
+    assert tickgrid("init", TINY, "--dir", cluster, *options).returncode == 0
+    with scripted_gateway(1, leader=None) as one, scripted_gateway(2, leader=None) as another:
+        assert tickgrid("trust-log", "--cluster", cluster).returncode == 1
+        assert one + another == ["/v1/trust-log"]

@@ -35,7 +35,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/pause", operate, {"holder"}, post_pause},
       {"POST", "/v1/resume", operate, {"holder"}, post_resume},
       {"POST", "/v1/save", operate, {}, post_save},
-      {"POST", "/v1/stop", operate, {}, post_stop},
+      {"POST", "/v1/stop", operate, {"keep_pause"}, post_stop},
       {"POST", "/v1/trust-log", operate, {}, post_trust_log},
       {"POST", "/v1/upgrade", operate, {"build", "ticks", "fingerprint", "force"}, post_upgrade},
       {"GET", "/metrics", read, {}, get_metrics},

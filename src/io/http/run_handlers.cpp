@@ -138,6 +138,7 @@ Task<Response> post_save(Services& services, const Request& request) {
   return command(services, request, Command::Save{});
 }
 Task<Response> post_stop(Services& services, const Request& request) {
+  if (request.choice("keep_pause", {"false", "true"}) == "true") return command(services, request, Command::Suspend{});
   return command(services, request, Intent::stop);
 }
 

@@ -13,8 +13,9 @@ bool has(const Commanded& commanded, u64 request) { return std::ranges::count(co
 }  // namespace
 
 bool IntentKeeper::is_outrun(const Command& command) const {
-  const bool sets_intent =
-      std::holds_alternative<Intent>(command.action) || std::holds_alternative<Command::Hold>(command.action);
+  const bool sets_intent = std::holds_alternative<Intent>(command.action) ||
+                           std::holds_alternative<Command::Hold>(command.action) ||
+                           std::holds_alternative<Command::Suspend>(command.action);
   return sets_intent && command.log_end < context_.books().commanded.entry && !has(commanded_, command.request);
 }
 
@@ -29,6 +30,7 @@ bool IntentKeeper::obey(u64 request, Intent intent, bool may_be_cold) {
   if (!note(request)) return false;
   intent_ = intent;
   commanded_.holder = intent == Intent::stop ? 1 + request % kStopIds : 0;
+  commanded_.keeps_pause = false;
   commanded_.launch.clear();
   if (intent == Intent::stop && may_be_cold) commanded_.launch.push_back(context_.options.incarnation);
   return true;
@@ -36,8 +38,19 @@ bool IntentKeeper::obey(u64 request, Intent intent, bool may_be_cold) {
 
 void IntentKeeper::obey(u64 request, Command::Hold hold) {
   if (!note(request) || (hold.lifts ? commanded_.holder != hold.holder : intent_ != Intent::run)) return;
-  intent_ = hold.lifts ? Intent::run : Intent::pause;
-  commanded_.holder = hold.lifts ? 0 : hold.holder;
+  if (hold.lifts) return lift();
+  intent_ = Intent::pause;
+  commanded_.holder = hold.holder;
+}
+
+void IntentKeeper::suspend(u64 request, bool may_be_cold) {
+  const bool is_paused = commanded_.keeps_pause || (intent_ == Intent::pause && commanded_.holder == 0);
+  if (obey(request, Intent::stop, may_be_cold)) commanded_.keeps_pause = is_paused;
+}
+
+void IntentKeeper::lift() {
+  intent_ = std::exchange(commanded_.keeps_pause, false) ? Intent::pause : Intent::run;
+  commanded_.holder = 0;
 }
 
 bool IntentKeeper::has_logged(u64 request) const { return has(context_.books().commanded, request); }
@@ -49,7 +62,7 @@ bool IntentKeeper::stops_this_launch() const {
 }
 
 void IntentKeeper::begin_launch() {
-  if (intent_ == Intent::stop && !stops_this_launch()) intent_ = Intent::run;
+  if (intent_ == Intent::stop && !stops_this_launch()) lift();
   commanded_.launch.clear();
 }
 

@@ -19,6 +19,7 @@ class IntentKeeper {
   /// Returns false if it has been obeyed before. `may_be_cold` is that of Recovery.
   bool obey(u64 request, Intent intent, bool may_be_cold);
   void obey(u64 request, Command::Hold hold);
+  void suspend(u64 request, bool may_be_cold);
   bool has_logged(u64 request) const;
   /// Whether the log has every command that has been obeyed.
   bool is_logged() const { return context_.books().intent == intent_ && context_.books().commanded == commanded_; }
@@ -32,6 +33,8 @@ class IntentKeeper {
 
  private:
   bool note(u64 request);
+  /// Ends a stop or a Command::Hold, and leaves the run as the operator wanted it.
+  void lift();
 
   const LeaderContext& context_;
   Intent intent_;

@@ -14,7 +14,8 @@ constexpr std::size_t kMostRequests = 16'384;
 
 bool relies_on_saved_tick(const Command::Action& action) {
   const auto* intent = std::get_if<Intent>(&action);
-  return std::holds_alternative<Command::Save>(action) || (intent != nullptr && *intent == Intent::stop);
+  return std::holds_alternative<Command::Save>(action) || std::holds_alternative<Command::Suspend>(action) ||
+         (intent != nullptr && *intent == Intent::stop);
 }
 
 }  // namespace
@@ -43,6 +44,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                    if (is_new && intent == Intent::run) rollback_limit_.reset();
                  },
                  [&](const Command::Hold& hold) { intents_.obey(command.request, hold); },
+                 [&](const Command::Suspend&) { intents_.suspend(command.request, recovery_.may_be_cold()); },
                  [&](const Alarm& alarm) { raise(alarm.reason); },
                  [](const auto&) {},
              },
@@ -100,6 +102,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
           save,
           [&](Intent intent) { return settle(intent != intents_.intent()); },
           [&](const Command::Hold& hold) { return settle(!hold.lifts && intents_.intent() == Intent::run); },
+          [&](const Command::Suspend&) { return settle(intents_.intent() != Intent::stop); },
       },
       request.action);
 }

@@ -269,6 +269,8 @@ bool Story::obey_client(std::string_view verb, std::string_view rest) {
     cluster().ask(Intent::run);
   else if (verb == "stop")
     cluster().ask(Intent::stop);
+  else if (verb == "suspend")
+    cluster().ask(Command::Suspend{});
   else if (verb == "trust-log")
     cluster().ask(Command::TrustLog{});
   else if (verb == "status")
