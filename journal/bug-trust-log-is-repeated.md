@@ -2,7 +2,7 @@
 
 **How it showed.** With etcd cut off, the command went on trying for two minutes. A word that was given to one leader was taken by the next, and one that was given before a machine was restored was still on its way afterwards.
 
-Found by the outside audit.
+Found by the outside audit, and by a tester of the operator's tools, who lost an acknowledged input that way with a word that was true when it was given.
 
 **Cause.** The gateway sends the word once, but the command treated it as any other order: after a 503 it tried the next gateway, and then all of them again.
 
