@@ -75,8 +75,8 @@ class Node {
 
   /// A gateway that hears no leader knows less than this machine's roles may have heard.
   Ending ending_by(bool gateway_answered) const {
-    if (gateway_answered && status_.finished()) return {{}, Ending::Kind::finished, status_.saved_tick};
     if (gateway_answered && status_.stopped()) return {{}, Ending::Kind::stopped, status_.saved_tick, status_.stop_id};
+    if (gateway_answered && status_.finished()) return {{}, Ending::Kind::finished, status_.saved_tick};
     return gateway_answered && status_.leader ? Ending{} : read_ending(roles_.data().ending());
   }
 

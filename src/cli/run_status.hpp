@@ -61,7 +61,8 @@ struct RunStatus {
   }
   /// Whether an operator's `stop` has brought it to rest, and saved it there.
   bool stopped() const {
-    return intent == "stop" && at_rest && saved_tick >= tick && saved_tick_is_held && state == "halted";
+    return intent == "stop" && at_rest && saved_tick >= tick && saved_tick_is_held &&
+           (state == "halted" || state == "finished");
   }
   bool alarmed() const { return !alarm.empty() && reason == alarm; }
 

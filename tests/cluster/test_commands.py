@@ -114,3 +114,20 @@ def test_an_input_means_the_same_wherever_it_stands_in_its_line(tmp_path, refere
         (tmp_path / name).write_text(line)
         records.append(reference(scenario, "--inputs", tmp_path / name))
     assert records[0] == records[1] == records[2]
+
+
+def test_a_stop_ends_a_finished_run_that_stays_and_not_its_next_launch(up):
+    for _ in range(2):
+        cluster = up(TINY, 1, tick_ms=0, ticks=20, stay=True)
+        cluster.await_status("the end", lambda now: now["state"] == "finished" and now["intent"] == "run")
+        assert cluster.gateway.get("/v1/cells", x=0, y=0, width=4, height=4).json()["tick"] == 19
+        cluster.gateway.insist("POST", "/v1/stop")
+        assert cluster.up.wait(PATIENCE_S) == 0
+
+
+def test_a_stop_ends_the_nodes_that_stay(machines):
+    cluster = machines(TINY, 3, tick_ms=0, ticks=20, threads=1)
+    cluster.start(0, 1, 2, stay=True)
+    cluster.await_status("the end", lambda now: now["state"] == "finished")
+    cluster.order("stop")
+    cluster.await_exit()

@@ -59,11 +59,13 @@ std::optional<Ending> Leader::ending(Instant now) const {
   const bool is_finished = saved >= context_.last_tick() && !context_.awaits_upgrade() && !context_.ends_too_soon();
   if (!is_finished && books.intent != Intent::stop) return Ending{term};
   if (!context_.saved_is_held()) return std::nullopt;
-  if (is_finished) return Ending{term, Ending::Kind::finished, saved};
-  if (saved < publisher_.tick()) return std::nullopt;
-  const Status run = status(now);
-  if (!run.at_rest || run.phase != RunPhase::halted) return std::nullopt;
-  return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
+  // A stop comes first, since it also ends the machines that stay after the last tick.
+  if (books.intent == Intent::stop && saved >= publisher_.tick()) {
+    const Status run = status(now);
+    if (run.at_rest && (run.phase == RunPhase::halted || run.phase == RunPhase::finished))
+      return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
+  }
+  return is_finished ? std::optional(Ending{term, Ending::Kind::finished, saved}) : std::nullopt;
 }
 
 void Leader::add_readings(std::vector<Reading>& readings) const {
