@@ -58,6 +58,7 @@ class RunStorage {
   std::array<std::atomic<bool>, RunFolder::kEtcdMembers> has_bad_data_{};
   std::optional<ScratchFolder> scratch_;
   PortBook ports_;
+  EtcdGuards etcd_guards_;
   std::optional<Supervisor> supervisor_;
   EtcdOptions etcd_;
 };

@@ -218,6 +218,10 @@ Instant Leader::advance(Instant now) {
     weigh_strangers();
     if (!doubt_) notary_.trusts_log();
     context_.census.take(now, context_.books(), context_.roll);
+    if (sealer_.workers_needed() > 0)
+      context_.quarantine.note_halt_for_memory();
+    else if (checkpoints_.arrears(now) >= kLongArrears)
+      context_.quarantine.note_arrears(now);
     context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
     if (const std::optional<Holdups::Verdict> verdict = holdups_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_found_room());
@@ -274,6 +278,7 @@ void Leader::draft(Instant now, Entry& entry) {
     custodian_.propose(entry, receiving);
     if (may_compute && context_.begun()) draft_ticks(now, entry);
   }
+  recovery_.propose_impasse(entry);
   inputs_.propose_refusals(entry);
   notary_.propose(entry);
   rollback_limit_.propose(entry);
@@ -320,7 +325,7 @@ bool Leader::stores_have_quorum() const { return !choose_copysets(context_, 0).e
 
 bool Leader::is_stopped_at_start() const {
   return intents_.stops_this_launch() && recovery_.may_be_cold() &&
-         context_.books().witnessed.saved_tick >= std::max(context_.must_reach(), context_.rest_tick());
+         context_.books().witnessed.saved_tick >= context_.last_owed_tick();
 }
 
 Tick Leader::seal_limit() const {
