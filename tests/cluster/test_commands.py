@@ -55,6 +55,19 @@ def test_a_holder_lifts_only_a_pause_that_is_its_own(up, tmp_path):
     assert intent_after("pause?holder=7", "resume?holder=7") == "pause"
 
 
+def test_ctrl_c_does_not_undo_a_pause_that_has_not_come_to_rest(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=500)
+    cluster.await_tick(0)
+    tick = cluster.gateway.insist("POST", "/v1/pause").json()["tick"]
+    cluster.up.send_signal(signal.SIGINT)
+    cluster.up.wait(PATIENCE_S)
+    status = up(scenario, 1, tick_ms=20).await_status(
+        "it to rest or go on", lambda now: "paused" in now["reason"] or now["intent"] == "run" and now["tick"]
+    )
+    assert status["intent"] == "pause" and status["current_tick"] >= tick
+
+
 def test_an_export_does_not_undo_the_operators_pause(up, tmp_path):
     scar = {"perimeter": [[[100, 100], [2300, 100], [2300, 2300], [100, 2300]]]}
     landscape = dict(generate="uniform", fuel=2, side_m=24_000)
@@ -101,3 +114,20 @@ def test_an_input_means_the_same_wherever_it_stands_in_its_line(tmp_path, refere
         (tmp_path / name).write_text(line)
         records.append(reference(scenario, "--inputs", tmp_path / name))
     assert records[0] == records[1] == records[2]
+
+
+def test_a_stop_ends_a_finished_run_that_stays_and_not_its_next_launch(up):
+    for _ in range(2):
+        cluster = up(TINY, 1, tick_ms=0, ticks=20, stay=True)
+        cluster.await_status("the end", lambda now: now["state"] == "finished" and now["intent"] == "run")
+        assert cluster.gateway.get("/v1/cells", x=0, y=0, width=4, height=4).json()["tick"] == 19
+        cluster.gateway.insist("POST", "/v1/stop")
+        assert cluster.up.wait(PATIENCE_S) == 0
+
+
+def test_a_stop_ends_the_nodes_that_stay(machines):
+    cluster = machines(TINY, 3, tick_ms=0, ticks=20, threads=1)
+    cluster.start(0, 1, 2, stay=True)
+    cluster.await_status("the end", lambda now: now["state"] == "finished")
+    cluster.order("stop")
+    cluster.await_exit()
