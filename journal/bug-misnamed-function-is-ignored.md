@@ -5,15 +5,17 @@
 
 **The cause.** Silence meant that a model wanted no such function. C++20 cannot list the members of a class, so the two cases looked alike.
 
-**The fix.** Silence is now an error. Each of `habitable`, `add_input`, `pages` and `describe` must either be there or be listed in the model's
+**The fix.** In a model that has `omits`, as the example and the guide do, silence is now an error. Each of `habitable`, `add_input`, `pages` and `describe` must either be there or be listed in the model's
 `omits`, and never both. So whatever a function is called by mistake, the compiler says that the right one is missing.
 
 A list of those that a model *has* would not do, since forgetting it would again be silent. Nor would a base class with defaults, since `override` can be forgotten.
 
 **What no rule can catch.** A model that says that it omits `describe`, and has a function of another name, is taken at its word. It is the same text as a
-sound model with a helper of that name. The check for slips of one letter stays for that case, and `check` prints what a model omits.
+sound model with a helper of that name. The check for slips of one letter stays for that case, and `check` prints what it did not find.
 
-**The tests.** `test_an_optional_function_under_any_other_name_does_not_compile`, and two more mistakes in `tests/api/test_compile_errors.py`.
+**The tests.** `test_an_optional_function_under_any_other_name_does_not_compile`, and one more mistake in `tests/api/test_compile_errors.py`.
 
-**The cost.** The model's interface has changed. An earlier model that lacks any of the four functions does not compile until it gains one line, which the
-error spells out. Its results do not change.
+**What is left.** At first `omits` was required. That closed the class, but no earlier model compiled any more, however sound. We took that for the worse bug, so a model
+with no `omits` is checked only as before. `tests/known_issues/test_misnamed_function.py` shows it. No rule can have both, since the two kinds of model are the same text.
+
+**The cost.** One more line in a model that wants the check.

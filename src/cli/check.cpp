@@ -46,7 +46,10 @@ int run(const CheckArguments& check, Models models) {
       "messages and totals on one worker as\n  {}\n",
       scenario.model, ticks, fmt::join(ways.ways(), "\n  "));
   const std::vector<std::string_view>& absent = model->schema().absent_hooks;
-  if (!absent.empty()) fmt::print("It omits these optional functions: {}\n", fmt::join(absent, ", "));
+  if (!absent.empty()) {
+    fmt::print("It has none of these optional functions; if you wrote one, check its spelling: {}\n",
+               fmt::join(absent, ", "));
+  }
   if (check.inputs.empty() && std::ranges::count(absent, "add_input") == 0) {
     fmt::print("Its live inputs were not checked; give some with --inputs.\n");
   }

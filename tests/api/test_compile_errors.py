@@ -26,7 +26,6 @@ MISTAKES = {
     "a letter added": ("add_input", "add_inputs", "misspelt `add_input`"),
     "two letters swapped": (*member("std::vector<PageNumber> apges(Square) const;"), "misspelt `pages`"),
     "a function that is there and omitted": (*member("Description describe() const;"), "take it out of `omits`"),
-    "a model from before omits": ("static constexpr std::array omits", "//", "omits{Optional::pages, ...}"),
     "misspelt Far": ("Far", "Fare", "needs a public type `Far`"),
     "plane missing from fields": ("struct Cells {", "struct Cells { Plane<float> age;", "missing from `fields`"),
     "plane listed twice": ("fields{", 'fields{Field{"again", &Cells::sickness}, ', "listed twice"),
@@ -67,6 +66,11 @@ def test_the_compiler_says_how_to_mend_a_mistake(mistake, tmp_path):
     assert right in EXAMPLE
     errors = compile_model(tmp_path, EXAMPLE.replace(right, wrong)).stderr.splitlines()
     assert any("static assertion failed" in line and advice in line for line in errors), errors
+
+
+def test_a_model_from_before_omits_still_compiles(tmp_path):
+    compiled = compile_model(tmp_path, EXAMPLE.replace("static constexpr std::array omits", "//"))
+    assert compiled.returncode == 0, compiled.stderr
 
 
 @pytest.mark.parametrize(
