@@ -46,6 +46,8 @@ def parse(words):
     add("--ticks", type=int, help="stop early")
     add("--golden", metavar="PATH", help="a file or folder of totals, or 'none'; by default tests/golden, or reference")
     add("--cell-bytes", type=int, default=8, help="the state of one cell")
+    # It gains figures under queries. Off, so that the ticks are measured alone; turn it on for the targets on queries.
+    # journal/queries.md has what that load costs.
     add("--forecasters", action="store_true", help="add the forecasters' load (hotspot only)")
     add("--share", default="0/1", metavar="I/N", help="of the forecasters, when N machines make the load together")
     add("--input-every", type=float, metavar="SECONDS", help="time inputs that change nothing (hotspot only)")

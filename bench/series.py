@@ -39,6 +39,8 @@ def parse(words):
     add("folders", type=Path, nargs="+", help="searched at any depth")
     add("--window", type=int, nargs=2, metavar="TICK", help="in place of each run's own")
     add("--interface", help="whose packets to count; by default the one that leads to the first head")
+    # These two gain detail in the report, and nothing to measure. Off for their length; turn them on to find a slow
+    # machine or the cause of a late tick. They have no journal entry.
     add("--each-machine", action="store_true", help="add a table of every run's machines")
     add("--late", action="store_true", help="explain every gap over 200 ms")
     add("--notes", nargs="+", default=[], metavar="EVENT", help="add the sums of these counters of all processes")

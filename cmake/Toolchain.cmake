@@ -18,12 +18,16 @@ endif()
 
 # The link-time optimiser is the only tool that sees all translation units at once, so it can tell that two of them
 # define one name differently. Optimisation is off: it would take longer, and discard types before they are compared.
+# So it is off, since its program is too slow to use, and `make lint` turns it on. It was not measured, and has no
+# journal entry.
 option(TICKGRID_CHECK_ODR "Fail to link a program that violates the one-definition rule (needs g++)" OFF)
 if(TICKGRID_CHECK_ODR)
   set(CMAKE_CXX_FLAGS_RELEASE "-O0 -flto=auto")
   add_link_options(-Werror=odr -Werror=lto-type-mismatch)
 endif()
 
+# Finds bad uses of memory, and races. Off, since it slows the program, by how much was not recorded. `make asan` and
+# `make tsan` turn it on; do so too after a change to threads or lifetimes (journal/outside-checks.md).
 set(TICKGRID_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 if(TICKGRID_SANITIZE)
   add_compile_options(-fsanitize=${TICKGRID_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)

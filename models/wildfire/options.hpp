@@ -29,6 +29,9 @@ struct Options {
   Milliseconds tick_ms = 0;
   bool wind_is_midflame = false;
   double wind_to_20ft = 1;
+  /// Gains agreement with tools that apply Rothermel's cap on the wind; what it changes in a whole fire was not
+  /// measured. Off, as Andrews, Cruz and Rothermel (2013) advise. Turn it on to compare with such a tool. It has no
+  /// journal entry of its own; journal/fire-spread.md has the model.
   bool wind_limit = false;
 
   struct Embers {

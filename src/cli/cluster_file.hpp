@@ -32,7 +32,12 @@ struct ClusterFile {
   Path folder;
   std::string name;
   u32 base_port = 8700;
+  /// Without TLS a link carried 3.3 to 3.6 GB/s against 1.0, for a third of the processor time. Off, since whoever can
+  /// connect may then do anything. Turn it on only on a network of your own, if its links are that fast
+  /// (journal/transport.md).
   bool insecure = false;
+  /// Lets Prometheus scrape from another machine; there is no gain to measure. Off, since a scrape has no credentials.
+  /// Turn it on if all who can reach those ports may see them (journal/admission.md, journal/bug-strangers-cost.md).
   bool open_metrics = false;
 
   /// A machine's place in this list is its number.

@@ -17,10 +17,13 @@ struct RoleArguments {
   std::string machine;
   std::vector<Address> coordinators;
   Path credentials;
+  /// As ClusterFile::insecure, and for the same reasons (journal/transport.md).
   bool insecure = false;
   /// If not empty, the process refuses to run as any other build.
   std::string build;
   /// The supervisor keeps all its ports from other users, even while it is down.
+  /// It gains safety, and no speed. Off, since a process that is started by hand has no such supervisor; `up` and
+  /// `node` turn it on (journal/bug-taken-ports.md).
   bool ports_are_kept = false;
   /// Where to tell the supervisor that the run is over, if anywhere.
   Path ending_file;
@@ -48,6 +51,8 @@ struct StoreArguments {
   RoleArguments role;
   Path data;
   /// kSharedDescriptor is a few bytes of its supervisor's memory.
+  /// It gains a restart without a wait for the other stores, which was not timed. Off, since a store that is started by
+  /// hand has no such memory; `up` and `node` turn it on (journal/bug-two-of-three-wait.md).
   bool is_supervised = false;
 };
 
@@ -55,6 +60,8 @@ struct GatewayArguments {
   RoleArguments role;
   Address http = "127.0.0.1:8700";
   /// Clients need no token, and the credentials are only for the links.
+  /// It gains plain `curl` and the map for the owner, and no speed that was measured. Off, since it serves only one
+  /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
   bool owner_only = false;
 };
 

@@ -15,7 +15,12 @@ struct RunOptions {
   double tick_ms = in_ms(CoordinatorOptions().period);
   CutoverMode cutover = CoordinatorOptions().cutover;
   bool balance = true;
+  /// Spreads the grid before it has grown. On 300 workers that moved 3.0 times the state against 4.2, in one run each.
+  /// Off, since a small grid is not worth spreading and spares replace lost workers. Turn it on if the fire will soon
+  /// need every worker, or to measure them all (journal/relief.md).
   bool use_all_workers = false;
+  /// Forces needless moves, so that they can be tested and measured. It gains a run nothing and costs traffic, so it is
+  /// off (0). Turn it on only for such trials (journal/cutover.md).
   double repartition_every_s = 0;
   double checkpoint_every_s = in_ms(CoordinatorOptions().checkpoint_every) / 1000;
 

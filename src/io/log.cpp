@@ -23,6 +23,8 @@ constexpr std::size_t kMostWaitingBytes = 1 * MiB;
 constexpr std::size_t kLongestText = 16 * KiB;
 constexpr Duration kSparingGap = 5s;
 
+/// TICKGRID_LOG=debug gains a line for each step of the protocol, at a cost that was not measured. It is off because
+/// those come many times a second. Turn it on to follow a move or a stall. It has no journal entry.
 bool is_wanted(Note::Level level) {
   static const Note::Level lowest = [] {
     const char* name = std::getenv("TICKGRID_LOG");

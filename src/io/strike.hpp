@@ -19,6 +19,8 @@ struct Strike {
 /// Throws a UserError.
 Strike parse_strike(std::string_view text);
 
+/// A strike gains a fault at a moment that no outside signal could hit; that was not measured. It is off unless the
+/// variable is set, since it kills the process. Set it only in tests (journal/audit.md has the fault suite).
 std::optional<Strike> strike_from_environment();
 
 }  // namespace tickgrid

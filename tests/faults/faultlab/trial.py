@@ -38,6 +38,8 @@ FIVE_TOGETHER = TOGETHER + [("store", "worker")]
 RESTLESS_OPTIONS = "--repartition-every=0.1", "--checkpoint-every=1", "--use-all-workers"
 
 # TICKGRID_FAULT_DEFAULTS runs every trial with the default options, and with workers enough for some to be spares.
+# It gains trials of what users run, which was not measured. Off, since forced moves and frequent saves give a fault
+# more to hit; `make test-faults-defaults` turns it on (journal/replaced-tests.md).
 DEFAULTS = bool(os.environ.get("TICKGRID_FAULT_DEFAULTS"))
 WORKERS_WITH_SPARES = 12
 

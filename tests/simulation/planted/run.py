@@ -202,6 +202,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="BUG", help="by default, all of them")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    # The first saves all the building, and the second gains the journal's table; neither was timed. Off, since CI must
+    # see each bug caught, and needs no table. Turn them on after a merge, and to renew journal/simulator.md.
     parser.add_argument("--check", action="store_true", help="only check that each bug still fits the code")
     parser.add_argument("--table", action="store_true", help="print how many seeds each checker fails, in Markdown")
     options = parser.parse_args()

@@ -94,6 +94,8 @@ int main(int argc, char** argv) try {
   std::vector<std::string> files;
   CLI::App app("Plays transcripts on the protocol's state machines. See tests/transcripts/README.md.");
   app.add_option("files", files, "The transcripts")->required()->check(CLI::ExistingFile);
+  // These save typing and show causes; neither gain was measured. They are off since the first changes the tests and
+  // the second is long. Turn them on after a change to the protocol, and to write a story (journal/transcripts.md).
   app.add_flag("--rewrite", options.rewrite, "Write what happens into each file whose checks hold");
   app.add_flag("--all", options.all, "Print every event and effect, with its time and details");
   CLI11_PARSE(app, argc, argv);
