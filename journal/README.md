@@ -66,18 +66,23 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Chunks stayed short of copies, because the leader counted living stores](bug-copies-were-not-counted.md)
 - [A slow store wrote the chunks of a replaced checkpoint before those of the saved one](bug-dead-chunks-written-first.md)
 - [A gateway served a log that the stores had contradicted](bug-doubted-log-served.md)
+- [A `node` said "drained" while the run needed its member of etcd](bug-drained-while-etcd-needs-it.md)
 - [A member of etcd from an earlier run could join while no other supervisor answered](bug-earlier-member-joins.md)
 - [Empty stores confirmed any log](bug-empty-stores-confirm-any-log.md)
 - [The files of etcd were neither synced when copied nor checked on the disk](bug-etcd-files-unsynced-and-unchecked.md)
 - [Processes adopted, and emptied, the data of other runs](bug-foreign-data.md)
+- [A coordinator that had been frozen went on with a log that had gone back](bug-frozen-leader.md)
 - [etcd lost its last write when the only member that still had it could not start](bug-last-write-of-a-failing-member.md)
 - [A leader that had been cut off went on with a log that had gone back](bug-leader-returns-to-old-disks.md)
+- [Members of etcd whose log files were gone voted with empty logs](bug-member-votes-with-an-empty-log.md)
+- [A new run began although a store showed that there had been one](bug-new-run-beside-a-witness.md)
 - [A minority of old disks made a run diverge in silence](bug-old-witnesses.md)
 - [A passing read error made the run give up its saved tick, and delete it](bug-read-error-deletes-saved-tick.md)
 - [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)
 - [The background check and `verify` read the page cache, and missed rot on the disk](bug-rot-behind-the-page-cache.md)
 - [Chunks whose stores were silent kept all others from being fetched](bug-silent-stores-starve-fetches.md)
 - [A member of etcd with a sound disk gave up its vote](bug-sound-member-gives-up-its-vote.md)
+- [`tickgrid trust-log` repeated the operator's word](bug-trust-log-is-repeated.md)
 - [Two lost disks of etcd ended a run whose stores were whole](bug-two-lost-etcd-disks.md)
 - [Four members of etcd out of five started with two old disks](bug-two-old-etcd-disks-of-five.md)
 - [A saved tick was given up though a store still had the missing chunk](bug-unlisted-copy.md)
@@ -86,24 +91,33 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 **Wrong answers**
 
-- [Arrival times depend on the length of a tick](bug-arrivals-depend-on-the-tick.md)
+- [Arrival times depended on the length of a tick](bug-arrivals-depend-on-the-tick.md)
 - [Without TLS, bytes that changed on a link were believed](bug-changed-bytes-on-a-link.md)
 - [`check` passed unsound models](bug-check-passes-unsound-models.md)
 - [A checked upgrade could change ticks that had been published](bug-checked-upgrade.md)
+- [A gateway that had just been cut off denied what exists](bug-cut-gateway-denies.md)
 - [An export kept old overviews, and left out fields](bug-export-leaves-stale-files.md)
+- [An export onto a full disk replaced a sound perimeter with a part of one](bug-export-on-a-full-disk.md)
 - [A fire that crossed more than a tile in a tick fell behind](bug-fast-fire-falls-behind.md)
 - [A fire that was lit in wet fuel never spread](bug-fire-lit-in-wet-fuel.md)
 - [Fire passed between two firebreaks that overlapped](bug-fire-passes-joined-firebreaks.md)
+- [The forecast was rounded to whole ticks](bug-forecast-rounded-to-ticks.md)
 - [Frequent changes of weather shrank the fire](bug-frequent-weather-shrinks-the-fire.md)
 - [The import cut holes in roads and rivers](bug-import-cuts-roads.md)
 - [The import guessed the unit of slopes](bug-import-guesses-slope-unit.md)
 - [The import misread elevations and slopes](bug-import-misreads-heights.md)
 - [The import misread mirrored, turned and transparent rasters, and dates](bug-import-misreads-layouts.md)
+- [A raster's overviews were imported in place of its pixels](bug-import-reads-overviews.md)
 - [A new gateway could say that the run had one tick](bug-last-tick-zero.md)
 - [The map drew marks, tiles and longitudes in the wrong place](bug-map-misplaces-marks.md)
 - [The map showed an old picture as "running"](bug-map-shows-old-picture.md)
 - [`reduce=max` gave a value that no cell had](bug-maxima-of-nan.md)
+- [An optional function under another name was ignored](bug-misnamed-function-is-ignored.md)
 - [A misspelt optional function was ignored](bug-misspelt-function-is-ignored.md)
+- [A cluster that was begun anew kept its `run`, and clients joined two runs into one series](bug-new-run-keeps-its-name.md)
+- [Giving the number of the fuel's band dropped the terrain and the trees](bug-numbered-band-loses-the-others.md)
+- [A stop that the operator had not given lifted a pause](bug-pause-lifted-by-a-programs-stop.md)
+- [A perimeter lit cells outside itself](bug-perimeter-lights-beyond-itself.md)
 - [A retry from Python applied an input twice](bug-python-applies-input-twice.md)
 - [Python placed a longitude and latitude up to 1.8 km off](bug-python-misplaces-lon-lat.md)
 - [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
@@ -113,6 +127,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
 - [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
+- [`verify --dir` mended its copy of etcd, and called the run sound](bug-verify-mends-its-copy.md)
 - [`verify` called runs sound that could not resume](bug-verify-vouches-for-lost-runs.md)
 - [Some wildfire settings were misread, refused or silently useless](bug-wildfire-settings-misread.md)
 
@@ -134,7 +149,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A node that is away until the others have gone never exits](bug-absent-node-misses-the-end.md)
 - [A worker could not hold more than 127 GiB](bug-allocator-runs-out-of-mappings.md)
 - [The balancer overlooked a worker that had become three times slower](bug-balancer-blinded.md)
+- [A node that ran nothing but etcd did not exit](bug-bare-node-misses-the-end.md)
 - [A folder that had lost both owner files stayed out until an operator came](bug-both-owner-files-lost.md)
+- [After one takeover, an unpaced run could not be paused, saved or given inputs](bug-ceiling-of-quick-ticks.md)
 - [The commands stayed with a gateway that was cut off](bug-commands-stay-with-cut-off-gateway.md)
 - [A pause, a resume or a stop could be undone after it was acknowledged](bug-commands-undone.md)
 - [Many messages for one block break the memory limit, and cannot be saved](bug-crowded-block.md)
@@ -146,11 +163,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Drains of all the workers at once were all acknowledged](bug-drains-at-once.md)
 - [Some drains never happened](bug-drains-that-never-happen.md)
 - [After SIGTERM to every node, some waited for a save that never came](bug-each-node-wants-its-own-save.md)
+- [An accepted input halted the run when its embers scattered](bug-embers-scatter-after-vetting.md)
 - [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
 - [etcd lost its quorum when connections broke while names did not resolve](bug-etcd-remembers-no-addresses.md)
+- [A gateway that was away for a moment left an export's pause in place](bug-export-leaves-the-run-paused.md)
 - [A finished run refused queries without a reason](bug-finished-run-gives-no-reason.md)
 - [A finished run that could not load its last tick gave no reason](bug-finished-run-hides-its-shortage.md)
 - [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
+- [A cluster that had overflowed could not be saved or stopped](bug-full-cluster-never-stops.md)
 - [A node that met a full disk was never started again](bug-full-disk-is-no-mistake.md)
 - [Nothing was saved while the links were full](bug-full-links-starve-the-saving.md)
 - [A full store hid a worker's bad link, and nothing was saved](bug-full-store-hides-a-bad-link.md)
@@ -158,18 +178,20 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A run that fitted halted for good as "out of memory"](bug-halt-on-an-estimate.md)
 - [Machines without workers left before the save that the others needed them for](bug-heads-leave-before-the-save.md)
 - [A broken link had frames sent twice that had never been sent](bug-held-frames-sent-twice.md)
+- [Two machines with hopeless links were dropped in turn](bug-hopeless-links-take-turns.md)
 - [An ignition beyond `--ticks` was acknowledged without being weighed](bug-ignition-beyond-ticks.md)
 - [Scattered tiles and messages took a worker beyond its memory](bug-indexes-outside-the-budget.md)
 - [Restarted workers and gateways are sent the input log again at every heartbeat](bug-input-log-never-reaches-workers.md)
 - [An interrupted verify left its copy of etcd's data behind](bug-interrupted-verify.md)
 - [`up --json` never exited after a crash just behind the last manifest](bug-json-resume-never-exits.md)
 - [Archiving a large input log stalls the ticks, or never ends](bug-large-base-stalls-ticks.md)
-- [A worker that is slow to receive large inputs is taken for deaf (open)](bug-large-inputs-on-a-slow-link.md)
+- [A worker that was slow to receive large inputs was taken for deaf](bug-large-inputs-on-a-slow-link.md)
 - [A gateway repeated large inputs while they were on their way](bug-large-inputs-repeated.md)
 - [A large input log floods etcd, and nobody can lead again](bug-large-log-floods-etcd.md)
 - [A move of over 4 GiB hangs for ever](bug-large-move-hangs.md)
 - [The checker `late-worker` objected to a frame that was rightly sent again](bug-late-worker-checker-loses-count.md)
 - [A long step was blamed on the stores](bug-long-step-blamed-on-the-stores.md)
+- [A slow name server held up a supervisor, and a takeover](bug-lookups-were-forgotten.md)
 - [A worker whose reports alone were lost halted the run](bug-lost-reports.md)
 - [A fire with a spot fire some way off was moved whole](bug-lumpy-profiles.md)
 - [`min_tick` gave up although ticks kept coming](bug-min-tick-gives-up.md)
@@ -182,6 +204,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A heartbeat that was held up was answered with the whole input log](bug-old-beat-fetches-the-log.md)
 - [An old pace froze a run that had got ahead](bug-old-pace.md)
 - [A model that was built against the tarball found no etcd](bug-outside-model-finds-no-etcd.md)
+- [Python's `ticks()` waited 90 s where it promised 60](bug-patience-of-a-silent-stream.md)
 - [Draining a worker of a paused run begins a new generation (open)](bug-paused-drain.md)
 - [The fault tests' recorder could hang for ever](bug-recorder-hangs.md)
 - [What a worker relayed for others was not counted](bug-relays-outside-the-budget.md)
@@ -193,8 +216,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [One restored machine halted a run until the operator acted](bug-restored-machine-halts.md)
 - [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)
 - [A scale that could not be done ended the whole run](bug-scale-ends-up.md)
+- [The search for a lost chunk missed copies, and could wait without end](bug-search-misses-copies.md)
 - [A second run kept the first from leading](bug-second-run-keeps-the-lead.md)
+- [The last checkpoint made poor use of a slow link that all workers shared](bug-shared-link-half-used.md)
 - [A checkpoint whose bytes were arriving was begun again](bug-slow-checkpoint-begun-again.md)
+- [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
@@ -204,6 +230,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
 - [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)
+- [A run that stood still was `running`, with no reason](bug-standstill-without-a-reason.md)
+- [A stop was acknowledged after the last tick, and nothing exited](bug-stop-after-the-last-tick.md)
+- [Faults of the stores got sound workers evicted](bug-stores-fault-evicts-workers.md)
 - [A tick stream that could not be served stayed alive for ever](bug-stream-that-hangs.md)
 - [A worker that restarted during a recovery got the share of its last process](bug-table-cut-for-a-dead-process.md)
 - [A run resumed with too low a `--ticks` said that it had finished, and answered nothing](bug-ticks-below-published.md)
