@@ -167,7 +167,8 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 // need a certificate. etcd could neither bound what strangers cost it there nor keep a port while it is down.
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
                              DamagedMember damaged_member, PortBook& ports, EtcdGuards& guards, Supervisor& supervisor,
-                             const Notify& notify, bool may_refound) {
+                             const Notify& notify, bool may_refound,
+                             const std::function<void(std::size_t)>& on_bad_data) {
   create_private_folder(run.path / "etcd");
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
@@ -202,7 +203,8 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
                                 .stores = RunFolder::kStores,
                                 .witness = run.store(id) / kWitnessFile,
                                 .damaged_member = damaged_member,
-                                .notify = notify};
+                                .notify = notify,
+                                .on_bad_data = on_bad_data};
     supervisor.start({"etcd", id, member.folder, endpoints[id], metrics}, etcd_job(member));
   }
   return {.endpoints = endpoints, .credentials = credentials.tls(), .sockets = sockets};

@@ -61,7 +61,8 @@ struct RunStatus {
   }
   /// Whether an operator's `stop` has brought it to rest, and saved it there.
   bool stopped() const {
-    return intent == "stop" && at_rest && saved_tick >= tick && saved_tick_is_held && state == "halted";
+    return intent == "stop" && at_rest && saved_tick >= tick && saved_tick_is_held &&
+           (state == "halted" || state == "finished");
   }
   bool alarmed() const { return !alarm.empty() && reason == alarm; }
 
@@ -79,6 +80,8 @@ class GatewayClient {
 
   HttpAnswer get(const std::string& target, Duration patience);
   HttpAnswer post(const std::string& target, Duration patience);
+  /// For an order that must not be repeated: it goes to one gateway, whatever that answers.
+  HttpAnswer post_once(const std::string& target, Duration patience);
   std::optional<RunStatus> status(Duration patience);
   /// The status without its workers, which costs the gateway the same however many there are.
   std::optional<RunStatus> brief_status(Duration patience);

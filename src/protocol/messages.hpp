@@ -194,6 +194,8 @@ struct WorkerBeat {
   /// How much it may be given of tiles, and how much it holds.
   u64 capacity_bytes = 0;
   u64 tile_bytes = 0;
+  /// How much more of its capacity the latest tick's messages took.
+  u64 message_load_bytes = 0;
   /// See MemoryBudget::message_share(). Its capacity allows for that many messages.
   double message_share = 0;
   /// The most memory that it can ever give to the run's inputs.
@@ -495,8 +497,11 @@ struct Command {
   };
   /// The operator's word that the log is this run's and lacks nothing, where the stores that are up cannot show it.
   struct TrustLog {};
+  /// A stop that a program gives, and not the operator. It does not overrule the operator's pause, which comes back
+  /// when the stop is lifted.
+  struct Suspend {};
   /// An Alarm says that the gateway saw a tick published twice with different tallies.
-  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog>;
+  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog, Suspend>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;
