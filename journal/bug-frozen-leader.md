@@ -24,7 +24,7 @@ Two tests demanded what has been given up. In transcript 57 the store that retur
 
 **Later.** Found by a tester of this fix, on real processes: if a machine joined while three stores of seven were carrying on without the rest, its store had the roll called, which
 they could never answer. The run halted, and `trust-log` was refused. A new store that the log does not list is now ignored until most of the listed ones are heard, before which it could
-not be listed anyway (transcript 190). A listed store that returns still has the roll called, so the run may then need more stores, or the operator's word.
+not be listed anyway (transcript 192). A listed store that returns still has the roll called, so the run may then need more stores, or the operator's word.
 
 The same tester lost saved ticks and inputs through a `trust-log` that was true when it was given. It now waited for etcd, and was taken seconds later for a machine that had been restored meanwhile.
 A word that is waiting is now refused as soon as a store is heard that may have an old disk (transcript 191).
