@@ -60,7 +60,7 @@ void Leader::handle(Instant now, Received received) {
                    if (doubt_ || notary_.keeps_waiting(beat)) return;
                    if (notary_.is_new(beat)) refuse_waiting_trust(beat.location.id);
                    if (notary_.is_new(beat) && context_.begun()) call_roll(now);
-                   notary_.hear(beat);
+                   notary_.hear(now, beat);
                    if (notary_.trusts_log()) custodian_.hear(beat);
                  },
                  [&](ChunkAck& ack) {
@@ -234,8 +234,11 @@ Instant Leader::advance(Instant now) {
       herald_.feed(status(now));
     }
   }
-  if (auto transaction = context_.log.next_transaction(context_.roll))
-    context_.etcd.submit(now, *std::move(transaction));
+  if (context_.log.has_transaction()) {
+    // A standby takes over from a leader that hears fewer processes, and to hear is of no use without being heard.
+    const u32 heard = notary_.is_unheard() ? 0 : context_.roll.heard_lately();
+    context_.etcd.submit(now, context_.log.next_transaction(heard).value());
+  }
   return std::min(upload, next_review_);
 }
 

@@ -15,6 +15,7 @@ constexpr Tick kMostHeadroomTicks = 128;
 constexpr std::size_t kMostClaims = 64;
 /// Well below the time for which a standby lets the head stand still.
 constexpr Duration kAnswersDueIn = 200ms;
+constexpr Duration kCallAgainAfter = 2s;
 
 std::size_t count_stores(const LeaderContext& context, auto&& counts) {
   return std::ranges::count_if(context.books().stores, counts);
@@ -54,6 +55,14 @@ void Notary::call_roll(Instant now) {
 
 bool Notary::awaits_answers(Instant now) const { return !trusted_ && now - called_at_ < kAnswersDueIn; }
 
+bool Notary::is_unheard() const {
+  const auto& roll = context_.roll.stores();
+  const auto ignores_calls = [&](const auto& answer) {
+    return roll.contains(answer.first) && roll.at(answer.first).beat_at - answer.second > kCallAgainAfter + kDeadAfter;
+  };
+  return trusted_ && std::cmp_greater(2 * std::ranges::count_if(answered_, ignores_calls), roll.size());
+}
+
 const StoreBeat* Notary::answer_of(StoreId store) const {
   const auto heard = context_.roll.stores().find(store);
   return heard != context_.roll.stores().end() && answered_.contains(store) ? &heard->second.beat : nullptr;
@@ -81,7 +90,7 @@ void Notary::trust() {
 
 bool Notary::hears_enough() const {
   // The log may have gone back to before it listed any store.
-  const auto lives = [&](StoreId store) { return answer_of(store) != nullptr; };
+  const auto lives = [&](const auto& answer) { return answer_of(answer.first) != nullptr; };
   if (std::cmp_less(std::ranges::count_if(answered_, lives), kQuorum)) return false;
   const std::size_t all = context_.books().stores.size();
   const std::size_t heard = count_answers();
@@ -158,14 +167,15 @@ void Notary::note_newcomer(const StoreBeat& beat) {
   if (is_new(beat)) newcomers_[beat.location.id] = {beat.incarnation, context_.log.writes_begun() + 1};
 }
 
-void Notary::hear(const StoreBeat& beat) {
+void Notary::hear(Instant now, const StoreBeat& beat) {
   note_newcomer(beat);
-  if (beat.roll_call == roll_call_.number) answered_.insert(beat.location.id);
-  if (!trusts_log() && !answered_.contains(beat.location.id))
+  if (beat.roll_call == roll_call_.number) answered_[beat.location.id] = now;
+  const auto answer = answered_.find(beat.location.id);
+  if (answer == answered_.end() || now - answer->second > kCallAgainAfter)
     context_.effects.send(beat.location.address, Lane::control, roll_call_);
   // A new process follows no Keep until it has been called, even if it has nothing more to witness.
   const bool is_uncalled = !beat.is_current || beat.keep == LogIndex{};
-  if (trusted_ && (beat.witnessed != context_.state().position() || is_uncalled)) call_witness(beat, false);
+  if (trusts_log() && (beat.witnessed != context_.state().position() || is_uncalled)) call_witness(beat, false);
 }
 
 void Notary::confirmed() {

@@ -23,6 +23,8 @@ class Notary {
   void call_roll(Instant now);
   /// Whether the log is not trusted, but the roll was called so lately that the answers may just be on their way.
   bool awaits_answers(Instant now) const;
+  /// Whether most of the stores that it hears have stopped answering, so that what it sends does not seem to arrive.
+  bool is_unheard() const;
   /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few.
   bool take_operators_word();
   /// Whether the log is trusted, and enough stores are up to witness more of it.
@@ -37,7 +39,7 @@ class Notary {
   /// Whether that process is ignored for now. It could not be listed while most listed stores are away, and a roll call
   /// for it would only keep the others from carrying on without them.
   bool keeps_waiting(const StoreBeat& beat) const;
-  void hear(const StoreBeat& beat);
+  void hear(Instant now, const StoreBeat& beat);
   /// Call when etcd has confirmed a write, unless the log is in doubt.
   void confirmed();
   void committed(const Entry& entry);
@@ -85,7 +87,8 @@ class Notary {
   bool trusted_ = false;
   RollCall roll_call_;
   Instant called_at_;
-  std::set<StoreId> answered_;
+  /// When each store last answered it.
+  std::map<StoreId, Instant> answered_;
   std::deque<Claim> claims_;
   std::map<StoreId, Newcomer> newcomers_;
 };

@@ -119,13 +119,13 @@ void StoredLog::stage(std::string_view folder, LogIndex index, std::string_view 
                                               value.substr(part * kPartBytes, kPartBytes));
 }
 
-std::optional<Transaction> StoredLog::next_transaction(const Roll& roll) {
+std::optional<Transaction> StoredLog::next_transaction(u32 heard) {
   if (!writing() || std::exchange(awaits_result_, true)) return std::nullopt;
   auto& [head, transaction] = steps_.front();
   // A retry must be the very same transaction, since the first attempt may yet apply.
   if (!transaction.expected_head) {
     head.beat = head_.beat + 1;
-    head.heard = roll.heard_lately();
+    head.heard = heard;
     transaction.id = transaction_id(head);
     transaction.expected_head = encode_head(head_);
     transaction.puts.emplace_back("head", encode_head(head));

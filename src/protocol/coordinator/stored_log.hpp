@@ -69,8 +69,10 @@ class StoredLog {
   /// Whether more of it is left than the last part, which goes with the entry that moves the base.
   bool preparing_base() const;
 
-  /// The transaction to send next, unless there is none or the result of one is awaited.
-  std::optional<Transaction> next_transaction(const Roll& roll);
+  /// Whether there is one to send, and the result of none is awaited.
+  bool has_transaction() const { return writing() && !awaits_result_; }
+  /// `heard` is for Head::heard.
+  std::optional<Transaction> next_transaction(u32 heard);
   Progress handle(Instant now, const TransactionResult& result);
 
  private:

@@ -67,7 +67,7 @@ struct EtcdDamageTest : testing::Test {
     leader->append({.schedule = {Input{0, key, "{}"}}}, std::move(new_base));
     auto progress = StoredLog::Progress::confirmed;
     while (progress == StoredLog::Progress::confirmed)
-      progress = leader->handle(now, run(leader->next_transaction(Roll()).value()));
+      progress = leader->handle(now, run(leader->next_transaction(0).value()));
     return progress;
   }
 

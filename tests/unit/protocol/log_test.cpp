@@ -75,12 +75,11 @@ struct StoredLogTest : testing::Test {
     return {now, head, run(claim(seen, head)).contents};
   }
 
-  Transaction next_of(StoredLog& log) const { return log.next_transaction(roll).value(); }
+  Transaction next_of(StoredLog& log) const { return log.next_transaction(0).value(); }
 
   static Entry input_of(std::size_t bytes) { return {.schedule = {Input{0, "key", std::string(bytes, 'x')}}}; }
 
   std::map<std::string, std::string> etcd;
-  Roll roll;
   Instant now;
 };
 
