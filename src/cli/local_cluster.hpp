@@ -52,7 +52,8 @@ struct EtcdGuards {
 /// Returns how to reach it. Only the owner of the folder can: the credentials are new, and nobody else may read them.
 EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
                              DamagedMember damaged_member, PortBook& ports, EtcdGuards& guards, Supervisor& supervisor,
-                             const Notify& notify, bool may_refound = false);
+                             const Notify& notify, bool may_refound = false,
+                             const std::function<void(std::size_t)>& on_bad_data = {});
 
 class LocalCluster {
  public:

@@ -14,7 +14,8 @@ constexpr std::size_t kMostRequests = 16'384;
 
 bool relies_on_saved_tick(const Command::Action& action) {
   const auto* intent = std::get_if<Intent>(&action);
-  return std::holds_alternative<Command::Save>(action) || (intent != nullptr && *intent == Intent::stop);
+  return std::holds_alternative<Command::Save>(action) || std::holds_alternative<Command::Suspend>(action) ||
+         (intent != nullptr && *intent == Intent::stop);
 }
 
 }  // namespace
@@ -44,6 +45,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                    if (is_new && intent == Intent::run) rollback_limit_.reset();
                  },
                  [&](const Command::Hold& hold) { intents_.obey(command.request, hold); },
+                 [&](const Command::Suspend&) { intents_.suspend(command.request, recovery_.may_be_cold()); },
                  [&](const Alarm& alarm) { raise(alarm.reason); },
                  [](const auto&) {},
              },
@@ -101,6 +103,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
           save,
           [&](Intent intent) { return settle(intent != intents_.intent()); },
           [&](const Command::Hold& hold) { return settle(!hold.lifts && intents_.intent() == Intent::run); },
+          [&](const Command::Suspend&) { return settle(intents_.intent() != Intent::stop); },
       },
       request.action);
 }
@@ -134,6 +137,15 @@ std::optional<CommandReply> Leader::trust_log(const Request& request) {
   if (doubt_ || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
   if (notary_.take_operators_word()) return CommandReply{};
   return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
+}
+
+void Leader::refuse_waiting_trust(StoreId started) {
+  for (auto& [key, request] : requests_) {
+    if (request.reply || !std::holds_alternative<Command::TrustLog>(request.action)) continue;
+    request.reply = CommandReply{
+        .outcome = Outcome::conflict,
+        .detail = fmt::format("store {} has started meanwhile; see /v1/status, and check its disk", raw(started))};
+  }
 }
 
 /// The wish to leave is kept by the worker itself, so that it outlives this leader.
