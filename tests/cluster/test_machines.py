@@ -154,7 +154,9 @@ def test_an_empty_disk_founds_nothing_beside_members_that_crashed_before_their_f
         (cluster.data(number) / "etcd" / "stamp").unlink(missing_ok=True)
     cluster.start(0, 1, 2)
     eventually("it to rejoin", lambda: "rejoins as a learner" in cluster.said(0))
-    assert "ID mismatch" not in (cluster.data(0) / "logs" / "etcd-0.log").read_text()
+    log = cluster.data(0) / "logs" / "etcd-0.log"
+    eventually("its etcd to start", log.exists)
+    assert "ID mismatch" not in log.read_text()
     cluster.await_tick(saved + 20, "saved_tick")
 
 
