@@ -29,8 +29,15 @@ struct EtcdMember {
 };
 
 struct EtcdStatus {
+  u64 id = 0;
   bool leads = false;
   u64 database_bytes = 0;
+};
+
+/// How often a member has synced its write-ahead log since it started, and how long that took in all.
+struct EtcdSyncs {
+  i64 count = 0;
+  Duration took{};
 };
 
 /// No member answered, or etcd refused. The message is etcd's own, if it gave one.
@@ -50,6 +57,7 @@ class EtcdAdmin {
   std::vector<EtcdMember> members() const;
   /// Of one member, or nothing if it does not answer.
   std::optional<EtcdStatus> status(std::size_t member) const;
+  std::optional<EtcdSyncs> syncs(std::size_t member) const;
   /// Returns all the members, with the new one, which is what it must be started with.
   std::vector<EtcdMember> add_learner(const std::string& peer_url) const;
   /// Fails until the learner has caught up.

@@ -157,7 +157,9 @@ enum class SlowCause : u8 {
   workers_unreachable,
   silences,
   leader_unheard,
-  reports_lost
+  reports_lost,
+  /// Only in a status. No quarantine follows from it.
+  etcd
 };
 
 /// A machine that is in quarantine.

@@ -145,6 +145,8 @@ struct TransactionResult {
   std::map<std::string, std::string> contents;
   /// etcd's id for the member that answered. A member that rejoins with a fresh disk has a new one.
   u64 identity = 0;
+  /// How long the member took to answer, if the host has measured that.
+  Duration took{};
 };
 
 struct DiskResult {

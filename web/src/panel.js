@@ -50,6 +50,7 @@ const SYMPTOMS = {
   silences: "keeps falling silent",
   leader_unheard: "does not hear the leader",
   reports_lost: "cannot get its reports to the leader",
+  etcd: "slow member of etcd",
 };
 
 const describeSlow = ({ machine, cause, share }) =>

@@ -76,8 +76,20 @@ std::optional<EtcdStatus> EtcdAdmin::status(std::size_t member) const {
   const auto answer = call_member(options_, member, patience_, "/v3/maintenance/status", "{}");
   if (!answer || answer->empty()) return std::nullopt;
   const auto own_id = field_or_default<std::string>(answer->at("header"), "member_id");
-  return EtcdStatus{.leads = field_or_default<std::string>(*answer, "leader") == own_id,
+  return EtcdStatus{.id = std::stoull("0" + own_id), .leads = field_or_default<std::string>(*answer, "leader") == own_id,
                     .database_bytes = std::stoull("0" + field_or_default<std::string>(*answer, "dbSize"))};
+}
+
+std::optional<EtcdSyncs> EtcdAdmin::syncs(std::size_t member) const {
+  const auto answer = call_member(options_, member, patience_, kEtcdMetricsPath, "");
+  if (!answer) return std::nullopt;
+  const auto page = field_or_default<std::string>(*answer, "text");
+  const auto read = [&](const std::string& part) {
+    const std::string name = "\netcd_disk_wal_fsync_duration_seconds_" + part + " ";
+    const std::size_t at = page.find(name);
+    return at != std::string::npos ? std::strtod(&page[at + name.size()], nullptr) : 0;
+  };
+  return EtcdSyncs{.count = i64(read("count")), .took = Duration(i64(read("sum") * 1e9))};
 }
 
 std::vector<EtcdMember> EtcdAdmin::add_learner(const std::string& peer_url) const {

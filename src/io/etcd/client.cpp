@@ -24,7 +24,8 @@ void EtcdClient::submit(const Transaction& transaction) {
       .id = transaction.id, .read_all = transaction.read_all, .read_from = transaction.read_from};
   const auto deliver = [this, without_values, began](const EtcdAnswer& answer) {
     TransactionResult result = interpret(without_values, answer);
-    if (result.outcome != TransactionResult::Outcome::unknown) latency_.observe(clock_now() - began);
+    result.took = clock_now() - began;
+    if (result.outcome != TransactionResult::Outcome::unknown) latency_.observe(result.took);
     ++outcomes_.at(raw(result.outcome));
     events_.emplace_back(std::move(result));
   };

@@ -116,7 +116,8 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
     if (parser_.keep_alive() && endpoint_.idle_.size() < kMostIdleConnections) {
       endpoint_.idle_.push_back(std::move(connection_));
     }
-    finish(interpret(parser_.get()));
+    const bool is_text = request_.target() == kEtcdMetricsPath;
+    finish(is_text ? EtcdAnswer{.body = {{"text", parser_.get().body()}}} : interpret(parser_.get()));
   }
 
   void finish(EtcdAnswer answer) {

@@ -11,6 +11,9 @@
 
 namespace tickgrid {
 
+/// This page is not JSON. It is given as the body's field "text".
+constexpr std::string_view kEtcdMetricsPath = "/metrics";
+
 struct EtcdAnswer {
   std::string error;  ///< empty if `body` is etcd's answer
   /// The member is there, and said no.

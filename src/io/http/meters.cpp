@@ -34,7 +34,7 @@ void add_run(MetricsPage& page, const gateway::Overview& run) {
              double(run.status.given_up_tick));
   page.gauge("tickgrid_run_cores_needed", "0, or how many cores a cluster that is too small for the pace needs.",
              run.status.cores_needed);
-  page.gauge("tickgrid_run_slow_machines", "How many machines or workers are in quarantine.",
+  page.gauge("tickgrid_run_slow_machines", "How many machines or workers are in quarantine, or slow in etcd.",
              double(run.status.slow_machines.size()));
   for (const SlowMachine& slow : run.status.slow_machines) {
     const std::string worker = slow.worker ? "," + label("worker", std::to_string(raw(*slow.worker))) : "";

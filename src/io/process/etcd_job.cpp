@@ -8,6 +8,7 @@
 
 #include "io/process/beacon.hpp"
 #include "io/process/etcd_exit.hpp"
+#include "io/process/etcd_lead.hpp"
 #include "io/process/etcd_scrubber.hpp"
 #include "io/process/etcd_standing.hpp"
 #include "protocol/coordinator/log_copy.hpp"
@@ -57,6 +58,7 @@ class EtcdJob final : public Service {
         lot_(disk_.lot()),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         scrubber_(every_member(), options_.own_seat, disk_),
+        lead_(every_member(), options_.own_seat),
         may_refound_(options_.may_refound),
         is_excused_(options_.trusts_disk),
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
@@ -128,6 +130,7 @@ class EtcdJob final : public Service {
     if (!has_noted_run_) note_run();
     if (options_.remembers_disk) listen_to_the_others();
     is_rotten_ = must_rejoin();
+    if (!is_rotten_ && lead_.poll()) say("has a slow disk, and has passed the lead to another member");
     return !is_rotten_;
   }
 
@@ -599,6 +602,7 @@ class EtcdJob final : public Service {
   std::optional<i64> stamp_ms_;
   StampMemory memory_;
   EtcdScrubber scrubber_;
+  EtcdLead lead_;
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
   /// It was this supervisor that ended the running etcd.

@@ -10,6 +10,12 @@ using Outcome = TransactionResult::Outcome;
 /// A member that no majority needs is still asked this often, so that its damage and its repair are noticed.
 constexpr Duration kAskEveryMemberEvery = 1s;
 constexpr Duration kMissingAfter = 5s;
+/// An answer is slow if it takes this long, and this many times as long as a majority's.
+constexpr Duration kLeastSlowAnswer = 50ms;
+constexpr int kOutlier = 3;
+constexpr Duration kSlowAfter = 3s;
+/// Each repeat is one more write to the members' disks, so it waits for twice the usual answer, up to this limit.
+constexpr Duration kLongestPatience = 600ms;
 
 /// Repeats never ask more than this of a member's link, so that they cannot crowd out the request that they repeat.
 constexpr u64 kRepeatedBytesPerSecond = 256 * KiB;
@@ -72,7 +78,7 @@ std::optional<TransactionResult> EtcdQuorum::ask_next() {
 }
 
 void EtcdQuorum::begin(Instant now, Transaction transaction, u64 read_bytes) {
-  const Duration retry_every = retry_interval(transaction, read_bytes);
+  const Duration retry_every = std::max(retry_interval(transaction, read_bytes), std::min(2 * usual_answer_time(), kLongestPatience));
   const Instant deadline = now + transaction.timeout();
   pending_ = {std::move(transaction), next_request_, now, now + retry_every, deadline, {}, retry_every};
   for (u32 member = 0; member < members_.size(); ++member) {
@@ -86,7 +92,8 @@ void EtcdQuorum::ask(Instant now, u32 member) {
   Transaction& request = effects_.transactions.emplace_back(pending_->transaction);
   request.id = next_request_++;
   request.member = member;
-  requests_[request.id] = {member, request.read_all && request.read_from.empty(), agreed_};
+  const Duration pause = now - std::max(members_[member].asked_at, now - kAskEveryMemberEvery);
+  requests_[request.id] = {member, request.read_all && request.read_from.empty(), agreed_, request.read_all ? 0ns : pause};
   members_[member].asked_at = now;
   if (!members_[member].awaited_since) members_[member].awaited_since = now;
 }
@@ -97,6 +104,7 @@ std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
   const Request& request = found.mapped();
   const bool answered = answer.outcome != Outcome::unknown;
   if (answered) examine(request, answer);
+  if (answered && request.stands_for > 0ns) note_answer_time(request, answer.took);
   if (!pending_ || answer.id < pending_->first_request) return std::nullopt;
   if (pending_->untried) return read_on(request.member, std::move(answer));
 
@@ -180,6 +188,23 @@ void EtcdQuorum::examine(const Request& request, const TransactionResult& answer
   effects_.error("etcd_member_damaged", fmt::format("etcd at {} {}", member.address, member.damage()));
 }
 
+void EtcdQuorum::note_answer_time(const Request& request, Duration took) {
+  MemberState& member = members_[request.member];
+  member.answer_time = took;
+  const bool is_slow = took >= std::max(kLeastSlowAnswer, kOutlier * usual_answer_time());
+  member.slow_for = std::clamp(member.slow_for + (is_slow ? request.stands_for : -request.stands_for), 0ns, kSlowAfter);
+  member.is_slow = member.slow_for == kSlowAfter || (member.is_slow && member.slow_for > 0ns);
+}
+
+Duration EtcdQuorum::usual_answer_time() const {
+  std::vector<Duration> times;
+  for (const MemberState& member : members_) times.push_back(member.answer_time);
+  std::ranges::sort(times);
+  return times[members_needed(times.size()) - 1];
+}
+
+bool EtcdQuorum::MemberState::is_missing() const { return awaited_since && asked_at - *awaited_since >= kMissingAfter; }
+
 std::vector<Address> EtcdQuorum::damaged_members() const {
   std::vector<Address> damaged;
   for (const MemberState& member : members_) {
@@ -191,10 +216,17 @@ std::vector<Address> EtcdQuorum::damaged_members() const {
 std::vector<Address> EtcdQuorum::missing_members() const {
   std::vector<Address> missing;
   for (const MemberState& member : members_) {
-    if (member.awaited_since && member.asked_at - *member.awaited_since >= kMissingAfter)
-      missing.push_back(member.address);
+    if (member.is_missing()) missing.push_back(member.address);
   }
   return missing;
+}
+
+std::vector<Address> EtcdQuorum::slow_members() const {
+  std::vector<Address> slow;
+  for (const MemberState& member : members_) {
+    if (member.is_slow && !member.is_missing()) slow.push_back(member.address);
+  }
+  return slow;
 }
 
 std::string EtcdQuorum::describe_damage() const {

@@ -35,6 +35,8 @@ class EtcdQuorum {
   std::string describe_damage() const;
   /// Those that have served no request for several seconds. A learner serves none.
   std::vector<Address> missing_members() const;
+  /// Those that have for some seconds answered much more slowly than a majority.
+  std::vector<Address> slow_members() const;
   /// Why the last transaction failed, if damage may be the cause.
   const std::string& obstacle() const { return obstacle_; }
 
@@ -56,7 +58,13 @@ class EtcdQuorum {
     LogDamage log_damage;
     /// When it was first asked after its last answer.
     std::optional<Instant> awaited_since;
+    /// How long its last answer took, unless that was to a read of the log.
+    Duration answer_time{};
+    /// It rises while its answers are slow, and falls while they are not.
+    Duration slow_for{};
+    bool is_slow = false;
 
+    bool is_missing() const;
     std::string_view damage() const { return head_damage.empty() ? log_damage.description : head_damage; }
   };
 
@@ -65,6 +73,8 @@ class EtcdQuorum {
     bool reads_every_key = false;
     /// The agreed head when it was sent. A sound member cannot answer with an older one.
     Head agreed;
+    /// How long before it the member was last asked, up to a second. It is 0 for a read of the log.
+    Duration stands_for{};
   };
 
   struct Pending {
@@ -88,6 +98,9 @@ class EtcdQuorum {
   TransactionResult give_up();
   MergedLog merge_votes(const Head& head) const;
   void examine(const Request& request, const TransactionResult& answer);
+  void note_answer_time(const Request& request, Duration took);
+  /// How long it has lately taken for a majority to answer.
+  Duration usual_answer_time() const;
   bool votes_differ() const;
   std::optional<TransactionResult> decide(const TransactionResult& latest);
 

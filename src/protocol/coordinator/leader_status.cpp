@@ -15,6 +15,21 @@ constexpr const char* kEmptyStores =
     "back the stores' disks, or run `tickgrid trust-log` if they are lost and etcd has not gone back";
 constexpr const char* kStopped = "stopped by the operator";
 
+/// Those in quarantine, and then any other whose member of etcd is slow.
+std::vector<SlowMachine> slow_machines(const Quarantine& quarantine, const EtcdQuorum& etcd) {
+  std::vector<SlowMachine> slow = quarantine.list();
+  for (const Address& member : etcd.slow_members()) {
+    const std::string host = member.substr(0, member.rfind(':'));
+    if (std::ranges::count(slow, host, &SlowMachine::machine) == 0) slow.push_back({host, std::nullopt, SlowCause::etcd});
+  }
+  return slow;
+}
+
+std::string describe_slow_members(const std::vector<Address>& slow) {
+  if (slow.empty()) return {};
+  return fmt::format("etcd at {} answers slowly; check that machine's disk and link", fmt::join(slow, " and "));
+}
+
 }  // namespace
 
 Status Leader::status(Instant now) const {
@@ -23,6 +38,7 @@ Status Leader::status(Instant now) const {
     reason += (reason.empty() ? "" : "; ") + context_.census.danger();
   if (reason.empty()) reason = context_.etcd.describe_damage();
   if (reason.empty()) reason = describe_strangers();
+  if (reason.empty() && phase == RunPhase::running) reason = describe_slow_members(context_.etcd.slow_members());
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
   Status status{.phase = phase,
@@ -36,7 +52,7 @@ Status Leader::status(Instant now) const {
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .missing_etcd_members = context_.etcd.missing_members(),
-                .slow_machines = context_.quarantine.list(),
+                .slow_machines = slow_machines(context_.quarantine, context_.etcd),
                 .cores_needed = health_.too_small ? health_.threads_needed : 0,
                 .missing_copies = context_.census.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),

@@ -38,7 +38,7 @@ struct EtcdDamageTest : testing::Test {
     }
     const LogCopy& copy = members.at(request.member);
     return {request.id, Outcome::applied, head_of(copy), request.read_all ? copy : LogCopy{},
-            identities[request.member]};
+            identities[request.member], answer_times[request.member]};
   }
 
   TransactionResult run(const Transaction& transaction) {
@@ -86,12 +86,42 @@ struct EtcdDamageTest : testing::Test {
 
   std::array<LogCopy, 3> members;
   std::array<u64, 3> identities{1, 2, 3};
+  std::array<Duration, 3> answer_times{};
   std::optional<u32> silent;
   Effects effects;
   EtcdQuorum quorum{{"a", "b", "c"}, effects};
   Instant now;
   std::optional<StoredLog> leader;
 };
+
+struct SlowEtcdTest : EtcdDamageTest {
+  void poll_for(int seconds, const std::array<Duration, 3>& times) {
+    answer_times = times;
+    for (int second = 0; second < seconds; ++second) run({.expected_head = ""});
+  }
+};
+
+TEST_F(SlowEtcdTest, AMemberIsNamedOnceItHasBeenSlowerThanTheOthersForThreeSeconds) {
+  poll_for(2, {2ms, 2ms, 100ms});
+  EXPECT_THAT(quorum.slow_members(), IsEmpty());
+  poll_for(1, {2ms, 2ms, 100ms});
+  EXPECT_THAT(quorum.slow_members(), ElementsAre("c"));
+  poll_for(3, {2ms, 2ms, 2ms});
+  EXPECT_THAT(quorum.slow_members(), IsEmpty());
+  poll_for(10, {100ms, 150ms, 200ms});
+  EXPECT_THAT(quorum.slow_members(), IsEmpty());
+}
+
+TEST_F(SlowEtcdTest, ATransactionIsNotRepeatedBeforeItsAnswerIsDue) {
+  const auto first_repeat_after = [&](Duration usual) {
+    poll_for(1, {usual, usual, usual});
+    quorum.submit(now, {.expected_head = ""});
+    return quorum.next_call() - now;
+  };
+  EXPECT_EQ(first_repeat_after(2ms), 100ms);
+  EXPECT_EQ(first_repeat_after(200ms), 400ms);
+  EXPECT_EQ(first_repeat_after(1500ms), 600ms);
+}
 
 TEST_F(EtcdDamageTest, EveryBitOfEveryKeyAndValueIsCovered) {
   const LogCopy sound = members[0];
