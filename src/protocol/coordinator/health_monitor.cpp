@@ -19,6 +19,7 @@ constexpr double kOutlier = 3;
 constexpr Duration kLeastSlowRoundTrip = 50ms;
 constexpr Duration kLeastDiskBacklog = 500ms;
 constexpr double kLeastStolenShare = 0.25;
+constexpr double kGraveStolenShare = 2.0 / 3;
 constexpr double kLeastStolenShareOfBudget = 0.05;
 constexpr double kLeastShareOfTicksDelayed = 0.3;
 /// A link is taken to be good for an eighth of its bytes, even if all of them were on its slowest path.
@@ -33,6 +34,13 @@ constexpr double kBudgetPerStep = 1.25;
 
 /// The mean worker can step for this share of the period. The rest is for the busiest worker and for the exchange.
 constexpr double kSustainableLoad = 0.7;
+
+/// No share can be three times a usual one of more than a third. So a grave loss is also a symptom if the machine waits
+/// three times as long as the usual one for each moment that it runs.
+double most_stolen_share(double usual) {
+  const double by_waiting = kOutlier * usual / (kOutlier * usual + 1 - usual);
+  return std::clamp(kOutlier * usual, kLeastStolenShare, std::max(by_waiting, kGraveStolenShare));
+}
 
 }  // namespace
 
@@ -116,7 +124,7 @@ void HealthMonitor::examine_disks(ClusterHealth& health) const {
 
 void HealthMonitor::examine_processors(ClusterHealth& health) const {
   const auto stolen_share = [](const Sums& sums) { return in_ms(sums.stolen) / in_ms(sums.busy + 1ns); };
-  const double most_stolen = std::max(kOutlier * median_over_machines(stolen_share), kLeastStolenShare);
+  const double most_stolen = most_stolen_share(median_over_machines(stolen_share));
   const double budget_ms = in_ms(health.tick_budget);
   for (const auto& [name, sums] : window_->machines) {
     if (stolen_share(sums) < most_stolen || sums.mean_ms(&Sums::stolen) < kLeastStolenShareOfBudget * budget_ms)

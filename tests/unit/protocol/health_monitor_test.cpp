@@ -1,0 +1,45 @@
+#include "protocol/coordinator/health_monitor.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tickgrid {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// The machines that are found slow within five seconds, if each loses this share of its processor time.
+std::set<std::string> found_slow(const std::vector<double>& stolen_shares) {
+  constexpr Duration kStep = 40ms;
+  Roster roster;
+  Published published;
+  for (u32 id = 0; id < stolen_shares.size(); ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id)});
+    published.workers.push_back(
+        {.worker = WorkerId{id}, .busy = kStep, .stolen = Duration(i64(stolen_shares[id] * double(kStep.count())))});
+  }
+  const Roll roll;
+  HealthMonitor monitor(roll, 100ms);
+  std::set<std::string> found;
+  for (Instant now; now < Instant() + 5s; now += 100ms) {
+    const ClusterHealth health = monitor.observe(now, published, roster).value_or(ClusterHealth());
+    for (const auto& [name, machine] : health.machines) {
+      if (machine.verdict != Verdict::none) found.insert(name);
+    }
+  }
+  return found;
+}
+
+TEST(HealthMonitor, NamesAStarvedMachineThoughAllLoseSomeProcessorTime) {
+  EXPECT_THAT(found_slow({0, 0, 0, 0, 0.3}), ElementsAre("4"));
+  EXPECT_THAT(found_slow({0.4, 0.4, 0.4, 0.4, 0.75}), ElementsAre("4"));
+  EXPECT_THAT(found_slow({0.6, 0.6, 0.6, 0.6, 0.95}), ElementsAre("4"));
+}
+
+TEST(HealthMonitor, NamesNobodyAmongMachinesThatShareTooFewCores) {
+  EXPECT_THAT(found_slow({0.1, 0.2, 0.2, 0.5, 0.5}), IsEmpty());
+  EXPECT_THAT(found_slow({0.4, 0.5, 0.6, 0.7, 0.75}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tickgrid
