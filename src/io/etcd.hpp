@@ -32,6 +32,8 @@ struct EtcdStatus {
   u64 id = 0;
   bool leads = false;
   u64 database_bytes = 0;
+  /// The index of the last entry that it knows to be committed.
+  u64 committed = 0;
 };
 
 /// How often a member has synced its write-ahead log since it started, and how long that took in all.

@@ -33,6 +33,8 @@ constexpr u64 kLooksLeftOut = 30;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
+/// A leader that steps down stays away for this long, since its log is the longest and it would be elected again.
+constexpr Duration kTimeToElect = 2s;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 
@@ -64,6 +66,7 @@ class EtcdJob final : public Service {
         beacon_(options_.listen_beacon, options_.credentials, [this] { return to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
+    if (std::exchange(has_stepped_down_, false)) sleep_for(kTimeToElect, stop);
     served_ = false;
     is_stopped_ = false;
     has_noted_run_ = false;
@@ -119,7 +122,7 @@ class EtcdJob final : public Service {
   };
 
   bool may_go_on() {
-    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket()) return false;
+    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -130,8 +133,16 @@ class EtcdJob final : public Service {
     if (!has_noted_run_) note_run();
     if (options_.remembers_disk) listen_to_the_others();
     is_rotten_ = must_rejoin();
-    if (!is_rotten_ && lead_.poll()) say("has a slow disk, and has passed the lead to another member");
     return !is_rotten_;
+  }
+
+  bool must_step_down() {
+    const EtcdLead::Finding finding = lead_.poll();
+    if (finding == EtcdLead::Finding::passed_on) say("has a slow disk, and has passed the lead to another member");
+    if (finding != EtcdLead::Finding::stuck) return false;
+    say("leads, but gets no write through, and stops so that the others elect another leader");
+    has_stepped_down_ = true;
+    return true;
   }
 
   /// Only while etcd is not running. It is never started on a damaged log, which it might cut short and then vote with.
@@ -609,6 +620,7 @@ class EtcdJob final : public Service {
   bool is_stopped_ = false;
   /// It did so for take_over_tail().
   bool is_taker_ = false;
+  bool has_stepped_down_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.

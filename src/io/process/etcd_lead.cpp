@@ -1,37 +1,70 @@
 #include "io/process/etcd_lead.hpp"
 
 #include <algorithm>
+#include <thread>
 
 namespace tickgrid {
 namespace {
 
 constexpr Duration kCheckEvery = 1s;
-constexpr Duration kCallPatience = 500ms;
+constexpr Duration kCallPatience = 1s;
 constexpr Duration kLeastSlowSync = 30ms;
 /// A single stall is no reason to move, since the writes that are under way must then be made again.
 constexpr u32 kChecksToConfirm = 3;
 /// The heir's disk is this many times quicker, so the lead does not go round among disks that are all slow.
 constexpr int kLeastGain = 3;
 
+constexpr Duration kLookEvery = 250ms;
+/// This doubles each time, since it may be the others that are slow, and an entry must be able to reach them in the end.
+constexpr Duration kStuckAfter = 2s;
+constexpr u32 kMostDoublings = 6;
+constexpr Duration kForgetAfter = 10min;
+
 }  // namespace
 
-bool EtcdLead::poll() {
+EtcdLead::Finding EtcdLead::poll() {
+  const bool is_done = check_.valid() && check_.wait_for(0s) == std::future_status::ready;
+  const Finding finding = is_done ? check_.get() : Finding::nothing;
   const Instant now = std::chrono::steady_clock::now();
-  if (!check_.valid() && now >= next_check_) {
+  if (!check_.valid() && finding == Finding::nothing && now >= next_check_) {
     next_check_ = now + kCheckEvery;
     check_ = std::async(std::launch::async, [this] { return check(); });
   }
-  return check_.valid() && check_.wait_for(0s) == std::future_status::ready && check_.get();
+  return finding;
 }
 
-bool EtcdLead::check() {
-  const std::optional<EtcdStatus> status = EtcdAdmin(etcd_, kCallPatience).status(member_);
-  if (!status) return false;
-  if (!status->leads) {
+EtcdLead::Finding EtcdLead::check() {
+  if (etcd_.endpoints.size() == 1) return Finding::nothing;
+  const std::optional<EtcdStatus> status = admin_of(member_).status(0);
+  if (!status || !status->leads) {
     syncs_[member_].reset();
     slow_checks_ = 0;
-    return false;
+    return Finding::nothing;
   }
+  if (is_stuck_at(status->committed)) return Finding::stuck;
+  return passes_on_for_its_disk() ? Finding::passed_on : Finding::nothing;
+}
+
+bool EtcdLead::is_stuck_at(u64 committed) {
+  const EtcdAdmin own = admin_of(member_);
+  const auto stands_still = [&] {
+    const std::optional<EtcdStatus> status = own.status(0);
+    return status && status->leads && status->committed == committed;
+  };
+  const Instant began = std::chrono::steady_clock::now();
+  if (began > stuck_at_ + kForgetAfter) times_stuck_ = 0;
+  while (std::chrono::steady_clock::now() < began + kStuckAfter * (1 << times_stuck_)) {
+    std::this_thread::sleep_for(kLookEvery);
+    if (!stands_still()) return false;
+  }
+  // Nobody may have asked for a write meanwhile.
+  if (own.healthy() || !stands_still()) return false;
+  times_stuck_ = std::min(times_stuck_ + 1, kMostDoublings);
+  stuck_at_ = began;
+  return true;
+}
+
+bool EtcdLead::passes_on_for_its_disk() {
   const std::optional<Duration> own = sync_time_of(member_);
   if (!own) return false;
   slow_checks_ = *own >= kLeastSlowSync ? slow_checks_ + 1 : 0;
@@ -49,16 +82,13 @@ bool EtcdLead::check() {
 }
 
 std::optional<Duration> EtcdLead::sync_time_of(std::size_t member) {
-  const std::optional<EtcdSyncs> now = EtcdAdmin(etcd_, kCallPatience).syncs(member);
+  const std::optional<EtcdSyncs> now = admin_of(member).syncs(0);
   const std::optional<EtcdSyncs> before = std::exchange(syncs_[member], now);
   if (!now || !before || now->count <= before->count || now->took < before->took) return std::nullopt;
   return (now->took - before->took) / (now->count - before->count);
 }
 
 bool EtcdLead::pass_to(std::size_t heir) const try {
-  const auto admin_of = [&](std::size_t member) {
-    return EtcdAdmin({.endpoints = {etcd_.endpoints[member]}, .credentials = etcd_.credentials});
-  };
   // A learner is sent the leader's database, and this leader may have been chosen because its own is sound.
   if (std::ranges::any_of(admin_of(member_).members(), &EtcdMember::learner)) return false;
   const std::optional<EtcdStatus> status = admin_of(heir).status(0);
@@ -67,6 +97,10 @@ bool EtcdLead::pass_to(std::size_t heir) const try {
   return true;
 } catch (const EtcdError&) {
   return false;
+}
+
+EtcdAdmin EtcdLead::admin_of(std::size_t member) const {
+  return EtcdAdmin({.endpoints = {etcd_.endpoints[member]}, .credentials = etcd_.credentials}, kCallPatience);
 }
 
 }  // namespace tickgrid

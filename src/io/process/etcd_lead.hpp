@@ -6,29 +6,42 @@
 
 namespace tickgrid {
 
-/// Has one member give up Raft's lead if its disk is much slower than another's. Every write waits for the leader's
-/// disk, and for no one follower's, yet Raft keeps a leader for as long as its heartbeats arrive. The checks run on a
-/// thread of their own. See journal/bug-slow-disk-leads-etcd.md.
+/// Has one member give up Raft's lead if it gets writes through badly. Every write waits for the leader's disk and link,
+/// and for no one follower's, yet Raft keeps a leader for as long as its heartbeats arrive. The checks run on a thread of
+/// their own. See journal/bug-bad-member-leads-etcd.md.
 class EtcdLead {
  public:
+  enum class Finding : u8 {
+    nothing,
+    /// Its disk is much slower than another member's, which now leads.
+    passed_on,
+    /// It commits nothing. The lead can only be passed to a member that has every entry, so it must stop for a while.
+    stuck
+  };
+
   EtcdLead(const EtcdOptions& etcd, std::size_t member) : etcd_(etcd), member_(member), syncs_(etcd.endpoints.size()) {}
 
-  /// Starts a check if one is due. Returns whether a finished check has passed the lead on.
-  bool poll();
+  /// Starts a check if one is due. Returns what a finished check has found.
+  Finding poll();
 
  private:
-  bool check();
+  Finding check();
+  bool is_stuck_at(u64 committed);
+  bool passes_on_for_its_disk();
   /// The mean since it was last asked. It is nothing if the member does not answer, or has not synced meanwhile.
   std::optional<Duration> sync_time_of(std::size_t member);
   bool pass_to(std::size_t heir) const;
+  EtcdAdmin admin_of(std::size_t member) const;
 
   EtcdOptions etcd_;
   std::size_t member_;
-  /// These two belong to the check's thread.
+  /// These four belong to the check's thread.
   std::vector<std::optional<EtcdSyncs>> syncs_;
   u32 slow_checks_ = 0;
+  u32 times_stuck_ = 0;
+  Instant stuck_at_;
   Instant next_check_;
-  std::future<bool> check_;
+  std::future<Finding> check_;
 };
 
 }  // namespace tickgrid
