@@ -22,6 +22,26 @@ def test_it_halts_without_a_quorum(tmp_path, mode):
             trial.halts("etcd", "leader")
 
 
+def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
+    """Its heartbeats are small and arrive, so no other member calls an election."""
+
+    def leads(member):
+        status = trial.ask_etcd(member, "maintenance/status")
+        return status and status.get("leader") == status["header"]["member_id"]
+
+    with under_load(tmp_path) as trial:
+        members = trial.having("etcd")
+        leader = wait_until("a member leads", lambda: next(filter(leads, members), None))
+        with trial.fault(f"{leader} loses its large packets to the other members"):
+            for member in members:
+                if member is not leader:
+                    member.network.filter([f"ip saddr {leader.address} meta length > 1000 drop"])
+            trial.send_input({"spot": {"rounds": 1, "keys": [[tick, 5000, 606060, 20, 0] for tick in range(100)]}})
+            trial.goes_on()
+            for member in members:
+                member.network.filter([])
+
+
 @in_each_mode
 def test_members_come_back_empty_or_old(tmp_path, mode):
     """The run going on while the next member is down shows that the last one counts again."""

@@ -12,6 +12,8 @@ namespace json = boost::json;
 
 /// A member that has just answered twice is given time to send a large log.
 constexpr Duration kCopyTimeout = 20s;
+/// A request for the status fills whole packets, as a write does, so that a link which loses those gives no answer.
+constexpr std::size_t kPadding = 2 * KiB;
 
 json::object call(const EtcdOptions& options, Duration patience, std::string_view path, const std::string& request) {
   const TlsContext tls = options.credentials ? load_credentials(*options.credentials) : nullptr;
@@ -73,7 +75,7 @@ std::vector<EtcdMember> EtcdAdmin::members() const {
 }
 
 std::optional<EtcdStatus> EtcdAdmin::status(std::size_t member) const {
-  const auto answer = call_member(options_, member, patience_, "/v3/maintenance/status", "{}");
+  const auto answer = call_member(options_, member, patience_, "/v3/maintenance/status", "{}" + std::string(kPadding, ' '));
   if (!answer || answer->empty()) return std::nullopt;
   const auto own_id = field_or_default<std::string>(answer->at("header"), "member_id");
   return EtcdStatus{.id = std::stoull("0" + own_id), .leads = field_or_default<std::string>(*answer, "leader") == own_id,

@@ -140,7 +140,7 @@ class EtcdJob final : public Service {
     const EtcdLead::Finding finding = lead_.poll();
     if (finding == EtcdLead::Finding::passed_on) say("has a slow disk, and has passed the lead to another member");
     if (finding != EtcdLead::Finding::stuck) return false;
-    say("leads, but gets no write through, and stops so that the others elect another leader");
+    say("leads, but gets its writes to too few members, and stops so that the others elect another leader");
     has_stepped_down_ = true;
     return true;
   }

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 namespace tickgrid {
 namespace {
 
 constexpr Duration kCheckEvery = 1s;
-constexpr Duration kCallPatience = 1s;
+/// A name server that is down takes one of these seconds.
+constexpr Duration kCallPatience = 2s;
 constexpr Duration kLeastSlowSync = 30ms;
 /// A single stall is no reason to move, since the writes that are under way must then be made again.
 constexpr u32 kChecksToConfirm = 3;
@@ -47,21 +49,30 @@ EtcdLead::Finding EtcdLead::check() {
 
 bool EtcdLead::is_stuck_at(u64 committed) {
   const EtcdAdmin own = admin_of(member_);
-  const auto stands_still = [&] {
-    const std::optional<EtcdStatus> status = own.status(0);
-    return status && status->leads && status->committed == committed;
-  };
   const Instant began = std::chrono::steady_clock::now();
   if (began > stuck_at_ + kForgetAfter) times_stuck_ = 0;
   while (std::chrono::steady_clock::now() < began + kStuckAfter * (1 << times_stuck_)) {
     std::this_thread::sleep_for(kLookEvery);
-    if (!stands_still()) return false;
+    const std::optional<EtcdStatus> status = own.status(0);
+    if (!status || !status->leads || (status->committed != committed && reaches_a_majority())) return false;
   }
   // Nobody may have asked for a write meanwhile.
-  if (own.healthy() || !stands_still()) return false;
+  if ((own.healthy() && reaches_a_majority()) || !own.status(0).value_or(EtcdStatus()).leads) return false;
   times_stuck_ = std::min(times_stuck_ + 1, kMostDoublings);
   stuck_at_ = began;
   return true;
+}
+
+/// A link that loses only large packets can leave it one follower to commit small entries with, while coordinators
+/// hear from neither it nor the other follower.
+bool EtcdLead::reaches_a_majority() const {
+  std::vector<std::future<bool>> calls;
+  for (std::size_t other = 0; other < etcd_.endpoints.size(); ++other) {
+    const auto answers = [this, other] { return admin_of(other).status(0).has_value(); };
+    if (other != member_) calls.push_back(std::async(std::launch::async, answers));
+  }
+  const auto reached = 1 + std::ranges::count_if(calls, [](std::future<bool>& call) { return call.get(); });
+  return std::cmp_greater_equal(reached, members_needed(etcd_.endpoints.size()));
 }
 
 bool EtcdLead::passes_on_for_its_disk() {

@@ -15,7 +15,7 @@ class EtcdLead {
     nothing,
     /// Its disk is much slower than another member's, which now leads.
     passed_on,
-    /// It commits nothing. The lead can only be passed to a member that has every entry, so it must stop for a while.
+    /// It commits nothing, or most members are out of its reach. The lead can only be passed to a member that has every entry, so it must stop for a while.
     stuck
   };
 
@@ -27,6 +27,7 @@ class EtcdLead {
  private:
   Finding check();
   bool is_stuck_at(u64 committed);
+  bool reaches_a_majority() const;
   bool passes_on_for_its_disk();
   /// The mean since it was last asked. It is nothing if the member does not answer, or has not synced meanwhile.
   std::optional<Duration> sync_time_of(std::size_t member);

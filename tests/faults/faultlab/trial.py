@@ -136,16 +136,20 @@ class Trial:
         for gateway in range(len(self.gateways)):
             self.wait_for("it runs", lambda now: now["state"] == "running" and (now["tick"] or 0) >= tick, gateway)
 
-    def wait_for_etcd(self):
-        """Until every member votes again, and so another may be taken away."""
+    def ask_etcd(self, machine, path):
+        """Its member's answer, or None."""
         secure = urllib.request.HTTPSHandler(context=self.member_tls())
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), secure)
+        request = urllib.request.Request(f"https://{machine.address}:{PORT + 4}/v3/{path}", b"{}")
+        with contextlib.suppress(*recorder.NO_ANSWER), direct.open(request, timeout=2) as answer:
+            return json.load(answer)
+
+    def wait_for_etcd(self):
+        """Until every member votes again, and so another may be taken away."""
 
         def votes(machine):
-            request = urllib.request.Request(f"https://{machine.address}:{PORT + 4}/v3/cluster/member/list", b"{}")
-            with contextlib.suppress(*recorder.NO_ANSWER), direct.open(request, timeout=2) as answer:
-                voters = sum("name" in each and not each.get("isLearner") for each in json.load(answer)["members"])
-                return voters == len(self.having("etcd"))
+            members = (self.ask_etcd(machine, "cluster/member/list") or {"members": []})["members"]
+            return sum("name" in each and not each.get("isLearner") for each in members) == len(self.having("etcd"))
 
         wait_until("all of etcd's members vote", lambda: all(map(votes, self.having("etcd"))))
 
