@@ -9,13 +9,13 @@ from harness.local import TICKGRID
 
 # Each with a seed that has failed it, which is tried first.
 SLOW_MACHINE_SCENARIOS = {
-    "GapsStayShortLongAfterALinkIsCappedWithFewTiles": 14,
-    "HalfAProcessorAndSomeLossAreNamedAndRelieved": 27,
+    "GapsStayShortLongAfterALinkIsCappedWithFewTiles": 32,
+    "HalfAProcessorAndSomeLossAreNamedAndRelieved": 6,
     "UnequalMachinesWithStallsAndForcedMovesAreLeftAlone": 46,
 }
 
 
-def assert_passes(program, test, seed=1):
+def assert_passes(program, test, seed):
     command = [Path(TICKGRID).with_name(program), f"--gtest_filter=*.{test}"]
     result = subprocess.run(command, env=os.environ | {"TICKGRID_SEED": str(seed)}, capture_output=True, text=True)
     assert result.returncode == 0, f"with seed {seed}: {result.stdout}"
@@ -28,15 +28,9 @@ def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
         assert_passes("slow_machine_tests", scenario, seed)
 
 
-@pytest.mark.xfail(strict=False, reason="each machine is dropped in turn in favour of the other")
-def test_two_hopeless_links_do_not_take_turns():
-    assert_passes("scenario_tests", "TwoFarTooSlowLinksDoNotTakeTurnsIfTheGridNeedsOneOfThem")
-
-
-@pytest.mark.xfail(strict=False, reason="the leader sees no progress until the whole of a large bulletin has arrived")
-@pytest.mark.parametrize("seed", [219, 342, 495])
-def test_large_inputs_reach_every_worker_once_and_get_none_evicted(seed):
-    """A change to the protocol gives these seeds other stories. About one seed in 200 fails."""
-    command = [Path(TICKGRID).with_name("simulate"), "--large-inputs", "--replay", str(seed)]
+@pytest.mark.xfail(strict=False, reason="each worker of a machine is sent copies of its own")
+def test_large_inputs_cost_no_rollback_on_a_slow_link_that_several_workers_share():
+    """A change to the protocol gives this seed another story."""
+    command = [Path(TICKGRID).with_name("simulate"), "--large-inputs", "--replay", "163"]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     assert result.returncode == 0, result.stdout[-200:]

@@ -37,6 +37,8 @@ struct EtcdJobOptions {
   std::string dialler_url;
   /// Where etcd makes the sockets that its URLs name. Only the owner can enter it.
   Path socket_folder;
+  /// As in EtcdOptions, for members on this machine.
+  std::map<Address, Path> client_sockets;
   std::optional<Credentials> credentials;
   /// The operator vouches that the disk is not an old one.
   bool trusts_disk = false;
@@ -50,6 +52,8 @@ struct EtcdJobOptions {
   bool remembers_disk = false;
   DamagedMember damaged_member = DamagedMember::rejoins;
   Notify notify;
+  /// If set, it is called with the member's seat once etcd has proved its data bad, and before that is replaced.
+  std::function<void(std::size_t)> on_bad_data;
 };
 
 inline FolderOwner etcd_owner(std::size_t seat, const RunIdentity& run) {

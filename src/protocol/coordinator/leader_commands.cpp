@@ -14,7 +14,8 @@ constexpr std::size_t kMostRequests = 16'384;
 
 bool relies_on_saved_tick(const Command::Action& action) {
   const auto* intent = std::get_if<Intent>(&action);
-  return std::holds_alternative<Command::Save>(action) || (intent != nullptr && *intent == Intent::stop);
+  return std::holds_alternative<Command::Save>(action) || std::holds_alternative<Command::Suspend>(action) ||
+         (intent != nullptr && *intent == Intent::stop);
 }
 
 }  // namespace
@@ -28,7 +29,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   }
   if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
   // Before any tick is published, a save waits for the first.
-  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, published_before_, Tick{0}});
+  const Tick before = std::min(published_before_, context_.last_owed_tick());
+  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, before, Tick{0}});
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
   if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
@@ -43,6 +45,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                    if (is_new && intent == Intent::run) rollback_limit_.reset();
                  },
                  [&](const Command::Hold& hold) { intents_.obey(command.request, hold); },
+                 [&](const Command::Suspend&) { intents_.suspend(command.request, recovery_.may_be_cold()); },
                  [&](const Alarm& alarm) { raise(alarm.reason); },
                  [](const auto&) {},
              },
@@ -87,7 +90,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
     if (is_overruled)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
     if (!is_intent_witnessed() || !rollback_limit_.is_logged()) return std::nullopt;
-    return CommandReply{.tick = std::max(context_.rest_tick(), context_.must_reach())};
+    return CommandReply{.tick = context_.last_owed_tick()};
   };
   return std::visit(
       Overloaded{
@@ -100,6 +103,7 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
           save,
           [&](Intent intent) { return settle(intent != intents_.intent()); },
           [&](const Command::Hold& hold) { return settle(!hold.lifts && intents_.intent() == Intent::run); },
+          [&](const Command::Suspend&) { return settle(intents_.intent() != Intent::stop); },
       },
       request.action);
 }
