@@ -8,9 +8,7 @@ from test_etcd_members import call
 from test_etcd_votes import FaultyEtcd
 
 # The member keeps its process id, and the tracer ends with it.
-SLOW_SYNCS = (
-    'exec strace -D -f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=120000 etcd "$@"'
-)
+SLOW_SYNCS = 'exec strace -D -f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=120000 etcd "$@"'
 
 
 def test_a_member_with_a_slow_disk_passes_the_lead_on_and_is_named(up, tmp_path):
@@ -31,5 +29,7 @@ def test_a_member_with_a_slow_disk_passes_the_lead_on_and_is_named(up, tmp_path)
     eventually("the slow member's lead", takes_the_lead)
     eventually("another leader", has_passed_it_on)
     assert etcd.leader_last()[-1]["id"] != slow["id"]
-    eventually("its name", lambda: [slow["cause"] for slow in etcd.cluster.gateway.status()["slow_machines"]] == ["etcd"])
+    eventually(
+        "its name", lambda: [slow["cause"] for slow in etcd.cluster.gateway.status()["slow_machines"]] == ["etcd"]
+    )
     etcd.assert_nothing_lost()

@@ -24,14 +24,8 @@ def test_it_halts_without_a_quorum(tmp_path, mode):
 
 def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
     """Its heartbeats are small and arrive, so no other member calls an election."""
-
-    def leads(member):
-        status = trial.ask_etcd(member, "maintenance/status")
-        return status and status.get("leader") == status["header"]["member_id"]
-
     with under_load(tmp_path) as trial:
-        members = trial.having("etcd")
-        leader = wait_until("a member leads", lambda: next(filter(leads, members), None))
+        members, leader = trial.having("etcd"), trial.etcd_leader()
         with trial.fault(f"{leader} loses its large packets to the other members"):
             for member in members:
                 if member is not leader:

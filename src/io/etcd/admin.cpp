@@ -75,11 +75,14 @@ std::vector<EtcdMember> EtcdAdmin::members() const {
 }
 
 std::optional<EtcdStatus> EtcdAdmin::status(std::size_t member) const {
-  const auto answer = call_member(options_, member, patience_, "/v3/maintenance/status", "{}" + std::string(kPadding, ' '));
+  const auto answer =
+      call_member(options_, member, patience_, "/v3/maintenance/status", "{}" + std::string(kPadding, ' '));
   if (!answer || answer->empty()) return std::nullopt;
   const auto own_id = field_or_default<std::string>(answer->at("header"), "member_id");
-  return EtcdStatus{.id = std::stoull("0" + own_id), .leads = field_or_default<std::string>(*answer, "leader") == own_id,
-                    .database_bytes = std::stoull("0" + field_or_default<std::string>(*answer, "dbSize")), .committed = std::stoull("0" + field_or_default<std::string>(*answer, "raftIndex"))};
+  return EtcdStatus{.id = std::stoull("0" + own_id),
+                    .leads = field_or_default<std::string>(*answer, "leader") == own_id,
+                    .database_bytes = std::stoull("0" + field_or_default<std::string>(*answer, "dbSize")),
+                    .committed = std::stoull("0" + field_or_default<std::string>(*answer, "raftIndex"))};
 }
 
 std::optional<EtcdSyncs> EtcdAdmin::syncs(std::size_t member) const {

@@ -114,8 +114,9 @@ std::string_view name_of(RunPhase phase) {
 }
 
 std::string_view name_of(SlowCause cause) {
-  return std::array{"link",     "disk",           "processor",   "stores_unreachable", "workers_unreachable",
-                    "silences", "leader_unheard", "reports_lost", "etcd"}
+  return std::array{
+      "link",           "disk",         "processor", "stores_unreachable", "workers_unreachable", "silences",
+      "leader_unheard", "reports_lost", "etcd"}
       .at(raw(cause));
 }
 

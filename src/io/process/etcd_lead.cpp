@@ -17,7 +17,8 @@ constexpr u32 kChecksToConfirm = 3;
 constexpr int kLeastGain = 3;
 
 constexpr Duration kLookEvery = 250ms;
-/// This doubles each time, since it may be the others that are slow, and an entry must be able to reach them in the end.
+/// This doubles each time, since it may be the others that are slow, and an entry must be able to reach them in the
+/// end.
 constexpr Duration kStuckAfter = 2s;
 constexpr u32 kMostDoublings = 6;
 constexpr Duration kForgetAfter = 10min;

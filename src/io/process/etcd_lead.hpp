@@ -6,16 +6,17 @@
 
 namespace tickgrid {
 
-/// Has one member give up Raft's lead if it gets writes through badly. Every write waits for the leader's disk and link,
-/// and for no one follower's, yet Raft keeps a leader for as long as its heartbeats arrive. The checks run on a thread of
-/// their own. See journal/bug-bad-member-leads-etcd.md.
+/// Has one member give up Raft's lead if it gets writes through badly. Every write waits for the leader's disk and
+/// link, and for no one follower's, yet Raft keeps a leader for as long as its heartbeats arrive. The checks run on a
+/// thread of their own. See journal/bug-bad-member-leads-etcd.md.
 class EtcdLead {
  public:
   enum class Finding : u8 {
     nothing,
     /// Its disk is much slower than another member's, which now leads.
     passed_on,
-    /// It commits nothing, or most members are out of its reach. The lead can only be passed to a member that has every entry, so it must stop for a while.
+    /// It commits nothing, or most members are out of its reach. The lead can only be passed to a member that has every
+    /// entry, so it must stop for a while.
     stuck
   };
 

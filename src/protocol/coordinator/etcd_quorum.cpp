@@ -78,7 +78,8 @@ std::optional<TransactionResult> EtcdQuorum::ask_next() {
 }
 
 void EtcdQuorum::begin(Instant now, Transaction transaction, u64 read_bytes) {
-  const Duration retry_every = std::max(retry_interval(transaction, read_bytes), std::min(2 * usual_answer_time(), kLongestPatience));
+  const Duration retry_every =
+      std::max(retry_interval(transaction, read_bytes), std::min(2 * usual_answer_time(), kLongestPatience));
   const Instant deadline = now + transaction.timeout();
   pending_ = {std::move(transaction), next_request_, now, now + retry_every, deadline, {}, retry_every};
   for (u32 member = 0; member < members_.size(); ++member) {
@@ -93,7 +94,8 @@ void EtcdQuorum::ask(Instant now, u32 member) {
   request.id = next_request_++;
   request.member = member;
   const Duration pause = now - std::max(members_[member].asked_at, now - kAskEveryMemberEvery);
-  requests_[request.id] = {member, request.read_all && request.read_from.empty(), agreed_, request.read_all ? 0ns : pause};
+  requests_[request.id] = {member, request.read_all && request.read_from.empty(), agreed_,
+                           request.read_all ? 0ns : pause};
   members_[member].asked_at = now;
   if (!members_[member].awaited_since) members_[member].awaited_since = now;
 }

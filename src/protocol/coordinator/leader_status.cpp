@@ -20,7 +20,8 @@ std::vector<SlowMachine> slow_machines(const Quarantine& quarantine, const EtcdQ
   std::vector<SlowMachine> slow = quarantine.list();
   for (const Address& member : etcd.slow_members()) {
     const std::string host = member.substr(0, member.rfind(':'));
-    if (std::ranges::count(slow, host, &SlowMachine::machine) == 0) slow.push_back({host, std::nullopt, SlowCause::etcd});
+    if (std::ranges::count(slow, host, &SlowMachine::machine) == 0)
+      slow.push_back({host, std::nullopt, SlowCause::etcd});
   }
   return slow;
 }

@@ -146,6 +146,13 @@ class Trial:
         with contextlib.suppress(*recorder.NO_ANSWER), direct.open(request, timeout=2) as answer:
             return json.load(answer)
 
+    def etcd_leader(self):
+        def leads(machine):
+            status = self.ask_etcd(machine, "maintenance/status")
+            return status and status.get("leader") == status["header"]["member_id"]
+
+        return wait_until("a member leads etcd", lambda: next(filter(leads, self.having("etcd")), None))
+
     def wait_for_etcd(self):
         """Until every member votes again, and so another may be taken away."""
 

@@ -37,8 +37,12 @@ struct EtcdDamageTest : testing::Test {
       for (const auto& [key, value] : request.puts) copy[key] = value;
     }
     const LogCopy& copy = members.at(request.member);
-    return {request.id, Outcome::applied, head_of(copy), request.read_all ? copy : LogCopy{},
-            identities[request.member], answer_times[request.member]};
+    return {request.id,
+            Outcome::applied,
+            head_of(copy),
+            request.read_all ? copy : LogCopy{},
+            identities[request.member],
+            answer_times[request.member]};
   }
 
   TransactionResult run(const Transaction& transaction) {

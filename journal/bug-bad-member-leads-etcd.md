@@ -1,0 +1,28 @@
+# A member with a bad disk or link kept the lead of etcd, and slowed or halted the run
+
+**How it showed.** With each sync of Raft's leader delayed by 100, 180 or 250 ms, a run that was due 10 ticks a second made 4.8, 1.7 and 1.0, and the status
+named nobody. When that member's machine lost its packets of over 1,000 bytes, the run halted for as long as that lasted. Killing the member ended either at once.
+Found by a tester of the core.
+
+**Cause.** Raft keeps a leader whose heartbeats arrive, and those are small and need no disk. Nothing else moved the lead, or looked at how quickly members answer.
+The coordinator also repeated each transaction every 100 ms, and each repeat was one more sync.
+
+**Fix.** The leader's supervisor gives up the lead (`EtcdLead`).
+
+- If the member's syncs take 30 ms or more in three checks, and three times as long as another's, it passes the lead to that one. etcd's own metrics tell this.
+- If it commits nothing, or its supervisor cannot reach a majority with full packets, the member is stopped for 2 s. Raft passes the lead only to a member that has
+  every entry, so asking would not do. To etcd this is a crash like any other. The patience doubles each time, in case the others are at fault.
+  We first looked at commits alone. In three runs of four the leader went on committing small entries with one follower, whom alone the coordinators heard.
+
+The coordinator names a member that has answered three times as slowly as a majority for 3 s. It repeats a transaction only after twice the usual answer.
+
+Now the lead moves within 5 s, the run catches up, and the member is named a few seconds later. Lost packets halt the run for 4 to 7 s.
+
+**Tests.** `test_etcd_slow_disk.py`, `test_a_leader_that_loses_its_large_packets_steps_down` and `SlowEtcdTest`.
+
+**Cost.** Each second the leader's supervisor reads its member's metrics, and asks every member for its status. While etcd is slow, a lost request is repeated after
+up to 600 ms. `slow_machines` has the new cause `etcd`. The tests need strace.
+
+**Still open.** A leader whose link is slow but answers within 2 s keeps the lead, and is not named: at 0.5 Mbit/s the run made 6 ticks a second.
+From where it stands, that looks the same as slow links of the others, so the followers would have to judge. (`test_slow_link_leads_etcd.py`)
+Nobody moves the lead of an etcd that you run yourself.
