@@ -5,7 +5,7 @@ import time
 import pytest
 
 from faultlab.machine import crash_together, wait_until
-from faultlab.trial import in_each_mode, under_load
+from faultlab.trial import PORT, in_each_mode, under_load
 from local_etcd import flip_a_bit_after
 
 
@@ -23,17 +23,25 @@ def test_it_halts_without_a_quorum(tmp_path, mode):
 
 
 def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
-    """Its heartbeats are small and arrive, so no other member calls an election."""
+    """It has lost one follower, and keeps the other, which therefore calls no election. Coordinators hear only that one.
+
+    Raft's own packets to that follower are spared here, since otherwise a large entry would end the fault by chance.
+    """
     with under_load(tmp_path) as trial:
-        members, leader = trial.having("etcd"), trial.etcd_leader()
-        with trial.fault(f"{leader} loses its large packets to the other members"):
-            for member in members:
-                if member is not leader:
-                    member.network.filter([f"ip saddr {leader.address} meta length > 1000 drop"])
-            trial.send_input({"spot": {"rounds": 1, "keys": [[tick, 5000, 606060, 20, 0] for tick in range(100)]}})
+        leader = trial.etcd_leader()
+        kept, lost = (member for member in trial.having("etcd") if member is not leader)
+        raft = [
+            f"ip saddr {{ {leader.address}, {kept.address} }} tcp {end} {PORT + 5} accept" for end in ("sport", "dport")
+        ]
+        with trial.fault(f"{leader} loses its large packets"):
+            leader.network.filter([*raft, f"ip saddr != {leader.address} meta length > 1000 drop"])
+            lost.network.filter([f"ip saddr {leader.address} drop"])
+            trial.wait_for(
+                "it is missed", lambda status: f"{leader.address}:{PORT + 4}" in status["missing_etcd_members"]
+            )
             trial.goes_on()
-            for member in members:
-                member.network.filter([])
+            leader.network.filter([])
+            lost.network.filter([])
 
 
 @in_each_mode
