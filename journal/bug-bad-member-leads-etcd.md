@@ -18,7 +18,7 @@ The coordinator names a member that has answered three times as slowly as a majo
 
 Now the lead moves within 5 s, the run catches up, and the member is named a few seconds later. Lost packets halt the run for 4 to 7 s.
 
-**Tests.** `test_etcd_slow_disk.py`, `test_a_leader_that_loses_its_large_packets_steps_down` and `SlowEtcdTest`.
+**Tests.** `test_etcd_slow_disk.py`, `test_a_leader_that_loses_its_large_packets_steps_down` and `SlowEtcdTest`. Without the fix, a chance election can let the second pass on a busy machine.
 
 **Cost.** Each second the leader's supervisor reads its member's metrics, and asks every member for its status. While etcd is slow, a lost request is repeated after
 up to 600 ms. `slow_machines` has the new cause `etcd`. The tests need strace.

@@ -1,24 +1,22 @@
 """A member of etcd whose disk is slow does not keep the lead, and the status names it."""
 
-import os
-import signal
-
 from cluster import eventually
 from test_etcd_members import call
 from test_etcd_votes import FaultyEtcd
 
-# The member keeps its process id, and the tracer ends with it.
-SLOW_SYNCS = 'exec strace -D -f --seccomp-bpf -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=120000 etcd "$@"'
+# A sync takes just this many microseconds, however busy the real disk is. The member keeps its process id.
+SYNCS = (
+    "exec strace -D -f --seccomp-bpf -qq -o /dev/null -e trace=fdatasync "
+    '-e inject=fdatasync:retval=0:delay_enter={} etcd "$@"'
+)
 
 
 def test_a_member_with_a_slow_disk_passes_the_lead_on_and_is_named(up, tmp_path):
+    for member, microseconds in enumerate((100_000, 1, 1)):
+        (tmp_path / f"fault-{member}").write_text(SYNCS.format(microseconds))
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
-    etcd.await_whole()
-    slow = etcd.leader_last()[0]
-    (tmp_path / f"fault-{slow['id']}").write_text(SLOW_SYNCS)
-    os.kill(slow["pid"], signal.SIGKILL)
-    slow_id = etcd.await_whole()[f"etcd-{slow['id']}"]
+    slow_id = etcd.await_whole()["etcd-0"]
 
     def has_passed_the_lead_on():
         """On a busy machine an election may come first, so the slow member is given the lead again."""
