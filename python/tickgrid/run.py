@@ -172,7 +172,7 @@ class Run:
 
         After any exception but Refused the input may still be added. Send it again with the exception's `key`.
         """
-        key = str(key or uuid.uuid4())
+        key = str(uuid.uuid4() if key is None or key == "" else key)
         headers = {"Content-Type": "application/json", "Idempotency-Key": key}
         body = json.dumps(document, default=lambda value: value.tolist()).encode()
         try:

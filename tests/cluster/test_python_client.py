@@ -126,6 +126,12 @@ def test_an_input_whose_fate_is_unknown_is_sent_again_with_its_key(gateway):
         assert set(one.keys) == {raised.value.key}
 
 
+def test_a_key_may_be_zero(gateway):
+    one = gateway()
+    client.Run(one.url).send({}, key=0)
+    assert one.keys == ["0"]
+
+
 def test_an_input_that_one_gateway_may_have_taken_is_not_called_refused_by_another(gateway):
     with pytest.raises(client.Unavailable):
         client.Run([gateway(input_code=503).url, gateway(input_code=401).url], patience_s=2).wind(3, 40)
