@@ -17,7 +17,8 @@ from xml.etree import ElementTree
 
 
 def refuse(key, mend):
-    print(f"{key}: {mend}", file=sys.stderr)
+    # Only the last line is shown, and some of GDAL's errors have several.
+    print(f"{key}:", *mend.splitlines(), file=sys.stderr)
     sys.exit(2)
 
 
@@ -746,6 +747,35 @@ def parts_of(dataset):
     return parts
 
 
+def bytes_at(name, offset, count):
+    """Fewer if the file ends first."""
+    if not (file := gdal.VSIFOpenL(name, "rb")):
+        return b""
+    try:
+        gdal.VSIFSeekL(file, offset, os.SEEK_SET)
+        return gdal.VSIFReadL(1, count, file) or b""
+    except RuntimeError:
+        return b""
+    finally:
+        gdal.VSIFCloseL(file)
+
+
+def require_whole(dataset):
+    """ENVI and classic netCDF read as zeros beyond the end of the file, which must at least have room for the pixels."""
+    driver, name, start = dataset.GetDriver().ShortName, (dataset.GetFileList() or [""])[0], 0
+    # ENVI's statistics lie beside the raster, and GDAL opens them with its header.
+    if driver == "ENVI" and not name.lower().endswith(".sta"):
+        header = dataset.GetMetadata("ENVI")
+        start = int(re.match(r"\d*", header.get("header_offset", ""))[0] or 0)
+        name = f"/vsigzip/{name}" if header.get("file_compression") == "1" else name
+    elif driver != "netCDF" or not dataset.RasterCount or bytes_at(name, 0, 3) != b"CDF":
+        return
+    pixels = dataset.RasterXSize * dataset.RasterYSize * dataset.RasterCount
+    needed = start + pixels * gdal.GetDataTypeSize(dataset.GetRasterBand(1).DataType) // 8
+    if not bytes_at(name, needed - 1, 1):
+        refuse("landscape", f"{name} is cut short of the {needed} bytes that its header describes; copy it again")
+
+
 def files_of_rasters(names):
     """With their sidecars, and the rasters under mosaics. A name that is no file's prevents caching."""
     seen, pending = set(), list(names)
@@ -755,7 +785,9 @@ def files_of_rasters(names):
         seen.add(name)
         # It may be a sidecar, or a part of a mosaic that is missing.
         with suppress(RuntimeError):
-            pending += parts_of(gdal.Open(name))
+            dataset = gdal.Open(name)
+            require_whole(dataset)
+            pending += parts_of(dataset)
     return set(map(file_on_disk, seen))
 
 

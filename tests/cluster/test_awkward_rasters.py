@@ -305,3 +305,18 @@ def test_named_bands_are_not_taken_in_order_when_the_fuel_has_a_file_of_its_own(
     stack = land.write("stack.tif", list(terrain.values()), descriptions=list(terrain))
     layers = land.layers()
     assert (imported_ground(land, {"file": stack, "fuel": layers["fuel"]}) == imported_ground(land, layers)).all()
+
+
+@pytest.mark.parametrize("name", ["cut.dat", "mosaic.vrt", "cut.img", "cut.nc"])
+def test_a_raster_that_was_cut_short_is_refused(land, name):
+    path = land.folder / name.replace("mosaic.vrt", "cut.dat")
+    driver = {".dat": "ENVI", ".img": "HFA", ".nc": "netCDF"}[path.suffix]
+    gdal.Translate(str(path), str(land.folder / land.layers()["fuel"]), format=driver)
+    gdal.BuildVRT(str(land.folder / "mosaic.vrt"), [str(path)])
+    # GDAL would open ENVI's statistics with the raster's header.
+    (land.folder / "cut.sta").write_bytes(bytes(100))
+    scenario = land.scenario({"fuel": name}, ticks=1)
+    assert tickgrid("reference", scenario).returncode == 0
+    os.truncate(path, path.stat().st_size * 3 // 4)
+    done = tickgrid("reference", scenario)
+    assert done.returncode == 2 and "wildfire.landscape" in done.stderr and path.name in done.stderr, done.stderr
