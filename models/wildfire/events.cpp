@@ -26,6 +26,25 @@ bool is_sliver(const std::vector<Vector>& ring) {
   return std::abs(twice_area) <= 0.4 * around;
 }
 
+bool encloses(const std::vector<Vector>& ring, Vector point) {
+  bool is_inside = false;
+  for (std::size_t n = 1; n < ring.size(); ++n) {
+    const Vector from = ring[n - 1] - point;
+    const Vector to = ring[n] - point;
+    if ((from.y > 0) != (to.y > 0) && (cross(from, to) > 0) == (to.y > 0)) is_inside = !is_inside;
+  }
+  return is_inside;
+}
+
+/// Whether a part of the perimeter might take no cell. A hole in its first ring, however small, is no such part.
+bool may_miss_every_cell(const std::vector<std::vector<Vector>>& rings) {
+  const auto is_sliver_beside = [&](const std::vector<Vector>& ring) {
+    // A hole may touch the outer ring, but then with only one of its corners.
+    return is_sliver(ring) && !encloses(rings[0], ring[0]) && !encloses(rings[0], ring[1]);
+  };
+  return is_sliver(rings[0]) || std::any_of(rings.begin() + 1, rings.end(), is_sliver_beside);
+}
+
 }  // namespace
 
 Events::Events(Georeference grid, Milliseconds tick_ms, std::optional<std::int64_t> start_time)
@@ -60,7 +79,7 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
       chains.back().push_back(chains.back().front());
     }
     if (chains.empty()) rings->refuse("must have at least one ring of points");
-    const double least = std::ranges::any_of(chains, is_sliver) ? kThinnestHalfWidth : kHalfWidthOfRim;
+    const double least = may_miss_every_cell(chains) ? kThinnestHalfWidth : kHalfWidthOfRim;
     return {Polyline(chains), true, std::max(radius, least)};
   }
   const auto cell = [&](std::string_view key, std::int64_t cells) {

@@ -551,6 +551,20 @@ TEST(Wildfire, APerimeterAlongTheBordersOfCellsTakesNoneBeyondThem) {
   EXPECT_EQ(fire.run(1).total("burnt_cells"), 10 * 10);
 }
 
+TEST(Wildfire, ASmallHoleDoesNotWidenAPerimeter) {
+  Fire fire({.tick_s = 1,
+             .ignition = "perimeter = [[[900, 900], [910, 900], [910, 910], [900, 910]], "
+                         "[[905, 905], [905.2, 905], [905, 905.2]]]"});
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 10 * 10);
+}
+
+TEST(Wildfire, ASmallRingBesideAPerimeterIsLit) {
+  Fire fire({.tick_s = 1,
+             .ignition = "perimeter = [[[900, 900], [910, 900], [910, 910], [900, 910]], "
+                         "[[919.9, 905], [920.1, 904.9], [920, 905.1]]]"});
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 12 * 12 + 4);
+}
+
 TEST(Wildfire, APerimeterThatHoldsNoCellLightsThoseAroundIt) {
   Fire fire({.tick_s = 1, .ignition = "perimeter = [[[899.9, 900], [900.1, 899.9], [900, 900.1]]]"});
   EXPECT_EQ(fire.run(1).total("burnt_cells"), 4);
