@@ -116,11 +116,14 @@ class Hold {
     holder_ = 1 + (random_word() >> 2);
     if (status->intent == "run")
       fmt::print(stderr, "tickgrid: pausing the run, as one query cannot hold the grid; --step N avoids that\n");
+    const std::string pause = fmt::format("/v1/pause?holder={}", holder_);
+    const HttpAnswer answer = insist(gateway, [&] { return gateway.post(pause, kPatience); });
     try {
-      tick_ = json::parse(send_order(gateway, fmt::format("/v1/pause?holder={}", holder_))).at("tick").as_int64();
+      require_success(gateway, answer);
+      tick_ = json::parse(answer.body).at("tick").as_int64();
     } catch (const std::exception&) {
-      // The pause may have taken effect all the same.
-      release();
+      // The pause may have taken effect all the same, unless the token allows none.
+      if (answer.status != 401 && answer.status != 403) release();
       throw;
     }
   }

@@ -80,3 +80,16 @@ def test_an_export_lifts_its_pause_though_the_gateway_is_away_for_a_moment(tmp_p
         done = tickgrid("export", "--url", f"http://127.0.0.1:{gateway.server_port}", "--out", tmp_path)
         gateway.shutdown()
     assert gateway.orders == ["/v1/pause", "/v1/resume", "/v1/resume"], done.stderr
+
+
+def test_an_export_that_may_not_pause_the_run_does_not_say_that_it_is_paused(tmp_path):
+    class ReadOnly(HeldRun):
+        def do_POST(self):
+            self.answer(403, {"detail": "this needs the operator's token"})
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), ReadOnly) as gateway:
+        gateway.orders = []
+        threading.Thread(target=gateway.serve_forever, args=[0.02], daemon=True).start()
+        done = tickgrid("export", "--url", f"http://127.0.0.1:{gateway.server_port}", "--out", tmp_path)
+        gateway.shutdown()
+    assert "operator's token" in done.stderr and "still paused" not in done.stderr
