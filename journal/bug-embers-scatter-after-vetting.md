@@ -1,0 +1,25 @@
+# An accepted input halted the run when its embers scattered
+
+**How it showed.** The largest hotspot disc that the workers would accept halted the run within a few ticks, as out of memory, in 6 of 8 settings with embers that fly
+far. The disc did not grow. Found by a second reader, who suspected it; it had no test.
+
+**The cause.** There were two.
+
+- Only an input's first tick was tried. Cells that have just appeared have heard nothing, and in hotspot all their embers then fly the same way. From the second tick on, each
+  falls in a block of its own, and [weighs 16 times as much](bug-indexes-outside-the-budget.md).
+- The room for an input was the capacity less the grid's *tiles*. The messages of earlier inputs counted only until those had ignited. With the first cause mended, a
+  series of smaller discs still halted the run in 5 of 5 settings.
+
+**The fix.** The sample is stepped for two ticks, and the heavier one counts. Its reservation lasts until the second has run. From then on each worker's heartbeat says how much of its
+capacity its messages take, and that counts with the same margin as an input's own. That alone still halted 4 of the 5, since the balancer counts mail on
+empty land in full. So all messages beyond the usual share are now weighed as if they landed there. None of the 5 then halted, though most had a rollback.
+
+A model whose messages rise later still, like a fire that grows, can fill the cluster. No trial of a bounded length can foresee that, and the run then halts and asks for workers.
+
+**The tests.** `Vetting.AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick` and `test_an_ignition_must_fit_with_embers_that_scatter_later`.
+
+**What is left.** `tests/known_issues/test_scattering_inputs.py` sends such a series. It fails without the second part of the fix. With it, it passed 30 times and failed once, on a busy machine.
+That failure's message was not kept, so its cause is not known. The leader's forecast may have taken the series for a trend, in which case the halt ends by itself after 10 s.
+
+**The cost.** `WorkerBeat` has a new field. The trial takes twice as long. A sample's messages share fewer blocks than the whole input's, so some inputs that would have fitted are refused:
+in one setting that had run well, the largest radius fell by half.
