@@ -9,6 +9,7 @@ The mixture's record was not kept, so it is not known which gap it met.
 
 **Fix.** The gateway times the tick that it shows by its own clock. Once that is 4 s overdue and there is no other reason, it says so, whatever the leader does.
 The leader names who is waited for once the tick is 3.5 s overdue, if it has nothing else to report. The recent ticks still decide when the run is called `halted`.
+A blockage is named only then: at first a damaged page was given as the reason of a `running` run, and `test_imports.py` failed. Found by a tester of the clients' fixes.
 
 **Test.** Transcripts 180 and 181, which fail without the fix.
 

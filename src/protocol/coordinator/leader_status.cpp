@@ -177,8 +177,9 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
   const bool is_stuck = stall && stall->is_unusual;
   if (is_stuck && stall->is_blocked) return {halted, stall->reason};
+  // A blockage is named only as the reason for a halt. Until then the gateway says that the tick is overdue.
   const auto stall_or = [&](const std::string& usual) {
-    return is_stuck || (stall && usual.empty()) ? stall->reason : usual;
+    return is_stuck || (stall && !stall->is_blocked && usual.empty()) ? stall->reason : usual;
   };
   const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);
   if (cold) return {starting, stall_or(beginning)};
