@@ -1,7 +1,7 @@
 # A node that is away until the others have gone never exits
 
 **How it shows.** A machine is frozen or cut off, the run ends, and the other nodes exit. When the machine is back, its `node` waits for them for ever.
-Nothing is lost, and SIGTERM ends it.
+Nothing is lost, and SIGTERM ends it. Found by a developer, while fixing [another](bug-nodes-never-exit.md).
 
 **Why it cannot be fixed.** Take two runs that are the same until the machine loses touch. In the first, the others reach the last tick and exit. In the second,
 they are killed a tick before that, and will be started again. The machine has the same disk in both, has heard the same, and now finds the same ports closed.

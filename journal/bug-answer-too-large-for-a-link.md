@@ -1,6 +1,7 @@
 # One legal query killed a worker, again after each rollback
 
 **How it showed.** With a model of eight doubles for a cell, a GET of 2048 x 2048 cells ended its owner, 12 times in 20 s.
+Found by the review of b246a04.
 
 **The cause.** An answer was limited in cells, and a message on a link in bytes.
 

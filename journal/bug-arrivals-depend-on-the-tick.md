@@ -3,7 +3,7 @@
 **This is mended for all but long ticks.** [The guide](../docs/wildfire.md#settings) says which, and `tests/known_issues/test_wildfire_limits.py` shows what is left.
 
 **How it showed.** The guide said that arrival times do not depend on `tick_s`. At ticks of a minute they differed by up to 56 s without embers, and by
-minutes with them. Found by a tester of the core.
+minutes with them. Found by the review of b246a04.
 
 **The cause.** Tiles exchange messages once in a tick. A path that started and ended within one tick, in different tiles, was heard of a tick
 late. It kept its true time, so the lateness did not add up. But a slower path could have lit its cell by then, and handed on another trail and other embers.

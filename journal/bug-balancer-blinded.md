@@ -1,6 +1,7 @@
 # The balancer overlooked a worker that had become three times slower
 
 **How it showed.** In the simulator, a worker kept over 2.5 times the median's work for more than ten ticks, in 5 of 60 seeds of one scenario.
+Found by the review of b246a04.
 
 **Causes.** There were two, which is why an earlier attempt at one of them changed nothing.
 

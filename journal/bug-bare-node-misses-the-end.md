@@ -1,6 +1,6 @@
 # A node that ran nothing but etcd did not exit
 
-**How it showed.** No gateway was up when the run ended. Every `node` exited but one, whose machine had only a member of etcd. Found by the outside audit.
+**How it showed.** No gateway was up when the run ended. Every `node` exited but one, whose machine had only a member of etcd. Found by a developer, while fixing [another](bug-nodes-never-exit.md), and again by the outside audit.
 
 **Cause.** Without a gateway, a node learns of the end from its roles, which ask the leader. That machine had none. Nor has one whose only roles were workers that have been drained.
 

@@ -1,7 +1,7 @@
 # A folder that had lost both owner files stayed out until an operator came
 
 **How it showed.** A power cut emptied `owner` and `owner-copy` together. A member of etcd then stayed out for good. A store's folder made its
-whole `node` exit, and the other two machines waited for it. `up` refused the run.
+whole `node` exit, and the other two machines waited for it. `up` refused the run. Found by a second reader of [an earlier fix](bug-foreign-data.md).
 
 **Cause.** Only the contents of those two files said whose the data was, and files that are written together share their fate.
 

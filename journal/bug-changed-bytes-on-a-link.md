@@ -1,7 +1,7 @@
 # Without TLS, bytes that changed on a link were believed
 
 **How it showed.** With `--insecure`, a byte that was changed on the wire under a good TCP checksum gave wrong cells with status 200. In a frame, it
-halted the run on an alarm.
+halted the run on an alarm. Found by the review of b246a04.
 
 **The cause.** A message had no checksum.
 

@@ -12,6 +12,8 @@
 | a NaN in a cell | `check` looks after each step |
 | a `habitable()` that is true of a tile but not of its block | `check` asks about each tile of a barren block |
 
+Found by the review of b246a04.
+
 **The cause.** `check` compared only named fields, and gave every way all the inputs and all the pages. The optional functions were called if the
 call compiled, and ignored otherwise.
 

@@ -1,7 +1,7 @@
 # A checked upgrade could change ticks that had been published
 
 **How it showed.** etcd stalled, everything was killed, and a build with another model resumed the run. The check said "verified",
-and ticks that clients had were published again with other digests.
+and ticks that clients had were published again with other digests. Found by the review of b246a04.
 
 **Cause.** A tick is published before its record is in etcd, and the check compared only the recorded ticks.
 

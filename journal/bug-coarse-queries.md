@@ -1,6 +1,7 @@
 # Coarse queries slowed the ticks, and took a worker past its memory
 
 **How it showed.** On 10,000 scattered blocks, readers who asked for one sample of the whole map cut the pace from 10 ticks a second to about 3.
+Found by the review of b246a04.
 
 **The cause.** A window's cost was its number of patches, although its capture visits every block under it. So 64 such windows for each thread went
 into one batch, and the gateway never paused them.

@@ -1,7 +1,7 @@
 # The commands stayed with a gateway that was cut off
 
 **How it showed.** With the first gateway cut off from the coordinators and the second well, `tickgrid save` kept asking the
-first.
+first. Found by the review of b246a04.
 
 **Cause.** The commands and `node` moved on only after no answer at all.
 

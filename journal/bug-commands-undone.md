@@ -1,7 +1,7 @@
 # A pause, a resume or a stop could be undone after it was acknowledged
 
 **How it showed.** A stop that was given while the cluster was starting was forgotten. The next leader obeyed a repeated pause
-after a later resume. An export resumed a run that the operator had paused meanwhile.
+after a later resume. An export resumed a run that the operator had paused meanwhile. Found by the review of b246a04.
 
 **Cause.** The log had the intent, but not the commands that had set it.
 

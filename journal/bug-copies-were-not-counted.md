@@ -3,7 +3,7 @@
 It showed in three ways, and the status was silent in each. A store whose disk was dead still sent heartbeats, so its chunks stayed at two
 copies. What was written while only two stores had joined never got a third. And a lost store's chunks all went to a home that suited
 one of them, so that after two losses all three copies of an archive were on one machine. By reading, an archive with no copy also kept
-its stores from ever being retired.
+its stores from ever being retired. Found by the review of b246a04.
 
 There is now one rule. Each heartbeat names the chunks that the store cannot vouch for, and the leader counts each chunk's copies by
 machine (`census.cpp`). A chunk gets more homes until three machines that are staying hold it (`custodian.cpp`). A store is not staying

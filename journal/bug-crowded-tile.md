@@ -1,7 +1,7 @@
 # One tile that was sent, or sent, over 256 MiB of messages ended the run
 
 **How it showed.** If one tile was sent over 256 MiB in a tick, every checkpoint raised the alarm "a chunk has the wrong size". If one tile sent as much
-to one worker, the sender died, again after each rollback.
+to one worker, the sender died, again after each rollback. Found by the review of b246a04.
 
 **Cause.** A chunk holds whole tiles with their messages, and stores took no chunk over 256 MiB. A thread's outbox was emptied only between two tiles,
 and a link takes no message over 256 MiB.

@@ -1,6 +1,7 @@
 # A stall of the stores' disks got the workers evicted
 
 **How it showed.** The stores' disks stalled for 8 s. Every worker in use was evicted, and a finished run was rolled back to tick 0.
+Found by the review of b246a04.
 
 **Cause.** The leader blamed the stuck writers unless they were most of all the workers, spares included. It did not look at the stores.
 

@@ -1,7 +1,7 @@
 # A gateway served a log that the stores had contradicted
 
 **How it showed.** etcd was started from old disks, and the run rightly halted. But `GET /v1/inputs` answered 200 without an acknowledged
-input, and `saved_tick` went back.
+input, and `saved_tick` went back. Found by the outside audit.
 
 **Cause.** A leader fed its log to gateways as soon as it led, whatever the stores said of it.
 

@@ -1,6 +1,7 @@
 # A drained worker stayed for as long as a pause lasted
 
 **How it showed.** The run was paused just as the epoch without the worker was sealed for the next tick. The worker stayed "leaving".
+Found by the review of b246a04.
 
 **Cause.** It was still needed for the tick on which the run rested, but the leader looked for leavers only in the newest roster.
 

@@ -1,6 +1,7 @@
 # A drained worker stayed for as long as etcd was busy
 
 **How it showed.** In an unpaced run whose etcd answered 30 ms late, a worker exited 25 s after it had handed over its tiles.
+Found by the review of b246a04.
 
 **Cause.** The leader let it go only on a heartbeat that came while no entry was being written, and one nearly always was.
 

@@ -3,6 +3,7 @@
 One of three machines was removed, and said "drained". After the next restart of the other two, the run halted with "waiting for store 0".
 With only two machines staying, a store was let go but not retired. It was still a witness, and a leader whose stores have all restarted
 waits for all three. The chunks still named it too, so a chunk that both others had lost was never given up.
+Found by a second reader of an earlier fix.
 
 A store now exits only once no chunk names it and its retirement is witnessed, however many machines stay. That can leave a list of two
 witnesses, so [new stores are held back](bug-old-witnesses.md) from a list of two as well, once the run has begun.

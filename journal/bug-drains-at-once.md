@@ -1,6 +1,6 @@
 # Drains of all the workers at once were all acknowledged
 
-**How it showed.** Each got 200, and the workers stayed "leaving" for ever.
+**How it showed.** Each got 200, and the workers stayed "leaving" for ever. Found by the review of b246a04.
 
 **Cause.** The leader learned that a worker was leaving only from its next heartbeat.
 

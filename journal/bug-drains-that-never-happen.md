@@ -2,6 +2,7 @@
 
 **How it showed.** In transcripts. If the leader's requests to leave were lost until the client gave up, the worker stayed, but the leader still counted it as
 leaving when it judged other drains. And if two workers were drained and the grid could spare only one, neither left.
+Found by the review of b246a04, in the second form. Who found the first was not recorded.
 
 **Cause.** The request was repeated only while the gateway repeated the command. When the leavers could not all go, all were kept.
 

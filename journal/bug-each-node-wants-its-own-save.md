@@ -2,6 +2,7 @@
 
 **How it showed.** When a save took 7 s, the first nodes to be answered left, and the rest waited and exited 1, saying that the run
 would go back to its saved tick. By reading, the same awaited all but 256 nodes of a large cluster, since a gateway holds no more commands.
+Found by the review of b246a04.
 
 **Cause.** Each node asked for a save of the tick that was current when it asked, and the later ones needed a second checkpoint.
 

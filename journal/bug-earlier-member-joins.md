@@ -1,7 +1,7 @@
 # A member of etcd from an earlier run could join while no other supervisor answered
 
 **How it showed.** A `cluster/` folder was used again, and a disk of the earlier run was started at once, while the other members could be reached
-and their supervisors could not. The members took it for one of their own.
+and their supervisors could not. The members took it for one of their own. Found by a second reader of [an earlier fix](bug-foreign-data.md).
 
 **Cause.** etcd derives the ids of a cluster and its members from their addresses and a token, and the token was the cluster's name. Only the
 supervisors knew one run from the other.

@@ -2,7 +2,7 @@
 
 **How it showed.** Without periodic checkpoints, a worker that cannot reach the stores is found out at the last tick, and the run is
 replayed without it. If that took longer than its quarantine, it was tried again meanwhile, and could spoil the next save too.
-The quarantine is at most 320 s, so a longer run could repeat this for ever.
+The quarantine is at most 320 s, so a longer run could repeat this for ever. Found by the review of b246a04.
 
 **Cause.** The wait was a matter of time alone.
 

@@ -1,7 +1,7 @@
 # The files of etcd were neither synced when copied nor checked on the disk
 
 **How it showed.** After a power cut the files in `set-aside-1` were empty. And a running member's files could rot unnoticed until the
-next reboot, by when the others' might have too.
+next reboot, by when the others' might have too. Found by the review of b246a04.
 
 **Cause.** The copy was renamed without a sync. The scrubber asked etcd, which answers from memory and never reads its log again.
 

@@ -1,7 +1,7 @@
 # etcd lost its quorum when connections broke while names did not resolve
 
 **How it showed.** The machines went by host names, and the name server was down. The run went on until every connection was reset. It then halted with
-"etcd does not answer, or has no quorum" until lookups worked again.
+"etcd does not answer, or has no quorum" until lookups worked again. Who found it was not recorded.
 
 **Cause.** Our own processes remember the last address of each name. etcd dials its peers itself, and looks up the name each time.
 

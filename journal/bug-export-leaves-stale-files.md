@@ -1,7 +1,7 @@
 # An export kept old overviews, and left out fields
 
 **How it showed.** After a second export into a folder, a zoomed-out view showed the older tick. A field with no layer was
-not written.
+not written. Found by the review of b246a04.
 
 **Cause.** Only the rasters themselves were replaced, and they were made from the model's layers.
 

@@ -1,6 +1,7 @@
 # A fire that crossed more than a tile in a tick fell behind
 
 **How it showed.** At ticks of 20 minutes a fire's area was up to 21% too small, with no message.
+Found by a developer, while fixing [another](bug-arrivals-depend-on-the-tick.md).
 
 **The cause.** Fire that enters another tile is heard of there a tick later. So it crosses at most one border in a tick, which on a diagonal is 45 cells.
 

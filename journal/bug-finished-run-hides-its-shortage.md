@@ -1,7 +1,7 @@
 # A finished run that could not load its last tick gave no reason
 
 **How it showed.** In a simulated run, both workers were destroyed after the last tick was saved, and their one replacement was too small. Every query
-got 503 from then on, and the status was `finished` with no reason, so nobody was told to add a worker.
+got 503 from then on, and the status was `finished` with no reason, so nobody was told to add a worker. Found by a sweep of the simulator.
 
 **Cause.** The status of a finished run did not look at what kept the next generation from starting.
 

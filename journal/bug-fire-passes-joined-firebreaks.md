@@ -1,6 +1,7 @@
 # Fire passed between two firebreaks that overlapped
 
 **How it showed.** Two breaks of 60 m, whose lines ended 10 m apart, let the fire through in 9 of 12 cases, with embers off.
+Found by the review of b246a04.
 
 **The cause.** A path was blocked only if it ended in a break or crossed its centre line. A leap could go through the round end.
 

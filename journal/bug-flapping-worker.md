@@ -1,6 +1,7 @@
 # A worker whose link came and went stopped the saving
 
 **How it showed.** One worker's link was down for 3.5 s and up for 1.5 s, again and again. Nothing was saved for over 45 s, in ten generations or more.
+Found by the review of b246a04.
 
 **Cause.** A worker that was taken for dead got tiles again as soon as it was heard, and its next silence ended that generation too.
 

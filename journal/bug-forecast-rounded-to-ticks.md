@@ -1,7 +1,8 @@
 # The forecast was rounded to whole ticks
 
 **How it showed.** A line of the forecast took effect at the nearest start of a tick, and of several lines there only the last counted. So a gust or a shower that was shorter
-than a tick was lost, or lasted a whole one. The guide said that lines may be any time apart. Found by a second reader, while mending [arrival times](bug-arrivals-depend-on-the-tick.md).
+than a tick was lost, or lasted a whole one. The guide said that lines may be any time apart. Found by a tester of the clients, and by a developer
+while mending [arrival times](bug-arrivals-depend-on-the-tick.md).
 
 **The cause.** A step knew only one present weather, and timed the waiting paths again only when it began.
 

@@ -7,6 +7,8 @@
 | A `cluster/` folder was used again, and one machine that had not been wiped halted the new run. | Both runs had one name. | The first claim draws an id, which is in the head and in every witness. A store with another is left out, is told nothing, and is named in the status. |
 | A copy of a run, whose `stores/` was a link, deleted the original's saved tick. | The copy has the name and the id too. | `up` notes its folder's path with each store and member. It refuses them if that path still leads to them from another folder. A move needs no option. |
 
+Found by the review of b246a04.
+
 An etcd that has lost everything draws a new id, and the run's own stores then look like strangers. So strangers that are as many as the
 stores in the log, or [any before the run has begun](bug-new-run-beside-a-witness.md), halt the run for as long as they are heard.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Three workers behind links of 100 Mbit/s ran a paced fire whose messages needed a little more than that. The ticks went on, and nothing
 was saved for minutes. Often every machine was called slow, and a worker was said to be unable to reach the stores. `storm-120m` on 24 workers behind
-200 Mbit/s saved nothing after tick 380 of 900.
+200 Mbit/s saved nothing after tick 380 of 900. Found by a run of the benchmark, and again by the review of b246a04.
 
 **Cause.** An upload made way for ticks with no limit in time. Its window shrank to 16 KiB for as long as the frames kept a queue on the link, and a worker
 that was behind uploaded nothing while it moved tiles. A store gives up on a chunk of which nothing has come for 4 s, and the worker took that for a failing disk.

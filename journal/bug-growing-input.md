@@ -1,7 +1,7 @@
 # An input that grew beyond any cluster was acknowledged
 
 **How it showed.** A spot of radius 5 had a radius of 1,000,000 one tick later. It got 200, and the run halted for good, since an input
-cannot be taken back.
+cannot be taken back. Found by the review of b246a04.
 
 **Cause.** Only an input's first tick was weighed, and a model had no way to say more.
 

@@ -1,7 +1,7 @@
 # A run that fitted halted for good as "out of memory"
 
 **How it showed.** A thin ring that was lit again in every tick ran at two thirds of the memory. After a change of leader, a rollback or a
-restart, the run halted for good. So did a fire that grew quickly and would have stopped in time.
+restart, the run halted for good. So did a fire that grew quickly and would have stopped in time. Found by the review of b246a04.
 
 **Cause.** The leader halted on what it expected. It counted an igniting tile as new unless an evenly spread piece said that the tile
 existed, it followed trends, and it believed every yes from `ignites`. A halted run takes no sample, so nothing ever corrected it.

@@ -1,7 +1,7 @@
 # Machines without workers left before the save that the others needed them for
 
 **How it showed.** SIGTERM went to every process, as under Slurm, so the coordinators restarted. The machines with etcd, but with no
-workers and no store, said "drained" and exited after 2 s. Nothing was saved, and the others exited 1.
+workers and no store, said "drained" and exited after 2 s. Nothing was saved, and the others exited 1. Found by the review of b246a04.
 
 **Cause.** A status without a leader lists no workers, so it did not show that all of them were leaving.
 

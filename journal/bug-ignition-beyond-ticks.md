@@ -1,6 +1,6 @@
 # An ignition beyond `--ticks` was acknowledged without being weighed
 
-**How it showed.** When the run was resumed to go further, it halted for good at that tick.
+**How it showed.** When the run was resumed to go further, it halted for good at that tick. Found by the review of b246a04.
 
 **Cause.** Vetting looked only as far as the last tick of this launch.
 

@@ -1,6 +1,6 @@
 # The import cut holes in roads and rivers
 
-**How it showed.** With a fuel map in degrees or feet, all the land beyond a road of one plot burnt, with embers off.
+**How it showed.** With a fuel map in degrees or feet, all the land beyond a road of one plot burnt, with embers off. Found by the review of b246a04.
 
 **Cause.** Nearest neighbour onto a turned grid of about the same size skips plots.
 

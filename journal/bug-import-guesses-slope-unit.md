@@ -1,7 +1,7 @@
 # The import guessed the unit of slopes
 
 **How it showed.** Slopes in degrees were taken for percent if the elevations were 40 to 50% too flat everywhere, as smoothed ones can be. Slopes of 60% were taken
-for 60 degrees if the elevations were in feet and did not say so.
+for 60 degrees if the elevations were in feet and did not say so. Found by the review of b246a04.
 
 **The cause.** A unit was believed if it fitted the elevations, even where another reading fitted as well.
 

@@ -1,7 +1,7 @@
 # The import misread elevations and slopes
 
 **How it showed.** One hillside of 20 degrees gave other fires in US survey feet, with a scale, and on a coarser grid. Smooth
-elevations could make slopes in degrees pass for percent. Aspects differed between processors.
+elevations could make slopes in degrees pass for percent. Aspects differed between processors. Found by the review of b246a04.
 
 **Cause.** An unknown unit counted as none, scale and offset were ignored, and heights were taken by nearest neighbour. The
 slope's unit was judged by means alone. numpy's arc tangents depend on the instruction set.

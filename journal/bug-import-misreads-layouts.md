@@ -2,7 +2,7 @@
 
 **How it showed.** In a mirrored CRS a west wind drove the fire west. A raster turned by 180 degrees had plots of -30 m. What
 an alpha band hid burnt. An ignition whose date was under a name such as `seen` was lit at the start. The advice for a
-missing CRS led to invalid TOML.
+missing CRS led to invalid TOML. Found by the review of b246a04.
 
 **Cause.** The test of scale could not see a mirror or a sign, the view of a band dropped the alpha band, and dates were
 looked for by two names alone.

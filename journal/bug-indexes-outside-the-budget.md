@@ -1,7 +1,7 @@
 # Scattered tiles and messages took a worker beyond its memory
 
 **How it showed.** With no fault and no query, Life with one tile in each block took 573 of 512 MiB. Small fires whose embers flew far
-took up to 421 of 256 MiB.
+took up to 421 of 256 MiB. Found by the review of b246a04.
 
 **Cause.** The budget weighed tiles and messages, and not what keeps track of them. A block's entry in the index is 1.1 KB, and surveys
 and snapshots copy it. A message that is alone in its block needs about ten times its size in indexes. Part of that was set aside, but

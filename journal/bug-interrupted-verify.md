@@ -1,6 +1,7 @@
 # An interrupted verify left its copy of etcd's data behind
 
 **How it showed.** After Ctrl-C, `verify --dir` of a stopped run left 200 MB or more in the temporary folder. `export` uses the same code.
+Found by a developer, while fixing [another](bug-verify-vouches-for-lost-runs.md).
 
 **Cause.** Only a destructor removed the copy.
 

@@ -1,6 +1,6 @@
 # `up --json` never exited after a crash just behind the last manifest
 
-**How it showed.** The resumed run was `finished`, and `up` went on waiting.
+**How it showed.** The resumed run was `finished`, and `up` went on waiting. Found by the review of b246a04.
 
 **Cause.** It waited to print the saved tick. That tick was in the log but not yet witnessed when `up` first looked, and so was
 never published again.

@@ -1,7 +1,7 @@
 # A gateway repeated large inputs while they were on their way
 
 **How it showed.** The simulator's new checker `no-pile-up` objected in the first seed of `--large-inputs`. A gateway may hold 256 inputs of 64 KiB, and sent
-each twice a second, which is nearly three times what a link of 100 Mbit/s carries.
+each twice a second, which is nearly three times what a link of 100 Mbit/s carries. Found by a sweep of the simulator.
 
 **Cause.** Every command was repeated on a timer, since a repeat also asks for an answer that was lost.
 

@@ -1,7 +1,7 @@
 # A large input log floods etcd, and nobody can lead again
 
 On links of 100 Mbit/s, a run halted for good at 4 to 7 MiB of inputs, with no fault. If the log was filled first and the leader then died,
-no standby ever took over.
+no standby ever took over. Found by the outside audit and by the review of b246a04.
 
 Every transaction was repeated each 100 ms and a claim each 400 ms, whatever its size. A part of the base had 512 KiB, and a claim read the
 whole log from every member, so the copies came faster than the link carried them. A claimant that was still reading left the head

@@ -2,6 +2,7 @@
 
 **How it showed.** One member lagged, and a second came back with a disk that was older by just the last write. The third hung, or exited
 twice, while etcd started again. The first two went on without it, and an acknowledged write was gone.
+Found by a second reader of [an earlier fix](bug-useless-member-keeps-others-out.md).
 
 **Cause.** A member learns that an entry is committed only with the next one. One that failed its turn was left out as soon as the others had
 all that it knew to be committed.

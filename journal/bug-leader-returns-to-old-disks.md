@@ -2,7 +2,7 @@
 
 **How it showed.** The leader's machine, one of three, was cut off. The other two went on, saved and acknowledged inputs, and then lost power. One of them came back
 with an old disk and its old shared memory, and the leader was connected again. It found etcd as it had left it, and went on. The saved tick fell from 63 to 13,
-inputs vanished, and ticks were published again with other contents. An etcd of your own needs only the old disk for that.
+inputs vanished, and ticks were published again with other contents. An etcd of your own needs only the old disk for that. Found by the outside audit.
 
 **Cause.** Only a new leader asked whether enough stores confirm its log, allowing for [old disks](bug-old-witnesses.md). One that had done so once never asked again.
 

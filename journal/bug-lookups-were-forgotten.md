@@ -1,7 +1,7 @@
 # A slow name server held up a supervisor, and a takeover
 
 **How it showed.** While the name server was silent, a member of etcd that died was started again 20 s late. And while lookups took 3 s, a takeover once took 2.15 s,
-where 2 s are promised. Found by the outside audit.
+where 2 s are promised. Found by a second reader of an earlier fix, and the slow takeover by the outside audit.
 
 **Cause.** Addresses were remembered for each `io_context`, and each of the supervisor's blocking calls makes its own. So every call waited out a whole lookup.
 Where an address was remembered, every dial still gave the name server a second. A takeover can need two dials in a row, of the dead leader and of the new one, and the logs of a slow one show both waits.

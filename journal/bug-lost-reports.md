@@ -2,6 +2,7 @@
 
 **How it showed.** In a simulated run one worker's heartbeats arrived, and its reports did not. The run halted for as long as that lasted, though the rest
 could do without it. So did a worker that got no imported pages, and in an unpaced run one that stopped hearing the leader.
+Who found it was not recorded.
 
 **Cause.** `Blockage` timed only some of the things that a tick can wait for, and had one clock for each worker, which any arrival set back.
 

@@ -1,7 +1,7 @@
 # A fire with a spot fire some way off was moved whole
 
 **How it showed.** Behind a slow link, moves made ticks late. A small worker that joined a large one was sent a whole fire, overflowed,
-and was sent it again in the next generation.
+and was sent it again in the next generation. Found by the review of b246a04.
 
 **Cause.** A move is planned as if each piece of a profile were spread evenly over its keys, and a profile had 64 pieces. A fire and its
 spot fire made one piece that was nearly all empty. Most slices of it shipped nothing, and one shipped the fire.

@@ -1,7 +1,7 @@
 # The map drew marks, tiles and longitudes in the wrong place
 
 **How it showed.** On a dense screen firebreaks were drawn about 10 km off. Across longitude 180, XYZ tiles missed fires and
-the probe gave longitudes from the other side of the world. A double click added an input twice.
+the probe gave longitudes from the other side of the world. A double click added an input twice. Found by the review of b246a04.
 
 **Cause.** A scale was left on a canvas that OpenLayers reuses. Longitudes were interpolated across their seam. Each click
 sent its own input.

@@ -1,7 +1,7 @@
 # The map showed an old picture as "running"
 
 **How it showed.** With six tabs open, with a silent gateway, and after a new run at the same address, the picture stood
-still under a green state.
+still under a green state. Found by the review of b246a04.
 
 **Cause.** Each tab kept one of the browser's six connections, no request had a deadline, and nothing told one run from
 another.

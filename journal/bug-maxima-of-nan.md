@@ -1,6 +1,6 @@
 # `reduce=max` gave a value that no cell had
 
-**How it showed.** A patch whose floats were all NaN or all -infinity came back as -3.4028235e+38.
+**How it showed.** A patch whose floats were all NaN or all -infinity came back as -3.4028235e+38. Found by the review of b246a04.
 
 **The cause.** Each maximum started from the lowest finite value.
 

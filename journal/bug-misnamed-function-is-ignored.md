@@ -1,7 +1,6 @@
 # An optional function under another name was ignored
 
-**How it showed.** A model with `discibe()` or `can_hold_life()` compiled, and ran as if it had no such function. Found by a second reader of
-[the fix for slips of one letter](bug-misspelt-function-is-ignored.md).
+**How it showed.** A model with `discibe()` or `can_hold_life()` compiled, and ran as if it had no such function. Found by a developer, while [fixing slips of one letter](bug-misspelt-function-is-ignored.md).
 
 **The cause.** Silence meant that a model wanted no such function. C++20 cannot list the members of a class, so the two cases looked alike.
 

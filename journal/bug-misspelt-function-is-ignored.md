@@ -1,6 +1,6 @@
 # A misspelt optional function was ignored
 
-**How it showed.** A model with `descibe()` or `habitible()` compiled, and ran as if it had no such function.
+**How it showed.** A model with `descibe()` or `habitible()` compiled, and ran as if it had no such function. Found by the review of b246a04.
 
 **The cause.** C++20 cannot list the members of a class, so only the right names were asked for.
 

@@ -1,6 +1,7 @@
 # A model's exception with no message raised no alarm
 
 **How it showed.** After a `step` had thrown an exception with an empty message, the run stood still, and its status said `running`.
+Found by the review of b246a04.
 
 **The cause.** A worker takes an empty alarm for none.
 

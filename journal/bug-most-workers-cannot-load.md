@@ -1,6 +1,7 @@
 # The run halted while most workers could not load, and the rest were not tried
 
 **How it showed.** In a simulated run four of five workers could not reach the stores, and one died. The run halted, though the fifth could hold the grid.
+Who found it was not recorded.
 
 **Cause.** If most workers were stuck, the leader took it for the stores' fault, and did nothing.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A worker hung, and the status named it. Then the leader died, and for another 3.5 s the run was `running` with no reason.
 In the simulator, a leader whose machine had been suspended for 11 s did the same when it woke.
+Found by the outside audit and by the review of b246a04.
 
 **Cause.** A leader times a stall by its own clock, from when it began to watch.
 

@@ -1,7 +1,7 @@
 # No alert fired for a run that stood still
 
 **How it showed.** When one gateway said `halted` and another `starting`, or a step hung while the state was `running`, no
-rule fired.
+rule fired. Found by the review of b246a04.
 
 **Cause.** Each rule wanted all gateways to agree on a state.
 

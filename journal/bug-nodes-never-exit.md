@@ -2,7 +2,7 @@
 
 **How it showed.** With the only gateway's machine removed, the run saved its last tick and no `node` exited. A `node` that was
 paused during a `stop` stayed too. Its old workers then kept the stop from being lifted, so the restarted nodes exited at once.
-And a `resume` in the 5 s after a stop was acknowledged, but the nodes exited all the same.
+And a `resume` in the 5 s after a stop was acknowledged, but the nodes exited all the same. Found by the review of b246a04.
 
 **Cause.** A node learned of the end only by polling a gateway, which stays for 5 s. It could not tell a stop that it had
 already obeyed from a new one, and did not look again before it exited.

@@ -2,6 +2,7 @@
 
 **How it showed.** About one simulated run in two hundred with `--large-inputs` broke `no-pile-up`. When a partition healed, the leader sent megabytes to a
 worker that had learned it all through other workers, on a link that still held two copies of some of it.
+Found by a second reader of an earlier fix, in a sweep of the simulator.
 
 **Cause.** The beats that were held up arrived together. The first was from before the log's base, and the leader answered it at once with an image.
 

@@ -3,7 +3,7 @@
 **How it showed.** One machine of three was down while an input was acknowledged. After a power cut a second came back from a snapshot,
 and the third was late. The run went on without the input, its saved tick fell, and published ticks came again with other digests. It took
 an external etcd, a mistaken `--trust-etcd-disk`, or a snapshot with `/dev/shm`. Two old disks of five did it too. If the late machine
-returned after the next archive, it was not noticed, and its store deleted the last copy of the saved tick.
+returned after the next archive, it was not noticed, and its store deleted the last copy of the saved tick. Found by the review of b246a04.
 
 **Causes, and what we do now.**
 

@@ -1,7 +1,7 @@
 # Any user of the machine could join or command a local run
 
 **How it showed.** The user `nobody` sent the stores of an `up` one Keep, and they deleted every checkpoint while saves still
-answered 200. The same user could stop the run through its gateway.
+answered 200. The same user could stop the run through its gateway. Found by the review of b246a04.
 
 **Cause.** The links had no credentials, and a listener tells its hello to whoever asks. The gateway took being on loopback for a token.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `nobody` made the Slurm job's folder in `/var/tmp` first, and moved the run away between two jobs. The next job began at
 tick 0. A link in the place of a log made the supervisor empty a private file. Anybody could also take the lock of a stopped run.
+Found by the review of b246a04.
 
 **Cause.** Nothing looked at who owned the folders on the way. Logs and locks were opened through links, and `lock` and the stores' folders,
 which are locked too, were readable by all.

@@ -1,6 +1,6 @@
 # A model that was built against the tarball found no etcd
 
-**How it showed.** `up` refused to start, unless the machine had an etcd of its own.
+**How it showed.** `up` refused to start, unless the machine had an etcd of its own. Found by the review of b246a04.
 
 **Cause.** The program looks beside itself, on the `PATH` and where the Debian package puts it. The test had Debian's on its `PATH`.
 

@@ -1,6 +1,7 @@
 # Draining a worker of a paused run begins a new generation (open)
 
 **How it shows.** `generation` rises, and queries wait while every worker loads the saved tick again. No tick is replayed or lost. `tests/known_issues/test_paused_drain.py` shows it.
+Found by the outside audit.
 
 **Cause.** Tiles move while a tick is stepped, and a paused run steps none. The owners of the next tick are sealed already, and only a new generation can void a seal.
 

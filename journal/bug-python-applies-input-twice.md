@@ -1,7 +1,7 @@
 # A retry from Python applied an input twice
 
 **How it showed.** `ignite` raised Unavailable while the stores were away. The caller called it again, and the log had the
-input twice.
+input twice. Found by the review of b246a04.
 
 **Cause.** `send` made up a key and forgot it, and `ignite`, `firebreak` and `wind` took none.
 

@@ -1,6 +1,6 @@
 # Python placed a longitude and latitude up to 1.8 km off
 
-**How it showed.** On a landscape of 100 by 20 km, a third of all points missed by more than a cell.
+**How it showed.** On a landscape of 100 by 20 km, a third of all points missed by more than a cell. Found by the review of b246a04.
 
 **Cause.** A plane was fitted through the nine nearest points of the mesh, which on a long landscape lie on one line. The
 mesh of a made-up landscape also had only its four corners.

@@ -1,6 +1,7 @@
 # The Python client printed its token in an error
 
 **How it showed.** A token read from its file, newline and all, made every call raise a ValueError that held the whole token.
+Found by the review of b246a04.
 
 **Cause.** The token went into a header as it was given, and `http.client` quotes a header that it refuses.
 

@@ -1,7 +1,7 @@
 # Python's ticks() ended early, hung, or began at 0
 
 **How it showed.** After a resume with more ticks it stopped at the old end in silence, and with fewer it never returned.
-Just after a restart it began at 0. It stayed for ever with a gateway that was cut off, though another was well.
+Just after a restart it began at 0. It stayed for ever with a gateway that was cut off, though another was well. Found by the review of b246a04.
 
 **Cause.** The model, and so the last tick, was cached. A status with no tick was read as tick 0. Keep-alives counted as
 service.

@@ -2,6 +2,7 @@
 
 One chunk's three files could not be opened for the first 5 s of a resume. The run went back to tick 0, and the stores deleted all six
 sound files of the saved tick. A store took any error for damage, and denied having the chunk. One round of denials was final.
+Found by the review of b246a04.
 
 - A store now denies a chunk only if the file is absent or fails its hash. After an error it answers that the file is unreadable, which
   is no denial, and fetches another copy if it can. A file is not absent if its folder has been moved or unmounted.

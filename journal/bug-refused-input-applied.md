@@ -1,7 +1,7 @@
 # An input that was refused could be applied
 
 **How it showed.** A leader refused an ignition for lack of room, its answer was held up, and it died. A worker joined, the next
-leader accepted the same command, and the client was told 400.
+leader accepted the same command, and the client was told 400. Found by the review of b246a04.
 
 **Cause.** Only the leader that gave a refusal knew of it, and only for a moment. Any other attempt with that key was weighed
 afresh.

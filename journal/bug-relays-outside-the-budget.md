@@ -1,7 +1,7 @@
 # What a worker relayed for others was not counted
 
 **How it showed.** A worker was drained over a link of 1 Gbit/s, with `--cutover pause`. A third worker was sent a copy of the whole
-move, and reached up to 127 of its 48 MiB.
+move, and reached up to 127 of its 48 MiB. Found by the review of b246a04.
 
 **Cause.** A relay queued whatever arrived within 80 ms. That bounds the delay, and not the bytes.
 

@@ -2,7 +2,7 @@
 
 Three machines were removed from a paused run, each after the one before had said "drained". No copy of one chunk was left, `save` and
 `stop` confirmed the tick, and the run never resumed. A `node` waited for its workers but not for its store, and a tick that the log
-called saved was never looked at again.
+called saved was never looked at again. Found by the outside audit and by the review of b246a04.
 
 - A `node` drains its store after its workers, by SIGUSR1. The store says in its heartbeats that it is leaving, gets no new chunks, and
   is retired once three other machines hold each of its own. It exits when that is witnessed. If only two machines stay, it is retired once

@@ -1,7 +1,7 @@
 # A repartition that was acknowledged could be dropped
 
 **How it showed.** With the default options, `test_a_standby_takes_over_without_a_rollback` once ended with nothing ever moved. It had asked for a repartition,
-got 200, and killed the leader a moment later.
+got 200, and killed the leader a moment later. Found by the review of b246a04.
 
 **Cause.** The request lived only in the leader's balancer, which a takeover or a rollback replaces.
 

@@ -1,6 +1,7 @@
 # Answers were sent again while they were on their way
 
 **How it showed.** A paused run behind a link of 100 Mbit/s soon gave only 503 to one client that asked for one large window at a time.
+Found by the review of b246a04.
 
 **The cause.** The gateway repeats a query until its rows have all come, and a worker at rest answered each repeat in full, behind the first copy.
 

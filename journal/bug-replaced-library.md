@@ -2,6 +2,7 @@
 
 **How it showed.** A worker that was started again loaded the new library. The others refused it, the run halted with "0 of 1
 workers are here", and putting the old library back did not help, since that worker stayed up.
+Found by a developer, while fixing [another](bug-replaced-program.md).
 
 **Cause.** Only the logs of the links mentioned builds.
 

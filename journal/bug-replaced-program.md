@@ -1,7 +1,7 @@
 # Replacing the program's file halted the run at the next death
 
 **How it showed.** After a package upgrade or a `make`, a worker that died was started again from the new file. The others refused it, and
-the run halted with "0 of 1 workers are here".
+the run halted with "0 of 1 workers are here". Found by the review of b246a04.
 
 **Cause.** The launcher kept the path that `/proc/self/exe` named at the start.
 

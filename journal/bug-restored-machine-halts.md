@@ -1,7 +1,7 @@
 # One restored machine halted a run until the operator acted
 
 **How it showed.** Machine C of three was down while A and B went on. Then B failed, and A came back from a snapshot with its memory. A and C made a
-quorum of etcd. When B returned, the run halted with "etcd has lost".
+quorum of etcd. When B returned, the run halted with "etcd has lost". Found by the outside audit.
 
 **Cause.** A member starts at once on a disk that its machine's shared memory knows, and the snapshot held both. Nobody else was asked.
 

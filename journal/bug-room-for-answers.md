@@ -1,6 +1,7 @@
 # One address could keep every other's large window waiting
 
 **How it showed.** While one client asked for 30 small windows in each coming tick, another's large window waited for the whole 25 s.
+Found by the review of b246a04.
 
 **The cause.** Small queries passed a large one for which the gateway had no room, and their reservations never all ended together.
 

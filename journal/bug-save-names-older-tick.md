@@ -1,6 +1,7 @@
 # A save could name a tick older than one that the client had seen
 
 **How it showed.** After a takeover, a save was answered at once with tick 10, although the same gateway had published tick 12.
+Found by the outside audit and by the review of b246a04.
 
 **Cause.** The new leader took the last recorded tick for the last published one. By reading, a deposed leader could answer in the
 same way, since it knew nothing of its successor.

@@ -1,6 +1,6 @@
 # A scale that could not be done ended the whole run
 
-**How it showed.** With too few descriptors, `tickgrid scale` exited 0, and then `up` exited with all its processes.
+**How it showed.** With too few descriptors, `tickgrid scale` exited 0, and then `up` exited with all its processes. Found by the review of b246a04.
 
 **Cause.** `up` removed the request before it acted, and caught no exception.
 

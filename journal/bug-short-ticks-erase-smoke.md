@@ -1,6 +1,6 @@
 # Short ticks erased the smoke
 
-**How it showed.** One fire had 6,104 smoky cells with `tick_s = 30`, 3,965 with 10, and none with 1.
+**How it showed.** One fire had 6,104 smoky cells with `tick_s = 30`, 3,965 with 10, and none with 1. Found by the review of b246a04.
 
 **The cause.** Each node that was under the threshold was emptied in every tick. What one tick brings to a node shrinks with the tick, so
 smoke could never build up.

@@ -1,7 +1,7 @@
 # A checkpoint whose bytes were arriving was begun again
 
 **How it showed.** In a seed of the simulator, all workers were behind one lossy link of 1 MB/s. After 40 s their checkpoint was given up as making no progress, and the
-21 MB that had arrived were thrown away.
+21 MB that had arrived were thrown away. Found by a sweep of the simulator.
 
 **Cause.** Only a whole chunk at two stores counted as progress. Eight streams of chunks of 4 MiB shared the link, so each chunk took longer than that.
 

@@ -3,6 +3,7 @@
 **How it showed.** One worker of ten had its link capped at 2 Mbit/s. It was evicted within 5 s, but its tiles trickled out for over a minute, and nothing was
 saved meanwhile. In a cluster too small for an eviction, that could last for good. Had the machine died, the run would have gone on within seconds.
 Seed 201430 of the simulator showed the same at cdf76d8: four workers of five shared a lossy link of 1 MB/s, and each checkpoint took 49 s.
+Found by the outside audit and by the review of b246a04.
 
 **Cause.** Nothing weighed a slow hand-over against a rollback, and the limit on evictions held even when the saving was at stake. Each tick of the hand-over also paid
 for its messages again, and relayed copies and the checkpoint crowded the same link.

@@ -1,7 +1,7 @@
 # Relief from a slow machine misses its targets with some seeds
 
 This is only partly fixed. Three scenarios of `slow_machine_test.cpp` passed with their own seed at b246a04, and failed with many of 60 others.
-None of the failures is a wrong answer.
+None of the failures is a wrong answer. Found by the review of b246a04.
 
 | scenario | failed at b246a04 | cause | what we did |
 | --- | --- | --- | --- |

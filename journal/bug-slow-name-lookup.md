@@ -1,7 +1,7 @@
 # One name that did not resolve held up every connection
 
 **How it showed.** One of etcd's machines was lost, and each lookup of its name took 10 s to fail. A gateway that started again heard from no leader
-in 50 s, and some runs halted with "etcd does not answer" while two members were well.
+in 50 s, and some runs halted with "etcd does not answer" while two members were well. Found by the review of b246a04.
 
 **Cause.** All of a process's lookups shared Asio's one resolver thread, and each request to the lost member queued another.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** In the simulator, a machine with half its processor time and 1% packet loss was named, and kept its tiles for good. Every few seconds
 a tick took 150 ms or more, and in 9 of 60 seeds the run missed its targets. A slow machine that delays ticks is promised to be evicted.
+Found by the review of b246a04.
 
 **Cause.** A slow processor counted as delaying ticks only if its mean step took 1.5 budgets. The balancer soon brings the mean below that. But time is
 stolen in lumps, so single steps go on overrunning the tick however little the machine has to do.

@@ -1,7 +1,7 @@
 # A store on a slow link was over a minute late with its copy of the saved tick
 
 **How it showed.** In seed 101394 of the simulator, at cdf76d8, one store was behind a link of 1 MB/s that lost packets. A minute after the last tick, it still lacked three of
-the seven chunks of that tick, which had only two copies meanwhile.
+the seven chunks of that tick, which had only two copies meanwhile. Found by a sweep of the simulator.
 
 **Cause.** It spent a third of that time on the checkpoint before, whose chunks it had begun to fetch first. It also had just one part of 16 KiB in flight from each source,
 since on such a link a second part looks like a queue. Each lost packet then left the link idle.

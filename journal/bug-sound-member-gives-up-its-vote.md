@@ -2,7 +2,7 @@
 
 **How it showed.** A member was killed twice before it had served, or was restarted while its link to Raft's leader was down. Its
 supervisor removed it and set its data aside, and its replacement could not catch up for the same reason. The status showed nothing.
-The loss of one other disk then ended the run.
+The loss of one other disk then ended the run. Found by the review of b246a04.
 
 **Cause.** Two failed starts of any kind passed for bad data, and the vote went before a new one was in sight.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Two fault trials of [the work on replicas](replicas-set-aside.md) waited in vain for eight shards to be in use. Spares had joined a tiny fire at
 tick 17, probably because a stall was taken for work, and stayed for good. The same could fail `test_fault_spares.py` here on a busy machine.
+Found by a developer, in those trials.
 
 **Cause.** Workers leave when over twice as many are in use as help. But that number was never taken to be below the eight that are always used, so up
 to sixteen stayed however small the fire was. We did not confirm why the spares joined in those two trials.

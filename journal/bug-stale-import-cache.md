@@ -2,7 +2,7 @@
 
 **How it showed.** A `.vrt` over `GPKG:file:table` kept the old fuel after the file had changed. So did a Zarr folder, and a
 linked folder that was switched during an import. Notes were lost on a hit, and an empty `XDG_CACHE_HOME` put the cache in
-the working folder.
+the working folder. Found by the review of b246a04.
 
 **Cause.** GDAL's list of files was taken to be complete, folders were stamped one level deep, and only the files' own times
 were compared with the start of the import.

@@ -1,6 +1,6 @@
 # A terminal that took no output stopped the supervisor
 
-**How it showed.** After Ctrl-S, `up` did not start a dead worker again, `scale` hung, and SIGTERM was ignored.
+**How it showed.** After Ctrl-S, `up` did not start a dead worker again, `scale` hung, and SIGTERM was ignored. Found by the review of b246a04.
 
 **Cause.** The display wrote with blocking calls under one mutex, from the main loop and from the threads that keep the processes.
 

@@ -1,7 +1,7 @@
 # No standby could take over while names did not resolve
 
 **How it showed.** The name server stopped answering, and the run went on, since every process remembered its peers' addresses. Then the leader was
-killed. A standby won the election, but no tick followed.
+killed. A standby won the election, but no tick followed. Who found it was not recorded.
 
 **Cause.** A standby dials no worker and no store until it leads, so it had no address to remember.
 

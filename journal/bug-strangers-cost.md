@@ -2,7 +2,7 @@
 
 **How it showed.** With no credentials, four requests of endless short headers took a gateway from 14 to 1,200 MiB, and did the like at a
 worker's metrics port. 4,000 unfinished ClientHellos took a worker of 256 MiB to 662 MiB. 200 connections with 190 certificates each stopped
-the ticks for 5 to 7 s. With `open_metrics`, etcd served anybody with no limit at all.
+the ticks for 5 to 7 s. With `open_metrics`, etcd served anybody with no limit at all. Found by the review of b246a04.
 
 **The cause.** Strangers were bounded in number and age, but not in bytes, and were charged a fixed price and not what they cost. Beast applies
 its limit on headers to each piece, and OpenSSL sets aside whatever a ClientHello announces.

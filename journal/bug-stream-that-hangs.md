@@ -1,7 +1,7 @@
 # A tick stream that could not be served stayed alive for ever
 
 **How it showed.** A stream from a tick whose archive no store could give got 200, and then only keep-alive comments. So did a stream at a gateway that
-was cut off, and its client never turned to the gateway that was well.
+was cut off, and its client never turned to the gateway that was well. Found by the outside audit and by the review of b246a04.
 
 **The cause.** The stream began before it had a tick, and took every refusal as a reason to wait.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** In a wind that swung by 15 degrees, fires burnt 4 to 18% less than in a steady one, where they should have burnt more. Against
 the right answer it was worse: the longest ellipse, with a swing every second, burnt 511 cells instead of 1,053.
+Found by a developer, while fixing [another](bug-frequent-weather-shrinks-the-fire.md).
 
 **The cause.** Every path was straight. The quickest way through changing weather goes with each wind in turn, and a path could turn only at the centre of a cell.
 

@@ -1,6 +1,7 @@
 # Another user could take the port of a role that was down
 
 **How it showed.** Between a worker's death and its restart, another user listened on its port. The worker could not start again.
+Found by a developer, while fixing [another](bug-other-user-joins-up.md).
 
 **Cause.** Only the HTTP port of `up`'s gateway was kept bound. The rest were reserved only against other tickgrid supervisors.
 

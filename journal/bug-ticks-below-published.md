@@ -1,6 +1,6 @@
 # A run resumed with too low a `--ticks` said that it had finished, and answered nothing
 
-**How it showed.** Every query got 503, and a save hung.
+**How it showed.** Every query got 503, and a save hung. Found by the review of b246a04.
 
 **Cause.** The run ended before a tick that a client may have seen, and answers never go back.
 

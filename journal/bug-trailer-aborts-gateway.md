@@ -1,6 +1,6 @@
 # One request with a long trailer aborted the gateway
 
-**How it showed.** A chunked GET with the read token and a trailer of 70 KB ended the process with SIGABRT.
+**How it showed.** A chunked GET with the read token and a trailer of 70 KB ended the process with SIGABRT. Found by the review of b246a04.
 
 **The cause.** Beast throws for a field of 64 KiB, from inside its own read handler, where no coroutine can catch it.
 

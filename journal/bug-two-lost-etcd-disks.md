@@ -1,6 +1,7 @@
 # Two lost disks of etcd ended a run whose stores were whole
 
 **How it showed.** Two members of three came back empty. The third and every store were sound, and the run never resumed.
+Found by the review of b246a04 and by the outside audit, which both tried a limit that the documents admitted.
 
 **Cause.** Members rejoin only through a quorum, and `etcd --force-new-cluster` drops the entries that the survivor does not know to be
 committed, although they may have been acknowledged.

@@ -2,6 +2,7 @@
 
 **How it showed.** Since [restarted stores may be old](bug-old-witnesses.md), a run with one store of three away halted whenever another store
 restarted together with the leader. After a reboot, `--trust-etcd-disk` no longer brought it back: that took a stand-in for the missing store.
+Found by a developer, while fixing [another](bug-old-witnesses.md).
 
 **What is won back.**
 

@@ -1,7 +1,7 @@
 # Four members of etcd out of five started with two old disks
 
 **How it showed.** Two machines of five were down while an input was acknowledged. After a power cut two others came back with old disks,
-and the fifth was late. The four went on without the input, and published ticks again with other digests.
+and the fifth was late. The four went on without the input, and published ticks again with other digests. Found by the review of b246a04.
 
 **Cause.** The comparison of logs allowed for one old disk, however many members there were.
 

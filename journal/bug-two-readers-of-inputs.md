@@ -1,7 +1,7 @@
 # The cluster and the reference could read one input differently
 
 **How it showed.** After an ignition at x = 799.999999999999930, 177 of 200 ticks differed from those of `reference --inputs`. An
-input that nested 32 deep made the log unreadable, and an error could be invalid UTF-8.
+input that nested 32 deep made the log unreadable, and an error could be invalid UTF-8. Found by the review of b246a04.
 
 **Cause.** Boost.JSON 1.81 rounds a long number by how many bytes follow it. Workers parsed an input alone, and the tools parsed
 it inside its line. Errors cut values at a count of bytes.

@@ -2,6 +2,7 @@
 
 **How it showed.** In the simulator, a store was away for long enough that its chunks were given other homes. It came back with its files. The three
 stores that the log then listed lost their copies, and the leader gave the saved tick up, although one sound copy was left.
+Who found it was not recorded.
 
 **Cause.** The leader asked only the stores that the log listed for a chunk. A store keeps a file of a live checkpoint whether it is listed for it or not.
 

@@ -1,7 +1,7 @@
 # A member of etcd that could not serve kept a sound one out
 
 **How it showed.** After a power cut all three machines were up, and one had a full disk, or an old one whose identity had been removed.
-The run never resumed, and a sound member said that it was behind.
+The run never resumed, and a sound member said that it was behind. Found by the review of b246a04.
 
 **Cause.** Only one member that is behind may start. It lost that place only if etcd exited with a status other than 0.
 

@@ -1,7 +1,7 @@
 # `verify` called runs sound that could not resume
 
 **How it showed.** It said "sound" when etcd was from before the last save, when etcd's folders or the imported pages were gone,
-and on each machine of a cluster that had lost every chunk. It called a healthy, stopped cluster "NOT SOUND".
+and on each machine of a cluster that had lost every chunk. It called a healthy, stopped cluster "NOT SOUND". Found by the review of b246a04.
 
 **Cause.** It never read the stores' witnesses, started etcd in the run's own folder (founding a new one if need be), and took
 copies that it could not see for sound.

@@ -7,4 +7,6 @@
 | `slope_deg = 45.0` was refused. | It was read as an integer. | Any whole number will do. | `AWholeNumberOfDegreesMayHaveADecimalPoint` |
 | An ignition that could light nothing, or was due after the end, passed without a word. | Only the importer looked, and only at points. | The model looks at each, whenever a command reads the user's own scenario, and warns through `Setup::warn`. | `AnIgnitionThatCanStartNoFireIsPointedOut` |
 
+Found by the review of b246a04.
+
 **The cost.** A weather file whose lines leave out their last, unused columns is now refused.

@@ -1,6 +1,7 @@
 # A firebreak that wound around a fire slowed every tick
 
 **How it showed.** With one break of 6,400 points that circled it many times, a small fire took 0.24 to 0.33 s instead of 0.01.
+Found by the review of b246a04.
 
 **The cause.** The tree over a line grouped consecutive edges. Each loop's hull held the whole fire, so every path was tested against every loop.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A spare that could not reach the stores went unnoticed. When another worker died, the rollback gave the spare a part of
 the saved tick to load. The run halted for as long as that link was bad, with sound spares idle, and the reason pointed at the stores.
+Found by the outside audit and by the review of b246a04.
 
 **Cause.** Only a failed upload got a worker evicted. One that was stuck in loading merely asked for its orders again.
 

@@ -1,7 +1,7 @@
 # A worker that was cut from the other workers halted the run
 
 **How it showed.** One worker's packets reached the leader and no other worker, or its large packets were lost. No relay could help, and the run
-halted for as long as that lasted. Had the machine died, the run would have gone on within seconds.
+halted for as long as that lasted. Had the machine died, the run would have gone on within seconds. Found by the outside audit.
 
 **Cause.** "Worker A does not hear worker B" was only reported.
 

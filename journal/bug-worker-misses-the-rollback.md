@@ -2,7 +2,7 @@
 
 **How it showed.** In a transcript, the leader's messages to one worker were lost, while its heartbeats arrived. The run went on, with
 the schedule reaching it through its neighbours. Then another worker died. The rollback gave the deaf worker tiles, and the run
-halted for as long as the fault lasted, although the rest could do without it.
+halted for as long as the fault lasted, although the rest could do without it. Found by a second reader of an earlier fix.
 
 **Cause.** `Blockage` timed only the waits for the stores and for other workers, and only heard workers of the current generation.
 

@@ -1,7 +1,7 @@
 # Zeros in the middle of an etcd log passed for its end
 
 **How it showed.** One sector of a member's write-ahead log turned to zeros. That member and a lagging one made a quorum, and the only
-complete member was rebuilt from them. An acknowledged input and the saved tick were lost.
+complete member was rebuilt from them. An acknowledged input and the saved tick were lost. Found by the review of b246a04.
 
 **Cause.** The reader stopped at the first zeros, as etcd does, and the stamp vouched for the disk.
 
