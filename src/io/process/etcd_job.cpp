@@ -8,6 +8,7 @@
 
 #include "io/process/beacon.hpp"
 #include "io/process/etcd_exit.hpp"
+#include "io/process/etcd_lead.hpp"
 #include "io/process/etcd_scrubber.hpp"
 #include "io/process/etcd_standing.hpp"
 #include "protocol/coordinator/log_copy.hpp"
@@ -32,6 +33,8 @@ constexpr u64 kLooksLeftOut = 30;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
+/// A leader that steps down stays away for this long, since its log is the longest and it would be elected again.
+constexpr Duration kTimeToElect = 2s;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 
@@ -69,12 +72,14 @@ class EtcdJob final : public Service {
         lot_(disk_.lot()),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         scrubber_(every_member(), options_.own_seat, disk_),
+        lead_(every_member(), options_.own_seat),
         may_refound_(options_.may_refound),
         is_excused_(options_.trusts_disk),
         beacon_(options_.listen_beacon, options_.credentials,
                 [this] { return heading_of(seat_) + to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
+    if (std::exchange(has_stepped_down_, false)) sleep_for(kTimeToElect, stop);
     served_ = false;
     is_stopped_ = false;
     has_noted_run_ = false;
@@ -131,7 +136,7 @@ class EtcdJob final : public Service {
   };
 
   bool may_go_on() {
-    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket()) return false;
+    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -143,6 +148,15 @@ class EtcdJob final : public Service {
     if (options_.remembers_disk) listen_to_the_others();
     is_rotten_ = must_rejoin();
     return !is_rotten_;
+  }
+
+  bool must_step_down() {
+    const EtcdLead::Finding finding = lead_.poll();
+    if (finding == EtcdLead::Finding::passed_on) say("has a slow disk, and has passed the lead to another member");
+    if (finding != EtcdLead::Finding::stuck) return false;
+    say("leads, but gets its writes to too few members, and stops so that the others elect another leader");
+    has_stepped_down_ = true;
+    return true;
   }
 
   /// Only while etcd is not running. It is never started on a damaged log, which it might cut short and then vote with.
@@ -625,12 +639,14 @@ class EtcdJob final : public Service {
   std::optional<i64> stamp_ms_;
   StampMemory memory_;
   EtcdScrubber scrubber_;
+  EtcdLead lead_;
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
   /// It was this supervisor that ended the running etcd.
   bool is_stopped_ = false;
   /// It did so for take_over_tail().
   bool is_taker_ = false;
+  bool has_stepped_down_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
