@@ -40,6 +40,9 @@ path instead of four. Its trial borrowed the bits from the clock, and let no til
 
 Where a halo's fire differs from the true one, a cell at the border can be lit by a path or an ember that the neighbour never sends. It is still one that a fire could take.
 
+An ignition that was due within a tick took the ground inside it when the tick began, and so wiped out any fire that crossed there before its time. Found by a tester of
+the fix. The fire is now followed up to each ignition's time first, which `Wildfire.AnIgnitionTakesItsGroundOnlyAtItsOwnTimeWithinATick` shows.
+
 The times of the forecast [depended on the tick too](bug-forecast-rounded-to-ticks.md).
 
 **The tests.** `Wildfire.ArrivalTimesDoNotDependOnTheTick`, `Wildfire.ASleepingScarDoesNotBurnAgainInTheHaloOfTheNextTile`, and

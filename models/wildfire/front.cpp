@@ -121,11 +121,17 @@ void Front::light(const Ignition& ignition, Point origin) {
 }
 
 void Front::advance() {
+  std::ranges::stable_sort(ignitions_, {}, [](const auto& scheduled) { return scheduled.first->at_ms; });
   for (;;) {
     for (const auto& [ignition, origin] : ignitions_) {
-      if (ignition->at_ms >= start_ms_ && ignition->at_ms < end_ms_) light(*ignition, origin);
+      if (ignition->at_ms < start_ms_ || ignition->at_ms >= end_ms_) continue;
+      // Until an ignition is due, other fire may cross the ground that it will take.
+      follow_paths(ignition->at_ms);
+      light(*ignition, origin);
     }
-    follow_paths();
+    follow_paths(end_ms_);
+    // A path that another will beat is kept, as the weather may yet change in its favour.
+    std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
     if (end_ms_ == tick_ends_ms_) break;
     enter_period(end_ms_);
     for (const Letter& letter : std::exchange(letters_, {})) take_up(letter);
@@ -133,8 +139,8 @@ void Front::advance() {
   std::erase_if(letters_, [](const Letter& letter) { return letter.is_copy; });
 }
 
-void Front::follow_paths() {
-  while (!due_.empty()) {
+void Front::follow_paths(Milliseconds until_ms) {
+  while (!due_.empty() && due_.top().path.due_ms < until_ms) {
     const Letter letter = due_.top();
     due_.pop();
     const bool arrives = awaits_fire(letter.to) && can_ever_burn(letter.to);
@@ -146,8 +152,6 @@ void Front::follow_paths() {
     if (!letter.is_copy && !is_mine(letter.to)) letters_.push_back(letter);
     if (arrives) catch_fire(letter);
   }
-  // A path that another will beat is kept, as the weather may yet change in its favour.
-  std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
 }
 
 void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent) {

@@ -68,7 +68,7 @@ class Front {
   void enter_period(Milliseconds from_ms);
   void take_up(const Letter& letter);
   void light(const Ignition& ignition, Point origin);
-  void follow_paths();
+  void follow_paths(Milliseconds until_ms);
   bool goes_out(Point cell, Milliseconds lands_ms);
   bool can_ever_burn(Point cell);
   void offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent);

@@ -231,6 +231,18 @@ TEST(Wildfire, ALineOfTheForecastActsAtItsOwnTimeWithinATick) {
   EXPECT_TRUE(arrivals_s(plan, 100) == arrivals_s(plan, 2));
 }
 
+TEST(Wildfire, AnIgnitionTakesItsGroundOnlyAtItsOwnTimeWithinATick) {
+  const auto cells = [](int tick_s) {
+    Fire fire({.wind_m_s = 3,
+               .tick_s = double(tick_s),
+               .ignition = "x = 1000, y = 1000 }, { x = 1020, y = 1000, radius_m = 100, time_s = 295"});
+    std::map<std::pair<double, double>, float> times;
+    for (const Cell& cell : fire.run(400 / tick_s).cells()) times[{cell.at.x, cell.at.y}] = cell.arrival_s;
+    return times;
+  };
+  EXPECT_TRUE(cells(100) == cells(5));
+}
+
 TEST(Wildfire, ASleepingScarDoesNotBurnAgainInTheHaloOfTheNextTile) {
   const auto digest = [](bool lit_again) {
     Fire fire({.tick_s = 120, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 100"});
