@@ -19,7 +19,11 @@ A model whose messages rise later still, like a fire that grows, can fill the cl
 **The tests.** `Vetting.AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick` and `test_an_ignition_must_fit_with_embers_that_scatter_later`.
 
 **What is left.** `tests/known_issues/test_scattering_inputs.py` sends such a series. It fails without the second part of the fix. With it, it passed 30 times and failed once, on a busy machine.
-That failure's message was not kept, so its cause is not known. The leader's forecast may have taken the series for a trend, in which case the halt ends by itself after 10 s.
+A tester of the fix saw that once in 61 more runs: the leader halted the run on its forecast alone, four ticks after the last input, though no worker had overflowed.
+Embers land where nothing has ignited, so the forecast probably takes their sudden rise for a trend. Such a halt ends by itself after 10 s.
+
+That tester also found that a worker reports no sent messages from when it loads a checkpoint until it has stepped a tick. So a full run that was started again while paused accepted a
+disc that it had refused before, and then halted for 10 s.
 
 **The cost.** `WorkerBeat` has a new field. The trial takes twice as long. A sample's messages share fewer blocks than the whole input's, so some inputs that would have fitted are refused:
 in one setting that had run well, the largest radius fell by half.
