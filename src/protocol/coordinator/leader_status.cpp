@@ -15,6 +15,22 @@ constexpr const char* kEmptyStores =
     "back the stores' disks, or run `tickgrid trust-log` if they are lost and etcd has not gone back";
 constexpr const char* kStopped = "stopped by the operator";
 
+/// Those in quarantine, and then any other whose member of etcd is slow.
+std::vector<SlowMachine> slow_machines(const Quarantine& quarantine, const EtcdQuorum& etcd) {
+  std::vector<SlowMachine> slow = quarantine.list();
+  for (const Address& member : etcd.slow_members()) {
+    const std::string host = member.substr(0, member.rfind(':'));
+    if (std::ranges::count(slow, host, &SlowMachine::machine) == 0)
+      slow.push_back({host, std::nullopt, SlowCause::etcd});
+  }
+  return slow;
+}
+
+std::string describe_slow_members(const std::vector<Address>& slow) {
+  if (slow.empty()) return {};
+  return fmt::format("etcd at {} answers slowly; check that machine's disk and link", fmt::join(slow, " and "));
+}
+
 }  // namespace
 
 Status Leader::status(Instant now) const {
@@ -23,6 +39,7 @@ Status Leader::status(Instant now) const {
     reason += (reason.empty() ? "" : "; ") + context_.census.danger();
   if (reason.empty()) reason = context_.etcd.describe_damage();
   if (reason.empty()) reason = describe_strangers();
+  if (reason.empty() && phase == RunPhase::running) reason = describe_slow_members(context_.etcd.slow_members());
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
   Status status{.phase = phase,
@@ -37,7 +54,7 @@ Status Leader::status(Instant now) const {
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .missing_etcd_members = context_.etcd.missing_members(),
-                .slow_machines = context_.quarantine.list(),
+                .slow_machines = slow_machines(context_.quarantine, context_.etcd),
                 .cores_needed = health_.too_small ? health_.threads_needed : 0,
                 .missing_copies = context_.census.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),
@@ -177,8 +194,9 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
   const bool is_stuck = stall && stall->is_unusual;
   if (is_stuck && stall->is_blocked) return {halted, stall->reason};
+  // A blockage is named only as the reason for a halt. Until then the gateway says that the tick is overdue.
   const auto stall_or = [&](const std::string& usual) {
-    return is_stuck || (stall && usual.empty()) ? stall->reason : usual;
+    return is_stuck || (stall && !stall->is_blocked && usual.empty()) ? stall->reason : usual;
   };
   const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);
   if (cold) return {starting, stall_or(beginning)};
