@@ -14,6 +14,8 @@ sound model with a helper of that name. The check for slips of one letter stays 
 
 **The tests.** `test_an_optional_function_under_any_other_name_does_not_compile`, and one more mistake in `tests/api/test_compile_errors.py`.
 
+A private `omits` at first turned the check off. A tester of this fix found that, and it is now an error too.
+
 **What is left.** At first `omits` was required. That closed the class, but no earlier model compiled any more, however sound. We took that for the worse bug, so a model
 with no `omits` is checked only as before. `tests/known_issues/test_misnamed_function.py` shows it. No rule can have both, since the two kinds of model are the same text.
 

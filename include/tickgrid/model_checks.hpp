@@ -47,7 +47,7 @@ concept HasNoPadding =
     std::has_unique_object_representations_v<Far> || requires { typename std::bool_constant<keeps_every_bit<Far>()>; };
 
 struct Hooks {
-  int reach, habitable, add_input, pages, describe;
+  int reach, habitable, add_input, pages, describe, omits;
 };
 struct NoHooks {};
 
@@ -105,6 +105,8 @@ constexpr void check_declarations() {
                 "`pages` must be a public `std::vector<PageNumber> pages(Square) const`");
   static_assert(HasDescribe<M> || !TICKGRID_DECLARES(M, describe),
                 "`describe` must be a public `Description describe() const`");
+  static_assert(
+      requires { M::omits; } || !TICKGRID_DECLARES(M, omits), "`omits` must be public");
   TICKGRID_HAS_OR_OMITS(M, HasHabitable, habitable);
   TICKGRID_HAS_OR_OMITS(M, HasAddInput, add_input);
   TICKGRID_HAS_OR_OMITS(M, HasPages, pages);

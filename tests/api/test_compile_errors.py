@@ -15,6 +15,7 @@ def member(text):
 
 
 # The text to replace, its replacement, and words of the error.
+OMITS = re.search("static constexpr std::array omits.*", EXAMPLE).group()
 MISTAKES = {
     "describe without const": (*member("Description describe() { return {}; }"), "`describe` must be"),
     "private describe": (*member("private: Description describe() const { return {}; }"), "`describe` must be"),
@@ -26,6 +27,7 @@ MISTAKES = {
     "a letter added": ("add_input", "add_inputs", "misspelt `add_input`"),
     "two letters swapped": (*member("std::vector<PageNumber> apges(Square) const;"), "misspelt `pages`"),
     "a function that is there and omitted": (*member("Description describe() const;"), "take it out of `omits`"),
+    "private omits": (OMITS, f"private: {OMITS} public:", "`omits` must be public"),
     "misspelt Far": ("Far", "Fare", "needs a public type `Far`"),
     "plane missing from fields": ("struct Cells {", "struct Cells { Plane<float> age;", "missing from `fields`"),
     "plane listed twice": ("fields{", 'fields{Field{"again", &Cells::sickness}, ', "listed twice"),
