@@ -232,3 +232,15 @@ def test_a_member_whose_log_files_are_gone_does_not_vote(machines, tmp_path):
     shutil.rmtree(cluster.data(1) / "etcd/member")
     cluster.start(0, 1, 2)
     eventually("it to say why it waits", lambda: "cannot start from its data" in cluster.said(0))
+
+
+def test_founders_that_died_before_their_first_entry_found_again(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000, radius=20).write(tmp_path), 3, tick_ms=20, insecure=True)
+    for number in range(3):
+        cluster.start(number)
+        eventually("its lot", (cluster.data(number) / "etcd/lot").exists)
+        cluster.crash()
+        (cluster.data(number) / "etcd/member/wal").mkdir(parents=True)
+        (cluster.data(number) / "etcd/member/wal" / f"{0:016}-{0:016}.wal").touch()
+    cluster.start(0, 1, 2)
+    cluster.await_tick(0)

@@ -1,7 +1,11 @@
 """A machine that is restored together with its memory cannot tell that its etcd disk is old. The others may."""
 
+import json
+import os
 import shutil
+import signal
 import struct
+import time
 from pathlib import Path
 
 import pytest
@@ -12,6 +16,7 @@ from test_etcd_rot import EARLY, add_input
 from test_etcd_votes import await_seated
 
 RESTORED, NEWEST, LAGGING = 0, 1, 2
+LONGEST_ALONE_S = 60
 
 
 def memory_of(number):
@@ -89,6 +94,48 @@ def test_a_member_that_remembers_too_much_joins_the_others_quorum(machines, tmp_
 
     cluster.start(LAGGING)
     eventually("its member to serve, and to hear better", lambda: heard_of_restored() < too_much)
+
+
+def test_the_newest_member_keeps_its_log_from_a_quorum_that_formed_while_it_was_frozen(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000, radius=30).write(tmp_path), 3, tick_ms=20, checkpoint_every=0.2)
+    folders = {number: cluster.data(number) / "etcd" for number in (RESTORED, LAGGING)}
+    cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    tick = cluster.await_tick(20, "saved_tick")["tick"]
+    cluster.crash()
+    for number, folder in folders.items():
+        shutil.copytree(folder, tmp_path / f"old-{number}", ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.start(0, 1, 2)
+    cluster.await_tick(tick + 100, "saved_tick")
+    await_heard_anew()
+
+    roles = json.loads((cluster.data(NEWEST) / "processes.json").read_text())
+    frozen = [cluster.nodes[NEWEST].pid, *(role["pid"] for role in roles)]
+    for pid in frozen:
+        os.kill(pid, signal.SIGSTOP)
+    cluster.kill(*folders)
+    for number, folder in folders.items():
+        folder.rename(tmp_path / f"new-{number}")
+        (tmp_path / f"old-{number}").rename(folder)
+    cluster.start(*folders, trust_etcd_disk=True)  # by mistake
+    cluster.await_status("the loss to be noticed", lambda status: "etcd has lost" in status["reason"])
+    for pid in frozen:
+        os.kill(pid, signal.SIGCONT)
+    eventually("it to stay out", lambda: "stays out" in cluster.said(NEWEST))
+
+
+def test_a_member_that_has_long_been_alone_compares_its_log_before_it_meets_the_others(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000, radius=30).write(tmp_path), 3, tick_ms=20)
+    cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    tick = cluster.await_tick(0)["tick"]
+    cluster.kill(1, 2)
+    time.sleep(LONGEST_ALONE_S)
+    eventually("it to stop", lambda: "has long heard no majority" in cluster.said(0))
+    cluster.start(1, 2)
+    cluster.await_status("it to be back", lambda status: status["state"] == "running" and status["tick"] > tick)
+    cluster.kill(2)
+    add_input(cluster, EARLY)
 
 
 def read_if_there(path):

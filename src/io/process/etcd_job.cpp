@@ -29,11 +29,16 @@ constexpr Duration kWatchEvery = 2s;
 constexpr Duration kListenEvery = 1s;
 /// One that stays outside the others' quorum for this many looks is started again, and given twice as long.
 constexpr u64 kLooksLeftOut = 30;
+/// One that has heard no majority for so long is stopped until it does. The others may have a forked log by then, and
+/// once they have written some minutes' worth, their leader would replace its database as soon as they met.
+constexpr Duration kLongestAlone = 60s;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
+constexpr auto kHasWhatOthersLost =
+    "has committed entries that the other members have lost, and keeps its data and stays out";
 
 /// Ours, without what would contradict the flags or send the members' traffic to somebody else's proxy.
 std::vector<std::string> environment_for_etcd(const std::string& dialler_url) {
@@ -78,13 +83,20 @@ class EtcdJob final : public Service {
       forget_the_data();
       stamp(Keeping::durable);
     }
+    if (is_alone_ && !is_majority_heard(ask_everybody()) && !others_have_quorum()) {
+      wait("has long heard no majority of the members, and waits to compare its log with theirs");
+      return std::nullopt;
+    }
+    const bool has_been_away = std::exchange(is_alone_, false) || !stamp_ms_;
+    last_in_company_ = std::chrono::steady_clock::now();
     const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
     if (std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt)
       return consult_the_others(stop);
-    if (!stamp_ms_) {
+    if (has_been_away) {
       // A machine that has been restored, or has been away since an earlier run, still knows its disk.
       const AllStandings all = ask_everybody();
-      if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all))
+      if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all) ||
+          is_any_fork_cleared(all))
         return consult_the_others(stop);
     }
     return start_from_disk();
@@ -117,7 +129,8 @@ class EtcdJob final : public Service {
   };
 
   bool may_go_on() {
-    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket()) return false;
+    is_alone_ = options_.remembers_disk && std::chrono::steady_clock::now() - last_in_company_ > kLongestAlone;
+    if (is_alone_ || disk_was_swapped() || is_rotten_ || has_lost_its_socket()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -127,6 +140,7 @@ class EtcdJob final : public Service {
     if (!served_) return looks_left_out_ < most_looks_left_out_;
     if (!has_noted_run_) note_run();
     if (options_.remembers_disk) listen_to_the_others();
+    if (!cleared_) return false;
     is_rotten_ = must_rejoin();
     return !is_rotten_;
   }
@@ -205,6 +219,8 @@ class EtcdJob final : public Service {
     }
     if (!answers_.valid() || answers_.wait_for(0s) != std::future_status::ready) return;
     const AllStandings all = answers_.get();
+    // Such a member still answers reads, and so seems to serve.
+    if (is_forked(all, options_.own_seat)) cleared_ = false;
     for (std::size_t seat = 0; seat < all.size(); ++seat) {
       if (seat != options_.own_seat && all[seat] && all[seat]->served) memory_.keep_heard(seat, all[seat]->committed);
     }
@@ -271,18 +287,20 @@ class EtcdJob final : public Service {
   }
 
   /// Whether it has long run without a quorum, beside enough others to make one, while another member waits. One
-  /// whose log may be of another run, or whose machine was restored, has no turn at all. One that must take over
-  /// entries stops for that.
+  /// whose log may be of another run or is forked, or whose machine was restored, has no turn at all. One that must
+  /// take over entries stops for that.
   bool has_had_its_turn() {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
     next_watch_ = now + kWatchEvery;
     if (served_ && admin_of(seat_).healthy()) {
       stuck_for_ = {};
+      last_in_company_ = now;
       return false;
     }
     const AllStandings all = ask_everybody();
-    if (may_be_foreign(all, options_.own_seat) || was_restored(all)) return true;
+    if (is_majority_heard(all)) last_in_company_ = now;
+    if (may_be_foreign(all, options_.own_seat) || was_restored(all) || is_forked(all, options_.own_seat)) return true;
     is_taker_ = !is_majority_cleared(all) && !tail_to_take_over(all, options_.own_seat).empty();
     if (is_taker_) return true;
     if (!is_majority_cleared(all) || !is_awaited(all, options_.own_seat) || others_have_quorum()) return false;
@@ -322,8 +340,18 @@ class EtcdJob final : public Service {
       say("has an older disk than another member remembers, so its machine has been restored");
       return std::nullopt;
     }
+    if (is_forked(all, options_.own_seat)) {
+      cleared_ = false;
+      memory_.keep(std::nullopt, {});
+      wait(others_have_quorum() ? kHasWhatOthersLost : "has committed other entries than another member, and stays out");
+      return std::nullopt;
+    }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
     if (may_be_up && others_have_quorum()) return follow_the_quorum();
+    if (is_any_fork_cleared(all)) {
+      wait("waits for a member that has committed other entries to stop");
+      return std::nullopt;
+    }
     // Only now, since a member that has a quorum does not stop.
     if (is_another_restored(all)) {
       wait("waits for a member whose machine has been restored to stop");
@@ -331,8 +359,9 @@ class EtcdJob final : public Service {
     }
 
     take_over_tail(all);
+    const auto is_blank = [](const auto& member) { return member && member->blank; };
+    if (log().position == RaftPosition{} && std::ranges::all_of(all, is_blank)) return found(all, stop);
     if (!disk_.has_data()) {
-      if (std::ranges::all_of(all, [](const auto& member) { return member && member->blank; })) return found(all, stop);
       wait("has no data, and waits until the other members have a quorum, or are all there to found a new cluster");
     } else if (may_refound_ && is_best_survivor(all, options_.own_seat)) {
       if (options_.trusts_disk || !are_most_stores_empty(all, options_.stores)) return refound();
@@ -374,7 +403,7 @@ class EtcdJob final : public Service {
   std::optional<Invocation> follow_the_quorum() {
     const std::optional<Leader> leader = find_leader();
     if (leader && has_lost(leader->standing, standing())) {
-      wait("has committed entries that the other members have lost, and keeps its data and stays out");
+      wait(kHasWhatOthersLost);
       return std::nullopt;
     }
     const bool cannot_start = !has_sound_log() || (leader && !has_vote(*leader));
@@ -446,7 +475,10 @@ class EtcdJob final : public Service {
 
   /// etcd derives the cluster's id from the token, and takes no message from a member that has another. So the disk of
   /// an earlier run of the same name can do no harm, even while no supervisor sees it.
-  Invocation found(const AllStandings& all, const std::stop_token& stop) const {
+  Invocation found(const AllStandings& all, const std::stop_token& stop) {
+    // A founder that died before its first entry has left a log from which etcd would learn of no member.
+    if (disk_.has_data()) disk_.set_data_aside();
+    check_log();
     u64 lots = 0;
     for (const auto& member : all) lots += member.value().lot;
     sleep_for(options_.own_seat * kFounderStagger, stop);
@@ -605,6 +637,8 @@ class EtcdJob final : public Service {
   bool is_stopped_ = false;
   /// It did so for take_over_tail().
   bool is_taker_ = false;
+  /// It did so after kLongestAlone.
+  bool is_alone_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
@@ -612,6 +646,7 @@ class EtcdJob final : public Service {
   u32 failures_on_data_ = 0;
   u64 looks_left_out_ = 0;
   u64 most_looks_left_out_ = kLooksLeftOut;
+  Instant last_in_company_;
   Instant next_watch_;
   Instant next_listen_;
   Duration stuck_for_{};

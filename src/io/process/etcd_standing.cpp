@@ -112,6 +112,10 @@ bool shows_restored(const Standing& observer, const std::optional<Standing>& mem
 
 bool are_enough_to_compare(Standings all) { return std::ranges::all_of(all, &std::optional<Standing>::has_value); }
 
+bool is_majority_heard(Standings all) {
+  return std::size_t(std::ranges::count_if(all, &std::optional<Standing>::has_value)) > all.size() / 2;
+}
+
 bool is_left_out(Standings all, std::size_t seat) {
   std::size_t better = 0;
   RaftPosition longest;
@@ -177,7 +181,8 @@ bool is_best_survivor(Standings all, std::size_t seat) {
   for (std::size_t other = 0; other < all.size(); ++other) {
     if (is_voter(all[other]) && std::pair(all[other]->position, other) > std::pair(all[seat]->position, seat))
       return false;
-    survivors += all[other]->position != RaftPosition{} ? 1 : 0;
+    // One that is joining may have just been given its vote, so it counts if it has entries that this one lacks.
+    survivors += is_voter(all[other]) || all[other]->position > all[seat]->position ? 1 : 0;
   }
   return survivors <= all.size() / 2;
 }
@@ -198,6 +203,22 @@ bool has_lost(const Standing& leader, const Standing& member) {
     if (start.mark != 0 && std::ranges::any_of(member.term_starts, is_its_double)) return true;
   }
   return leaders_term != committed.term || !may_hold(leader.position, committed);
+}
+
+bool is_forked(Standings all, std::size_t seat) {
+  if (!is_voter(all[seat])) return false;
+  const auto differs = [&](const auto& member) {
+    return is_voter(member) && has_lost(*member, *all[seat]) && has_lost(*all[seat], *member);
+  };
+  const auto agrees = [&](const auto& member) { return is_voter(member) && !differs(member); };
+  return std::ranges::any_of(all, differs) && std::size_t(std::ranges::count_if(all, agrees)) <= all.size() / 2;
+}
+
+bool is_any_fork_cleared(Standings all) {
+  for (std::size_t seat = 0; seat < all.size(); ++seat) {
+    if (is_forked(all, seat) && all[seat]->cleared) return true;
+  }
+  return false;
 }
 
 }  // namespace tickgrid

@@ -59,6 +59,7 @@ bool shows_restored(const Standing& observer, const std::optional<Standing>& mem
 /// An acknowledged write is on a majority, of which all but one may have forgotten it. So it takes every member to be
 /// sure of meeting it.
 bool are_enough_to_compare(Standings all);
+bool is_majority_heard(Standings all);
 
 /// Whether this member has failed more turns than each of a majority, which lacks nothing that it knows to be
 /// committed. It then does not start, and they do not allow for its vote. Its last entries may have been acknowledged
@@ -87,5 +88,10 @@ bool are_most_stores_empty(Standings all, std::size_t stores);
 
 /// Whether Raft's leader lacks an entry that the member knows to be committed, which means that etcd has gone back.
 bool has_lost(const Standing& leader, const Standing& member);
+/// Whether this member and another each lack an entry that the other knows to be committed, and no majority is on this
+/// one's side. Raft would replace its log, which may be the only one with what was acknowledged.
+bool is_forked(Standings all, std::size_t seat);
+/// Whether such a member runs, or may start.
+bool is_any_fork_cleared(Standings all);
 
 }  // namespace tickgrid

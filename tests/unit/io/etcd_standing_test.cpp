@@ -198,6 +198,27 @@ TEST(EtcdStanding, OnlyTheLongestLogOfAMinorityFoundsTheClusterAgain) {
   EXPECT_FALSE(is_best_survivor(Members{waiting(20), empty, waiting(10)}, 0));
 }
 
+TEST(EtcdStanding, AHalfJoinedLearnerIsNoSurvivorUnlessItHasMore) {
+  Members all{waiting(20), Standing{.joining = true, .position = {2, 20}}, Standing{.blank = true}};
+  EXPECT_TRUE(is_best_survivor(all, 0));
+  all[1]->position.index = 21;
+  EXPECT_FALSE(is_best_survivor(all, 0));
+}
+
+TEST(EtcdStanding, ALogThatHasForkedFromAnotherNeedsAMajorityOnItsSide) {
+  const auto on_branch = [](u32 mark, u64 index) {
+    return Standing{.position = {3, index}, .committed = {3, index}, .term_starts = {{2, 4}, {3, 10, mark}}};
+  };
+  EXPECT_FALSE(is_forked(Members{on_branch(1, 50), on_branch(1, 20), std::nullopt}, 0));
+  Members all{on_branch(1, 50), on_branch(2, 900), on_branch(2, 800)};
+  for (std::size_t seat = 0; seat < 3; ++seat) EXPECT_EQ(is_forked(all, seat), seat == 0);
+  EXPECT_FALSE(is_any_fork_cleared(all));
+  all[0]->cleared = true;
+  EXPECT_TRUE(is_any_fork_cleared(all));
+  all[2].reset();
+  EXPECT_TRUE(is_forked(all, 0) && is_forked(all, 1));
+}
+
 TEST(EtcdStanding, AFounderThatHasNeverServedIsNoSurvivor) {
   Members all{waiting(3), Standing{.blank = true}, Standing{.blank = true}};
   all[0]->blank = true;
