@@ -2,15 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
 #include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
+#include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
 
 constexpr std::string_view kMachineRole = "machine ";
+constexpr Duration kEtcdPatience = 1s;
 
 /// Worker 17003 is the fourth on machine 17.
 constexpr u32 kWorkerIdsPerMachine = 1000;
@@ -37,6 +40,18 @@ WorkerLayout own_workers(const NodeArguments& node, const ClusterFile& cluster, 
                               usable_cores(), usable_numa_nodes());
 }
 
+/// From each member that takes a write now, and then has an undamaged log. The one in `own_seat` is not asked.
+std::vector<Head> heads_of_sound_members(EtcdOptions etcd, std::optional<u32> own_seat) {
+  if (own_seat) etcd.endpoints.erase(etcd.endpoints.begin() + *own_seat);
+  const auto members = EtcdAdmin(etcd, kEtcdPatience).sample();
+  std::vector<Head> heads;
+  for (std::size_t each = 0; each < members.size(); ++each) {
+    if (!members[each] || !find_damage(members, each).empty()) continue;
+    if (const auto head = head_in(members[each]->second_head)) heads.push_back(*head);
+  }
+  return heads;
+}
+
 }  // namespace
 
 std::string DataFolder::machine() const {
@@ -50,6 +65,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
                            Notify notify)
     : cluster_(cluster),
       run_(RunIdentity::of_cluster(cluster.name, scenario.fingerprint)),
+      scenario_fingerprint_(scenario.fingerprint),
       notify_(std::move(notify)),
       name_(own_name(node, cluster)),
       workers_(own_workers(node, cluster, name_)),
@@ -93,6 +109,7 @@ void MachineRoles::reserve_ports() {
   }
   if (place_of(name_, cluster_.coordinators)) reserve_role(Port::coordinator);
   if (has_store()) reserve_role(Port::store);
+  if (!has_lasting_role()) ports_.reserve(listen(Port::store));
   for (u32 i = 0; i < workers_.count; ++i) reserve_role(Port::first_worker, i);
 }
 
@@ -111,6 +128,7 @@ bool MachineRoles::start() {
     check_store_folder(data_.store(), store_owner(*machine, run_));
   }
 
+  if (!has_lasting_role()) watch_for_ending();
   if (seat) start_etcd(*seat);
   if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);
   if (const auto id = place_of(name_, cluster_.gateways)) {
@@ -126,6 +144,26 @@ bool MachineRoles::start() {
 
 void MachineRoles::drain_workers() {
   for (const u32 worker : supervisor_.workers()) supervisor_.drain(worker);
+}
+
+std::optional<std::string> MachineRoles::step_down() {
+  const std::optional<u32> seat = place_of(name_, cluster_.etcd);
+  const bool coordinates = place_of(name_, cluster_.coordinators).has_value();
+  if (!seat && !coordinates) return std::nullopt;
+  const bool had_ended = !supervisor_.runs("etcd") && !supervisor_.runs("coordinator");
+  const std::vector<Head> heads = heads_of_sound_members(cluster_.etcd_options(), seat);
+  if (seat && 2 * heads.size() <= cluster_.etcd.size()) return "etcd has no sound majority without it";
+  // Only what the others do from now on counts, or two machines that leave at once would each rely on the other.
+  supervisor_.retire("etcd");
+  supervisor_.retire("coordinator");
+  if (!had_ended) return "the others have not been seen to go on without it";
+  if (!coordinates) return std::nullopt;
+  if (!heads.empty()) {
+    const Head& newest = *std::ranges::max_element(heads, is_older);
+    if (!head_at_parting_) head_at_parting_ = newest;
+    if (is_older(*head_at_parting_, newest)) return std::nullopt;
+  }
+  return "no other coordinator leads";
 }
 
 // A newcomer takes the first number that is free or is its own already. The keys are beside the run's, not among them.
@@ -145,6 +183,22 @@ std::optional<u32> MachineRoles::number() try {
 }
 
 bool MachineRoles::has_store() const { return !place_of(name_, cluster_.no_store); }
+
+// Workers can be drained, and etcd hears nothing from the leader.
+bool MachineRoles::has_lasting_role() const {
+  return has_store() || place_of(name_, cluster_.coordinators) || place_of(name_, cluster_.gateways);
+}
+
+// The leader answers at the port of the store that this machine does not have.
+void MachineRoles::watch_for_ending() {
+  ending_watcher_.emplace(HostOptions{.listen = listen(Port::store),
+                                      .advertised_host = name_,
+                                      .cluster = cluster_.name,
+                                      .scenario_fingerprint = scenario_fingerprint_,
+                                      .credentials = tls_from(cluster_.credentials()),
+                                      .on_ending = EndingWriter(data_.ending()),
+                                      .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator)});
+}
 
 // Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
 Address MachineRoles::listen(Port port, u32 offset) const {
@@ -204,9 +258,9 @@ void MachineRoles::start_etcd(u32 seat) {
     options.listen_peer_url = "unixs://peers:0";
     etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials);
-    if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
-      options.dialler_url = etcd_dialler_.emplace(*options.credentials).url();
   }
+  if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
+    options.dialler_url = etcd_dialler_.emplace(options.credentials, parse_address(listen(Port::etcd_peer)).port).url();
   etcd_metrics_relay_.emplace(metrics(Port::etcd_client), data_.sockets() / "metrics:0");
   for (const std::string& host : cluster_.etcd) {
     options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),

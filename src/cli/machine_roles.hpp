@@ -4,10 +4,12 @@
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
+#include "io/ending_watcher.hpp"
 #include "io/process/folder_owner.hpp"
 #include "io/process/member_proxy.hpp"
 #include "io/process/metrics_relay.hpp"
 #include "io/process/ports.hpp"
+#include "protocol/codec.hpp"
 
 namespace tickgrid {
 
@@ -40,6 +42,9 @@ class MachineRoles {
   bool has_store() const;
   /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
   bool drain_store() { return supervisor_.drain_store(); }
+  /// Ends its member of etcd and its coordinator. It must be called until it returns nothing, which means that the
+  /// others have been seen to go on without them. Until then it says what is lacking.
+  std::optional<std::string> step_down();
 
  private:
   std::optional<u32> number();
@@ -50,9 +55,12 @@ class MachineRoles {
   RoleArguments role(u32 id, Port port, u32 offset = 0) const;
   void start_etcd(u32 seat);
   void start_coordinator(u32 id);
+  bool has_lasting_role() const;
+  void watch_for_ending();
 
   const ClusterFile& cluster_;
   RunIdentity run_;
+  u64 scenario_fingerprint_;
   Notify notify_;
   std::string name_;
   WorkerLayout workers_;
@@ -66,9 +74,12 @@ class MachineRoles {
   std::optional<MemberProxy> etcd_peer_proxy_;
   std::optional<MemberDialler> etcd_dialler_;
   std::optional<MetricsRelay> etcd_metrics_relay_;
+  std::optional<EndingWatcher> ending_watcher_;
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;
+  /// The first head of the log that was read after its coordinator had ended.
+  std::optional<Head> head_at_parting_;
 };
 
 }  // namespace tickgrid

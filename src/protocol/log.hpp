@@ -72,6 +72,8 @@ struct Commanded {
   u64 holder = 0;
   /// If the last was a stop during a start from cold: the processes that were there. That start does not lift it.
   std::vector<Incarnation> launch;
+  /// The last was a Command::Suspend of a run that the operator had paused.
+  bool keeps_pause = false;
 
   friend bool operator==(const Commanded&, const Commanded&) = default;
 };
@@ -90,6 +92,11 @@ struct Ceiling {
 /// Goes with a Restart. Entries that etcd has lost may have let the ticks through here be published.
 struct Replay {
   Tick through = kNoTick;
+};
+
+/// A worker has overflowed without reporting this tick, so the generation never publishes it, whatever is sealed.
+struct Impasse {
+  Tick tick = std::numeric_limits<Tick>::max();
 };
 
 /// What a majority of the stores has witnessed, so that etcd cannot lose it unnoticed. Clients are told only this.
@@ -185,7 +192,7 @@ struct Repartition {
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
                                 Commanded, Alarm, Ceiling, Replay, Witnessed, Build, Reservation, RefusedInput,
-                                FailedAttempts, SlowMachines, Repartition>;
+                                FailedAttempts, SlowMachines, Repartition, Impasse>;
 
 struct Entry {
   LogIndex index{};
@@ -234,6 +241,7 @@ struct Books {
   FailedAttempts failures;
   std::vector<SlowMachine> slow_machines;
   bool owes_repartition = false;
+  Impasse impasse;
 };
 
 struct RunImage {
@@ -267,6 +275,8 @@ class RunState {
 
   Tick saved_tick() const { return books_.saved ? books_.saved->tick : kNoTick; }
   LogIndex saved_order() const { return books_.saved ? books_.saved->order : LogIndex{}; }
+  /// The last tick that this generation can publish, unless more is sealed.
+  Tick last_reachable_tick() const { return std::min(schedule_.horizon(), books_.impasse.tick) - 1; }
   /// What will have been witnessed once position() is.
   Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), books_.ceiling, saved_order()}; }
   std::span<const Input> witnessed_inputs() const {

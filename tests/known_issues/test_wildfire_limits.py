@@ -2,14 +2,11 @@
 
 import numpy as np
 import pytest
-from fires import exported, write_scenario
-
-DRY = dict(m1_pct=4, m10_pct=5, m100_pct=6, mherb_pct=30, mwoody_pct=60)
-FIRE_ALONE = dict(embers=dict(per_hectare=0), smoke=dict(g_per_kg=0))
+from fires import CALM, exported, write_scenario
 
 
-@pytest.mark.xfail(strict=False, reason="fire that enters another tile is a tick late, and may lose to slower fire")
-def test_arrival_times_do_not_depend_on_the_tick(tmp_path):
+@pytest.mark.xfail(strict=False, reason="what comes from beyond a tile's halo within a tick is a tick late")
+def test_arrival_times_do_not_depend_on_a_tick_in_which_embers_fly_far(tmp_path):
     def arrivals(tick_s):
         scenario = write_scenario(
             tmp_path,
@@ -17,12 +14,12 @@ def test_arrival_times_do_not_depend_on_the_tick(tmp_path):
             tick_s=tick_s,
             cell_m=5,
             landscape=dict(generate="uniform", fuel=4, side_m=4000, slope_deg=20, aspect_deg=200),
-            weather=dict(wind_m_s=4, wind_from_deg=250, **DRY),
+            weather=CALM | dict(wind_m_s=8, wind_from_deg=250),
             ignitions=[dict(x=200, y=400)],
-            **FIRE_ALONE,
+            smoke=dict(g_per_kg=0),
         )
         return exported(tmp_path, "--scenario", scenario)["arrival_s"].ReadAsArray()
 
-    short, long = arrivals(1), arrivals(60)
+    short, long = arrivals(10), arrivals(60)
     both = (short > 0) & (long > 0)
     assert np.abs(long - short)[both].max() < 0.01

@@ -425,6 +425,8 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
   beat.whole_tick = whole_tick_;
   beat.tile_bytes = shard_->tiles().weight();
+  beat.message_load_bytes = MemoryBudget::message_load_bytes(beat.tile_bytes, last_outcome_.sent_bytes,
+                                                             waiting_message_bytes_, budget_.message_share());
   beat.missed_bulletin |= short_of_lookahead();
   beat.uploading = checkpoint_.uploading();
   beat.latest_order = checkpoint_.latest_order();
@@ -440,7 +442,10 @@ void TickLoop::describe(WorkerBeat& beat) const {
   beat.activity.received = received_;
   beat.activity.awaits_pages = std::holds_alternative<AwaitingPages>(phase_) && !shard_job_.running();
   beat.activity.awaited_reporters = reporter_.awaited();
-  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) beat.overflow = overflowed->load;
+  if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) {
+    beat.overflow = overflowed->load;
+    beat.impasse = {last_outcome_.overflowed ? tick_ : tick_ + 1};
+  }
 }
 
 /// There is no catch-all case, so that a new phase does not compile until it can say what it is waiting for.
