@@ -8,3 +8,7 @@
 **Fix.** A log without entries is not sound. Such a member waits for the others' quorum, and rejoins as a learner.
 
 **Test.** `test_a_member_whose_log_files_are_gone_does_not_vote`. **Cost.** None.
+
+**What the fix broke.** Two founders that had died between making their logs and writing the first entry then waited for a quorum that could never form. While
+no member has ever served, such a log is now set aside, and its member founds the cluster again (`test_founders_that_died_before_their_first_entry_found_again`).
+Found by a tester of this fix.

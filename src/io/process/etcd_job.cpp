@@ -108,8 +108,7 @@ class EtcdJob final : public Service {
     if (has_been_away) {
       // A machine that has been restored, or has been away since an earlier run, still knows its disk.
       const AllStandings all = ask_everybody();
-      if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all) ||
-          is_any_fork_cleared(all))
+      if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all) || is_any_fork_cleared(all))
         return consult_the_others(stop);
     }
     return start_from_disk();
@@ -360,7 +359,8 @@ class EtcdJob final : public Service {
     if (is_forked(all, options_.own_seat)) {
       cleared_ = false;
       memory_.keep(std::nullopt, {});
-      wait(others_have_quorum() ? kHasWhatOthersLost : "has committed other entries than another member, and stays out");
+      wait(others_have_quorum() ? kHasWhatOthersLost
+                                : "has committed other entries than another member, and stays out");
       return std::nullopt;
     }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });

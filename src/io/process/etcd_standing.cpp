@@ -211,7 +211,12 @@ bool is_forked(Standings all, std::size_t seat) {
     return is_voter(member) && has_lost(*member, *all[seat]) && has_lost(*all[seat], *member);
   };
   const auto agrees = [&](const auto& member) { return is_voter(member) && !differs(member); };
-  return std::ranges::any_of(all, differs) && std::size_t(std::ranges::count_if(all, agrees)) <= all.size() / 2;
+  const auto is_most = [&](const auto& holds) {
+    return std::size_t(std::ranges::count_if(all, holds)) > all.size() / 2;
+  };
+  // One that runs need not stop for one that stays out, whenever a third is slow to answer.
+  const auto is_rival = [&](const auto& member) { return differs(member) && (member->cleared || !all[seat]->cleared); };
+  return is_most(differs) || (std::ranges::any_of(all, is_rival) && !is_most(agrees));
 }
 
 bool is_any_fork_cleared(Standings all) {

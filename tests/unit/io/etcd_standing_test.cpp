@@ -216,6 +216,9 @@ TEST(EtcdStanding, ALogThatHasForkedFromAnotherNeedsAMajorityOnItsSide) {
   all[0]->cleared = true;
   EXPECT_TRUE(is_any_fork_cleared(all));
   all[2].reset();
+  EXPECT_FALSE(is_forked(all, 0));
+  EXPECT_TRUE(is_forked(all, 1));
+  all[1]->cleared = true;
   EXPECT_TRUE(is_forked(all, 0) && is_forked(all, 1));
 }
 
