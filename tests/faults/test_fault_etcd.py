@@ -5,7 +5,7 @@ import time
 import pytest
 
 from faultlab.machine import crash_together, wait_until
-from faultlab.trial import in_each_mode, under_load
+from faultlab.trial import PORT, in_each_mode, under_load
 from local_etcd import flip_a_bit_after
 
 
@@ -20,6 +20,28 @@ def test_it_halts_without_a_quorum(tmp_path, mode):
         with trial.fault("two members are paused, and a worker is killed", may_roll_back=True), b.paused(), c.paused():
             trial.having("worker")[0].kill("worker")
             trial.halts("etcd", "leader")
+
+
+def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
+    """It has lost one follower, and keeps the other, which therefore calls no election. Coordinators hear only that one.
+
+    Raft's own packets to that follower are spared here, since otherwise a large entry would end the fault by chance.
+    """
+    with under_load(tmp_path) as trial:
+        leader = trial.etcd_leader()
+        kept, lost = (member for member in trial.having("etcd") if member is not leader)
+        raft = [
+            f"ip saddr {{ {leader.address}, {kept.address} }} tcp {end} {PORT + 5} accept" for end in ("sport", "dport")
+        ]
+        with trial.fault(f"{leader} loses its large packets"):
+            leader.network.filter([*raft, f"ip saddr != {leader.address} meta length > 1000 drop"])
+            lost.network.filter([f"ip saddr {leader.address} drop"])
+            trial.wait_for(
+                "it is missed", lambda status: f"{leader.address}:{PORT + 4}" in status["missing_etcd_members"]
+            )
+            trial.goes_on()
+            leader.network.filter([])
+            lost.network.filter([])
 
 
 @in_each_mode
