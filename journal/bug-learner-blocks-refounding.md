@@ -9,4 +9,4 @@ Found by a tester of the fixes to etcd's members.
 
 **Test.** `EtcdStanding.AHalfJoinedLearnerIsNoSurvivorUnlessItHasMore`. **Cost.** None.
 
-**What is left.** A learner with the longer log still blocks it, until the operator moves its `etcd` folder away.
+**What is left.** A learner with the longer log still blocks it, until the operator moves its `etcd` folder away (`tests/known_issues/test_newest_log.py`).

@@ -17,3 +17,4 @@ a minute, or was frozen so long, is stopped until it can compare its log, becaus
 
 **What is left.** The leader's database can still arrive first if the others have written for minutes and the member then meets them within a minute of its own
 start, or after a pause that its machine's clock did not count. An etcd of your own has no such guard.
+A second tester of this fix lost the log that way in two tries of three (`tests/known_issues/test_newest_log.py`).
