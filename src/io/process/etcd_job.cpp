@@ -115,6 +115,7 @@ class EtcdJob final : public Service {
       const AllStandings all = ask_everybody();
       if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all) || is_any_fork_cleared(all))
         return consult_the_others(stop);
+      if (options_.remembers_disk && !is_majority_heard(all)) return start_unheard();
     }
     return start_from_disk();
   } catch (const std::exception&) {
@@ -447,6 +448,17 @@ class EtcdJob final : public Service {
     }
     if (leader) disk_.set_joining(false);
     if (!cleared_) disk_.copy_data_aside();
+    return start_from_disk();
+  }
+
+  /// It has not compared its log with the others', and their leader might replace it as soon as they met.
+  std::optional<Invocation> start_unheard() {
+    if (!others_have_quorum()) {
+      is_alone_ = stamp_ms_.has_value();
+      wait("hears no majority of the members, and waits to compare its log with theirs");
+      return std::nullopt;
+    }
+    disk_.copy_data_aside();
     return start_from_disk();
   }
 
