@@ -44,10 +44,11 @@ def member_on(cluster, number):
     return eventually("its member", lambda: listed_processes(cluster.data(number), "etcd"))[0]
 
 
-def start_member(cluster, number):
-    (cluster.data(number) / "processes.json").unlink()
-    cluster.start(number)
-    return member_on(cluster, number)
+def start_members(cluster, *numbers):
+    for number in numbers:
+        (cluster.data(number) / "processes.json").unlink()
+    cluster.start(*numbers)
+    return [member_on(cluster, number) for number in numbers]
 
 
 def call(member, path, **request):
@@ -59,6 +60,12 @@ def call(member, path, **request):
 
 def write(member):
     return call(member, "kv/put", key=encode("test"))
+
+
+def within(seconds, probe):
+    """Waits for something that need not happen."""
+    deadline = time.monotonic() + seconds
+    eventually("the time to pass", lambda: probe() or time.monotonic() > deadline)
 
 
 def status_of(member):
@@ -78,7 +85,7 @@ def test_the_newest_log_outlasts_an_old_quorum_that_it_meets_soon_after_its_star
     cluster.crash()
 
     restore()
-    old = [start_member(cluster, number) for number in (RESTORED, LAGGING)]
+    old = start_members(cluster, RESTORED, LAGGING)
     eventually("their quorum", lambda: write(old[0]))
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(write, [old[0]] * WRITES_OF_SOME_MINUTES))
@@ -87,11 +94,12 @@ def test_the_newest_log_outlasts_an_old_quorum_that_it_meets_soon_after_its_star
     nodes = [node.pid for node in cluster.nodes.values()]
     for pid in nodes + [member["pid"] for member in old]:
         freeze(pid)
-    newest = start_member(cluster, NEWEST)
+    newest = member_on(cluster, NEWEST)
+    cluster.start(NEWEST)
+    within(5, lambda: call(newest, "maintenance/status"))
     for member in old:
         os.kill(member["pid"], signal.SIGCONT)
-    deadline = time.monotonic() + 8
-    eventually("it to follow them, if it will", lambda: write(newest) or time.monotonic() > deadline)
+    within(8, lambda: write(newest))
     cluster.crash()
 
     for number in (RESTORED, LAGGING):
@@ -111,7 +119,7 @@ def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(cluster):
     cluster.kill(learner)
     eventually("its member to go", lambda: not call(before, "maintenance/status"))
     shutil.rmtree(cluster.data(learner) / "etcd")
-    joining = start_member(cluster, learner)
+    (joining,) = start_members(cluster, learner)
     freeze(cluster.nodes[learner].pid)  # so that it is not promoted
     eventually("it to catch up", lambda: status_of(joining).get("isLearner"))
 
