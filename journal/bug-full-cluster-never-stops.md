@@ -12,3 +12,6 @@ A run that has saved the tick before an overflow, and has no room for the next, 
 
 **Cost.** Storage version 9, so older folders are refused untouched. The rollback after an overflow waits for one more entry. Once a later leader has tried the tick again, the workers no longer
 hold the saved one, and windows get 503 with the reason until more workers join. `export --saved` still has that tick.
+
+**A bug in the first fix.** If a pause or a stop had named tick 33 and tick 31 then overflowed, the run came to rest on 31, however much room there was. Found by a second reader.
+The log now keeps the tick that was named until the intent changes, and the run goes on to it. Transcript 195 fails without that.

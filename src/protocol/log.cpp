@@ -82,12 +82,19 @@ void RunState::apply(const BookChange& change) {
                  },
                  [&](const Rehome& move) { rehome(move); },
                  [&](const Retirement& gone) { retire(gone.store); },
-                 [&](Intent intent) { books_.intent = intent; },
+                 [&](Intent intent) {
+                   books_.intent = intent;
+                   books_.promised_rest = kNoTick;
+                 },
                  [&](const Commanded& commanded) { books_.commanded = commanded; },
                  [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
                  [&](Ceiling ceiling) { books_.ceiling = ceiling.tick; },
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
-                 [&](Impasse impasse) { books_.impasse = impasse; },
+                 [&](Impasse impasse) {
+                   if (books_.intent != Intent::run)
+                     books_.promised_rest = std::max(books_.promised_rest, last_reachable_tick());
+                   books_.impasse = impasse;
+                 },
                  [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
                  [&](const SlowMachines& slow) { books_.slow_machines = slow.machines; },
                  [&](Repartition asked) { books_.owes_repartition = asked.is_owed; },

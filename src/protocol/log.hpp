@@ -242,6 +242,9 @@ struct Books {
   std::vector<SlowMachine> slow_machines;
   bool owes_repartition = false;
   Impasse impasse;
+  /// The tick that the pause or stop in force had named when an impasse came. Nobody has seen it, but the run goes on
+  /// to it if there is room.
+  Tick promised_rest = kNoTick;
 };
 
 struct RunImage {

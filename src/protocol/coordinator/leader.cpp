@@ -332,7 +332,8 @@ Tick Leader::seal_limit() const {
   const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));
   if (!stores_have_quorum()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
-  return intents_.intent() == Intent::run ? end : std::min(end, context_.must_reach() + 1);
+  const Tick rest = std::max(context_.must_reach(), context_.books().promised_rest);
+  return intents_.intent() == Intent::run ? end : std::min(end, rest + 1);
 }
 
 void Leader::committed(Instant now, const Entry& entry) {

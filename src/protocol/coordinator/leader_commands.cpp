@@ -90,7 +90,8 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
     if (is_overruled)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
     if (!is_intent_witnessed() || !rollback_limit_.is_logged()) return std::nullopt;
-    return CommandReply{.tick = context_.last_owed_tick()};
+    const Tick promised = is_stopped_at_start() ? kNoTick : context_.books().promised_rest;
+    return CommandReply{.tick = std::max(context_.last_owed_tick(), promised)};
   };
   return std::visit(
       Overloaded{
