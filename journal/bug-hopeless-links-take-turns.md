@@ -12,8 +12,8 @@ and nothing was saved. Found by a second reader of [an earlier fix](bug-slow-lin
 
 **Fix.** A link now reports a message that is still arriving (`LinkReceiving`), and a worker's heartbeat lists the lanes on which that happens.
 
-- A wait on such a lane counts for a tenth. It still counts, so that a link which breaks amid every attempt is dropped in the end. Slowness is left to `Holdups`, which
-  drops a machine only if the rest can do without every slow one.
+- A wait on such a lane counts for a tenth as a silence. It still counts, so that a link which breaks amid every attempt is dropped in the end. For mere slowness
+  a machine is dropped only if the rest can do without every slow one.
 - A store keeps the uploads of a sender whose part is arriving. We also let a loader stay with a store whose part was arriving, and took that back,
   since sound workers then stayed with the slow machine's store.
 - A machine that has held up the saving returns only by passing the probe, or if the run has halted for memory. No link is tried with more while the saving is 15 s late.
@@ -24,4 +24,9 @@ With the needed link at 30, 15 or 8 kB/s, there is now no rollback, and the run 
 **Tests.** `FarTooSlowLink.DoesNotTakeTurnsWithAnotherIfTheGridNeedsOneOfThem` and `ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted` fail without the fix.
 `Links.AMessageThatIsSlowToArriveIsReported` checks the report on a real socket.
 
-**Cost.** A heartbeat has one more list. If no checkpoint is due, a link that only trickles can hold a tick up for 250 s, where it was dropped after 25.
+**Cost.** A heartbeat has one more list.
+
+**A bug in the first fix.** It left all slowness to `Holdups`, which cannot tell apart two workers that wait only for each other, and does nothing while no checkpoint is due.
+With one of two workers behind 3 kB/s, a tick took 33 s and nothing was saved. Found by a second reader. Frames, pages and chunks that trickle now have their 25 s again,
+and a worker to which the saved tick trickles is blamed if the stores serve the leader. `Holdups` too counts such bytes as arriving.
+`FarTooSlowLink.BetweenTheOnlyTwoWorkersIsDropped`, `IsDroppedThoughNoCheckpointIsDue` and `IsDroppedIfItTakesLongOverEachPartOfALoad` fail without that.

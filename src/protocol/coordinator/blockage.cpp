@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kDeadline = 25s;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
-/// While a message is arriving, a wait counts for this much less. The link works, and Holdups judges its speed. But one
-/// that breaks in the midst of every attempt must not be waited for without end.
+/// While a message is arriving, a wait counts as this much less of a silence. It still counts, since a link that breaks
+/// in the midst of every attempt must not be waited for without end.
 constexpr u32 kPatienceWhileReceiving = 10;
 constexpr Duration kProbeEvery = 2s;
 /// A worker asks again within this time, however long its stores have been silent.
@@ -67,10 +67,14 @@ void Blockage::hear(Instant now, const WorkerBeat& beat) {
     at = waits.contains(at->first.second) ? std::next(at) : waits_.erase(at);
   for (auto& [need, wait] : waits) {
     TimedWait& known = waits_.try_emplace({id, need}, TimedWait{.heard_at = now}).first->second;
-    Duration passed = std::min(now - known.heard_at, kLongestBeatGap);
-    if (beat.is_receiving(lane_of(need))) passed /= kPatienceWhileReceiving;
-    const Duration length = known.wait == wait ? known.length + passed : 0s;
-    known = {beat.member, std::move(wait), now, length};
+    const Duration passed = std::min(now - known.heard_at, kLongestBeatGap);
+    const Duration silent = beat.is_receiving(lane_of(need)) ? passed / kPatienceWhileReceiving : passed;
+    // News of the log comes in bursts of any size, and Holdups can tell whose link is too slow for it.
+    const Duration counted = lane_of(need) == Lane::control ? silent : passed;
+    if (known.wait == wait)
+      known = {beat.member, std::move(wait), now, known.length + counted, known.silence + silent};
+    else
+      known = {beat.member, std::move(wait), now};
   }
 }
 
@@ -127,8 +131,11 @@ std::optional<Blockage::Verdict> Blockage::judge(Instant now) const {
   if (!verdict) verdict = judge_links_to_leader(stuck_for({Need::own_report}), SlowCause::reports_lost);
   if (!verdict) verdict = judge_loaders(now);
   if (!verdict) verdict = judge_neighbours();
+  if (!verdict) return std::nullopt;
   // A bad link is usually the whole machine's, and its spares would only block the next generation.
-  if (verdict) verdict->remedies.insert(verdict->remedies.begin(), whole_machines_of(verdict->remedies.front()));
+  verdict->remedies.insert(verdict->remedies.begin(), whole_machines_of(verdict->remedies.front()));
+  const auto is_silent = [](const TimedWait& timed) { return timed.silence >= kDeadline; };
+  verdict->is_only_slow = std::ranges::none_of(waits_ | std::views::values, is_silent);
   return verdict;
 }
 
@@ -159,9 +166,13 @@ std::optional<Blockage::Verdict> Blockage::judge_loaders(Instant now) const {
     const WorkerBeat* beat = context_.current_beat(member);
     return beat != nullptr && beat->whole_tick && beat->tile_bytes > 0;
   };
-  const bool blames = are_few(stuck) &&
-                      std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served) &&
-                      stores_are_cleared(now);
+  // Bytes that trickle in show that the stores serve as well as another worker's load does.
+  const auto trickles = [](const auto& each) {
+    return each.first.second == Need::chunks && each.second.length >= kDeadline && each.second.silence < kDeadline / 2;
+  };
+  const bool stores_serve = std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served) ||
+                            std::ranges::any_of(waits_, trickles);
+  const bool blames = are_few(stuck) && stores_serve && stores_are_cleared(now);
   const auto has_had_turn = [&](const auto& each) { return each.second.length >= turn_; };
   if (!blames && std::ranges::none_of(waits_, has_had_turn)) return std::nullopt;
   return Verdict{SlowCause::stores_unreachable, {std::move(stuck)}, blames};

@@ -13,6 +13,8 @@ class Blockage {
     std::vector<Roster> remedies;
     /// If not, the fault may as well be the stores'. Other workers are tried, but these are not evicted.
     bool blames = true;
+    /// What is overdue is still arriving, so the link works, and may be better than another that is slow.
+    bool is_only_slow = false;
   };
 
   Blockage(const LeaderContext& context, const Publisher& publisher) : context_(context), publisher_(publisher) {}
@@ -47,6 +49,8 @@ class Blockage {
     Wait wait;
     Instant heard_at;
     Duration length{};
+    /// The same, but it counts for less while a message is arriving.
+    Duration silence{};
   };
 
   /// The lane on which a slow message would hold it up.

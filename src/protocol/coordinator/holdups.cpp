@@ -48,7 +48,8 @@ bool Holdups::stores_are_prompt() const {
 /// If nothing arrives at all, it takes Blockage to find out whether the stores serve anybody.
 bool Holdups::is_being_served(Instant now, const WorkerBeat& loader) {
   Arrival& last = arrivals_[loader.member.id];
-  if (std::exchange(last.count, loader.activity.received) != loader.activity.received) last.at = now;
+  const bool has_more = std::exchange(last.count, loader.activity.received) != loader.activity.received;
+  if (has_more || loader.is_receiving(Lane::bulk)) last.at = now;
   return now < last.at + kLongestPart && stores_are_prompt() && !context_.saved_is_in_danger();
 }
 

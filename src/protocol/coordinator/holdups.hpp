@@ -38,12 +38,12 @@ class Holdups {
 
     bool involves(const Machines& machines) const;
   };
-  /// The waits of one machine.
-  /// Activity::received of a worker that is loading, and when it last changed.
+  /// Activity::received of a worker that is loading, and when some bytes last arrived.
   struct Arrival {
     u64 count = 0;
     Instant at = Instant::min();
   };
+  /// The waits of one machine.
   struct Suspect {
     Duration total{};
     u64 tile_bytes = 0;

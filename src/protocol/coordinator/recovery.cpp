@@ -128,11 +128,12 @@ void Recovery::evict_blockers(Instant now) {
   blockage_.probe_stores(now);
   const std::optional<Blockage::Verdict> verdict = blockage_.judge(now);
   if (!verdict || !size_up(Leavers::excused)) return;
-  const auto remedy = std::ranges::find_if(
-      verdict->remedies, [&](const Roster& workers) { return can_do_without(workers, Leavers::called); });
+  const auto remedy = std::ranges::find_if(verdict->remedies, [&](const Roster& workers) {
+    return verdict->is_only_slow ? can_do_without_slow(workers) : can_do_without(workers, Leavers::called);
+  });
   if (remedy == verdict->remedies.end()) {
     // Once all have had their turn, the first may have theirs again.
-    if (!std::exchange(passed_over_, {}).empty()) ++rounds_;
+    if (!verdict->is_only_slow && !std::exchange(passed_over_, {}).empty()) ++rounds_;
     return;
   }
   const WorkerId first = verdict->remedies.back().front().id;
@@ -145,12 +146,15 @@ void Recovery::evict_blockers(Instant now) {
   }
 }
 
-void Recovery::do_without(Instant now, const Holdups::Verdict& verdict) {
-  // If the rest needed a leaver, or another slow machine, the next generation might end in the same way.
-  Roster doubtful = verdict.workers;
-  std::ranges::copy_if(volunteers(Leavers::excused), std::back_inserter(doubtful),
+/// If the rest needed a leaver, or another slow machine, the next generation might end in the same way.
+bool Recovery::can_do_without_slow(Roster workers) const {
+  std::ranges::copy_if(volunteers(Leavers::excused), std::back_inserter(workers),
                        [&](const Member& one) { return quarantine_.doubts_link_of(one.machine); });
-  if (!cause_.empty() || !can_do_without(doubtful, Leavers::excused)) return;
+  return can_do_without(workers, Leavers::excused);
+}
+
+void Recovery::do_without(Instant now, const Holdups::Verdict& verdict) {
+  if (!cause_.empty() || !can_do_without_slow(verdict.workers)) return;
   for (const Member& worker : verdict.workers) quarantine_.add_too_slow_to_save(now, worker.machine);
   if (verdict.is_out_of_time)
     blocked_by_ = describe({.machine = verdict.workers.front().machine, .cause = SlowCause::link, .share = 0});

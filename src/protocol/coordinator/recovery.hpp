@@ -96,6 +96,7 @@ class Recovery {
   std::optional<WorkerId> find_dispensable(const Roster& workers) const;
   /// Whether the grid fits without these workers, and without those that were found to block it before.
   bool can_do_without(const Roster& workers, Leavers leavers) const;
+  bool can_do_without_slow(Roster workers) const;
   bool is_blocker(const Member& worker) const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;

@@ -142,6 +142,36 @@ TEST(FarTooSlowLink, IsDroppedIfTheRunWaitsToSaveItsLastTick) {
   EXPECT_TRUE(run.saves_beyond(81));
 }
 
+/// The two ends have waited only for each other, so the waits do not show which of them is slow.
+TEST(FarTooSlowLink, BetweenTheOnlyTwoWorkersIsDropped) {
+  Plan plan = steady_plan(2, 400);
+  plan.stores = 3;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(1, 3'000);
+  EXPECT_TRUE(run.saves_soon());
+}
+
+TEST(FarTooSlowLink, IsDroppedThoughNoCheckpointIsDue) {
+  Plan plan = steady_plan(6, 400);
+  plan.stores = 3;
+  plan.run.checkpoint_every = 1000s;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(4, 2'000);
+  EXPECT_TRUE(run.world().timeline.run_until(run.now() + 60s, [&] { return run.events["generation_over"] > 0; }));
+}
+
+TEST(FarTooSlowLink, IsDroppedIfItTakesLongOverEachPartOfALoad) {
+  Plan plan = steady_plan(6, 40);
+  plan.stores = 3;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(4, 2'000);
+  run.cluster().posts_of(Role::worker).back()->process.kill(true);
+  EXPECT_TRUE(run.saves_soon());
+}
+
 TEST(FarTooSlowLink, IsDroppedIfItHoldsUpALoad) {
   Plan plan = steady_plan(6, 40);
   plan.stores = 3;
