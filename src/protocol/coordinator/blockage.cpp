@@ -168,7 +168,8 @@ std::optional<Blockage::Verdict> Blockage::judge_loaders(Instant now) const {
   };
   // Bytes that trickle in show that the stores serve as well as another worker's load does.
   const auto trickles = [](const auto& each) {
-    return each.first.second == Need::chunks && each.second.length >= kDeadline && each.second.silence < kDeadline / 2;
+    const TimedWait& timed = each.second;
+    return each.first.second == Need::chunks && timed.length >= kDeadline && timed.silence < timed.length;
   };
   const bool stores_serve = std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served) ||
                             std::ranges::any_of(waits_, trickles);
