@@ -27,6 +27,9 @@ With the needed link at 30, 15 or 8 kB/s, there is now no rollback, and the run 
 **Cost.** A heartbeat has one more list.
 
 **A bug in the first fix.** It left all slowness to `Holdups`, which cannot tell apart two workers that wait only for each other, and does nothing while no checkpoint is due.
-With one of two workers behind 3 kB/s, a tick took 33 s and nothing was saved. Found by a second reader. Frames, pages and chunks that trickle now have their 25 s again,
-and a worker to which the saved tick trickles is blamed if the stores serve the leader. `Holdups` too counts such bytes as arriving.
+With one of two workers behind 3 kB/s, a tick took 33 s and nothing was saved. Found by a second reader. Frames, pages and chunks that trickle now have their 25 s again.
+`Holdups` too counts such bytes as arriving.
 `FarTooSlowLink.BetweenTheOnlyTwoWorkersIsDropped`, `IsDroppedThoughNoCheckpointIsDue` and `IsDroppedIfItTakesLongOverEachPartOfALoad` fail without that.
+
+**Still open.** If only the way into one of two workers is slow, the sender is left out first. The slow worker cannot load either, and is passed over, but with `--use-all-workers`
+it is soon given tiles again, and the round begins anew. That was so before these fixes too. We tried to blame a worker to which the saved tick trickles, and it did not help.

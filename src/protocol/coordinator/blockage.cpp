@@ -166,14 +166,9 @@ std::optional<Blockage::Verdict> Blockage::judge_loaders(Instant now) const {
     const WorkerBeat* beat = context_.current_beat(member);
     return beat != nullptr && beat->whole_tick && beat->tile_bytes > 0;
   };
-  // Bytes that trickle in show that the stores serve as well as another worker's load does.
-  const auto trickles = [](const auto& each) {
-    const TimedWait& timed = each.second;
-    return each.first.second == Need::chunks && timed.length >= kDeadline && timed.silence < timed.length;
-  };
-  const bool stores_serve = std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served) ||
-                            std::ranges::any_of(waits_, trickles);
-  const bool blames = are_few(stuck) && stores_serve && stores_are_cleared(now);
+  const bool blames = are_few(stuck) &&
+                      std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served) &&
+                      stores_are_cleared(now);
   const auto has_had_turn = [&](const auto& each) { return each.second.length >= turn_; };
   if (!blames && std::ranges::none_of(waits_, has_had_turn)) return std::nullopt;
   return Verdict{SlowCause::stores_unreachable, {std::move(stuck)}, blames};
