@@ -4,7 +4,6 @@
 
 #include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
-#include "io/process/etcd_job.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/store/files.hpp"
@@ -13,7 +12,7 @@ namespace tickgrid {
 namespace {
 
 constexpr std::string_view kMachineRole = "machine ";
-constexpr Duration kEtcdPatience = 1s;
+constexpr Duration kEtcdPatience = 4s;
 
 /// Worker 17003 is the fourth on machine 17.
 constexpr u32 kWorkerIdsPerMachine = 1000;
@@ -157,6 +156,8 @@ std::optional<std::string> MachineRoles::step_down() {
   supervisor_.retire("etcd");
   supervisor_.retire("coordinator");
   if (!had_ended) return "the others have not been seen to go on without it";
+  // A majority that has gone back takes writes too.
+  if (etcd_member_ && !do_others_hold_its_log(*etcd_member_)) return "the other members of etcd may lack what it has";
   if (!coordinates) return std::nullopt;
   if (!heads.empty()) {
     const Head& newest = *std::ranges::max_element(heads, is_older);
@@ -268,6 +269,7 @@ void MachineRoles::start_etcd(u32 seat) {
   }
   supervisor_.start({"etcd", seat, data_.etcd(), options.seats[seat].client, metrics(Port::etcd_client)},
                     etcd_job(options));
+  etcd_member_ = std::move(options);
 }
 
 void MachineRoles::start_coordinator(u32 id) {

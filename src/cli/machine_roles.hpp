@@ -5,6 +5,7 @@
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
 #include "io/ending_watcher.hpp"
+#include "io/process/etcd_job.hpp"
 #include "io/process/folder_owner.hpp"
 #include "io/process/member_proxy.hpp"
 #include "io/process/metrics_relay.hpp"
@@ -70,6 +71,7 @@ class MachineRoles {
   DataFolder data_;
   FolderLock lock_;
   PortBook ports_;
+  std::optional<EtcdJobOptions> etcd_member_;
   std::optional<MemberProxy> etcd_client_proxy_;
   std::optional<MemberProxy> etcd_peer_proxy_;
   std::optional<MemberDialler> etcd_dialler_;

@@ -21,6 +21,8 @@ constexpr Duration kSignalSpread = 2s;
 constexpr Duration kTimeToObey = 2 * kLinger;
 /// Several times what an election in etcd and a takeover need.
 constexpr Duration kTimeToStepDown = 10s;
+/// On slow disks each look at etcd takes seconds, and so do those. It takes this many before it gives up, within its grace.
+constexpr u32 kLooksToStepDown = 10;
 
 /// When the others will have obeyed the stop that this file records. A clock that was set back adds nothing to the
 /// wait.
@@ -151,10 +153,10 @@ class Node {
         return 0;
       } else if (waited() > kSignalSpread && (roles_.has_store() || (answered && status_.leader)) && drain_the_rest()) {
         // Only a leader can tell that the others do not need this machine for a save. A store waits for one by itself.
-        return step_down();
+        return step_down(began + grace);
       }
     }
-    if (!roles_.has_store() && drain_the_rest()) return step_down();
+    if (!roles_.has_store() && drain_the_rest()) return step_down(began + grace);
     display_.notify(roles_.any_worker_runs()
                         ? "this machine stops without having drained; the run will go back to its saved tick"
                         : "this machine stops without having drained; keep its disk, which the run may still need");
@@ -165,10 +167,12 @@ class Node {
   bool drain_the_rest() { return !roles_.any_worker_runs() && !may_be_stopping() && roles_.drain_store(); }
 
   /// The last step of leaving. Returns the exit status.
-  int step_down() {
+  int step_down(Instant end_of_grace) {
     const Instant deadline = std::chrono::steady_clock::now() + kTimeToStepDown;
-    while (const std::optional<std::string> need = roles_.step_down()) {
-      if (std::chrono::steady_clock::now() < deadline && !signals_.wait(200ms)) continue;
+    for (u32 looks = 1; const std::optional<std::string> need = roles_.step_down(); ++looks) {
+      const Instant now = std::chrono::steady_clock::now();
+      const bool has_time = now < deadline || (looks < kLooksToStepDown && now < end_of_grace);
+      if (has_time && !signals_.wait(200ms)) continue;
       display_.notify(fmt::format("this machine stops, though {}; keep its disk, and start it again", *need));
       return 1;
     }

@@ -10,6 +10,8 @@ from cluster import PATIENCE_S, assert_published, eventually, tickgrid
 from harness import golden
 from hotspot import steady_fire
 from machines import machine_name
+from test_etcd_votes import await_seated
+from test_restored_machine import LAGGING, NEWEST, RESTORED, take_snapshot
 
 
 def chunks_of(cluster, number):
@@ -73,11 +75,41 @@ def test_a_head_is_drained_only_while_the_others_go_on_without_it(machines, tmp_
     options = {"no_workers": heads, "no_store": heads, "coordinators": heads, "gateways": gateway}
     cluster = machines(steady_fire(1_000_000, radius=30).write(tmp_path), 6, threads=1, **options)
     cluster.start(*range(6))
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
     eventually("a leader", lambda: "running" in tickgrid("status", "--cluster", cluster.cluster, "--json").stdout)
     cluster.nodes[0].terminate()
     cluster.await_exit(0)
     assert "drained; this machine stops" in cluster.said(0)
     assert_is_needed(cluster, 1, "etcd has no sound majority without it")
+
+
+def test_a_head_is_not_drained_while_it_has_what_the_others_have_lost(machines, tmp_path, monkeypatch):
+    heads, worker = ",".join(map(machine_name, range(3))), machine_name(3)
+    options = {"no_workers": heads, "no_store": heads, "coordinators": worker, "threads": 1, "checkpoint_every": 0.2}
+    cluster = machines(steady_fire(1_000_000, radius=30).write(tmp_path), 6, tick_ms=20, **options)
+    cluster.start(*range(6))
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    tick = cluster.await_tick(3, "saved_tick")["tick"]
+    cluster.crash()
+    restore = take_snapshot(cluster)
+
+    cluster.start(RESTORED, NEWEST, 3, 4, 5)
+    cluster.await_tick(tick + 100, "saved_tick")
+    cluster.crash()
+
+    restore()
+    cluster.start(RESTORED, LAGGING, 3, 4, 5)
+    cluster.await_status("it to halt", lambda status: "etcd has lost" in status["reason"])
+
+    # Its etcd never opens the log, so that nothing can replace it.
+    idle_etcd = tmp_path / "etcd"
+    idle_etcd.write_text('#!/bin/sh\n[ "$1" = --version ] && exec etcd --version\nexec sleep 600\n')
+    idle_etcd.chmod(0o755)
+    monkeypatch.setenv("TICKGRID_ETCD", str(idle_etcd))
+    cluster.forget_disks(NEWEST)
+    cluster.start(NEWEST)
+    eventually("its third start", lambda: cluster.said(NEWEST).count("its logs are in") == 3)
+    assert_is_needed(cluster, NEWEST)
 
 
 def test_the_last_coordinator_is_not_drained(machines, tmp_path):
@@ -89,7 +121,7 @@ def test_the_last_coordinator_is_not_drained(machines, tmp_path):
     assert_is_needed(cluster, 3, "no other coordinator leads")
 
 
-def assert_is_needed(cluster, number, why):
+def assert_is_needed(cluster, number, why=""):
     node = cluster.nodes.pop(number)
     node.terminate()
     assert node.wait(PATIENCE_S) == 1

@@ -60,6 +60,18 @@ std::vector<std::string> environment_for_etcd(const std::string& dialler_url) {
 /// twice.
 std::string heading_of(const EtcdSeat& seat) { return seat.name + "\n"; }
 
+std::optional<Standing> standing_of(const EtcdSeat& seat, const std::optional<Credentials>& credentials) {
+  const std::string answer = Beacon::read(seat.beacon, credentials);
+  const std::string heading = heading_of(seat);
+  return answer.starts_with(heading) ? parse_standing(answer.substr(heading.size())) : std::nullopt;
+}
+
+WalReading what_can_be_read(const EtcdDisk& disk) try {
+  return disk.read_log();
+} catch (const std::exception&) {
+  return {};
+}
+
 class EtcdJob final : public Service {
  public:
   explicit EtcdJob(EtcdJobOptions options)
@@ -268,10 +280,7 @@ class EtcdJob final : public Service {
   }
 
   std::optional<Standing> ask(const EtcdSeat& seat) const {
-    if (&seat == &seat_) return standing();
-    const std::string answer = Beacon::read(seat.beacon, options_.credentials);
-    const std::string heading = heading_of(seat);
-    return answer.starts_with(heading) ? parse_standing(answer.substr(heading.size())) : std::nullopt;
+    return &seat == &seat_ ? standing() : standing_of(seat, options_.credentials);
   }
 
   AllStandings ask_everybody() const {
@@ -652,5 +661,17 @@ class EtcdJob final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> etcd_job(EtcdJobOptions options) { return std::make_unique<EtcdJob>(std::move(options)); }
+
+bool do_others_hold_its_log(const EtcdJobOptions& member) {
+  const WalReading log = what_can_be_read(EtcdDisk(member.folder));
+  const Standing own{.committed = log.committed, .term_starts = log.term_starts};
+  std::size_t holders = 0;
+  for (std::size_t seat = 0; seat < member.seats.size(); ++seat) {
+    if (seat == member.own_seat) continue;
+    const std::optional<Standing> other = standing_of(member.seats[seat], member.credentials);
+    if (other && !has_lost(*other, own)) ++holders;
+  }
+  return holders > member.seats.size() / 2;
+}
 
 }  // namespace tickgrid
