@@ -57,9 +57,10 @@ void Leader::handle(Instant now, Received received) {
                  [&](StoreBeat& beat) {
                    cross_check(beat);
                    weigh_strangers();
-                   if (doubt_) return;
+                   if (doubt_ || notary_.keeps_waiting(beat)) return;
+                   if (notary_.is_new(beat)) refuse_waiting_trust(beat.location.id);
                    if (notary_.is_new(beat) && context_.begun()) call_roll(now);
-                   notary_.hear(beat);
+                   notary_.hear(now, beat);
                    if (notary_.trusts_log()) custodian_.hear(beat);
                  },
                  [&](ChunkAck& ack) {
@@ -203,7 +204,8 @@ bool Leader::handle(Instant now, const TransactionResult& result) {
 void Leader::call_roll(Instant now) {
   notary_.call_roll(now);
   for (auto& [key, request] : requests_) {
-    const bool rests_on_log = !std::holds_alternative<Command::Drain>(request.action);
+    const bool rests_on_log = !std::holds_alternative<Command::Drain>(request.action) &&
+                              !std::holds_alternative<Command::TrustLog>(request.action);
     if (rests_on_log && !request.is_told) request.reply.reset();
   }
 }
@@ -232,8 +234,11 @@ Instant Leader::advance(Instant now) {
       herald_.feed(status(now));
     }
   }
-  if (auto transaction = context_.log.next_transaction(context_.roll))
-    context_.etcd.submit(now, *std::move(transaction));
+  if (context_.log.has_transaction()) {
+    // A standby takes over from a leader that hears fewer processes, and to hear is of no use without being heard.
+    const u32 heard = notary_.is_unheard() ? 0 : context_.roll.heard_lately();
+    context_.etcd.submit(now, context_.log.next_transaction(heard).value());
+  }
   return std::min(upload, next_review_);
 }
 
