@@ -21,7 +21,8 @@ constexpr Duration kSignalSpread = 2s;
 constexpr Duration kTimeToObey = 2 * kLinger;
 /// Several times what an election in etcd and a takeover need.
 constexpr Duration kTimeToStepDown = 10s;
-/// On slow disks each look at etcd takes seconds, and so do those. It takes this many before it gives up, within its grace.
+/// On slow disks each look at etcd takes seconds, and so do those. It takes this many before it gives up, within its
+/// grace.
 constexpr u32 kLooksToStepDown = 10;
 
 /// When the others will have obeyed the stop that this file records. A clock that was set back adds nothing to the
