@@ -69,8 +69,12 @@ std::optional<Standing> standing_of(const EtcdSeat& seat, const std::optional<Cr
   return answer.starts_with(heading) ? parse_standing(answer.substr(heading.size())) : std::nullopt;
 }
 
-WalReading what_can_be_read(const EtcdDisk& disk) try { return disk.read_log(); } catch (const std::exception&) {
-  return {};
+WalReading what_can_be_read(const EtcdDisk& disk) {
+  try {
+    return disk.read_log();
+  } catch (const std::exception&) {
+    return {};  // A dead disk has nothing left to lose.
+  }
 }
 
 class EtcdJob final : public Service {
