@@ -48,10 +48,10 @@ def eventually(what, probe):
 def processes_in(folder):
     """The pids of all processes that descend from a Cluster in this folder, whoever their parent is now."""
     mark, found = f"TICKGRID_TEST={folder}\0".encode(), []
-    for environment in Path("/proc").glob("[0-9]*/environ"):
+    for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            if mark in environment.read_bytes():
-                found.append(int(environment.parent.name))
+            if mark in (process / "environ").read_bytes():
+                found.append(int(process.name))
     return found
 
 
