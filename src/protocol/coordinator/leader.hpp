@@ -84,6 +84,8 @@ class Leader {
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);
   std::optional<CommandReply> serve(u64 number, const Request& request);
+  /// Until that is given, the run is not at rest, or the gateway might exit before it.
+  bool owes_answer_to_stop() const;
   /// Whether the intent, as it is now, can no longer be lost.
   bool is_intent_witnessed() const;
   std::optional<CommandReply> trust_log(const Request& request);

@@ -12,10 +12,13 @@ using Outcome = CommandReply::Outcome;
 constexpr Duration kRememberFor = 10s;
 constexpr std::size_t kMostRequests = 16'384;
 
-bool relies_on_saved_tick(const Command::Action& action) {
+bool is_stop(const Command::Action& action) {
   const auto* intent = std::get_if<Intent>(&action);
-  return std::holds_alternative<Command::Save>(action) || std::holds_alternative<Command::Suspend>(action) ||
-         (intent != nullptr && *intent == Intent::stop);
+  return std::holds_alternative<Command::Suspend>(action) || (intent != nullptr && *intent == Intent::stop);
+}
+
+bool relies_on_saved_tick(const Command::Action& action) {
+  return std::holds_alternative<Command::Save>(action) || is_stop(action);
 }
 
 }  // namespace
@@ -107,6 +110,11 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
           [&](const Command::Suspend&) { return settle(intents_.intent() != Intent::stop); },
       },
       request.action);
+}
+
+bool Leader::owes_answer_to_stop() const {
+  const auto is_owed = [](const auto& entry) { return is_stop(entry.second.action) && !entry.second.is_told; };
+  return context_.books().intent == Intent::stop && std::ranges::any_of(requests_, is_owed);
 }
 
 bool Leader::is_intent_witnessed() const {

@@ -42,13 +42,14 @@ Status Leader::status(Instant now) const {
   if (reason.empty() && phase == RunPhase::running) reason = describe_slow_members(context_.etcd.slow_members());
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
+  const bool rests = recovery_.may_be_cold()
+                         ? is_stopped_at_start() && is_intent_witnessed()
+                         : (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held;
   Status status{.phase = phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
                 .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
-                .at_rest = recovery_.may_be_cold()
-                               ? is_stopped_at_start() && is_intent_witnessed()
-                               : (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held,
+                .at_rest = rests && !owes_answer_to_stop(),
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
