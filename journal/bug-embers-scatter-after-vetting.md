@@ -25,5 +25,8 @@ Embers land where nothing has ignited, so the forecast probably takes their sudd
 That tester also found that a worker reports no sent messages from when it loads a checkpoint until it has stepped a tick. So a full run that was started again while paused accepted a
 disc that it had refused before, and then halted for 10 s.
 
+The second part of the fix also refused the smallest inputs while a fire's own messages were heavy, which failed `test_fault_memory.py` in CI. So the messages now leave room
+for an input of up to a sixteenth of the capacity, if the tiles do. A series of such inputs can again fill the cluster, which then halts and asks for workers.
+
 **The cost.** `WorkerBeat` has a new field. The trial takes twice as long. A sample's messages share fewer blocks than the whole input's, so some inputs that would have fitted are refused:
 in one setting that had run well, the largest radius fell by half.

@@ -13,6 +13,8 @@ namespace {
 
 using Outcome = CommandReply::Outcome;
 
+constexpr u64 kCapacityPerSmallInput = 16;
+
 u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
 /// The balancer cannot plan for where messages will arrive, so their load gets the same margin as after an overflow.
@@ -162,6 +164,7 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
                  .message_share = context.roll.message_share().value_or(kUsualMessageShare),
                  .needed_through = context.scenario.ticks - 1};
   u64 taken_bytes = 0;
+  u64 message_bytes = 0;
   std::vector<WorkerCapacity> workers;
   for (const auto& [id, heard] : context.roll.workers()) {
     const WorkerBeat& beat = heard.beat;
@@ -171,7 +174,8 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
     room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, beat.most_input_bytes, beside_tiles});
     room.capacity_bytes += beat.capacity_bytes;
     workers.push_back({.id = id, .capacity_bytes = beat.capacity_bytes});
-    if (beat.generation == schedule.generation()) taken_bytes += held_bytes + with_margin(beat.message_load_bytes);
+    taken_bytes += held_bytes;
+    if (beat.generation == schedule.generation()) message_bytes += with_margin(beat.message_load_bytes);
   }
   u64 growth_bytes = 0;
   for (const Reservation& reserved : context.books().reservations) {
@@ -181,7 +185,10 @@ std::optional<InputRoom> find_input_room(const LeaderContext& context) {
   }
   room.growth_bytes = minus(kMostGrowthFactor * room.capacity_bytes, taken_bytes + growth_bytes);
   room.workers = workers.size();
-  room.free_bytes = MemoryFit(double(taken_bytes), workers).free_bytes();
+  const auto free_beside = [&](u64 bytes) { return MemoryFit(double(bytes), workers).free_bytes(); };
+  // The messages' load is a generous estimate, so it shuts out no input that is small beside the cluster.
+  const u64 small_bytes = std::min(free_beside(taken_bytes), room.capacity_bytes / kCapacityPerSmallInput);
+  room.free_bytes = std::max(free_beside(taken_bytes + message_bytes), small_bytes);
   return room;
 }
 
