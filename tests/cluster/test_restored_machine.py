@@ -69,9 +69,8 @@ def test_the_run_resumes_once_the_newest_disk_is_back(machines, tmp_path, first,
     cluster.crash()
 
     restore()
-    (cluster.data(first) / "processes.json").unlink()
     cluster.start(first)
-    eventually("its member to run", lambda: '"etcd"' in read_if_there(cluster.data(first) / "processes.json"))
+    eventually("its member to wait", lambda: "hears no majority" in cluster.said(first))
     cluster.start(second)
     eventually("it to be noticed", lambda: "so its machine has been restored" in cluster.said(RESTORED))
     cluster.start(NEWEST)
@@ -136,7 +135,3 @@ def test_a_member_that_has_long_been_alone_compares_its_log_before_it_meets_the_
     cluster.await_status("it to be back", lambda status: status["state"] == "running" and status["tick"] > tick)
     cluster.kill(2)
     add_input(cluster, EARLY)
-
-
-def read_if_there(path):
-    return path.read_text() if path.exists() else ""
