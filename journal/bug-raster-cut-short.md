@@ -8,3 +8,6 @@
 **Fix.** Such a file must have room for its pixels, also under a mosaic. For netCDF that is only a lower bound: it misses a cut that is smaller than the file's header and other variables. A refusal is put on one line.
 
 **Test.** `test_a_raster_that_was_cut_short_is_refused`. **Cost.** An ENVI file whose writer left its last zeros out is refused too.
+
+**A sound raster was refused.** If an ENVI copy lay beside an `.asc`, GDAL opened its `.prj` with the copy's header, and that was "cut short". Found by a tester of the fix.
+Sidecars are no longer measured. `test_a_sidecar_is_not_taken_for_an_envi_raster_that_was_cut_short` fails without that.

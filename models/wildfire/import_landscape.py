@@ -763,8 +763,7 @@ def bytes_at(name, offset, count):
 def require_whole(dataset):
     """ENVI and classic netCDF read as zeros beyond the end of the file, which must at least have room for the pixels."""
     driver, name, start = dataset.GetDriver().ShortName, (dataset.GetFileList() or [""])[0], 0
-    # ENVI's statistics lie beside the raster, and GDAL opens them with its header.
-    if driver == "ENVI" and not name.lower().endswith(".sta"):
+    if driver == "ENVI":
         header = dataset.GetMetadata("ENVI")
         start = int(re.match(r"\d*", header.get("header_offset", ""))[0] or 0)
         name = f"/vsigzip/{name}" if header.get("file_compression") == "1" else name
@@ -778,7 +777,7 @@ def require_whole(dataset):
 
 def files_of_rasters(names):
     """With their sidecars, and the rasters under mosaics. A name that is no file's prevents caching."""
-    seen, pending = set(), list(names)
+    seen, sidecars, pending = set(), set(), list(names)
     while pending:
         if (name := pending.pop()) in seen:
             continue
@@ -786,7 +785,11 @@ def files_of_rasters(names):
         # It may be a sidecar, or a part of a mosaic that is missing.
         with suppress(RuntimeError):
             dataset = gdal.Open(name)
-            require_whole(dataset)
+            # GDAL opens any file as ENVI if a header of its name lies beside it.
+            if name not in sidecars:
+                require_whole(dataset)
+            if dataset.GetDriver().ShortName != "VRT":
+                sidecars.update((dataset.GetFileList() or [])[1:])
             pending += parts_of(dataset)
     return set(map(file_on_disk, seen))
 

@@ -320,3 +320,10 @@ def test_a_raster_that_was_cut_short_is_refused(land, name):
     os.truncate(path, path.stat().st_size * 3 // 4)
     done = tickgrid("reference", scenario)
     assert done.returncode == 2 and "wildfire.landscape" in done.stderr and path.name in done.stderr, done.stderr
+
+
+def test_a_sidecar_is_not_taken_for_an_envi_raster_that_was_cut_short(land):
+    layers = {"fuel": land.layers()["fuel"]}
+    for name, driver in {"copy.asc": "AAIGrid", "copy.dat": "ENVI"}.items():
+        gdal.Translate(str(land.folder / name), str(land.folder / layers["fuel"]), format=driver)
+    assert (imported_ground(land, {"fuel": "copy.asc"}) == imported_ground(land, layers)).all()
