@@ -26,5 +26,10 @@ Two tests demanded what has been given up. In transcript 57 the store that retur
 they could never answer. The run halted, and `trust-log` was refused. A new store that the log does not list is now ignored until most of the listed ones are heard, before which it could
 not be listed anyway (transcript 192). A listed store that returns still has the roll called, so the run may then need more stores, or the operator's word.
 
+Found by a tester of that mend, on real processes: a machine that joined within 2.5 s of the loss still halted the run, since the lost stores were still on the roll. A new store now waits until most
+listed ones have been heard after it, which delays its listing by a heartbeat or two (transcript 201). Only a loss between that and the answers to the roll call still halts the run.
+A listed store cannot be ignored so. Say that the leader was suspended beside three stores of seven, the other four went on and lost power, and one of their machines came back with old disks of etcd
+and its store. The start of that store is the only sign that the leader gets, and it looks like any restart (`tests/known_issues/test_three_of_seven.py`).
+
 The same tester lost saved ticks and inputs through a `trust-log` that was true when it was given. It now waited for etcd, and was taken seconds later for a machine that had been restored meanwhile.
 A word that is waiting is now refused as soon as a store is heard that may have an old disk (transcript 191).

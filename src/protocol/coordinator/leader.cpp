@@ -57,7 +57,7 @@ void Leader::handle(Instant now, Received received) {
                  [&](StoreBeat& beat) {
                    cross_check(beat);
                    weigh_strangers();
-                   if (doubt_ || notary_.keeps_waiting(beat)) return;
+                   if (doubt_ || notary_.keeps_waiting(now, beat)) return;
                    if (notary_.is_new(beat)) refuse_waiting_trust(beat.location.id);
                    if (notary_.is_new(beat) && context_.begun()) call_roll(now);
                    notary_.hear(now, beat);
@@ -236,7 +236,8 @@ Instant Leader::advance(Instant now) {
   }
   if (context_.log.has_transaction()) {
     // A standby takes over from a leader that hears fewer processes, and to hear is of no use without being heard.
-    const u32 heard = notary_.is_unheard() ? 0 : context_.roll.heard_lately();
+    // One that is in doubt calls no store, and so can expect no answers.
+    const u32 heard = !doubt_ && notary_.is_unheard() ? 0 : context_.roll.heard_lately();
     context_.etcd.submit(now, context_.log.next_transaction(heard).value());
   }
   return std::min(upload, next_review_);

@@ -16,6 +16,8 @@ constexpr std::size_t kMostClaims = 64;
 /// Well below the time for which a standby lets the head stand still.
 constexpr Duration kAnswersDueIn = 200ms;
 constexpr Duration kCallAgainAfter = 2s;
+/// If the stores hear no coordinator, the lead changes hands this often.
+constexpr Duration kLongestRollCall = 10s;
 
 std::size_t count_stores(const LeaderContext& context, auto&& counts) {
   return std::ranges::count_if(context.books().stores, counts);
@@ -57,10 +59,12 @@ bool Notary::awaits_answers(Instant now) const { return !trusted_ && now - calle
 
 bool Notary::is_unheard() const {
   const auto& roll = context_.roll.stores();
-  const auto ignores_calls = [&](const auto& answer) {
-    return roll.contains(answer.first) && roll.at(answer.first).beat_at - answer.second > kCallAgainAfter + kDeadAfter;
+  const auto ignores_calls = [&](const auto& store) {
+    const auto& [id, heard] = store;
+    if (!answered_.contains(id)) return !trusted_ && heard.beat_at - called_at_ > kLongestRollCall;
+    return heard.beat_at - answered_.at(id) > kCallAgainAfter + kDeadAfter;
   };
-  return trusted_ && std::cmp_greater(2 * std::ranges::count_if(answered_, ignores_calls), roll.size());
+  return std::cmp_greater(2 * std::ranges::count_if(roll, ignores_calls), roll.size());
 }
 
 const StoreBeat* Notary::answer_of(StoreId store) const {
@@ -158,9 +162,18 @@ bool Notary::is_new(const StoreBeat& beat) const {
   return !beat.is_current && (known == newcomers_.end() || known->second.incarnation != beat.incarnation);
 }
 
-bool Notary::keeps_waiting(const StoreBeat& beat) const {
+bool Notary::keeps_waiting(Instant now, const StoreBeat& beat) {
   const bool is_listed = std::ranges::count(context_.books().stores, beat.location.id, &StoreLocation::id) > 0;
-  return is_new(beat) && !is_listed && trusted_ && context_.begun() && !is_witnessed(LogIndex{});
+  if (!is_new(beat) || is_listed || !trusted_ || !context_.begun()) return false;
+  // Stores that have just been lost are still on the roll.
+  const Instant since = waiting_since_.try_emplace(beat.location.id, now).first->second;
+  const auto& roll = context_.roll.stores();
+  const auto is_up = [&](const StoreLocation& store) {
+    return roll.contains(store.id) && roll.at(store.id).beat_at >= since;
+  };
+  if (2 * count_stores(context_, is_up) <= context_.books().stores.size()) return true;
+  waiting_since_.erase(beat.location.id);
+  return false;
 }
 
 void Notary::note_newcomer(const StoreBeat& beat) {
@@ -244,6 +257,7 @@ void Notary::hold_back_new_stores(Entry& entry) const {
     if (std::holds_alternative<Retirement>(change)) return !is_open && able < kCopies;
     const auto* store = std::get_if<StoreLocation>(&change);
     if (store == nullptr || std::ranges::count(listed, store->id, &StoreLocation::id) > 0) return false;
+    if (roll.contains(store->id) && is_new(roll.at(store->id).beat)) return true;
     return !is_open || (was_ever_witnessed(context_.books()) && !has_witnessed(context_, store->id, LogIndex{1}));
   });
 }

@@ -23,7 +23,7 @@ class Notary {
   void call_roll(Instant now);
   /// Whether the log is not trusted, but the roll was called so lately that the answers may just be on their way.
   bool awaits_answers(Instant now) const;
-  /// Whether most of the stores that it hears have stopped answering, so that what it sends does not seem to arrive.
+  /// Whether most of the stores that it hears do not answer, so that what it sends does not seem to arrive.
   bool is_unheard() const;
   /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few.
   bool take_operators_word();
@@ -38,7 +38,7 @@ class Notary {
   bool is_new(const StoreBeat& beat) const;
   /// Whether that process is ignored for now. It could not be listed while most listed stores are away, and a roll call
   /// for it would only keep the others from carrying on without them.
-  bool keeps_waiting(const StoreBeat& beat) const;
+  bool keeps_waiting(Instant now, const StoreBeat& beat);
   void hear(Instant now, const StoreBeat& beat);
   /// Call when etcd has confirmed a write, unless the log is in doubt.
   void confirmed();
@@ -91,6 +91,8 @@ class Notary {
   std::map<StoreId, Instant> answered_;
   std::deque<Claim> claims_;
   std::map<StoreId, Newcomer> newcomers_;
+  /// When each store that is kept waiting was first heard.
+  std::map<StoreId, Instant> waiting_since_;
 };
 
 }  // namespace tickgrid
