@@ -8,6 +8,7 @@
 
 #include "io/process/beacon.hpp"
 #include "io/process/etcd_exit.hpp"
+#include "io/process/etcd_lead.hpp"
 #include "io/process/etcd_scrubber.hpp"
 #include "io/process/etcd_standing.hpp"
 #include "protocol/coordinator/log_copy.hpp"
@@ -32,6 +33,8 @@ constexpr u64 kLooksLeftOut = 30;
 constexpr Duration kCallPatience = 500ms;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
+/// A leader that steps down stays away for this long, since its log is the longest and it would be elected again.
+constexpr Duration kTimeToElect = 2s;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 
@@ -69,12 +72,14 @@ class EtcdJob final : public Service {
         lot_(disk_.lot()),
         memory_(options_.remembers_disk ? StampMemory(options_.cluster + "-" + seat_.name) : StampMemory()),
         scrubber_(every_member(), options_.own_seat, disk_),
+        lead_(every_member(), options_.own_seat),
         may_refound_(options_.may_refound),
         is_excused_(options_.trusts_disk),
         beacon_(options_.listen_beacon, options_.credentials,
                 [this] { return heading_of(seat_) + to_text(standing()); }) {}
 
   std::optional<Invocation> prepare(const std::stop_token& stop) override try {
+    if (std::exchange(has_stepped_down_, false)) sleep_for(kTimeToElect, stop);
     served_ = false;
     is_stopped_ = false;
     has_noted_run_ = false;
@@ -131,7 +136,7 @@ class EtcdJob final : public Service {
   };
 
   bool may_go_on() {
-    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket()) return false;
+    if (disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -143,6 +148,15 @@ class EtcdJob final : public Service {
     if (options_.remembers_disk) listen_to_the_others();
     is_rotten_ = must_rejoin();
     return !is_rotten_;
+  }
+
+  bool must_step_down() {
+    const EtcdLead::Finding finding = lead_.poll();
+    if (finding == EtcdLead::Finding::passed_on) say("has a slow disk, and has passed the lead to another member");
+    if (finding != EtcdLead::Finding::stuck) return false;
+    say("leads, but gets its writes to too few members, and stops so that the others elect another leader");
+    has_stepped_down_ = true;
+    return true;
   }
 
   /// Only while etcd is not running. It is never started on a damaged log, which it might cut short and then vote with.
@@ -248,10 +262,11 @@ class EtcdJob final : public Service {
 
   Standing standing() const {
     const WalReading reading = log();
-    // A survivor may have been put back without its stamp, and the others must not found a cluster beside its own.
-    const bool is_survivor = may_refound_ && reading.position.term > kFoundingTerm;
+    // The first stamp comes after the first writes, and a survivor may have been put back without its own. The others
+    // must not found a cluster beside either.
+    const bool has_seen_an_election = reading.position.term > kFoundingTerm;
     std::error_code unreadable;
-    return {.blank = !disk_.stamp_ms() && !is_survivor,
+    return {.blank = !disk_.stamp_ms() && !has_seen_an_election,
             .cleared = cleared_,
             .served = served_,
             .joining = is_leaving_ || disk_.is_joining(),
@@ -522,7 +537,7 @@ class EtcdJob final : public Service {
   bool win_vote() {
     // A learner refuses this call.
     if (admin_of(seat_).healthy()) {
-      disk_.set_joining(false);
+      end_joining();  // The answer to its promotion may have come too late.
       cleared_ = true;
       is_excused_ = false;
       failed_starts_ = 0;
@@ -540,13 +555,18 @@ class EtcdJob final : public Service {
     try {
       if (const auto self = find_self(others().members()); self && self->learner) {
         others().promote(self->id);
-        disk_.set_joining(false);
-        say("has caught up, and votes again");
+        end_joining();
       }
     } catch (const EtcdError&) {
       // It has not caught up yet, or there is no quorum just now.
     }
     return false;
+  }
+
+  void end_joining() {
+    const bool was_joining = disk_.is_joining();
+    disk_.set_joining(false);
+    if (was_joining) say("has caught up, and votes again");
   }
 
   Invocation as_seated(const std::string& state) const {
@@ -619,12 +639,14 @@ class EtcdJob final : public Service {
   std::optional<i64> stamp_ms_;
   StampMemory memory_;
   EtcdScrubber scrubber_;
+  EtcdLead lead_;
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
   /// It was this supervisor that ended the running etcd.
   bool is_stopped_ = false;
   /// It did so for take_over_tail().
   bool is_taker_ = false;
+  bool has_stepped_down_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
