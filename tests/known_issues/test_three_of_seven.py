@@ -20,6 +20,7 @@ run for 5s
 restart {store}
 run until etcd commits Retirement
 run until Tick
+expect no etcd commits Alarm
 """
 
 
@@ -29,4 +30,4 @@ def test_three_stores_of_seven_carry_on_though_a_listed_one_restarts(tmp_path, s
     story = tmp_path / "story.txt"
     story.write_text(STORY.format(scenario=ROOT / "tests/transcripts/scenarios/one-fire.toml", store=store))
     result = subprocess.run([Path(TICKGRID).with_name("transcripts"), story], capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr[-200:]
+    assert result.returncode == 0, result.stdout[-200:]
