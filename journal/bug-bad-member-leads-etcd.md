@@ -18,10 +18,16 @@ The coordinator names a member that has answered three times as slowly as a majo
 
 Now the lead moves within 5 s, the run catches up, and the member is named a few seconds later. Lost packets halt the run for 4 to 7 s.
 
+At first this stopped a sound leader in two cases. Found by a second reader. Under `up` the checks dialled the listed ports, so another user's flood of those
+made the followers seem out of reach. They now dial the sockets. And the only voter after a refounding was stopped while its learner caught up. A leader is now
+stopped only if the other voters could elect one (`test_a_flood_of_the_followers_ports_does_not_stop_the_leader`, `test_a_survivor_is_not_stopped_while_nobody_else_could_lead`).
+
 **Tests.** `test_etcd_slow_disk.py`, `test_a_leader_that_loses_its_large_packets_steps_down` and `SlowEtcdTest`. Without the fix, a chance election can let the second pass on a busy machine.
 
 **Cost.** Each second the leader's supervisor reads its member's metrics, and asks every member for its status. While etcd is slow, a lost request is repeated after
 up to 600 ms. `slow_machines` has the new cause `etcd`. The tests need strace.
+If Raft works but a `node` can make no new connection to most members' port 4, its sound leader is stopped, ever more rarely. With that port closed between the
+three machines for 30 s, there were four elections, and the longest wait for a tick was 0.54 s.
 
 **Still open.** A leader whose link is slow but answers within 2 s keeps the lead, and is not named: at 0.5 Mbit/s the run made 6 ticks a second.
 From where it stands, that looks the same as slow links of the others, so the followers would have to judge. (`test_slow_link_leads_etcd.py`)

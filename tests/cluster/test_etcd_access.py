@@ -5,7 +5,8 @@ import os
 import socket
 import ssl
 import subprocess
-from contextlib import suppress
+import time
+from contextlib import ExitStack, suppress
 
 import pytest
 from cluster import PATIENCE_S, TINY, eventually, tickgrid
@@ -14,6 +15,18 @@ from local_etcd import OwnersClient
 from test_http_overload import is_closed
 from test_etcd_members import Etcd, call, encode
 
+# Begins one handshake after another, and finishes none.
+FLOOD = """
+import collections, contextlib, socket, ssl, sys
+hello, held = ssl.MemoryBIO(), collections.deque(maxlen=900)
+with contextlib.suppress(ssl.SSLError):
+    ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello, server_hostname="etcd").do_handshake()
+hello = hello.read()
+while True:
+    with contextlib.suppress(OSError):
+        held.append(socket.create_connection((sys.argv[1], int(sys.argv[2])), 0.05))
+        held[-1].send(hello)
+"""
 EVERY_KEY = json.dumps({"key": encode("\0"), "range_end": encode("\0")})
 WEB_PAGE = {"Origin": "http://page.example", "Content-Type": "text/plain"}
 NOBODY = 65534
@@ -94,3 +107,14 @@ def test_another_user_reaches_neither_its_peers_nor_its_files(etcd):
     attempts += [(read, folder / "credentials" / "member.key"), (read, folder / "0" / "member" / "snap" / "db")]
     for code, path in attempts:
         assert succeeds(code, path, 0) and not succeeds(code, path, NOBODY), path
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_a_flood_of_the_followers_ports_does_not_stop_the_leader(etcd):
+    with ExitStack() as stack:
+        for follower in etcd.leader_last()[:-1]:
+            command = ["/usr/bin/python3", "-c", FLOOD, *follower["address"].split(":")]
+            flood = stack.enter_context(subprocess.Popen(command, user=NOBODY, cwd="/"))
+            stack.callback(flood.kill)
+        time.sleep(10)  # until the guard has had enough, and then for as long as a leader is given
+    assert "gets its writes to too few members" not in etcd.cluster.complaints()

@@ -174,3 +174,20 @@ def test_nobody_founds_a_rival_beside_a_survivor_without_its_stamp(up, tmp_path)
     eventually("failed starts", has_failed_often)
     etcd.mend(survivor)
     etcd.assert_nothing_lost()
+
+
+def test_a_survivor_is_not_stopped_while_nobody_else_could_lead(up, tmp_path):
+    etcd = FaultyEtcd(up, tmp_path)
+    etcd.cluster.await_state("finished")
+    etcd.await_whole()
+    await_seated(member["data_dir"] for member in etcd.members())
+    members = etcd.members()
+    etcd.cluster.crash()
+    *lost, survivor = sorted(members, key=lambda member: last_entry(member["data_dir"])[0])
+    lose(lost, tmp_path)
+    for member in lost:
+        etcd.fail_starts(member, "hangs")  # as a learner is silent until it has fetched the database
+    etcd.start(refound_etcd=True)
+    eventually("a write", etcd.write)
+    time.sleep(6)  # a leader is stopped after 2 to 4 s
+    assert "gets its writes to too few members" not in etcd.cluster.complaints()

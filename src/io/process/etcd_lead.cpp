@@ -59,6 +59,7 @@ bool EtcdLead::is_stuck_at(u64 committed) {
   }
   // Nobody may have asked for a write meanwhile.
   if ((own.healthy() && reaches_a_majority()) || !own.status(0).value_or(EtcdStatus()).leads) return false;
+  if (!can_be_replaced()) return false;
   times_stuck_ = std::min(times_stuck_ + 1, kMostDoublings);
   stuck_at_ = began;
   return true;
@@ -74,6 +75,14 @@ bool EtcdLead::reaches_a_majority() const {
   }
   const auto reached = 1 + std::ranges::count_if(calls, [](std::future<bool>& call) { return call.get(); });
   return std::cmp_greater_equal(reached, members_needed(etcd_.endpoints.size()));
+}
+
+/// While members rejoin, as after a refounding, the others may have too few votes to elect anybody.
+bool EtcdLead::can_be_replaced() const try {
+  const auto voters = std::ranges::count(admin_of(member_).members(), false, &EtcdMember::learner);
+  return voters - 1 > voters / 2;
+} catch (const EtcdError&) {
+  return false;
 }
 
 bool EtcdLead::passes_on_for_its_disk() {
@@ -112,7 +121,8 @@ bool EtcdLead::pass_to(std::size_t heir) const try {
 }
 
 EtcdAdmin EtcdLead::admin_of(std::size_t member) const {
-  return EtcdAdmin({.endpoints = {etcd_.endpoints[member]}, .credentials = etcd_.credentials}, kCallPatience);
+  return EtcdAdmin({.endpoints = {etcd_.endpoints[member]}, .credentials = etcd_.credentials, .sockets = etcd_.sockets},
+                   kCallPatience);
 }
 
 }  // namespace tickgrid

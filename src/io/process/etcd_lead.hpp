@@ -29,6 +29,7 @@ class EtcdLead {
   Finding check();
   bool is_stuck_at(u64 committed);
   bool reaches_a_majority() const;
+  bool can_be_replaced() const;
   bool passes_on_for_its_disk();
   /// The mean since it was last asked. It is nothing if the member does not answer, or has not synced meanwhile.
   std::optional<Duration> sync_time_of(std::size_t member);
