@@ -76,6 +76,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A leader that had been cut off went on with a log that had gone back](bug-leader-returns-to-old-disks.md)
 - [Members of etcd whose log files were gone voted with empty logs](bug-member-votes-with-an-empty-log.md)
 - [A new run began although a store showed that there had been one](bug-new-run-beside-a-witness.md)
+- [Raft replaced the only log that a halted run could be mended from](bug-newest-log-replaced.md)
 - [A minority of old disks made a run diverge in silence](bug-old-witnesses.md)
 - [A passing read error made the run give up its saved tick, and delete it](bug-read-error-deletes-saved-tick.md)
 - [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)
@@ -108,6 +109,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The import misread elevations and slopes](bug-import-misreads-heights.md)
 - [The import misread mirrored, turned and transparent rasters, and dates](bug-import-misreads-layouts.md)
 - [A raster's overviews were imported in place of its pixels](bug-import-reads-overviews.md)
+- [Python took a key of 0 for no key](bug-key-of-zero.md)
 - [A new gateway could say that the run had one tick](bug-last-tick-zero.md)
 - [The map drew marks, tiles and longitudes in the wrong place](bug-map-misplaces-marks.md)
 - [The map showed an old picture as "running"](bug-map-shows-old-picture.md)
@@ -121,6 +123,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A retry from Python applied an input twice](bug-python-applies-input-twice.md)
 - [Python placed a longitude and latitude up to 1.8 km off](bug-python-misplaces-lon-lat.md)
 - [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
+- [A raster that was cut short was imported, or refused in words that meant nothing](bug-raster-cut-short.md)
 - [An input that was refused could be applied](bug-refused-input-applied.md)
 - [A save could name a tick older than one that the client had seen](bug-save-names-older-tick.md)
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
@@ -148,6 +151,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 - [A node that is away until the others have gone never exits](bug-absent-node-misses-the-end.md)
 - [A worker could not hold more than 127 GiB](bug-allocator-runs-out-of-mappings.md)
+- [A member with a bad disk or link kept the lead of etcd, and slowed or halted the run](bug-bad-member-leads-etcd.md)
 - [The balancer overlooked a worker that had become three times slower](bug-balancer-blinded.md)
 - [A node that ran nothing but etcd did not exit](bug-bare-node-misses-the-end.md)
 - [A folder that had lost both owner files stayed out until an operator came](bug-both-owner-files-lost.md)
@@ -170,6 +174,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A finished run refused queries without a reason](bug-finished-run-gives-no-reason.md)
 - [A finished run that could not load its last tick gave no reason](bug-finished-run-hides-its-shortage.md)
 - [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
+- [An empty disk founded a second etcd beside members that had no stamp yet](bug-founding-beside-unstamped-members.md)
 - [A cluster that had overflowed could not be saved or stopped](bug-full-cluster-never-stops.md)
 - [A node that met a full disk was never started again](bug-full-disk-is-no-mistake.md)
 - [Nothing was saved while the links were full](bug-full-links-starve-the-saving.md)
@@ -190,6 +195,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A large input log floods etcd, and nobody can lead again](bug-large-log-floods-etcd.md)
 - [A move of over 4 GiB hangs for ever](bug-large-move-hangs.md)
 - [The checker `late-worker` objected to a frame that was rightly sent again](bug-late-worker-checker-loses-count.md)
+- [A leader that nobody heard kept the lead](bug-leader-that-nobody-hears.md)
+- [A half-joined learner kept etcd from being founded again](bug-learner-blocks-refounding.md)
 - [A long step was blamed on the stores](bug-long-step-blamed-on-the-stores.md)
 - [A slow name server held up a supervisor, and a takeover](bug-lookups-were-forgotten.md)
 - [A worker whose reports alone were lost halted the run](bug-lost-reports.md)
@@ -231,7 +238,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
 - [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)
 - [A run that stood still was `running`, with no reason](bug-standstill-without-a-reason.md)
+- [A starved machine went unnamed if the others lost processor time too](bug-starved-among-the-busy.md)
 - [A stop was acknowledged after the last tick, and nothing exited](bug-stop-after-the-last-tick.md)
+- [`tickgrid stop` failed with "end of stream", though the run had stopped](bug-stop-outruns-its-answer.md)
 - [Faults of the stores got sound workers evicted](bug-stores-fault-evicts-workers.md)
 - [A tick stream that could not be served stayed alive for ever](bug-stream-that-hangs.md)
 - [A worker that restarted during a recovery got the share of its last process](bug-table-cut-for-a-dead-process.md)
