@@ -14,6 +14,8 @@ Level supported() {
   return avx512 ? Level::avx512 : Level::avx2;
 }
 
+/// TICKGRID_SIMD holds the program to a narrower instruction set. That gains only a check that all give the same bits,
+/// so it is off; set it to test a model (journal/hotspot-kernel.md).
 Level allowed() {
   const char* setting = std::getenv("TICKGRID_SIMD");
   const std::string_view name = setting != nullptr ? setting : "";

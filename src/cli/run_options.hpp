@@ -13,6 +13,9 @@ namespace tickgrid {
 struct RunOptions {
   std::optional<Tick> ticks;
   double tick_ms = in_ms(CoordinatorOptions().period);
+  /// `pause` gains quicker drains: 2.0 s against 4.6, in one run on 24 workers with capped links. It is off, since the
+  /// worst gap was then 1,314 ms against 120. Turn it on if a move must end soon and ticks may wait
+  /// (journal/cutover.md).
   CutoverMode cutover = CoordinatorOptions().cutover;
   bool balance = true;
   /// Spreads the grid before it has grown. On 300 workers that moved 3.0 times the state against 4.2, in one run each.
