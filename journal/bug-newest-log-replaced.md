@@ -15,6 +15,9 @@ a minute, or was frozen so long, is stopped until it can compare its log, becaus
 
 **Cost.** After a minute without a majority, a member needs about two seconds more to come back.
 
-**What is left.** The leader's database can still arrive first if the others have written for minutes and the member then meets them within a minute of its own
-start, or after a pause that its machine's clock did not count. An etcd of your own has no such guard.
-A second tester of this fix lost the log that way in two tries of three (`tests/known_issues/test_newest_log.py`).
+**A second way.** Another tester of this fix lost the log in two tries of three, by starting the newest member while it could not reach the others. So after any absence a member now
+starts only once it has heard a majority of the supervisors. If the others have a quorum but their supervisors do not answer, it copies its data aside first. The log was then kept in four tries of four.
+`test_the_run_resumes_once_the_newest_disk_is_back` shows the wait, and fails without it. It used to wait for the lone member to run, so it no longer covers stopping a restored member that is running.
+
+**What is left.** The leader's database can still arrive first after a pause that the machine's clock did not count, and an etcd of your own has no guard. And a log that was only copied
+aside has to be put back by hand, which `tests/known_issues/test_newest_log.py` shows.
