@@ -9,4 +9,5 @@ than the client had seen. Found by a tester of the clients.
 
 **Tests.** `test_a_gateway_that_has_just_lost_its_leader_does_not_say_what_there_is_not`; `OnlyAFeedThatAnswersALaterBeatIsNews`.
 
-**Cost.** Those answers take up to half a second, and get 503 while etcd or the leader is away. They cause no write to etcd. `GatewayBeat` and `Feed` have a number more, in wire version 12.
+**Cost.** Those answers wait for a write to etcd, and get 503 while etcd or the leader is away. At first they waited for the leader's next write, up to 200 ms, and
+`test_unread_answers_of_all_routes_share_one_bound` failed for it. Now a question causes one, and a gateway asks at most a hundred times a second. `GatewayBeat` and `Feed` have a number more, in wire version 12.

@@ -184,8 +184,9 @@ u64 Herald::feed_bytes(LogIndex from, LogIndex through) const {
 }
 
 bool Herald::needs_write() const {
-  return std::ranges::any_of(
-      readers_, [&](const auto& reader) { return reader.second.after_write > context_.log.writes_begun(); });
+  return std::ranges::any_of(readers_, [&](const auto& reader) {
+    return std::max(reader.second.after_write, reader.second.answering_write) > context_.log.writes_begun();
+  });
 }
 
 void Herald::publish(const Published& published) {

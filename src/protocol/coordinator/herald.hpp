@@ -23,7 +23,7 @@ class Herald {
   void publish(const Published& published);
   /// Sends each gateway whatever it has not been sent yet.
   void feed(const Status& status);
-  /// Whether a new gateway waits for proof that this process still leads.
+  /// Whether a gateway waits for proof that this process still leads.
   bool needs_write() const;
 
  private:
