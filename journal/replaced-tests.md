@@ -345,3 +345,8 @@ the same limits. And the planted bug `no-resend` must now be caught by `healthy`
 | The simulated operator and referee | Stricter for stores that were merely killed or replaced. It may now give the word where most stores are empty, which is [the cost of that fix](bug-empty-stores-confirm-any-log.md). No checker has a new excuse. Seeds with amnesia or a removed store draw other faults than before. |
 | `test_foreign_data.py`, which was expected to fail | Its second run is in `test_trusted_log.py`, and is stricter. Its lost owner files are in `test_lost_owner.py`. |
 | `test_restored_machine.py` | As strict for the case that was mended. It waits until the machines have heard each other, tries both orders of starting, and also compares the inputs. Its limit is now that of every cluster test, not 40 s. |
+
+## A member that was set aside a moment too soon
+
+`test_a_member_rots_while_the_leader_is_killed` looked whether the member had been set aside, then paused it and opened its database. If the supervisor set it aside in between, the
+file was gone and the test failed, although the system had done what it asks. It now looks again while the member is paused. Its faults, limits and demands are the same.

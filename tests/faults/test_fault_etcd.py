@@ -157,7 +157,7 @@ def test_a_member_rots_while_the_leader_is_killed(tmp_path):
     def rot_and_kill(member):
         with member.paused():
             time.sleep(0.05)  # signals take a moment
-            copies = flip_a_bit_after(member.disk / "etcd", b"606060,")
+            copies = not is_set_aside(member) and flip_a_bit_after(member.disk / "etcd", b"606060,")
         if copies:
             trial.leader().kill("coordinator")
             trial.having("worker")[0].kill("worker")
