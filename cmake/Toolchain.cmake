@@ -23,6 +23,8 @@ endif()
 option(TICKGRID_CHECK_ODR "Fail to link a program that violates the one-definition rule (needs g++)" OFF)
 if(TICKGRID_CHECK_ODR)
   set(CMAKE_CXX_FLAGS_RELEASE "-O0 -flto=auto")
+  # Unoptimised, a model's flattened step is one huge function, and wildfire's took over a quarter of an hour to compile.
+  add_compile_definitions(flatten=noinline)
   add_link_options(-Werror=odr -Werror=lto-type-mismatch)
 endif()
 
