@@ -50,6 +50,8 @@ def parse(words):
     # journal/queries.md has what that load costs.
     add("--forecasters", action="store_true", help="add the forecasters' load (hotspot only)")
     add("--share", default="0/1", metavar="I/N", help="of the forecasters, when N machines make the load together")
+    # It gains the figure for an input's delay, at a cost that was not measured. Off, so that the ticks are measured
+    # alone; turn it on for the target on inputs. It has no journal entry; docs/measuring.md defines the figure.
     add("--input-every", type=float, metavar="SECONDS", help="time inputs that change nothing (hotspot only)")
     for action, subject in {"kill": "ROLE", "scale": "WORKERS", "drain": "WORKER"}.items():
         add(f"--{action}", dest="events", action="append", default=[], type=event(action), metavar=f"{subject}@TICK")

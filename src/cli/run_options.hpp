@@ -13,14 +13,14 @@ namespace tickgrid {
 struct RunOptions {
   std::optional<Tick> ticks;
   double tick_ms = in_ms(CoordinatorOptions().period);
-  /// `pause` gains quicker drains: 2.0 s against 4.6, in one run on 24 workers with capped links. It is off, since the
-  /// worst gap was then 1,314 ms against 120. Turn it on if a move must end soon and ticks may wait
-  /// (journal/cutover.md).
+  /// `pause` gains quicker drains: 2.0 s against 4.6 on 24 workers with capped links, in one run each of two different
+  /// builds. It is off, since the worst gap was then 1,314 ms against 120. Turn it on if a move must end soon and ticks
+  /// may wait (journal/cutover.md). The third mode in that entry, `shadow`, is not in this program.
   CutoverMode cutover = CoordinatorOptions().cutover;
   bool balance = true;
-  /// Spreads the grid before it has grown. On 300 workers that moved 3.0 times the state against 4.2, in one run each.
-  /// Off, since a small grid is not worth spreading and spares replace lost workers. Turn it on if the fire will soon
-  /// need every worker, or to measure them all (journal/relief.md).
+  /// Spreads the grid before it has grown. On 300 workers that moved 3.0 times the state against 4.2, in one run each
+  /// of two different builds. Off, since a small grid is not worth spreading and spares replace lost workers. Turn it
+  /// on if the fire will soon need every worker, or to measure them all (journal/relief.md).
   bool use_all_workers = false;
   /// Forces needless moves, so that they can be tested and measured. It gains a run nothing and costs traffic, so it is
   /// off (0). Turn it on only for such trials (journal/cutover.md).

@@ -28,6 +28,8 @@ def assert_tables_sound(cluster, records):
 def test_valleys_120m(up):
     """One core needs minutes for all of it, so all but the 24 workers stop halfway unless TICKGRID_THOROUGH is set."""
     whole = golden_records(VALLEYS_120M)
+    # The switch gains the second half of the run on one worker and on three. Off for the minutes that this takes, which
+    # were not measured; turn it on after a change to how a worker steps its tiles. It has no journal entry.
     ticks = len(whole) if os.environ.get("TICKGRID_THOROUGH") else len(whole) // 2
     options = {"tick_ms": 0, "repartition_every": 1, "use_all_workers": True}
     few = [up(VALLEYS_120M, workers, name=f"on-{workers}", ticks=ticks, **options) for workers in (1, 3)]
