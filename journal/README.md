@@ -197,6 +197,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The checker `late-worker` objected to a frame that was rightly sent again](bug-late-worker-checker-loses-count.md)
 - [A leader that nobody heard kept the lead](bug-leader-that-nobody-hears.md)
 - [A half-joined learner kept etcd from being founded again](bug-learner-blocks-refounding.md)
+- [The check of the one-definition rule did not finish](bug-lint-takes-too-long.md)
 - [A long step was blamed on the stores](bug-long-step-blamed-on-the-stores.md)
 - [A slow name server held up a supervisor, and a takeover](bug-lookups-were-forgotten.md)
 - [A worker whose reports alone were lost halted the run](bug-lost-reports.md)
