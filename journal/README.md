@@ -234,6 +234,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
 - [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
+- [A Slurm job that was submitted again began the run anew](bug-slurm-job-forgets-its-disks.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)

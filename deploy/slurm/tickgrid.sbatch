@@ -26,12 +26,21 @@ if [ ! -e "$dir/cluster.toml" ]; then
   "$TICKGRID" init "$scenario" --dir "$dir" --machines "$(addresses_of "$SLURM_JOB_NODELIST")" "$@"
   echo "$SLURM_JOB_NODELIST" >"$dir/slurm-nodes"
   # Any user of the nodes could take a name in /var/tmp that can be foreseen, and `node` would then refuse it.
-  (umask 077 && mktemp --dry-run "/var/tmp/tickgrid-$UID-XXXXXXXXXXXX" >"$dir/slurm-disk")
+  TICKGRID_DISK=${TICKGRID_DISK:-$(mktemp --dry-run "/var/tmp/tickgrid-$UID-XXXXXXXXXXXX")}
 fi
 [ -O "$dir" ] || { echo "$dir belongs to another user; use a folder of your own." >&2 && exit 2; }
-export TICKGRID_DISK=${TICKGRID_DISK:-$(cat "$dir/slurm-disk")}
-# In any other folder the nodes would find empty disks.
-[ -n "$TICKGRID_DISK" ] || { echo "$dir/slurm-disk does not name the run's disks; set TICKGRID_DISK." >&2 && exit 2; }
+
+# In any other folder than the first job's the nodes would find empty disks, and begin the run anew.
+if [ ! -s "$dir/slurm-disk" ]; then
+  [ -n "${TICKGRID_DISK:-}" ] || { echo "$dir/slurm-disk does not name the run's disks; set TICKGRID_DISK." >&2 && exit 2; }
+  (umask 077 && echo "$TICKGRID_DISK" >"$dir/slurm-disk")
+fi
+disks=$(cat "$dir/slurm-disk")
+if [ "${TICKGRID_DISK:-$disks}" != "$disks" ]; then
+  echo "$dir/slurm-disk says that the run's disks are below $disks, not $TICKGRID_DISK." >&2
+  echo "Unset TICKGRID_DISK, or correct that file if they are not there." >&2 && exit 2
+fi
+export TICKGRID_DISK=$disks
 
 # The saved tick is on the nodes that the run began on, so a job that was given others goes back to wait for those.
 home=$(cat "$dir/slurm-nodes")

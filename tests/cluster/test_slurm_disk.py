@@ -7,6 +7,22 @@ import pytest
 from cluster import PATIENCE_S
 from harness.local import ROOT
 
+STAND_INS = {
+    "scontrol": "echo node1",
+    "sinfo": "echo node1",
+    "srun": 'echo "started on $TICKGRID_DISK"',
+    "tickgrid": """echo 'name = "fire"' >cluster.toml""",
+}
+
+
+def submit(folder, **settings):
+    for name, body in STAND_INS.items():
+        (folder / name).write_text(f"#!/bin/sh\n{body}\n")
+        (folder / name).chmod(0o755)
+    command = ["bash", ROOT / "deploy/slurm/tickgrid.sbatch", "fire.toml", folder]
+    settings |= {"PATH": f"{folder}:{os.environ['PATH']}", "SLURM_JOB_NODELIST": "node1"}
+    return subprocess.run(command, env=settings, cwd=folder, capture_output=True, text=True, timeout=PATIENCE_S)
+
 
 @pytest.mark.parametrize("noted", ["/disks/of-the-run\n", "", None])
 def test_the_job_never_guesses_where_the_disks_are(tmp_path, noted):
@@ -14,11 +30,19 @@ def test_the_job_never_guesses_where_the_disks_are(tmp_path, noted):
     (tmp_path / "slurm-nodes").write_text("node1\n")
     if noted is not None:
         (tmp_path / "slurm-disk").write_text(noted)
-    for name, body in {"scontrol": "echo node1", "srun": 'echo "started on $TICKGRID_DISK"'}.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{body}\n")
-        (tmp_path / name).chmod(0o755)
-    command = ["bash", ROOT / "deploy/slurm/tickgrid.sbatch", "fire.toml", tmp_path]
-    settings = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
-    job = subprocess.run(command, env=settings, capture_output=True, text=True, timeout=PATIENCE_S)
+    job = submit(tmp_path)
     assert job.stdout == (f"started on {noted}" if noted else "")
     assert noted or (job.returncode == 2 and "set TICKGRID_DISK" in job.stderr)
+
+
+def test_a_job_that_is_submitted_again_needs_no_reminder_of_the_disks(tmp_path):
+    assert submit(tmp_path, TICKGRID_DISK="/disks/chosen").stdout == "started on /disks/chosen\n"
+    assert submit(tmp_path).stdout == "started on /disks/chosen\n"
+    assert submit(tmp_path, TICKGRID_DISK="/disks/chosen").stdout == "started on /disks/chosen\n"
+
+
+@pytest.mark.parametrize("at_first", [{}, {"TICKGRID_DISK": "/disks/chosen"}], ids=["default", "chosen"])
+def test_a_job_that_is_submitted_again_with_other_disks_is_refused(tmp_path, at_first):
+    disks = submit(tmp_path, **at_first).stdout.split()[-1]
+    job = submit(tmp_path, TICKGRID_DISK="/disks/other")
+    assert (job.returncode, job.stdout) == (2, "") and disks in job.stderr
