@@ -220,6 +220,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
 - [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)
 - [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
+- [A paused run that was started again seemed to have no cells](bug-restarted-pause-has-no-cells.md)
 - [A store that restarted in a resting run never repaired its copies](bug-restarted-store-never-repairs.md)
 - [One restored machine halted a run until the operator acted](bug-restored-machine-halts.md)
 - [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)

@@ -80,7 +80,7 @@ std::string panel_of(const RunStatus& status, const std::vector<double>& recent_
   };
   return fmt::format("\n  {} {}\n  {}  tick {} of {}\n{}{}  {}\n{}{}  {}\n{}{}\n", paint(colour, "● " + status.state),
                      status.reason, progress_bar(status), paint(kBold, tick_text(status.tick)), status.last_tick,
-                     figure("cells", count_text(status.cells())),
+                     figure("cells", count_text(status.cells)),
                      figure("tick time", fmt::format("{:.1f} ms", status.tick_ms())), chart(recent_tick_ms),
                      figure("workers", std::to_string(status.workers.size())),
                      figure("balance", fmt::format("{:.2f}x", status.balance())), chart(loads_ms(status.workers)),
@@ -97,7 +97,7 @@ std::string loss_lines(const RunStatus& status) {
 std::string summary_line(const RunStatus& status) {
   return fmt::format(
       "tick {} of {}  cells {}  workers {}  tick time {:.1f} ms  balance {:.2f}x  epoch {}  saved {}  {}",
-      tick_text(status.tick), tick_text(status.last_tick), count_text(status.cells()), status.workers.size(),
+      tick_text(status.tick), tick_text(status.last_tick), count_text(status.cells), status.workers.size(),
       status.tick_ms(), status.balance(), status.epoch, tick_text(status.saved_tick), state_text(status));
 }
 
@@ -109,7 +109,7 @@ std::string status_table(const RunStatus& status) {
       "tick time   {:.1f} ms\nbalance     {:.2f}x\n\n{:>7}  {:<20} {:>7} {:>9} {:>11}\n",
       state_text(status), tick_text(status.tick), tick_text(status.last_tick), tick_text(status.saved_tick),
       loss_lines(status), status.epoch, status.leader ? fmt::format("coordinator {}", *status.leader) : "none",
-      count_text(status.cells()), status.tick_ms(), status.balance(), "WORKER", "MACHINE", "CELLS", "BUSY MS",
+      count_text(status.cells), status.tick_ms(), status.balance(), "WORKER", "MACHINE", "CELLS", "BUSY MS",
       "MEMORY MiB");
   for (const WorkerStatus& worker : status.workers) {
     table += fmt::format("{:>7}  {:<20} {:>7} {:>9.1f} {:>11}{}\n", worker.id, worker.machine, count_text(worker.cells),

@@ -50,6 +50,7 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .save_pending = member<bool>(root, "save_pending"),
                    .last_tick = member(root, "last_tick", kNoTick),
                    .ticks_needed = member<Tick>(root, "ticks_needed"),
+                   .cells = member<u64>(root, "cells"),
                    .epoch = member<u64>(root, "epoch"),
                    .generation = member<u64>(root, "generation"),
                    .at_rest = member<bool>(root, "at_rest"),
@@ -70,12 +71,6 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
   return status;
 } catch (const std::exception&) {
   return std::nullopt;
-}
-
-u64 RunStatus::cells() const {
-  u64 sum = 0;
-  for (const WorkerStatus& worker : workers) sum += worker.cells;
-  return sum;
 }
 
 double RunStatus::tick_ms() const {

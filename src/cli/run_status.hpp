@@ -39,6 +39,8 @@ struct RunStatus {
   Tick last_tick = kNoTick;  ///< unknown until there is a leader
   /// If not 0, the run has been told to end before a tick that it may have published.
   Tick ticks_needed = 0;
+  /// Of the newest tick. The workers' own figures are 0 until the gateway has seen a tick computed.
+  u64 cells = 0;
   u64 epoch = 0;
   u64 generation = 0;
   std::optional<u32> leader;
@@ -66,7 +68,6 @@ struct RunStatus {
   }
   bool alarmed() const { return !alarm.empty() && reason == alarm; }
 
-  u64 cells() const;
   /// The busiest worker's time, which is what a tick waits for.
   double tick_ms() const;
   /// The busiest worker's time over the mean.

@@ -68,6 +68,22 @@ def test_ctrl_c_does_not_undo_a_pause_that_has_not_come_to_rest(up, tmp_path):
     assert status["intent"] == "pause" and status["current_tick"] >= tick
 
 
+def test_a_paused_run_that_is_started_again_still_counts_its_cells(up, tmp_path):
+    def cells_at_rest(cluster):
+        cluster.await_status("the rest", lambda now: now["at_rest"] and now["saved_tick"] == now["tick"] is not None)
+        printed = tickgrid("status", "--dir", cluster.run_dir).stdout.splitlines()
+        return next(line.split()[1] for line in printed if line.startswith("cells"))
+
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=20)
+    cluster.await_tick(1)
+    cluster.gateway.insist("POST", "/v1/pause")
+    before = cells_at_rest(cluster)
+    cluster.up.send_signal(signal.SIGINT)
+    cluster.up.wait(PATIENCE_S)
+    assert cells_at_rest(up(scenario, 1, tick_ms=20)) == before != "0"
+
+
 def test_an_export_does_not_undo_the_operators_pause(up, tmp_path):
     scar = {"perimeter": [[[100, 100], [2300, 100], [2300, 2300], [100, 2300]]]}
     landscape = dict(generate="uniform", fuel=2, side_m=24_000)
