@@ -82,6 +82,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)
 - [The background check and `verify` read the page cache, and missed rot on the disk](bug-rot-behind-the-page-cache.md)
 - [Chunks whose stores were silent kept all others from being fetched](bug-silent-stores-starve-fetches.md)
+- [A Slurm job that was submitted again began the run anew](bug-slurm-job-forgets-its-disks.md)
 - [A member of etcd with a sound disk gave up its vote](bug-sound-member-gives-up-its-vote.md)
 - [`tickgrid trust-log` repeated the operator's word](bug-trust-log-is-repeated.md)
 - [Two lost disks of etcd ended a run whose stores were whole](bug-two-lost-etcd-disks.md)
@@ -125,10 +126,12 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
 - [A raster that was cut short was imported, or refused in words that meant nothing](bug-raster-cut-short.md)
 - [An input that was refused could be applied](bug-refused-input-applied.md)
+- [A paused run that was started again seemed to have no cells](bug-restarted-pause-has-no-cells.md)
 - [A save could name a tick older than one that the client had seen](bug-save-names-older-tick.md)
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
 - [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
+- [Two exports into one folder left files of two ticks](bug-two-exports-mix-their-files.md)
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
 - [`verify --dir` mended its copy of etcd, and called the run sound](bug-verify-mends-its-copy.md)
 - [`verify` called runs sound that could not resume](bug-verify-vouches-for-lost-runs.md)
@@ -220,7 +223,6 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
 - [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)
 - [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
-- [A paused run that was started again seemed to have no cells](bug-restarted-pause-has-no-cells.md)
 - [A store that restarted in a resting run never repaired its copies](bug-restarted-store-never-repairs.md)
 - [One restored machine halted a run until the operator acted](bug-restored-machine-halts.md)
 - [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)
@@ -235,7 +237,6 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
 - [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
-- [A Slurm job that was submitted again began the run anew](bug-slurm-job-forgets-its-disks.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)

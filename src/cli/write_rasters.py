@@ -1,11 +1,14 @@
 """Writes one tick's cells as a GeoTIFF for each field and a GeoJSON perimeter. See raster_writer.hpp."""
 
+import fcntl
 import json
 import os
 import re
 import struct
 import sys
 import tempfile
+import time
+from contextlib import suppress
 
 
 def refuse(mend):
@@ -20,6 +23,7 @@ except ImportError:
     refuse("writing GeoTIFFs needs GDAL; install it with: apt install python3-gdal")
 
 BLOCK = 256
+TURN_PATIENCE_S = 30
 IN_MEMORY = "/vsimem/perimeter.geojson"
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER"]
 
@@ -142,12 +146,26 @@ def remove_sidecars(name):
         os.remove(found)
 
 
+def await_turn():
+    """Locks the folder until this process exits, so that two exports do not mix their files. Anybody who can read a
+    folder can lock it, and some file systems have no locks, so neither keeps the files out for good."""
+    deadline = time.monotonic() + TURN_PATIENCE_S
+    with suppress(OSError):
+        folder = os.open(".", os.O_RDONLY)
+        while time.monotonic() < deadline:
+            with suppress(BlockingIOError):
+                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return
+            time.sleep(0.05)
+
+
 def main(tick, step):
     with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as drafts:
         export = Export(json.loads(read_record(channel)), int(tick), int(step), drafts)
         while record := read_record(channel):
             export.add(record)
         export.finish()
+        await_turn()
         for name in os.listdir(drafts):
             remove_sidecars(name)
             os.replace(os.path.join(drafts, name), name)

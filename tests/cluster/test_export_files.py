@@ -4,6 +4,7 @@ import json
 import struct
 import subprocess
 import sys
+from contextlib import suppress
 
 import numpy as np
 from cluster import PATIENCE_S, tickgrid
@@ -51,3 +52,28 @@ def test_a_perimeter_that_cannot_be_written_whole_replaces_nothing(tmp_path):
     done = subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=PATIENCE_S)
     assert done.returncode == 2 and b"cannot write the files" in done.stderr
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"perimeter.geojson": "{}"}
+
+
+def test_two_exports_into_one_folder_leave_the_files_of_one(tmp_path):
+    def writer(value, prelude=""):
+        model = dict(place=place, fields=[dict(name=name, type="uint32", unit="") for name in "ab"], layers=[])
+        records = [json.dumps(model | dict(tick_s=None)).encode(), np.array([0, 0, value, value], "<u4").tobytes(), b""]
+        (tmp_path / str(value)).write_bytes(b"".join(struct.pack("<I", len(record)) + record for record in records))
+        program = prelude + (ROOT / "src/cli/write_rasters.py").read_text()
+        command = ["sh", "-c", f'exec "$@" 3<../{value}', "sh", sys.executable, "-c", program, str(value), "1"]
+        return subprocess.Popen(command, cwd=out, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
+    out = tmp_path / "out"
+    out.mkdir()
+    halting = (
+        "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os.write(1, b'.'), os.read(0, 1))\n"
+    )
+    with writer(1, halting) as first:
+        assert first.stdout.read(1) == b"."
+        with writer(2) as second:
+            with suppress(subprocess.TimeoutExpired):
+                second.wait(3)
+            first.stdin.close()
+            assert first.wait(PATIENCE_S) == second.wait(PATIENCE_S) == 0
+    assert [gdal.Open(str(out / f"{name}.tif")).ReadAsArray()[0, 0] for name in "ab"] == [2, 2]
