@@ -126,6 +126,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
 - [A raster that was cut short was imported, or refused in words that meant nothing](bug-raster-cut-short.md)
 - [An input that was refused could be applied](bug-refused-input-applied.md)
+- [A request that was repeated was answered by another run](bug-request-reaches-another-run.md)
 - [A paused run that was started again seemed to have no cells](bug-restarted-pause-has-no-cells.md)
 - [A save could name a tick older than one that the client had seen](bug-save-names-older-tick.md)
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)

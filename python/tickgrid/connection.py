@@ -75,6 +75,8 @@ class Connection:
         self.urls = [checked_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
         self.patience_s = patience_s
         self._token = checked_token(token or "")
+        # Names the first run that answers, so that one which takes its address refuses what is meant for this.
+        self._meant_for = {}
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
         self._opener = urllib.request.build_opener(tls, NoRedirects)
 
@@ -125,8 +127,18 @@ class Connection:
 
     def _open(self, path, body=None, headers=None, most_s=SILENCE_S):
         credentials = {"Authorization": f"Bearer {self._token}"} if self._token else {}
-        request = urllib.request.Request(self.urls[0] + path, body, credentials | (headers or {}))
-        return self._opener.open(request, timeout=min(SILENCE_S, most_s, self.patience_s / len(self.urls)))
+        request = urllib.request.Request(self.urls[0] + path, body, credentials | self._meant_for | (headers or {}))
+        try:
+            answer = self._opener.open(request, timeout=min(SILENCE_S, most_s, self.patience_s / len(self.urls)))
+        except urllib.error.HTTPError as problem:
+            self._note_run(problem.headers)
+            raise
+        self._note_run(answer.headers)
+        return answer
+
+    def _note_run(self, headers):
+        if "Tickgrid-Run" in headers:
+            self._meant_for.setdefault("Tickgrid-Run", headers["Tickgrid-Run"])
 
     def _obstacle_in(self, error, may_have_acted=False):
         """What stands in the way for now. Raises what another attempt would not mend."""

@@ -198,6 +198,7 @@ void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, T
 
 Tick export_live(const ExportArguments& arguments) {
   GatewayClient gateway(gateways_of(arguments.where));
+  gateway.keep_to_one_run();
   const HttpAnswer model = insist(gateway, [&] { return gateway.get("/v1/model", kPatience); });
   require_success(gateway, model);
   const Window whole = whole_grid(model.body, arguments.step);

@@ -108,6 +108,7 @@ int run(const OrderArguments& order) {
   static const std::map<std::string, std::string_view> outcomes{
       {"pause", "pausing at tick"}, {"save", "saved tick"}, {"stop", "saving and stopping at tick"}};
   GatewayClient gateway(gateways_of(order.where));
+  gateway.keep_to_one_run();
   const std::string target = "/v1/" + order.order + (order.keep_pause ? "?keep_pause=true" : "");
   // The operator has vouched for the log as it is now. A repetition might reach a leader that has read another.
   const std::string answer = order.order == "trust-log" ? body_of(gateway, gateway.post_once(target, kWordPatience))
@@ -122,6 +123,7 @@ int run(const OrderArguments& order) {
 
 int run(const DrainArguments& drain) {
   GatewayClient gateway(gateways_of(drain.where));
+  gateway.keep_to_one_run();
   std::vector<u32> workers = drain.workers;
   if (!drain.machine.empty()) {
     for (const WorkerStatus& worker : status_from(status_page(gateway, true)).workers) {

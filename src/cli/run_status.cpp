@@ -99,6 +99,8 @@ HttpAnswer GatewayClient::post(const std::string& target, Duration patience) {
 
 HttpAnswer GatewayClient::post_once(const std::string& target, Duration patience) {
   if (gateways_.size() > 1) brief_status(kGlancePatience);
+  // A gateway that waits for the operator's word may not know its run yet.
+  gateways_[current_].name_run("");
   return gateways_[current_].post(target, patience);
 }
 
@@ -109,11 +111,11 @@ std::optional<RunStatus> GatewayClient::brief_status(Duration patience) {
 }
 
 HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& request, bool is_status) {
-  HttpAnswer best = request(gateways_[current_]);
+  HttpAnswer best = ask_one(gateways_[current_], request);
   const std::size_t first = current_;
   for (std::size_t step = 1; step < gateways_.size() && service_in(best, is_status) != Service::served; ++step) {
     const std::size_t next = (first + step) % gateways_.size();
-    HttpAnswer answer = request(gateways_[next]);
+    HttpAnswer answer = ask_one(gateways_[next], request);
     // Of several 503s the last is kept, so that a caller who insists gets to hear each gateway's reason.
     if (answer.status == 503 || service_in(answer, is_status) > service_in(best, is_status)) {
       best = std::move(answer);
@@ -122,6 +124,13 @@ HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& requ
   }
   has_answered_ |= best.status != 0;
   return best;
+}
+
+HttpAnswer GatewayClient::ask_one(HttpClient& gateway, const std::function<HttpAnswer(HttpClient&)>& request) {
+  gateway.name_run(run_.value_or(""));
+  HttpAnswer answer = request(gateway);
+  if (run_ == "" && answer.headers.contains("Tickgrid-Run")) run_ = answer.headers.at("Tickgrid-Run");
+  return answer;
 }
 
 }  // namespace tickgrid

@@ -87,6 +87,9 @@ class GatewayClient {
   /// The status without its workers, which costs the gateway the same however many there are.
   std::optional<RunStatus> brief_status(Duration patience);
 
+  /// From now on, the first run that answers is the only one that will. Another at its address answers 412.
+  void keep_to_one_run() { run_.emplace(); }
+
   /// Of the gateway whose answer was returned last.
   const std::string& url() const { return gateways_[current_].url(); }
   /// Whether any has ever answered, so that a silence is no mistake in the address.
@@ -94,10 +97,13 @@ class GatewayClient {
 
  private:
   HttpAnswer ask(const std::function<HttpAnswer(HttpClient&)>& request, bool is_status);
+  HttpAnswer ask_one(HttpClient& gateway, const std::function<HttpAnswer(HttpClient&)>& request);
 
   std::vector<HttpClient> gateways_;
   std::size_t current_ = 0;
   bool has_answered_ = false;
+  /// Set if it keeps to one run, and empty until that has answered.
+  std::optional<std::string> run_;
 };
 
 }  // namespace tickgrid

@@ -26,10 +26,15 @@ export function askForToken() {
   if (!dialog.open) dialog.showModal();
 }
 
+/** The first run that answered. An order names it, so that a run which has taken its address refuses the order. */
+let run = null;
+
 export async function request(path, { headers, signal = AbortSignal.timeout(LONGEST_ANSWER_MS), ...options } = {}) {
   const token = sessionStorage.getItem("token");
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { ...options, signal, headers: { ...headers, ...credentials } });
+  const meantFor = run && options.method === "POST" ? { "Tickgrid-Run": run } : {};
+  const response = await fetch(path, { ...options, signal, headers: { ...headers, ...credentials, ...meantFor } });
+  run ??= response.headers.get("Tickgrid-Run");
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
   if (refusedToken && token === sessionStorage.getItem("token")) askForToken();

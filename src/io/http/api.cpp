@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "io/http/handlers.hpp"
+#include "io/http/views.hpp"
 #include "io/log.hpp"
 
 namespace tickgrid::http {
@@ -89,6 +90,22 @@ void bind_parameters(const Route& route, Request& request) {
   request.parameters.insert(captures.begin(), captures.end());
 }
 
+/// A client that repeats a request may reach a run that has since taken this address.
+Task<void> require_named_run(Services& services, const Route& route, const Request& request) {
+  const std::string_view named = request.header("tickgrid-run");
+  if (named.empty()) co_return;
+  RunId run = services.gateway.run();
+  if (run == RunId{}) {
+    // The status then holds nothing of any run, and says what the gateway is waiting for.
+    if (route.handle == get_status) co_return;
+    const auto look = [](const gateway::Gateway& gateway) { return gateway.overview(); };
+    const gateway::Overview overview = co_await services.gateway.inspect(look);
+    run = overview.run;
+    if (run == RunId{}) throw Problem(503, overview.status.reason);
+  }
+  if (named != name_of(run)) throw Problem(412, "another run has taken the address of the one that this is meant for");
+}
+
 TickStreams::Subscription subscription_for(const Request& request) {
   TickStreams::Subscription subscription{request.find_integer("from", 0, kLastPossibleTick),
                                          request.choice("replays", {"false", "true"}) == "true"};
@@ -104,13 +121,16 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
   const Instant began = std::chrono::steady_clock::now();
   std::string_view name = "unknown";
   bool is_streaming = false;
+  bool may_read = false;
   Response response;
   std::optional<ResponseBudget::Reservation> until_read;
   try {
     const Route& route = find_route(request);
     name = route.path;
     access.check(request, route.right);
+    may_read = route.right != Right::none;
     bind_parameters(route, request);
+    if (may_read) co_await require_named_run(services, route, request);
     if (!route.handle) {
       const TickStreams::Subscription subscription = subscription_for(request);
       is_streaming = true;
@@ -127,6 +147,8 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
     write_log(Note::Level::error, "request_failed", bug.what());
     response = Problem(500, bug.what()).response();
   }
+  if (const RunId run = services.gateway.run(); may_read && run != RunId{})
+    response.headers.emplace_back("Tickgrid-Run", name_of(run));
   const Instant ready = std::chrono::steady_clock::now();
   services.meters.count_request(name, response.status, ready - began);
   co_await connection.write(response);

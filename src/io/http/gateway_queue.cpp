@@ -128,6 +128,7 @@ void GatewayQueue::request_serve() {
 }
 
 void GatewayQueue::serve() {
+  run_ = gateway_.run();
   std::unique_lock lock(mutex_);
   for (const Instant end = clock_now() + kSlice; is_ready() && clock_now() < end;) {
     const std::function<void()> call = std::move(calls_.front());
@@ -141,6 +142,7 @@ void GatewayQueue::serve() {
 }
 
 void GatewayQueue::deliver(gateway::Answers answers) {
+  run_ = gateway_.run();
   for (gateway::Answer& answer : answers) {
     const auto reply = std::make_shared<const Reply>(std::move(answer.result));
     for (const gateway::RequestId request : answer.requests) {

@@ -55,6 +55,9 @@ class GatewayQueue {
     co_return seen;
   }
 
+  /// The run that the gateway serves, or 0. It is never behind an answer or an inspection.
+  RunId run() const { return run_; }
+
   // For the state machine's thread.
 
   /// Runs queued calls for about a millisecond, and asks to be called again if some are left.
@@ -75,6 +78,7 @@ class GatewayQueue {
   gateway::Gateway& gateway_;
   std::function<void()> wake_;
   std::atomic<u64> last_request_ = 0;
+  std::atomic<RunId> run_{};
   /// Copies that inspections have made, and their callers have not picked up yet.
   std::atomic<std::size_t> uncollected_ = 0;
 

@@ -49,7 +49,8 @@ Task<Response> get_status(Services& services, const Request& request) {
 
 Task<Response> get_model(Services& services, const Request&) {
   const gateway::Overview run = co_await overview(services);
-  if (run.term == Term{}) throw Problem(503, run.status.reason);
+  // A client that had the model without its run could go on to draw the cells of another by it.
+  if (run.run == RunId{}) throw Problem(503, run.status.reason);
   co_return respond_with_json(model_json(services.scenario, services.description, run.status));
 }
 

@@ -109,6 +109,8 @@ json::object move_of(const gateway::MoveStory& move) {
 
 }  // namespace
 
+std::string name_of(RunId run) { return fmt::format("{:016x}", raw(run)); }
+
 std::string_view name_of(RunPhase phase) {
   return std::array{"starting", "running", "recovering", "halted", "finished"}.at(raw(phase));
 }
@@ -128,7 +130,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
   return json_text(
       {{"state", name_of(run.status.phase)},
        {"reason", run.status.reason},
-       {"run", run.run != RunId{} ? json::value(fmt::format("{:016x}", raw(run.run))) : json::value()},
+       {"run", run.run != RunId{} ? json::value(name_of(run.run)) : json::value()},
        {"tick", json_tick(run.tick)},
        {"saved_tick", json_tick(run.saved_tick)},
        {"save_pending", run.save_pending},

@@ -7,6 +7,7 @@
 
 namespace tickgrid::http {
 
+std::string name_of(RunId run);
 std::string_view name_of(RunPhase phase);
 std::string_view name_of(SlowCause cause);
 

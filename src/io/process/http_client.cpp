@@ -78,6 +78,7 @@ class HttpClient::Connection {
     stream_.reset();
   }
 
+  std::string run;
   const HttpServer server;
 
  private:
@@ -113,6 +114,7 @@ class HttpClient::Connection {
     http::request<http::empty_body> request(method, target, 11);
     request.set(http::field::host, host_header_);
     if (!server.token.empty()) request.set(http::field::authorization, "Bearer " + server.token);
+    if (!run.empty()) request.set("Tickgrid-Run", run);
     request.prepare_payload();
     await([&](auto& stream, auto done) { http::async_write(stream, request, done); });
   }
@@ -171,6 +173,8 @@ HttpAnswer HttpClient::get(const std::string& target, Duration patience) {
 HttpAnswer HttpClient::post(const std::string& target, Duration patience) {
   return connection_->request(http::verb::post, target, patience);
 }
+
+void HttpClient::name_run(std::string run) { connection_->run = std::move(run); }
 
 void HttpClient::follow(const std::string& target, const std::function<void(std::string_view)>& on_event,
                         const std::stop_token& stop) {

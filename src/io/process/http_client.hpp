@@ -40,6 +40,8 @@ class HttpClient {
 
   HttpAnswer get(const std::string& target, Duration patience);
   HttpAnswer post(const std::string& target, Duration patience);
+  /// Later requests are meant for this run, and any other refuses them. Empty means whichever answers.
+  void name_run(std::string run);
 
   /// Passes on the data of each server-sent event, until the stream ends, breaks or is stopped.
   void follow(const std::string& target, const std::function<void(std::string_view)>& on_event,

@@ -42,6 +42,8 @@ class Gateway : public Machine {
   /// Why nothing that depends on the present can be answered, or empty.
   std::string trouble() const;
   Overview overview() const;
+  /// 0 until a leader has been heard.
+  RunId run() const { return run_; }
   /// Holds every input that this gateway has acknowledged, and is valid until the next event.
   std::variant<Refusal, std::span<const Input>> inputs() const;
   std::vector<MoveStory> moves(std::size_t most) const;
