@@ -43,6 +43,7 @@ def test_the_page_sends_a_wildfire_its_inputs(up):
         "dense_screen",
         "double_click",
         "keys",
+        "wind_turned_back",
         "silent_gateway",
         "silent_queries",
         "another_run",

@@ -49,27 +49,38 @@ export async function getCells(window) {
   return { window, tick, epoch, ...parseNpy(await response.arrayBuffer()) };
 }
 
-export async function getInputs() {
+async function getInputLog() {
   const lines = (await (await request("v1/inputs")).text()).split("\n");
-  return lines.filter(Boolean).map((line) => JSON.parse(line).input);
+  return lines.filter(Boolean).map((line) => JSON.parse(line));
 }
+
+export const getInputs = async () => (await getInputLog()).map(({ input }) => input);
 
 export const post = async (path, options) => (await request(path, { method: "POST", ...options })).json();
 
 /** The last input, for as long as its fate is unknown. If it is sent again, it goes with the same key. */
 let unsettled;
 
+/** Whether a later input has undone this one of `tick`. Only a wind can be undone. */
+async function isUndone(input, tick) {
+  if (input.kind !== "wind") return false;
+  const last = (await getInputLog()).findLast((entry) => entry.input.kind === "wind");
+  return last?.tick >= tick && JSON.stringify(last.input) !== JSON.stringify(input);
+}
+
 /** Resolves to the tick that the input was bound to. */
 export async function addInput(input) {
   const body = JSON.stringify(input);
-  if (unsettled?.body !== body) unsettled = { body, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const isRepeated = unsettled?.body === body;
+  if (!isRepeated) unsettled = { body, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
   const { key } = unsettled;
   const settle = () => unsettled?.key === key && (unsettled = undefined);
   for (let attempt = 1; ; attempt++) {
     try {
       const { tick } = await post("v1/inputs", { headers: { "Idempotency-Key": key }, body });
+      const isWantedAgain = isRepeated && (await isUndone(input, tick));
       settle();
-      return tick;
+      return isWantedAgain ? addInput(input) : tick;
     } catch (error) {
       const isVerdict = VERDICTS.includes(error.status);
       if (isVerdict) settle();

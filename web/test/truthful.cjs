@@ -94,6 +94,35 @@ const CASES = {
     );
   },
 
+  async wind_turned_back(context) {
+    const page = await open(context);
+    await page.click("#wind");
+    const turn = async (words) => {
+      await page.evaluate(() => (document.querySelector("#toast").textContent = ""));
+      await page.locator("text=Turn the wind").press("Enter");
+      await page.waitForFunction(() => document.querySelector("#toast").textContent);
+      assert.match(await page.textContent("#toast"), words);
+    };
+    const inputs = new URL("v1/inputs", page.url()).href;
+    let losesAnswers = true;
+    await page.route(inputs, async (route) => {
+      if (!losesAnswers || route.request().method() !== "POST") return route.fallback();
+      await route.fetch();
+      return route.fulfill({ status: 503, json: { detail: "the answer was lost" } });
+    });
+    await turn(/may still take effect/);
+    losesAnswers = false;
+    const headers = { "Idempotency-Key": "a colleague's" };
+    const data = { kind: "wind", speed_m_s: 1.5, from_deg: 13 };
+    while (!(await page.request.post(inputs, { headers, data })).ok());
+    await turn(/takes effect/);
+    let log;
+    while (!(log = await page.request.get(inputs)).ok());
+    const winds = (await log.text()).trim().split("\n");
+    const [first, second, third] = winds.map((line) => JSON.parse(line).input);
+    assert.deepEqual([winds.length, second, third], [3, data, first]);
+  },
+
   async silent_gateway(context) {
     const page = await open(context);
     await shows(page, "#state", "running");
