@@ -113,6 +113,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python took a key of 0 for no key](bug-key-of-zero.md)
 - [A new gateway could say that the run had one tick](bug-last-tick-zero.md)
 - [The map drew marks, tiles and longitudes in the wrong place](bug-map-misplaces-marks.md)
+- [The map acknowledged a wind, and dropped it](bug-map-reuses-an-old-key.md)
 - [The map showed an old picture as "running"](bug-map-shows-old-picture.md)
 - [`reduce=max` gave a value that no cell had](bug-maxima-of-nan.md)
 - [An optional function under another name was ignored](bug-misnamed-function-is-ignored.md)
@@ -130,6 +131,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A paused run that was started again seemed to have no cells](bug-restarted-pause-has-no-cells.md)
 - [A save could name a tick older than one that the client had seen](bug-save-names-older-tick.md)
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
+- [Smoke was given the time of its tick's end, and showed its start](bug-smoke-has-the-wrong-time.md)
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
 - [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
 - [Two exports into one folder left files of two ticks](bug-two-exports-mix-their-files.md)

@@ -36,6 +36,8 @@ struct Layer {
   bool shown = true;
   /// An export includes the outline of the cells that this layer draws.
   bool outlined = false;
+  /// The field shows the moment at which its tick began, and not that at which it ended. An export says so.
+  bool at_tick_start = false;
 };
 
 /// A picture to lie under the layers, with its top left corner at cell (0, 0).

@@ -136,6 +136,9 @@ class Run:
             values = np.zeros((len(rows), len(columns)), field["type"])
             values[where] = cells[field["name"]]
             variables[field["name"]] = (("y", "x"), values, {"units": field["unit"]} if field["unit"] else {})
+        for layer in model["layers"]:
+            if layer.get("at_tick_start") and model["tick_s"]:
+                variables[layer["field"]][2]["time_s"] = tick * model["tick_s"]
         return xarray.Dataset(variables, self._coordinates(place, columns, rows), self._attributes(model, tick))
 
     @staticmethod

@@ -47,11 +47,16 @@ class Export:
         # A pixel is centred on the cell that it samples.
         side, back = place["cell_m"] * step, place["cell_m"] * (step - 1) / 2
         self.geotransform = (place["west_m"] - back, side, 0, place["north_m"] + back, 0, -side)
-        self.moment = {"tick": tick} | ({"time_s": (tick + 1) * model["tick_s"]} if model["tick_s"] else {})
+        self.tick, self.tick_s = tick, model["tick_s"]
+        self.at_tick_start = {layer["field"] for layer in model["layers"] if layer.get("at_tick_start")}
         titles = {layer["field"]: layer["title"] for layer in model["layers"]}
         self.rasters = {name: self.create_raster(field, titles.get(name, name)) for name, field in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
+
+    def moment_of(self, name):
+        ticks_run = self.tick + (name not in self.at_tick_start)
+        return {"tick": self.tick} | ({"time_s": ticks_run * self.tick_s} if self.tick_s else {})
 
     def create_raster(self, field, title):
         number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
@@ -59,7 +64,7 @@ class Export:
         raster = gdal.GetDriverByName("GTiff").Create(path, self.width, self.height, 1, number, OPTIONS)
         raster.SetSpatialRef(self.crs)
         raster.SetGeoTransform(self.geotransform)
-        raster.SetMetadata({key: str(value) for key, value in self.moment.items()})
+        raster.SetMetadata({key: str(value) for key, value in self.moment_of(field["name"]).items()})
         band = raster.GetRasterBand(1)
         band.SetNoDataValue(0)
         band.SetDescription(title)
@@ -115,12 +120,13 @@ class Export:
         # The driver ignores a write that fails, so it is given memory to write to.
         target = ogr.GetDriverByName("GeoJSON").CreateDataSource(IN_MEMORY)
         layer = target.CreateLayer("perimeter", self.crs, ogr.wkbPolygon, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
-        for name in [*self.moment, "area_ha"]:
+        moment = self.moment_of(self.outlined["field"])
+        for name in [*moment, "area_ha"]:
             layer.CreateField(ogr.FieldDefn(name, ogr.OFTInteger64 if name == "tick" else ogr.OFTReal))
         for patch in patches:
             feature = ogr.Feature(layer.GetLayerDefn())
             feature.SetGeometry(patch.geometry())
-            for name, value in (self.moment | {"area_ha": patch.geometry().Area() / 1e4}).items():
+            for name, value in (moment | {"area_ha": patch.geometry().Area() / 1e4}).items():
                 feature.SetField(name, value)
             layer.CreateFeature(feature)
         del layer, target

@@ -7,6 +7,7 @@ import sys
 from contextlib import suppress
 
 import numpy as np
+import tickgrid as client
 from cluster import PATIENCE_S, tickgrid
 from fires import CALM, write_scenario
 from harness.local import ROOT
@@ -77,3 +78,13 @@ def test_two_exports_into_one_folder_leave_the_files_of_one(tmp_path):
             first.stdin.close()
             assert first.wait(PATIENCE_S) == second.wait(PATIENCE_S) == 0
     assert [gdal.Open(str(out / f"{name}.tif")).ReadAsArray()[0, 0] for name in "ab"] == [2, 2]
+
+
+def test_the_smoke_is_labelled_with_the_time_that_it_shows(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=3000)
+    scenario = write_scenario(tmp_path, 2, landscape=landscape, weather=CALM, ignitions=[dict(x=50, y=50)], tick_s=60)
+    assert tickgrid("export", "--scenario", scenario, "--out", tmp_path / "out").returncode == 0
+    times = {name: gdal.Open(str(tmp_path / f"out/{name}.tif")).GetMetadataItem("time_s") for name in ("fire", "pm25")}
+    assert {name: float(time) for name, time in times.items()} == {"fire": 120, "pm25": 60}
+    window = client.Run(up(scenario, 1, stay=True).gateway.url, patience_s=PATIENCE_S).window(min_tick=1)
+    assert (window.time_s, window.pm25.time_s) == (120, 60)

@@ -80,6 +80,7 @@ json::object layer_of(const Layer& layer) {
           {"title", layer.title},
           {"shown", layer.shown},
           {"outlined", layer.outlined},
+          {"at_tick_start", layer.at_tick_start},
           {"stops", array_of(layer.stops, stop_of)}};
 }
 
