@@ -245,11 +245,50 @@ def alpha_band_of(dataset, bands_in_use=()):
     return last if is_alpha and last not in bands_in_use else None
 
 
+def vrt_sources(dataset):
+    """The name of each, the overview that it is opened at, and how many of its pixels go to one along a side."""
+    for source in ElementTree.fromstring(dataset.GetMetadata("xml:VRT")[0]).iter():
+        for file in source.findall("SourceFilename") + source.findall("SourceDataset"):
+            folder = os.path.dirname(dataset.GetDescription()) if file.get("relativeToVRT") == "1" else ""
+            driver, path = re.fullmatch(r'([A-Z0-9]+:"?|)(.*)', file.text, re.DOTALL).groups()
+            level = source.findtext("OpenOptions/OOI[@key='OVERVIEW_LEVEL']", "").upper()
+            given, made, shrinking = source.find("SrcRect"), source.find("DstRect"), 1
+            if given is not None and made is not None:
+                shrinking = max(float(given.get(side)) / float(made.get(side)) for side in ("xSize", "ySize"))
+            yield driver + os.path.join(folder, path), level, shrinking
+
+
+def has_overview_for(dataset, shrinking):
+    """GDAL will take one that is a fifth coarser than it needs."""
+    bands = [dataset.GetRasterBand(n + 1) for n in range(dataset.RasterCount)]
+    widths = [band.GetOverview(n).XSize for band in bands for n in range(band.GetOverviewCount())]
+    return shrinking > 1 and max(widths, default=0) * shrinking * 1.25 >= dataset.RasterXSize
+
+
+def overviews_read_by(dataset, shrinking=1, within=()):
+    """The rasters under a .vrt whose overviews it would give in place of their pixels, however it is read itself."""
+    if dataset.GetDriver().ShortName != "VRT" or (path := os.path.realpath(dataset.GetDescription())) in within:
+        return
+    for name, level, own_shrinking in vrt_sources(dataset):
+        with suppress(RuntimeError):  # A part that is missing is refused when it is read.
+            source, in_all = gdal.Open(name), shrinking * own_shrinking
+            if level not in ("NONE", "-1") and (level or has_overview_for(source, in_all)):
+                yield name
+            yield from overviews_read_by(source, in_all, (*within, path))
+
+
 def open_raster(key, path):
     try:
-        return gdal.Open(path)
+        dataset = gdal.Open(path)
     except RuntimeError as error:
         refuse(f"landscape.{key}", f"cannot read {path} as a raster; paths are relative to the scenario ({error})")
+    for name in overviews_read_by(dataset):
+        refuse(
+            f"landscape.{key}",
+            f"{path} would be read from the overviews of {name}, which may be averaged or out of date; name that raster "
+            "itself, or make each .vrt with -oo OVERVIEW_LEVEL=NONE, or with gdalwarp's -ovr NONE",
+        )
+    return dataset
 
 
 def guess_bands(dataset, numbered, has_fuel):

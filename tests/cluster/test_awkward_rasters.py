@@ -293,6 +293,38 @@ def test_overviews_are_not_read(land):
     assert (imported_ground(land, layers) == plain).all()
 
 
+@pytest.mark.parametrize(
+    "steps, is_refused",
+    [
+        (["gdalbuildvrt -tr 30 30 {out} {source}"], True),
+        (["gdal_translate -tr 30 30 {source} {out}"], True),
+        (["gdalwarp -tr 30 30 {source} {out}"], True),
+        (["gdalbuildvrt {out} {source}", "gdalbuildvrt -tr 30 30 {out} {source}"], True),
+        (["gdalbuildvrt -tr 30 30 {out} {source}", "gdalbuildvrt {out} {source}"], True),
+        (["gdalwarp {source} {out}", "gdalbuildvrt -tr 30 30 {out} {source}"], True),
+        (["gdalbuildvrt {out} {source}"], False),
+        (["gdalbuildvrt -tr 12 12 {out} {source}"], False),
+        (["gdalbuildvrt -oo OVERVIEW_LEVEL=NONE -tr 30 30 {out} {source}"], False),
+        (["gdal_translate -oo OVERVIEW_LEVEL=NONE -tr 30 30 {source} {out}"], False),
+        (["gdalwarp -ovr NONE -tr 30 30 {source} {out}"], False),
+    ],
+)
+def test_a_vrt_is_not_read_from_the_overviews_of_its_sources(land, steps, is_refused):
+    source = land.write("fine.tif", np.random.default_rng(1).choice([350, 10], (130 * 3, 150 * 3)), plot_m=10)
+    gdal.Open(str(land.folder / source)).BuildOverviews("AVERAGE", [2, 3])
+    for number, step in enumerate(steps):
+        words = step.format(source=source, out=f"{number}.vrt").split()
+        subprocess.run(words, cwd=land.folder, check=True, timeout=PATIENCE_S)
+        source = f"{number}.vrt"
+    layers = {key: land.layers()[key] for key in ("fuel", "slope")} | {"slope_unit": "degrees", "aspect": source}
+    if is_refused:
+        done = tickgrid("reference", land.scenario(layers, ticks=1))
+        assert done.returncode == 2 and "would be read from the overviews" in done.stderr, done.stderr
+    else:
+        aspects = imported_ground(land, layers)["aspect"]
+        assert ((aspects < 20) | (aspects > 340)).all()
+
+
 @pytest.mark.parametrize("is_named", [True, False])
 def test_giving_the_fuels_band_loses_no_other(land, is_named):
     names = ["US_ELEV", "US_SLPD", "US_ASP", "US_FBFM40", "US_CC", "US_CH"] if is_named else ()

@@ -1,0 +1,13 @@
+# A user's own `.vrt` was imported from the overviews of its sources
+
+**How it showed.** Aspects of 350 and 10 degrees at 10 m, under a `.vrt` of 30 m, were imported as anything between, once their GeoTIFF had overviews.
+So it was with `gdalbuildvrt`, `gdal_translate` and `gdalwarp`, and with one `.vrt` inside another. Found by a second reader.
+
+**Cause.** [The importer asks for no overview](bug-import-reads-overviews.md), but a `.vrt` that shrinks a source chooses one itself, and `gdalwarp` writes its choice into the file.
+
+**Fix.** The importer follows each `.vrt` down to its rasters, and refuses it if one is opened at an overview, or is shrunk enough for an overview that it has.
+The refusal says how to make a `.vrt` that reads the pixels. The importer does not rewrite the file, since a warped one describes the overview's grid and not the raster's.
+
+**Test.** `test_a_vrt_is_not_read_from_the_overviews_of_its_sources`.
+
+**Cost.** Such a `.vrt` is refused even if its overviews would have done no harm.
