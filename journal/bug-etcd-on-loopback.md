@@ -22,6 +22,9 @@ Now they have only sockets there too, in `etcd/`. The coordinators, the supervis
 `processes.json` lists, for other tools, so these do not answer while it is paused. That costs it six threads. `tests/cluster/test_etcd_access.py` and `test_kept_ports.py` fail without it.
 
 **Still open** (`tests/known_issues/test_insecure_etcd.py`). With `--insecure` nothing tells a stranger from a member, so no guard could turn away the one and serve the other.
+We tried to keep the ports of a member that is down with a socket that is bound and does not listen. With `SO_REUSEADDR` both etcd and another user can bind beside it, and without that neither can.
+`SO_REUSEPORT` would tell them apart, but etcd 3.4 cannot set it. The `node` could listen in etcd's place, but would then hold two descriptors for each stranger's connection, and
+[a flood would stop it too](bug-dialler-serves-strangers.md). A bound on those would shut out the members with the strangers.
 
 **What that broke.** Found by a tester of the fix. Each guarded port could hold a quarter of the supervisor's descriptors, and `up` now had six. With a hard limit of 4,096 a stranger
 used them all up, and the next scrape of etcd's metrics aborted `up`. Each port now holds at most a sixteenth, and such a scrape is answered with 503.

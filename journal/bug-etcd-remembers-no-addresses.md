@@ -16,7 +16,7 @@ Another user of the machine who floods that port from 127.0.0.1 can hold up that
 An etcd of your own is not started by a `node`, and still needs the name server to connect again.
 
 **Without TLS.** etcd then honours `HTTP_PROXY`, but would send an HTTP proxy the requests for all its peers on one connection. So the dialler speaks SOCKS there.
-It can ask for no certificate, and so dials no port but that of etcd's peers. What a member sends on the connections that it has dialled now passes through its `node`
+It can ask for no certificate, and so serves [only the `node`'s own user](bug-dialler-serves-strangers.md), and dials no port but that of etcd's peers. What a member sends on the connections that it has dialled now passes through its `node`
 in such a cluster too. `tests/faults/test_fault_name_server.py` fails without it.
 
 The supervisor's own calls [had the same fault](bug-lookups-were-forgotten.md).

@@ -4,12 +4,14 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
+#include "io/http/local_user.hpp"
 #include "io/process/socket_file.hpp"
 
 namespace tickgrid {
@@ -34,6 +36,14 @@ constexpr std::string_view kSocksConnected = "\5\0\0\1\0\0\0\0\0\0"sv;
 void keep_alive(Tcp::socket& socket) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) set_option(socket, IPPROTO_TCP, option, kKeepAliveSeconds);
+}
+
+/// The kernel names no user for a connection that has been hung up. Some sandboxes name none at all, and etcd must
+/// still dial there.
+bool may_be_our_own_user(Tcp::socket& socket) {
+  if (const std::optional<uid_t> user = http::local_user_of(socket)) return *user == ::geteuid();
+  pollfd hung_up{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return ::poll(&hung_up, 1, 0) == 0;
 }
 
 /// One member's connection, and ours to the target. When either ends, so does the other.
@@ -61,7 +71,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     });
   }
 
-  /// The same in SOCKS. Anybody may ask, so no other port than this can be reached in the name of this process's user.
+  /// The same in SOCKS. No certificate was shown, so no other port than this can be reached.
   void open_as_asked_in_socks(std::uint16_t port) {
     close_after(kDialTimeout);
     receive(kSocksHello.size(), [this, port] {
@@ -185,6 +195,7 @@ MemberProxy::~MemberProxy() = default;
 MemberDialler::MemberDialler(const std::optional<Credentials>& credentials, std::uint16_t peer_port)
     : is_secure_(credentials.has_value()) {
   const auto serve = [is_secure = is_secure_, peer_port](std::shared_ptr<MemberStream> member) {
+    if (!is_secure && !may_be_our_own_user(member->socket())) return;
     Tcp::socket socket(member->socket().get_executor());
     const auto tunnel = std::make_shared<Tunnel>(std::move(member), std::move(socket), nullptr);
     is_secure ? tunnel->open_as_asked() : tunnel->open_as_asked_in_socks(peer_port);

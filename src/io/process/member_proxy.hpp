@@ -26,6 +26,7 @@ class MemberProxy {
 /// Dials for etcd, which remembers no address, and so could not reach its peers again while the name server is down.
 /// It is an HTTPS proxy on loopback that only members can use. It passes on their own TLS without reading it.
 /// Without TLS it speaks SOCKS, since etcd would send an HTTP proxy the requests for all its peers on one connection.
+/// It then serves only this process's user.
 class MemberDialler {
  public:
   /// Throws a UserError if it cannot listen.

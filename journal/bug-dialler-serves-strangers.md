@@ -1,0 +1,12 @@
+# Another user could use up a `node`'s descriptors through etcd's dialler
+
+**How it showed.** In an `--insecure` cluster that goes by host names, another user of a machine opened 2,024 tunnels through the SOCKS port of its `node`, which then had none of its 4,096 descriptors left.
+That user could also have any name looked up, and reach the port of etcd's peers on any host as the `node`'s user. The port is on loopback, so no other machine could. Found by a second reader.
+
+**Cause.** A connection is bounded only until it has shown the cluster's certificate. Without TLS, [the dialler](bug-etcd-remembers-no-addresses.md) took every connection for a member's.
+
+**Fix.** It asks the kernel which user made the connection, as the gateway of `up` does, and closes any other user's at once. A bound on the tunnels would have let a stranger take etcd's share of them.
+
+**Test.** `InsecureDialler.ServesNoOtherUser`, which needs root.
+
+**Cost.** One question to the kernel for each connection. In a sandbox whose kernel names no user, the dialler serves anybody as before, since etcd could not otherwise reach its peers.
