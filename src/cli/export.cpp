@@ -3,6 +3,7 @@
 
 #include <boost/json.hpp>
 
+#include "cli/hold.hpp"
 #include "cli/input_log.hpp"
 #include "cli/operate.hpp"
 #include "cli/raster_writer.hpp"
@@ -14,7 +15,6 @@
 #include "io/process.hpp"
 #include "io/process/build.hpp"
 #include "io/process/resources.hpp"
-#include "io/process/signals.hpp"
 
 namespace tickgrid {
 namespace {
@@ -105,47 +105,6 @@ Tick export_saved(const ExportArguments& arguments, Models models) {
   return log.saved_tick();
 }
 
-/// Holds a live run on one tick, and lets it go on afterwards unless somebody else has paused or stopped it.
-class Hold {
- public:
-  explicit Hold(GatewayClient& gateway) : gateway_(gateway) {
-    const std::optional<RunStatus> status = gateway.status(kPatience);
-    if (!status) throw std::runtime_error(fmt::format("no answer from {}", gateway.url()));
-    tick_ = status->tick;
-    if (status->at_rest) return;
-    holder_ = 1 + (random_word() >> 2);
-    if (status->intent == "run")
-      fmt::print(stderr, "tickgrid: pausing the run, as one query cannot hold the grid; --step N avoids that\n");
-    const std::string pause = fmt::format("/v1/pause?holder={}", holder_);
-    const HttpAnswer answer = insist(gateway, [&] { return gateway.post(pause, kPatience); });
-    try {
-      require_success(gateway, answer);
-      tick_ = json::parse(answer.body).at("tick").as_int64();
-    } catch (const std::exception&) {
-      // The pause may have taken effect all the same, unless the token allows none.
-      if (answer.status != 401 && answer.status != 403) release();
-      throw;
-    }
-  }
-  Hold(const Hold&) = delete;
-  ~Hold() { release(); }
-
-  Tick tick() const { return tick_; }
-
- private:
-  void release() noexcept {
-    try {
-      if (holder_ != 0) send_order(gateway_, fmt::format("/v1/resume?holder={}", holder_));
-    } catch (const std::exception& error) {
-      fmt::print(stderr, "tickgrid: {}; the run is still paused, until `tickgrid resume`\n", error.what());
-    }
-  }
-
-  GatewayClient& gateway_;
-  u64 holder_ = 0;
-  Tick tick_ = 0;
-};
-
 struct Cells {
   Tick tick = 0;
   std::string rows;
@@ -180,10 +139,10 @@ std::optional<Cells> ask_cells(GatewayClient& gateway, const Window& window, Tic
   return Cells{std::stoll(answer.headers["Tickgrid-Tick"]), std::move(answer.body)};
 }
 
-void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, Tick tick, RasterWriter& writer,
-                    const StopSignals& signals) {
+void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, Hold& hold, RasterWriter& writer) {
+  const Tick tick = hold.tick();
   for (const Window& piece : pieces_of(window, samples)) {
-    if (signals.wait(0s)) throw std::runtime_error("interrupted");
+    if (hold.is_interrupted()) throw std::runtime_error("interrupted");
     const std::optional<Cells> cells = ask_cells(gateway, piece, tick);
     if (cells && cells->tick != tick) throw std::runtime_error("somebody resumed the run during the export");
     if (cells) {
@@ -191,13 +150,14 @@ void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, T
     } else {
       // A worker that is short of memory gives less than a whole answer.
       ensure(samples > kTileSide, "the gateway refuses even a small window");
-      copy_in_pieces(gateway, piece, samples / 2, tick, writer, signals);
+      copy_in_pieces(gateway, piece, samples / 2, hold, writer);
     }
   }
 }
 
 Tick export_live(const ExportArguments& arguments) {
-  GatewayClient gateway(gateways_of(arguments.where));
+  const std::vector<HttpServer> servers = gateways_of(arguments.where);
+  GatewayClient gateway(servers);
   const HttpAnswer model = insist(gateway, [&] { return gateway.get("/v1/model", kPatience); });
   require_success(gateway, model);
   const Window whole = whole_grid(model.body, arguments.step);
@@ -207,11 +167,10 @@ Tick export_live(const ExportArguments& arguments) {
     writer.finish();
     return cells->tick;
   }
-  const StopSignals signals;
-  std::optional<Hold> hold(std::in_place, gateway);
+  std::optional<Hold> hold(std::in_place, gateway, servers);
   const Tick tick = hold->tick();
   RasterWriter writer(model.body, tick, arguments.step, arguments.out);
-  copy_in_pieces(gateway, whole, kPieceSide, tick, writer, signals);
+  copy_in_pieces(gateway, whole, kPieceSide, *hold, writer);
   hold.reset();
   writer.finish();
   return tick;

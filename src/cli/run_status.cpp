@@ -92,6 +92,10 @@ GatewayClient::GatewayClient(const std::vector<HttpServer>& gateways) {
   for (const HttpServer& gateway : gateways) gateways_.emplace_back(gateway);
 }
 
+void GatewayClient::give_up_when(const std::function<bool()>& is_interrupted) {
+  for (HttpClient& gateway : gateways_) gateway.give_up_when(is_interrupted);
+}
+
 HttpAnswer GatewayClient::get(const std::string& target, Duration patience) {
   return ask([&](HttpClient& gateway) { return gateway.get(target, patience); }, target.starts_with("/v1/status"));
 }

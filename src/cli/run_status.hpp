@@ -78,6 +78,9 @@ class GatewayClient {
  public:
   explicit GatewayClient(const std::vector<HttpServer>& gateways);
 
+  /// As HttpClient's.
+  void give_up_when(const std::function<bool()>& is_interrupted);
+
   HttpAnswer get(const std::string& target, Duration patience);
   HttpAnswer post(const std::string& target, Duration patience);
   /// For an order that must not be repeated: it goes to one gateway, whatever that answers.

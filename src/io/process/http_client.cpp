@@ -21,6 +21,7 @@ using boost::system::error_code;
 using boost::system::system_error;
 
 constexpr u64 kMaxAnswerBytes = 512 * MiB;
+constexpr Duration kLookForInterruptionEvery = 100ms;
 
 /// Hands over the data of the whole lines at the start of `text`, and removes those lines.
 void take_events(std::string& text, const std::function<void(std::string_view)>& on_event) {
@@ -79,6 +80,7 @@ class HttpClient::Connection {
   }
 
   const HttpServer server;
+  std::function<bool()> is_interrupted = [] { return false; };
 
  private:
   void trust_authority() {
@@ -104,6 +106,7 @@ class HttpClient::Connection {
       return answer;
     } catch (const system_error& error) {
       stream_.reset();
+      if (is_interrupted()) throw std::runtime_error("interrupted");
       return {0, error.code().message()};
     }
   }
@@ -135,7 +138,9 @@ class HttpClient::Connection {
       start(stream_->next_layer(), done);
     }
     context_.restart();
-    while (!outcome && !stop_.stop_requested() && context_.run_one_until(deadline_) > 0) {
+    while (!outcome && !stop_.stop_requested() && !is_interrupted()) {
+      const Instant until = std::min(deadline_, std::chrono::steady_clock::now() + kLookForInterruptionEvery);
+      if (context_.run_one_until(until) == 0 && (until == deadline_ || context_.stopped())) break;
     }
     if (!outcome) {
       stream_->next_layer().close();
@@ -163,6 +168,10 @@ HttpClient::HttpClient(HttpClient&&) noexcept = default;
 HttpClient::~HttpClient() = default;
 
 const std::string& HttpClient::url() const { return connection_->server.url; }
+
+void HttpClient::give_up_when(std::function<bool()> is_interrupted) {
+  connection_->is_interrupted = std::move(is_interrupted);
+}
 
 HttpAnswer HttpClient::get(const std::string& target, Duration patience) {
   return connection_->request(http::verb::get, target, patience);

@@ -38,6 +38,9 @@ class HttpClient {
 
   const std::string& url() const;
 
+  /// From now on a request asks this ten times a second, and throws a std::runtime_error once it is true.
+  void give_up_when(std::function<bool()> is_interrupted);
+
   HttpAnswer get(const std::string& target, Duration patience);
   HttpAnswer post(const std::string& target, Duration patience);
 
