@@ -4,11 +4,11 @@ import os
 import signal
 import subprocess
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import ThreadingHTTPServer
 
 import pytest
-from cluster import PATIENCE_S, TICKGRID, eventually
+from cluster import PATIENCE_S, TICKGRID, eventually, processes_in
 from fires import CALM, write_scenario
 from test_brief_outages import HeldRun
 
@@ -17,12 +17,17 @@ SOONER_THAN_A_REQUEST_S = 60
 
 @contextmanager
 def exporting(folder, *source):
-    command = [TICKGRID, "export", *source, "--out", folder / "out"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, start_new_session=True) as export:
+    """Nothing outlives this, since it might call on a port that another test has taken."""
+    command, marked = [TICKGRID, "export", *source, "--out", folder / "out"], {"TICKGRID_TEST": str(folder / "out")}
+    options = dict(env=os.environ | marked, stderr=subprocess.PIPE, text=True, start_new_session=True)
+    with subprocess.Popen(command, **options) as export:
         try:
             yield export
         finally:
             export.kill()
+            for pid in processes_in(folder / "out"):
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
 
 
 def large_fire(folder):
@@ -104,4 +109,5 @@ def test_a_run_goes_on_after_its_export_is_killed(up, tmp_path):
     cluster.await_tick(0)
     with exporting(tmp_path, "--dir", cluster.run_dir) as export:
         eventually("its pause", lambda: cluster.gateway.status()["intent"] == "pause" or export.poll() is not None)
-    cluster.await_status("the run to go on", lambda status: status["intent"] == "run")
+        export.kill()
+        cluster.await_status("the run to go on", lambda status: status["intent"] == "run")

@@ -3,11 +3,9 @@
 import os
 import signal
 import time
-from contextlib import suppress
-from pathlib import Path
 
 import pytest
-from cluster import eventually
+from cluster import eventually, processes_in
 from test_ended_export import exporting, large_fire
 
 
@@ -18,8 +16,7 @@ def test_a_run_goes_on_after_its_export_has_lost_its_machine(start, tmp_path):
     with exporting(tmp_path, "--dir", cluster.run_dir) as export:
         eventually("its pause", lambda: cluster.gateway.status()["intent"] == "pause" or export.poll() is not None)
         export.send_signal(signal.SIGSTOP)
-        with suppress(OSError):
-            for child in Path(f"/proc/{export.pid}/task/{export.pid}/children").read_text().split():
-                os.kill(int(child), signal.SIGKILL)
+        for pid in set(processes_in(tmp_path / "out")) - {export.pid}:
+            os.kill(pid, signal.SIGKILL)
     time.sleep(3)
     assert cluster.gateway.status()["intent"] == "run"
