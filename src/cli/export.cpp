@@ -158,6 +158,7 @@ void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, H
 Tick export_live(const ExportArguments& arguments) {
   const std::vector<HttpServer> servers = gateways_of(arguments.where);
   GatewayClient gateway(servers);
+  gateway.keep_to_one_run();
   const HttpAnswer model = insist(gateway, [&] { return gateway.get("/v1/model", kPatience); });
   require_success(gateway, model);
   const Window whole = whole_grid(model.body, arguments.step);
