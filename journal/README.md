@@ -138,12 +138,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
 - [`verify --dir` mended its copy of etcd, and called the run sound](bug-verify-mends-its-copy.md)
 - [`verify` called runs sound that could not resume](bug-verify-vouches-for-lost-runs.md)
+- [A user's own `.vrt` was imported from the overviews of its sources](bug-vrt-reads-overviews.md)
 - [Some wildfire settings were misread, refused or silently useless](bug-wildfire-settings-misread.md)
 
 **Strangers, readers and other users**
 
 - [One legal query killed a worker, again after each rollback](bug-answer-too-large-for-a-link.md)
 - [Coarse queries slowed the ticks, and took a worker past its memory](bug-coarse-queries.md)
+- [Another user could use up a `node`'s descriptors through etcd's dialler](bug-dialler-serves-strangers.md)
 - [Another user of a machine could flood its member of etcd](bug-etcd-on-loopback.md)
 - [Any user of the machine could join or command a local run](bug-other-user-joins-up.md)
 - [A run trusted a folder that another user had made](bug-other-users-folder.md)
@@ -174,6 +176,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Some drains never happened](bug-drains-that-never-happen.md)
 - [After SIGTERM to every node, some waited for a save that never came](bug-each-node-wants-its-own-save.md)
 - [An accepted input halted the run when its embers scattered](bug-embers-scatter-after-vetting.md)
+- [An export ignored Ctrl-C, and left the run paused if it was then killed](bug-ended-export.md)
 - [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
 - [etcd lost its quorum when connections broke while names did not resolve](bug-etcd-remembers-no-addresses.md)
 - [A gateway that was away for a moment left an export's pause in place](bug-export-leaves-the-run-paused.md)
@@ -214,6 +217,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [After a takeover, a run that stood still gave no reason](bug-new-leader-forgets-the-stall.md)
 - [Adding a machine kept a run that had lost half its stores halted for good](bug-new-store-blocks-retirement.md)
 - [No alert fired for a run that stood still](bug-no-alert-for-a-standing-run.md)
+- [SIGTERM to every node saved nothing if the gateway's machine was gone](bug-no-save-without-a-gateway.md)
 - [A node that missed the end never exited, and made the others exit again](bug-nodes-never-exit.md)
 - [A heartbeat that was held up was answered with the whole input log](bug-old-beat-fetches-the-log.md)
 - [An old pace froze a run that had got ahead](bug-old-pace.md)

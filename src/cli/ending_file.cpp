@@ -13,8 +13,8 @@ namespace {
 
 std::string text_of(const Ending& ending) {
   constexpr std::array kWords{"resumed", "stopped", "finished"};
-  if (ending.kind == Ending::Kind::goes_on && ending.stop == 0) return {};
-  return fmt::format("{} {} {}\n", kWords.at(raw(ending.kind)), ending.saved_tick, ending.stop);
+  if (ending.kind == Ending::Kind::goes_on && ending.stop == 0 && ending.leavers == Ending::Leavers::none) return {};
+  return fmt::format("{} {} {} {}\n", kWords.at(raw(ending.kind)), ending.saved_tick, ending.stop, raw(ending.leavers));
 }
 
 }  // namespace
@@ -24,6 +24,7 @@ Ending read_ending(const Path& file) {
   std::string kind;
   Ending ending;
   if (!(words >> kind >> ending.saved_tick >> ending.stop)) return {};
+  if (int leavers = 0; words >> leavers) ending.leavers = Ending::Leavers(leavers);
   if (kind == "finished") ending.kind = Ending::Kind::finished;
   if (kind == "stopped") ending.kind = Ending::Kind::stopped;
   return ending;

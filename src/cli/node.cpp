@@ -142,10 +142,16 @@ class Node {
       if (answered) note_tick_to_save();
       // A store has nothing to wait for while nobody leads.
       if (answered && (status_.leader || roles_.any_worker_runs())) last_answer = waited();
-      if (const Ending ending = ending_by(answered); ends_this_launch(ending)) {
+      const Ending ending = ending_by(answered);
+      if (ends_this_launch(ending)) {
         remember_stop(ending.stop);
         return linger(ending.saved_tick);
       }
+      // With no gateway to ask, the leader's word comes through this machine's roles.
+      const Ending::Leavers leavers = answered ? Ending::Leavers::none : ending.leavers;
+      if (leavers == Ending::Leavers::all_and_saved) return linger(ending.saved_tick);
+      if (leavers != Ending::Leavers::none) last_answer = waited();
+      if (leavers == Ending::Leavers::all) continue;
       if (answered && all_are_leaving()) {
         if (save()) return linger(status_.saved_tick);
       } else if (answered && status_.everyone_is_leaving && !roles_.any_worker_runs()) {

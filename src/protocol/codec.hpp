@@ -10,7 +10,7 @@
 namespace tickgrid {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 12;
+inline constexpr u32 kWireVersion = 13;
 /// Raised with every change to what is kept in etcd or in a chunk.
 inline constexpr u32 kStorageVersion = 9;
 

@@ -564,12 +564,16 @@ struct AskEnding {};
 /// The leader's answer. It gives none while the run is between going on and being over.
 struct Ending {
   enum class Kind : u8 { goes_on, stopped, finished };
+  /// Which workers are leaving. If all are, they have nowhere to drain to, and the leader saves the run instead.
+  enum class Leavers : u8 { none, some, all, all_and_saved };
 
   Term term{};
   Kind kind = Kind::goes_on;
   Tick saved_tick = kNoTick;
   /// With `stopped`: the Command::Hold::holder that lifts this stop, and no other.
   u64 stop = 0;
+  /// With `goes_on`. `saved_tick` is then set only with `all_and_saved`.
+  Leavers leavers = Leavers::none;
 };
 
 using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,

@@ -46,6 +46,19 @@ def test_nodes_exit_at_the_last_tick_without_a_gateway(machines):
         assert node.wait(60) == 0
 
 
+def test_a_signal_to_every_node_saves_without_a_gateway(machines, endless):
+    cluster = machines(endless, 5, tick_ms=20, threads=1, checkpoint_every=3600, no_workers=machine_name(0))
+    cluster.start(*range(5))
+    cluster.await_workers(4)
+    cluster.await_tick(20)
+    cluster.kill(0)
+    for node in cluster.nodes.values():
+        node.terminate()
+    for number, node in cluster.nodes.items():
+        assert node.wait(PATIENCE_S) == 0, cluster.said(number)
+        assert int(re.search(r"saved through tick (\d+)", cluster.said(number))[1]) >= 20
+
+
 def test_a_node_that_runs_only_etcd_exits_without_a_gateway(machines):
     bare = {"no_workers": machine_name(1), "no_store": machine_name(1), "coordinators": machine_name(2)}
     cluster = machines(TINY, 5, tick_ms=20, threads=1, **bare)

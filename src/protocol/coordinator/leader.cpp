@@ -264,6 +264,7 @@ void Leader::write(Instant now) {
 
 void Leader::draft(Instant now, Entry& entry) {
   publisher_.record(entry);
+  save_if_all_workers_leave();
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
   } catch (const Violation& violation) {

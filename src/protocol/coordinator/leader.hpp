@@ -80,6 +80,9 @@ class Leader {
   Tick seal_limit() const;
 
   // leader_commands.cpp
+  /// No later tick has been published, by this leader or an earlier one.
+  Tick tick_to_save() const;
+  void save_if_all_workers_leave();
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);
@@ -101,6 +104,7 @@ class Leader {
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
   std::pair<RunPhase, std::string> diagnose_progress(Instant now) const;
   std::optional<Ending> ending(Instant now) const;
+  Ending::Leavers leavers() const;
   LogCredit credit() const;
   std::string describe_strangers() const;
   std::string describe_health() const;
@@ -141,6 +145,8 @@ class Leader {
   std::map<WorkerId, Incarnation> asked_to_leave_;
   /// The write that the newest request waits for.
   u64 awaited_write_ = 0;
+  /// What there was to save when the last worker began to leave.
+  std::optional<Tick> parting_tick_;
   /// The highest tick that an earlier leader may have published.
   const Tick published_before_ = std::max(context_.must_reach(), context_.books().highest_recorded);
 };

@@ -23,6 +23,19 @@ bool relies_on_saved_tick(const Command::Action& action) {
 
 }  // namespace
 
+/// Before any tick is published, a save waits for the first.
+Tick Leader::tick_to_save() const {
+  const Tick before = std::min(published_before_, context_.last_owed_tick());
+  return std::max({publisher_.tick(), context_.books().highest_recorded, before, Tick{0}});
+}
+
+/// Their supervisors would ask for that save, but there may be no gateway to ask.
+void Leader::save_if_all_workers_leave() {
+  if (!context_.roll.all_workers_are_leaving()) return parting_tick_.reset();
+  if (!parting_tick_) parting_tick_ = tick_to_save();
+  checkpoints_.request(*parting_tick_);
+}
+
 void Leader::accept(Instant now, const Address& gateway, const Command& command) {
   const std::pair key{gateway, command.request};
   if (const auto known = requests_.find(key); known != requests_.end()) {
@@ -31,9 +44,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     return;
   }
   if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
-  // Before any tick is published, a save waits for the first.
-  const Tick before = std::min(published_before_, context_.last_owed_tick());
-  const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, before, Tick{0}});
+  const Tick published = tick_to_save();
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
   if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)

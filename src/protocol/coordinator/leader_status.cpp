@@ -70,13 +70,26 @@ Status Leader::status(Instant now) const {
   return status;
 }
 
+Ending::Leavers Leader::leavers() const {
+  using enum Ending::Leavers;
+  if (!context_.roll.all_workers_are_leaving()) {
+    const auto leaves = [](const auto& worker) { return worker.second.beat.leaving; };
+    return std::ranges::any_of(context_.roll.workers(), leaves) ? some : none;
+  }
+  const bool is_saved = parting_tick_ && context_.books().witnessed.saved_tick >= *parting_tick_;
+  return is_saved && context_.saved_is_held() ? all_and_saved : all;
+}
+
 std::optional<Ending> Leader::ending(Instant now) const {
   if (doubt_ || !notary_.has_trusted_log()) return std::nullopt;
   const Books& books = context_.books();
   const Term term = context_.log.term();
   const Tick saved = books.witnessed.saved_tick;
   const bool is_finished = saved >= context_.last_tick() && !context_.awaits_upgrade() && !context_.ends_too_soon();
-  if (!is_finished && books.intent != Intent::stop) return Ending{term};
+  if (!is_finished && books.intent != Intent::stop) {
+    const Ending::Leavers who = leavers();
+    return Ending{.term = term, .saved_tick = who == Ending::Leavers::all_and_saved ? saved : kNoTick, .leavers = who};
+  }
   if (!context_.saved_is_held()) return std::nullopt;
   // A stop comes first, since it also ends the machines that stay after the last tick.
   if (books.intent == Intent::stop && (saved >= publisher_.tick() || recovery_.is_out_of_memory())) {

@@ -157,6 +157,11 @@ bool Roll::everyone_is_leaving() const {
   return stores_.size() >= kQuorum && std::ranges::all_of(stores_, leaves) && std::ranges::all_of(workers_, leaves);
 }
 
+bool Roll::all_workers_are_leaving() const {
+  return !workers_.empty() &&
+         std::ranges::all_of(workers_, [](const auto& entry) { return entry.second.beat.leaving; });
+}
+
 Term Roll::highest_term() const {
   Term highest{};
   for (const auto& [id, heard] : workers_) highest = std::max(highest, heard.beat.term);

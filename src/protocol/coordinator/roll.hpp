@@ -70,6 +70,8 @@ class Roll {
 
   /// Whether a quorum of stores is leaving, and no living store or worker stays.
   bool everyone_is_leaving() const;
+  /// False if there are none.
+  bool all_workers_are_leaving() const;
 
   /// The highest term that a living worker or gateway follows. It ignores a leader of any lower one.
   Term highest_term() const;
