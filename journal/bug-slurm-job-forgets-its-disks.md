@@ -7,6 +7,8 @@ published other digests at the same address. The old disks were not harmed, but 
 
 **Fix.** The note names the folder that is really used. Later jobs take it from there, and refuse a variable that differs.
 
-**Tests.** The two of a job that is submitted again, in `test_slurm_disk.py`.
+The same tester found a second way to empty disks. If `sinfo` failed on the nodes, their names were empty, and so was the last part of each one's folder. Such a node now fails to start.
+
+**Tests.** The two of a job that is submitted again, and `test_a_node_that_cannot_learn_its_name_does_not_start`, in `test_slurm_disk.py`.
 
 **Cost.** An operator who moves the disks must correct `slurm-disk`. So must one whose run an earlier script began with the variable set, since its note is wrong.

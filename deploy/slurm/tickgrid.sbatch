@@ -62,7 +62,7 @@ export -f addresses_of
 cluster=$(sed -n 's/^name = "\(.*\)"/\1/p' "$dir/cluster.toml")
 srun --label --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
   name=$(addresses_of "$SLURMD_NODENAME")
-  exec "$TICKGRID" node "$1" --name "$name" --data "$TICKGRID_DISK/$2/$name"' node "$dir" "$cluster" &
+  exec "$TICKGRID" node "$1" --name "${name:?sinfo gave no address for this node}" --data "$TICKGRID_DISK/$2/$name"' node "$dir" "$cluster" &
 nodes=$!
 
 # A signal interrupts `wait`.

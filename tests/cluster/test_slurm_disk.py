@@ -15,9 +15,9 @@ STAND_INS = {
 }
 
 
-def submit(folder, **settings):
-    for name, body in STAND_INS.items():
-        (folder / name).write_text(f"#!/bin/sh\n{body}\n")
+def submit(folder, stand_ins=None, **settings):
+    for name, body in (STAND_INS | (stand_ins or {})).items():
+        (folder / name).write_text(f"#!/bin/bash\n{body}\n")
         (folder / name).chmod(0o755)
     command = ["bash", ROOT / "deploy/slurm/tickgrid.sbatch", "fire.toml", folder]
     settings |= {"PATH": f"{folder}:{os.environ['PATH']}", "SLURM_JOB_NODELIST": "node1"}
@@ -46,3 +46,11 @@ def test_a_job_that_is_submitted_again_with_other_disks_is_refused(tmp_path, at_
     disks = submit(tmp_path, **at_first).stdout.split()[-1]
     job = submit(tmp_path, TICKGRID_DISK="/disks/other")
     assert (job.returncode, job.stdout) == (2, "") and disks in job.stderr
+
+
+def test_a_node_that_cannot_learn_its_name_does_not_start(tmp_path):
+    stand_ins = {"srun": 'shift 4; exec "$@"', "tickgrid": 'echo "$@"'}
+    submit(tmp_path, TICKGRID_DISK="/disks")
+    assert "--data /disks/fire/node1" in submit(tmp_path, stand_ins).stdout
+    job = submit(tmp_path, stand_ins | {"sinfo": "exit 1"})
+    assert job.returncode != 0 and job.stdout == ""
