@@ -94,10 +94,10 @@ class Connection:
                     may_have_acted = True
             self.turn_to_next(patience, f"{path}: {obstacle}")
 
-    def glance(self, path):
+    def glance(self, path, patience=None):
         """The JSON with which the present gateway answers one attempt, or None."""
         try:
-            with self._open(path) as answer:
+            with self._open(path, most_s=max(patience.left_s(), LEAST_TRY_S) if patience else SILENCE_S) as answer:
                 return json.load(answer)
         except BROKEN:
             return None

@@ -61,7 +61,7 @@ class Run:
             return status
         for _ in self._connection.urls[1:]:
             self._connection.turn_to_next()
-            if (other := self._connection.glance(path)) and other["leader"] is not None:
+            if (other := self._connection.glance(path, patience)) and other["leader"] is not None:
                 return other
         self._connection.turn_to_next()
         return status

@@ -5,6 +5,7 @@ import threading
 import traceback
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
@@ -237,3 +238,23 @@ def test_a_longitude_and_latitude_is_placed_on_the_largest_made_up_landscape(up,
     point = osr.CoordinateTransformation(land.crs("EPSG:3857"), land.crs("EPSG:4326")).TransformPoint(3e5, -3e5)
     run = client.Run(cluster.gateway.url, patience_s=PATIENCE_S)
     assert run.cell_at_lon_lat(*point[:2]) == pytest.approx((10_000, 10_000), abs=0.01)
+
+
+@pytest.mark.parametrize("place", range(4))
+def test_silent_gateways_do_not_stretch_the_patience(gateway, monkeypatch, place):
+    """The clock moves only by the time that the client would have waited."""
+
+    def wait_in_vain(request, timeout):
+        if request.full_url.startswith(leaderless):
+            return really_open(request, timeout=PATIENCE_S)
+        clock.sleep(timeout)
+        raise TimeoutError
+
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=lambda s: setattr(clock, "now", clock.now + s))
+    monkeypatch.setattr(client.connection, "time", clock)
+    leaderless = gateway(leader=None, tick=None).url
+    run = client.Run([leaderless if each == place else f"http://silent-{each}" for each in range(4)], patience_s=60)
+    really_open, run._connection._opener.open = run._connection._opener.open, wait_in_vain
+    with pytest.raises(client.Unavailable):
+        next(run.ticks())
+    assert clock.now < 65
