@@ -70,6 +70,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A member of etcd from an earlier run could join while no other supervisor answered](bug-earlier-member-joins.md)
 - [Empty stores confirmed any log](bug-empty-stores-confirm-any-log.md)
 - [The files of etcd were neither synced when copied nor checked on the disk](bug-etcd-files-unsynced-and-unchecked.md)
+- [A power cut after an export left a raster that showed no smoke](bug-export-lost-in-a-power-cut.md)
 - [Processes adopted, and emptied, the data of other runs](bug-foreign-data.md)
 - [A coordinator that had been frozen went on with a log that had gone back](bug-frozen-leader.md)
 - [etcd lost its last write when the only member that still had it could not start](bug-last-write-of-a-failing-member.md)
@@ -237,6 +238,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The search for a lost chunk missed copies, and could wait without end](bug-search-misses-copies.md)
 - [A second run kept the first from leading](bug-second-run-keeps-the-lead.md)
 - [The last checkpoint made poor use of a slow link that all workers shared](bug-shared-link-half-used.md)
+- [Python's `ticks()` gave up late if several gateways were silent](bug-silent-gateways-stretch-the-patience.md)
 - [A checkpoint whose bytes were arriving was begun again](bug-slow-checkpoint-begun-again.md)
 - [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)

@@ -8,6 +8,7 @@ import struct
 import sys
 import tempfile
 import time
+import zlib
 from contextlib import suppress
 
 
@@ -53,6 +54,7 @@ class Export:
         self.rasters = {name: self.create_raster(field, titles.get(name, name)) for name, field in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
+        self.checksums = {name: {} for name in self.fields}
 
     def moment_of(self, name):
         ticks_run = self.tick + (name not in self.at_tick_start)
@@ -85,11 +87,15 @@ class Export:
         west, north = int(x[0]) // BLOCK * BLOCK, int(y[0]) // BLOCK * BLOCK
         for name, raster in self.rasters.items():
             if rows[name].any():
-                block = raster.ReadAsArray(west, north, min(BLOCK, self.width - west), min(BLOCK, self.height - north))
+                block = self.read_block(raster, west, north)
                 block[y - north, x - west] = rows[name]
                 raster.GetRasterBand(1).WriteArray(block, west, north)
+                self.checksums[name][west, north] = zlib.crc32(block)
         if self.outlined and self.drawn(rows[self.outlined["field"]]).any():
             self.outlined_blocks.add((west, north))
+
+    def read_block(self, raster, west, north):
+        return raster.ReadAsArray(west, north, min(BLOCK, self.width - west), min(BLOCK, self.height - north))
 
     def drawn(self, values):
         return values >= self.outlined["stops"][0]["value"]
@@ -134,14 +140,31 @@ class Export:
             file.write(gdal.VSIGetMemFileBuffer_unsafe(IN_MEMORY))
 
     def finish(self):
-        for raster in self.rasters.values():
-            raster.FlushCache()
+        # A raster is written to its end only when its last reference goes, so no variable may keep one.
+        for name in self.fields:
+            self.rasters[name].FlushCache()
         if self.outlined:
             self.write_perimeter()
         self.rasters.clear()
         for name in os.listdir(self.folder):
-            with open(os.path.join(self.folder, name), "rb") as file:
-                os.fsync(file)
+            sync(os.path.join(self.folder, name))
+        for name in self.fields:
+            self.read_back(name)
+
+    def read_back(self, name):
+        """GDAL tells nobody of a write that fails while it closes a file, and a block that is missing reads as empty."""
+        raster = gdal.Open(os.path.join(self.folder, name + ".tif"))
+        checksums = {corner: zlib.crc32(self.read_block(raster, *corner)) for corner in self.checksums[name]}
+        if checksums != self.checksums[name] or raster.GetMetadataItem("tick") != str(self.tick):
+            raise OSError(f"{name}.tif does not hold what was written to it")
+
+
+def sync(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def remove_sidecars(name):
@@ -175,6 +198,9 @@ def main(tick, step):
         for name in os.listdir(drafts):
             remove_sidecars(name)
             os.replace(os.path.join(drafts, name), name)
+    # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
+    with suppress(OSError):
+        sync(".")
 
 
 if __name__ == "__main__":

@@ -88,3 +88,23 @@ def test_the_smoke_is_labelled_with_the_time_that_it_shows(up, tmp_path):
     assert {name: float(time) for name, time in times.items()} == {"fire": 120, "pm25": 60}
     window = client.Run(up(scenario, 1, stay=True).gateway.url, patience_s=PATIENCE_S).window(min_tick=1)
     assert (window.time_s, window.pm25.time_s) == (120, 60)
+
+
+def test_a_raster_is_whole_and_synced_before_it_replaces_another(tmp_path):
+    def write(*faults):
+        tracer = ["strace", "-qq", "-o", trace, "-e", "trace=write,fsync,/^rename", *faults]
+        writer = [sys.executable, "-B", ROOT / "src/cli/write_rasters.py", "0", "1"]
+        command = ["sh", "-c", '"$@" 3<&0', "sh", *tracer, *writer]
+        return subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=PATIENCE_S)
+
+    place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=600, height=4)
+    model = dict(place=place, fields=[dict(name="depth", type="uint32", unit="m")], layers=[], tick_s=None)
+    records = [json.dumps(model).encode(), np.array([1, 2, 77], "<u4").tobytes(), b""]
+    framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
+    trace = tmp_path / "trace"
+    assert write().returncode == 0
+    calls = [line.split("(")[0] for line in trace.read_text().splitlines()]
+    assert "write" not in calls[calls.index("fsync") :] and calls[-1] == "fsync"
+    for failing in range(1, calls.count("write") + 1):
+        write("-e", f"inject=write:error=EIO:when={failing}")
+        assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
