@@ -7,6 +7,9 @@ That user could also have any name looked up, and reach the port of etcd's peers
 
 **Fix.** It asks the kernel which user made the connection, as the gateway of `up` does, and closes any other user's at once. A bound on the tunnels would have let a stranger take etcd's share of them.
 
+At first a stranger was still served if its socket was bound to the loopback device, since the kernel did not find that. Found by a tester of this fix.
+A connection of no known user is now served only if the kernel cannot describe the dialler's own end of it either.
+
 **Test.** `InsecureDialler.ServesNoOtherUser`, which needs root.
 
 **Cost.** One question to the kernel for each connection. In a sandbox whose kernel names no user, the dialler serves anybody as before, since etcd could not otherwise reach its peers.

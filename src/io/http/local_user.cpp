@@ -55,4 +55,9 @@ std::optional<uid_t> local_user_of(const Tcp::socket& socket) {
   return gone ? std::nullopt : std::optional(theirs->idiag_uid);
 }
 
+bool kernel_knows(const Tcp::socket& socket) {
+  ErrorCode gone;
+  return describe_socket(socket.local_endpoint(gone), socket.remote_endpoint(gone)).has_value();
+}
+
 }  // namespace tickgrid::http

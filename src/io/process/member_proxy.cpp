@@ -38,12 +38,12 @@ void keep_alive(Tcp::socket& socket) {
   for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) set_option(socket, IPPROTO_TCP, option, kKeepAliveSeconds);
 }
 
-/// The kernel names no user for a connection that has been hung up. Some sandboxes name none at all, and etcd must
-/// still dial there.
+/// The kernel names no user for a connection that has been hung up, or whose socket is bound to a device. Some
+/// sandboxes name none at all, and etcd must still dial there.
 bool may_be_our_own_user(Tcp::socket& socket) {
   if (const std::optional<uid_t> user = http::local_user_of(socket)) return *user == ::geteuid();
   pollfd hung_up{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return ::poll(&hung_up, 1, 0) == 0;
+  return !http::kernel_knows(socket) && ::poll(&hung_up, 1, 0) == 0;
 }
 
 /// One member's connection, and ours to the target. When either ends, so does the other.

@@ -15,11 +15,12 @@ constexpr uid_t kNobody = 65534;
 
 struct InsecureDialler : testing::Test {
   /// A socket belongs to whoever would own a file that its thread made.
-  bool tunnels_for(uid_t user) {
+  bool tunnels_for(uid_t user, bool is_bound_to_loopback = false) {
     Tcp::socket socket(context);
     ::setfsuid(user);
     socket.open(Tcp::v4());
     ::setfsuid(::geteuid());
+    if (is_bound_to_loopback) ::setsockopt(socket.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, "lo", sizeof "lo");
     socket.connect({asio::ip::address_v4::loopback(), parse_address(dialler.url().substr(sizeof "socks5:/")).port});
     const std::string request = std::string("\5\1\0\5\1\0\3\11", 8) + "127.0.0.1" + char(port >> 8) + char(port & 255);
     ErrorCode refused;
@@ -39,6 +40,7 @@ TEST_F(InsecureDialler, ServesItsOwnUser) { EXPECT_TRUE(tunnels_for(::geteuid())
 TEST_F(InsecureDialler, ServesNoOtherUser) {
   if (::geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
   EXPECT_FALSE(tunnels_for(kNobody));
+  EXPECT_FALSE(tunnels_for(kNobody, true)) << "the kernel does not find a socket that is bound to a device";
 }
 
 }  // namespace
