@@ -8,6 +8,11 @@
 **Fix.** The leader saves by itself once every worker is leaving. The word that a machine's roles already fetch from it, [to learn of the end](bug-nodes-never-exit.md), now also says
 whether some or all workers are leaving, and when that save is done. A `node` without a gateway waits on that word for as long as its `--grace`.
 
-**Test.** `test_a_signal_to_every_node_saves_without_a_gateway`.
+At first a `node` ignored that word if a gateway answered, even one that heard no leader. It then waited out its grace and exited with 1, though the run was saved. Found by a tester of this fix.
+
+**Tests.** `test_a_signal_to_every_node_saves_without_a_gateway`, and the one after it.
+
+**What is left.** The leader saves when the last worker begins to leave. If that was long before the signal, as when the worker's own process was sent SIGTERM, nothing tells the leader of the signal.
+The run then resumes from its last checkpoint, which each `node` names as it exits. `tests/known_issues/test_nodes.py` shows it.
 
 **Cost.** `Ending` has a new field, so the wire version is 13. If the leader dies during such a drain and none follows, a `node` without a gateway waits out its grace, and not 10 s.

@@ -147,9 +147,9 @@ class Node {
         remember_stop(ending.stop);
         return linger(ending.saved_tick);
       }
-      // With no gateway to ask, the leader's word comes through this machine's roles.
+      // If no gateway hears the leader, its word comes through this machine's roles.
+      if (ending.leavers == Ending::Leavers::all_and_saved) return linger(ending.saved_tick);
       const Ending::Leavers leavers = answered ? Ending::Leavers::none : ending.leavers;
-      if (leavers == Ending::Leavers::all_and_saved) return linger(ending.saved_tick);
       if (leavers != Ending::Leavers::none) last_answer = waited();
       if (leavers == Ending::Leavers::all) continue;
       if (answered && all_are_leaving()) {

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import time
 from contextlib import suppress
@@ -57,6 +58,24 @@ def test_a_signal_to_every_node_saves_without_a_gateway(machines, endless):
     for number, node in cluster.nodes.items():
         assert node.wait(PATIENCE_S) == 0, cluster.said(number)
         assert int(re.search(r"saved through tick (\d+)", cluster.said(number))[1]) >= 20
+
+
+def test_a_signal_to_every_other_node_ends_well_beside_a_gateway_that_hears_no_leader(machines, endless, tmp_path):
+    first, second = machine_name(0), machine_name(1)
+    cluster = machines(endless, 4, tick_ms=20, threads=1, no_workers=first, no_store=first, coordinators=second)
+    cluster.start(*range(4))
+    cluster.await_tick(20)
+    cluster.kill(0)
+
+    # The gateway comes back, and looks for the leader where there is none.
+    cluster.cluster = shutil.copytree(cluster.cluster, tmp_path / "astray")
+    file = cluster.cluster / "cluster.toml"
+    file.write_text(file.read_text().replace(f'coordinators = ["{second}"]', f'coordinators = ["{machine_name(2)}"]'))
+    cluster.start(0)
+    cluster.await_status("a gateway without a leader", lambda status: status["leader"] is None)
+    for number in 1, 2, 3:
+        cluster.nodes[number].terminate()
+    cluster.await_exit(1, 2, 3)
 
 
 def test_a_node_that_runs_only_etcd_exits_without_a_gateway(machines):
