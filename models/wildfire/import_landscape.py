@@ -10,6 +10,7 @@ import os
 import re
 import struct
 import sys
+import zlib
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -61,6 +62,8 @@ UNIT_NAMES = {
 }
 # Of these formats it is known which files they read. An import of any other is not cached.
 CACHED_FORMATS = {"GTiff", "LCP", "VRT", "AAIGrid", "AIG", "EHdr", "ENVI", "GPKG", "HFA", "netCDF", "PNG", "Zarr"}
+# How much of its files an import reads, beyond what it needs, to learn whether they can be read.
+MOST_BYTES_TO_TRY = 2 << 30
 NO_FILE = "/dev/null/unknown"
 GEOJSON_MEMBERS = {"type", "id", "bbox", "crs", "geometry", "properties", "coordinates", "geometries"}
 TIME_NAMES = re.compile(
@@ -75,7 +78,9 @@ TIME_VALUES = re.compile(
 )
 
 
+@functools.cache
 def note(text):
+    """Said once, though the landscape is read twice."""
     print(f"landscape: {text}", file=sys.stderr)
 
 
@@ -660,6 +665,19 @@ def read_landscape(options):
     return grid, ground, elevation
 
 
+def read_landscape_twice(options):
+    """Several of GDAL's drivers give an empty block for a read that fails, and say nothing."""
+
+    def checksums(grid, ground, elevation):
+        return facts_of(grid), zlib.crc32(ground), zlib.crc32(np.ascontiguousarray(elevation))
+
+    first = checksums(*read_landscape(options))
+    landscape = read_landscape(options)
+    if checksums(*landscape) != first:
+        refuse("landscape", "two readings of its files differ; check their disk or share, and try again")
+    return landscape
+
+
 def shapes_of(geometry, place):
     """A geometry as the ignitions of a scenario, with positions in plots."""
     if geometry is None:
@@ -800,16 +818,23 @@ def bytes_at(name, offset, count):
 
 
 def require_whole(dataset):
-    """ENVI and classic netCDF read as zeros beyond the end of the file, which must at least have room for the pixels."""
-    driver, name, start = dataset.GetDriver().ShortName, (dataset.GetFileList() or [""])[0], 0
+    """ENVI, classic netCDF and the .ige of an .img read as zeros beyond the end of the file, which must at least have
+    room for the pixels."""
+    driver, files, start = dataset.GetDriver().ShortName, dataset.GetFileList() or [""], 0
+    name, sides = files[0], (dataset.RasterXSize, dataset.RasterYSize)
+    spilt = [file for file in files if file.lower().endswith(".ige")]
     if driver == "ENVI":
         header = dataset.GetMetadata("ENVI")
         start = int(re.match(r"\d*", header.get("header_offset", ""))[0] or 0)
         name = f"/vsigzip/{name}" if header.get("file_compression") == "1" else name
+    elif driver == "HFA" and spilt:
+        blocks = dataset.GetRasterBand(1).GetBlockSize()
+        name, sides = spilt[0], [-(-side // block) * block for side, block in zip(sides, blocks)]
     elif driver != "netCDF" or not dataset.RasterCount or bytes_at(name, 0, 3) != b"CDF":
         return
-    pixels = dataset.RasterXSize * dataset.RasterYSize * dataset.RasterCount
-    needed = start + pixels * gdal.GetDataTypeSize(dataset.GetRasterBand(1).DataType) // 8
+    band = dataset.GetRasterBand(1)
+    bits = int(band.GetMetadataItem("NBITS", "IMAGE_STRUCTURE") or gdal.GetDataTypeSize(band.DataType))
+    needed = start + math.prod(sides) * dataset.RasterCount * bits // 8
     if not bytes_at(name, needed - 1, 1):
         refuse("landscape", f"{name} is cut short of the {needed} bytes that its header describes; copy it again")
 
@@ -847,6 +872,20 @@ def versions_of(sources):
     return {file: (os.stat(file).st_ino, os.stat(file).st_mtime_ns) for file in files if os.path.isfile(file)}
 
 
+def require_readable(files):
+    """A fault that lasts makes two readings agree. The largest files may be spared, as little of them may be needed."""
+    bytes_left = MOST_BYTES_TO_TRY
+    for name in sorted(files, key=os.path.getsize):
+        if (bytes_left := bytes_left - os.path.getsize(name)) < 0:
+            return
+        try:
+            with open(name, "rb") as file:
+                while file.read(1 << 24):
+                    pass
+        except OSError as error:
+            refuse("landscape", f"cannot read {name}: {error.strerror}")
+
+
 def records(options):
     sources = sources_of(options)
     versions = versions_of(sources)
@@ -854,6 +893,7 @@ def records(options):
     yield from contents(options)
     if versions_of(sources) != versions:
         refuse("landscape", "its files changed while they were being read; try again")
+    require_readable(versions)
 
 
 def contents(options):
@@ -862,7 +902,7 @@ def contents(options):
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
         yield from (json.dumps({"ignitions": read_ignitions(options["ignitions"], grid)}).encode(), b"")
         return
-    grid, ground, elevation = read_landscape(options)
+    grid, ground, elevation = read_landscape_twice(options)
     ignitions = read_ignitions(options["ignitions"], grid) if "ignitions" in options else []
     warn_of_barren_ignitions(ignitions, ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)

@@ -17,11 +17,46 @@ from harness.local import ROOT
 from osgeo import gdal
 from test_imports import all_grass, assert_noticed
 from test_landscapes import last_record, refusal
+from test_libraries import compile_library
 
 pytestmark = pytest.mark.usefixtures("own_cache")
 
 IMPORTER = ROOT / "models/wildfire/import_landscape.py"
 GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
+BAD_SECTOR = """
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <unistd.h>
+static int failures = %d;
+static int fails(int descriptor, long from, long count) {
+  struct stat file;
+  if (fstat(descriptor, &file) || file.st_ino != %dUL || from > %d || from + count <= %d || failures-- <= 0) return 0;
+  return errno = EIO;
+}
+ssize_t read(int descriptor, void* to, size_t count) {
+  if (fails(descriptor, lseek(descriptor, 0, SEEK_CUR), count)) return -1;
+  return ((ssize_t (*)(int, void*, size_t))dlsym(RTLD_NEXT, "read"))(descriptor, to, count);
+}
+size_t fread(void* to, size_t size, size_t count, FILE* file) {
+  if (fails(fileno(file), ftell(file), size * count)) return 0;
+  return ((size_t (*)(void*, size_t, size_t, FILE*))dlsym(RTLD_NEXT, "fread"))(to, size, count, file);
+}
+"""
+
+
+def is_refused_with_a_bad_sector(land, failures, padding_bytes=0):
+    """So many reads of the middle of the fuel's pixels fail."""
+    raster = land.folder / "fuel.dat"
+    gdal.Translate(str(raster), str(land.folder / land.layers()["fuel"]), format="ENVI")
+    middle = raster.stat().st_size // 2
+    os.truncate(raster, raster.stat().st_size + padding_bytes)
+    command = ["sh", "-c", '"$@" 3>/dev/null', "sh", sys.executable, IMPORTER, f"fuel={raster}"]
+    subprocess.run(command, check=True, timeout=PATIENCE_S)
+    source = "#define _GNU_SOURCE" + BAD_SECTOR % (failures, raster.stat().st_ino, middle, middle)
+    fault = {"LD_PRELOAD": str(compile_library(land.folder / "bad-sector.so", source))}
+    return subprocess.run(command, env=os.environ | fault, timeout=PATIENCE_S).returncode == 2
 
 
 @pytest.fixture
@@ -352,6 +387,21 @@ def test_a_raster_that_was_cut_short_is_refused(land, name):
     os.truncate(path, path.stat().st_size * 3 // 4)
     done = tickgrid("reference", scenario)
     assert done.returncode == 2 and "wildfire.landscape" in done.stderr and path.name in done.stderr, done.stderr
+
+
+def test_an_erdas_raster_whose_file_of_pixels_was_cut_short_is_refused(land):
+    fuel = str(land.folder / land.layers()["fuel"])
+    gdal.Translate(str(land.folder / "cut.img"), fuel, format="HFA", creationOptions=["USE_SPILL=YES"])
+    scenario, pixels = land.scenario({"fuel": "cut.img"}, ticks=1), land.folder / "cut.ige"
+    assert tickgrid("reference", scenario).returncode == 0
+    os.truncate(pixels, pixels.stat().st_size * 3 // 4)
+    done = tickgrid("reference", scenario)
+    assert done.returncode == 2 and "cut.ige is cut short" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("failures", [1, 1000], ids=["once", "for good"])
+def test_a_read_that_fails_is_not_taken_for_ground_that_does_not_burn(land, failures):
+    assert is_refused_with_a_bad_sector(land, failures)
 
 
 def test_a_sidecar_is_not_taken_for_an_envi_raster_that_was_cut_short(land):

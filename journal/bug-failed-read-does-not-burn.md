@@ -1,0 +1,16 @@
+# A read that failed was imported as ground that does not burn
+
+**How it showed.** One read of an `.img`, an ENVI file or a GeoPackage failed, as on a network share. The import succeeded, the fire burnt 2,158 cells in place of 3,715,
+and the cache gave the same fire once the fault had gone. So did an `.img` whose `.ige` had been cut short. Found by a tester of the clients.
+
+**Cause.** Those drivers of GDAL give an empty block for a read that fails, and report nothing. [The earlier fix](bug-raster-cut-short.md) measured only two formats.
+
+**Fix.** The landscape is read twice, from separate openings, and must come out the same. That catches a passing fault in any format. For one that lasts, the importer
+then reads each source file to its end by itself. An `.ige` must have room for its pixels.
+
+**Tests.** `test_a_read_that_fails_is_not_taken_for_ground_that_does_not_burn` and `test_an_erdas_raster_whose_file_of_pixels_was_cut_short_is_refused`.
+
+**What is left.** Only 2 GiB of files are read to their ends, the smallest first, since a landscape may need little of a national raster. A lasting fault in the rest can still go unnoticed, as
+`tests/known_issues/test_huge_raster.py` shows.
+
+**Cost.** An import does its reading twice, which we did not time. A cached one costs nothing more.
