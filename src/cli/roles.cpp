@@ -57,6 +57,8 @@ HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
                       .scenario_fingerprint = scenario.fingerprint,
                       .credentials = tls_from(role.credentials),
                       .ports_are_kept = role.ports_are_kept};
+  // A supervisor gives each coordinator the name by which the others are told to dial it.
+  if (!role.ports_are_kept) options.aliases = role.coordinators;
   if (!role.metrics.empty()) options.metrics_listen = role.metrics;
   if (!role.ending_file.empty()) {
     options.on_ending = EndingWriter(role.ending_file);

@@ -45,6 +45,9 @@ struct HostOptions {
   std::optional<Address> metrics_listen;
   /// Its supervisor keeps both ports from other users: see PortBook.
   bool ports_are_kept = false;
+  /// Addresses that a person has written, so that their members may call themselves otherwise. Any other name must lead
+  /// to the member of that name.
+  std::vector<Address> aliases;
   /// If set, it is given the leader's Ending, for which `coordinators` are asked every second.
   std::function<void(const Ending&)> on_ending;
   std::vector<Address> coordinators;

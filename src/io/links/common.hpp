@@ -30,6 +30,7 @@ struct LinkCommon {
   Hello self;
   TlsContext tls;  ///< none: plain TCP
   u32 threads = 1;
+  std::vector<Address> aliases;
 
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;

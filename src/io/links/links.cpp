@@ -24,8 +24,12 @@ Hello hello_of(const HostOptions& options, HostAndPort bound) {
 
 Links::Links(asio::io_context& context, std::vector<Event>& events, const HostOptions& options)
     : listener_(context, options.listen, options.ports_are_kept),
-      common_{context, events, hello_of(options, listener_.bound()),
-              options.credentials ? load_credentials(*options.credentials) : nullptr, std::max(options.threads, 1U)},
+      common_{context,
+              events,
+              hello_of(options, listener_.bound()),
+              options.credentials ? load_credentials(*options.credentials) : nullptr,
+              std::max(options.threads, 1U),
+              options.aliases},
       inbound_(common_, listener_, options.most_handshakes),
       poll_timer_(context),
       sweep_timer_(context) {

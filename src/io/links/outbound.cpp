@@ -23,6 +23,12 @@ void check(ErrorCode error) {
   if (error) throw LinkError(error.message());
 }
 
+bool has_name(const Address& address) {
+  ErrorCode not_numeric;
+  if (const auto parts = split_address(address)) asio::ip::make_address(parts->host, not_numeric);
+  return not_numeric.failed();
+}
+
 u64 count_of(Tcp::socket& socket, unsigned long request) {
   int bytes = 0;
   return ::ioctl(socket.native_handle(), request, &bytes) == 0 ? u64(bytes) : 0;
@@ -106,7 +112,9 @@ void Outbound::dial() {
           in_this_attempt([this](const std::vector<Tcp::endpoint>& endpoints, bool is_guess) {
             if (endpoints.empty()) throw LinkError("its name does not resolve");
             introduction_.reset();
-            if (is_guess) introduction_.emplace();
+            is_guess_ = is_guess;
+            if (is_guess || (has_name(peer_) && std::ranges::count(common_.aliases, peer_) == 0))
+              introduction_.emplace();
             connect(endpoints[attempt_ % endpoints.size()]);
           }));
 }
@@ -162,6 +170,7 @@ bool Outbound::read_answer() {
   if (const auto theirs = answer_ ? answer_->feed(bytes) : std::nullopt) {
     require_alike(common_.self, *theirs);
     if (introduction_ && theirs->address != peer_) {
+      if (!is_guess_) throw Refusal(fmt::format("its name leads to {}", theirs->address));
       haste_ = Haste::none;
       throw LinkError(
           fmt::format("its name has not resolved, and {} is where it was last known to be", theirs->address));

@@ -80,8 +80,9 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   Tcp::socket socket_;
   std::unique_ptr<Channel> channel_;
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
-  /// Holds the hello alone if the peer's address is a guess, until the answer has shown that the peer is there.
+  /// Holds the hello alone until the answer has shown that the peer is there, since a guess or a name may be stale.
   std::optional<SendQueue> introduction_;
+  bool is_guess_ = false;
   /// A peer that is dialled by an alias answers with another name, so it can be reached only without guessing.
   Haste haste_ = Haste::may_guess;
   bool write_scheduled_ = false;

@@ -94,6 +94,22 @@ TEST_P(LinksTest, AnotherMemberAtTheAddressThatACallCameFromGetsNothing) {
   expect_link_works(standby, bystander);
 }
 
+TEST_P(LinksTest, AnotherMemberThatANameLeadsToGetsNothingUnlessTheNameMayBeAnAlias) {
+  HostOptions of_other = options();
+  of_other.advertised_host = "other.invalid";
+  Puppet other(of_other);
+  const Address stale = fmt::format("localhost:{}", split_address(other.address())->port);
+  Puppet sender(options());
+  sender.send(stale, Lane::control, Receipt{.tick = 1});
+  EXPECT_EQ(sender.next<LinkBroken>().peer, stale);
+
+  HostOptions by_hand = options();
+  by_hand.aliases = {stale};
+  Puppet trusting(by_hand);
+  trusting.send(stale, Lane::control, Receipt{.tick = 2});
+  EXPECT_EQ(other.next_message<Receipt>().tick, 2);
+}
+
 TEST_P(LinksTest, AnIdleLinkBreaksWithItsPeerAndIsMadeAgain) {
   Puppet sender(options());
   std::optional<Puppet> receiver(std::in_place, options(free_address()));
