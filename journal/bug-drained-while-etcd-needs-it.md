@@ -18,5 +18,6 @@ The same tester saw sound removals refused while etcd's writes took a second. So
 The last gateway may still leave. It keeps nothing, the run goes on and ends without it, and the default layout has only one.
 
 **Tests.** `test_a_head_is_drained_only_while_the_others_go_on_without_it`, `test_a_head_is_not_drained_while_it_has_what_the_others_have_lost` and `test_the_last_coordinator_is_not_drained`, in `tests/cluster/test_removal.py`.
+`test_a_head_is_drained_though_each_call_to_etcd_takes_over_a_second` fails without the 4 s, and also without the ten looks.
 
 **Cost.** Such a machine leaves a takeover later, and reads the other members' logs a few times. One that is needed waits for 10 s, or longer if members are silent, and exits 1, also when a cluster is shut down one machine after another.

@@ -26,7 +26,9 @@ After that, two sweeps of 60 seeds at different commits failed the first scenari
 - The machine is let back on trial while it still loses packets, and a frame or a report is lost together with its copy.
 - The balancer smooths a worker's speed over two or three surveys, and six ticks are sealed already. That leaves `balance` no tick to spare. We have not changed it, since it keeps noise from moving tiles.
 
-**Test.** `Balancer.UsesUpTheBudgetOfASlowLinkThatIsBeingEmptied` fails without the rounding.
+**Test.** `Balancer.UsesUpTheBudgetOfASlowLinkThatIsBeingEmptied` fails without the rounding. The three later fixes each have a test that fails without it:
+`QuarantineTest.AnUrgentHandOverGivesTheTilesEightTimesAsLongAsTheMessages`, `QuarantineTest.OnlyALinkThatIsFullIsClosedToRelays` and
+`HealthMonitor.AStepWithinTheBudgetIsLateIfItIsHalfABudgetLongerThanTheUsualOne`.
 
 **Cost.** A tick of the hand-over may carry one more tile. In the scenario, where a tile takes 0.3 s, the median of the worst gaps rose from 1.7 s to 2.0 s.
 With the larger slices, the worst gap of such a hand-over can be 5 s.

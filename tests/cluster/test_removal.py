@@ -9,9 +9,25 @@ import signal
 from cluster import PATIENCE_S, assert_published, eventually, tickgrid
 from harness import golden
 from hotspot import steady_fire
-from machines import machine_name
+from machines import BASE_PORT, machine_name
 from test_etcd_votes import await_seated
+from test_libraries import compile_library
 from test_restored_machine import LAGGING, NEWEST, RESTORED, take_snapshot
+
+# Each call that a `node` makes to etcd from its main thread takes 1.2 s longer. Its roles are not affected.
+SLOW_CALLS_TO_ETCD = """
+#define _GNU_SOURCE
+#include <netinet/in.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+__attribute__((constructor)) static void spare_the_roles(void) { unsetenv("LD_PRELOAD"); }
+int connect(int link, __CONST_SOCKADDR_ARG to, socklen_t size) {
+  const struct sockaddr_in* address = to.__sockaddr_in__;
+  if (gettid() == getpid() && address->sin_family == AF_INET && ntohs(address->sin_port) == PORT) usleep(1200000);
+  return syscall(SYS_connect, link, address, size);
+}
+"""
 
 
 def chunks_of(cluster, number):
@@ -81,6 +97,24 @@ def test_a_head_is_drained_only_while_the_others_go_on_without_it(machines, tmp_
     cluster.await_exit(0)
     assert "drained; this machine stops" in cluster.said(0)
     assert_is_needed(cluster, 1, "etcd has no sound majority without it")
+
+
+def test_a_head_is_drained_though_each_call_to_etcd_takes_over_a_second(machines, tmp_path, monkeypatch):
+    """A look takes seven seconds, and it needs three."""
+    heads, gateway = ",".join(map(machine_name, range(3))), machine_name(3)
+    options = {"no_workers": heads, "no_store": heads, "coordinators": heads, "gateways": gateway}
+    cluster = machines(steady_fire(1_000_000, radius=30).write(tmp_path), 6, tick_ms=100, threads=1, **options)
+    cluster.start(*range(1, 6))
+    slow_calls = compile_library(tmp_path / "slow.so", SLOW_CALLS_TO_ETCD, f"-DPORT={BASE_PORT + 4}")
+    with monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", str(slow_calls))
+        environment.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + " verify_asan_link_order=0")
+        cluster.start(0, grace=PATIENCE_S)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    eventually("a leader", lambda: "running" in tickgrid("status", "--cluster", cluster.cluster, "--json").stdout)
+    cluster.nodes[0].terminate()
+    cluster.await_exit(0)
+    assert "drained; this machine stops" in cluster.said(0)
 
 
 def test_a_head_is_not_drained_while_it_has_what_the_others_have_lost(machines, tmp_path, monkeypatch):

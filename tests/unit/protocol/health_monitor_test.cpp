@@ -41,5 +41,28 @@ TEST(HealthMonitor, NamesNobodyAmongMachinesThatShareTooFewCores) {
   EXPECT_THAT(found_slow({0.4, 0.5, 0.6, 0.7, 0.75}), IsEmpty());
 }
 
+/// Whether a machine that loses half of its processor time is found to make ticks late, if its steps take this long.
+bool overruns_a_tick(Duration step) {
+  Roster roster;
+  Published published;
+  for (u32 id = 0; id < 5; ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id)});
+    published.workers.push_back({.worker = WorkerId{id}, .busy = 20ms});
+  }
+  published.workers.back().busy = step;
+  published.workers.back().stolen = step / 2;
+  const Roll roll;
+  HealthMonitor monitor(roll, 100ms);
+  for (Instant now; now < Instant() + 5s; now += 100ms) {
+    if (const auto health = monitor.observe(now, published, roster)) return health->machines.at("4").overran_a_tick;
+  }
+  return false;
+}
+
+TEST(HealthMonitor, AStepWithinTheBudgetIsLateIfItIsHalfABudgetLongerThanTheUsualOne) {
+  EXPECT_FALSE(overruns_a_tick(65ms));
+  EXPECT_TRUE(overruns_a_tick(75ms));
+}
+
 }  // namespace
 }  // namespace tickgrid

@@ -62,6 +62,21 @@ TEST_F(QuarantineTest, OnlyALinkThatIsFullIsClosedToRelays) {
   EXPECT_THAT(quarantine.slow_links(), ElementsAre("0"));
 }
 
+TEST_F(QuarantineTest, AnUrgentHandOverGivesTheTilesEightTimesAsLongAsTheMessages) {
+  find_slow(1, SlowCause::link);
+  ClusterHealth health{.tick_budget = 100ms};
+  health.tick_interval = 300ms;
+  health.is_late = true;
+  MachineHealth& machine = health.machines["0"];
+  machine.delays_most_ticks = true;
+  machine.workers = 1;
+  machine.link_bytes_per_ms = 100;
+  quarantine.observe(now, health, may_evict);
+  WorkerCapacity capacity;
+  quarantine.restrict(worker_on(0), capacity);
+  EXPECT_EQ(capacity.slice_bytes, 8 * 300 * 100);
+}
+
 TEST_F(QuarantineTest, OneThatHeldUpTheSavingReturnsUnprobedOnlyIfTheRunHaltsForMemory) {
   find_slow(0, SlowCause::link);
   quarantine.add_too_slow_to_save(now, "0");
