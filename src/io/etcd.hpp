@@ -37,6 +37,7 @@ struct EtcdMember {
 struct EtcdStatus {
   u64 id = 0;
   bool leads = false;
+  bool knows_a_leader = false;
   u64 database_bytes = 0;
   /// The index of the last entry that it knows to be committed.
   u64 committed = 0;

@@ -128,14 +128,14 @@ def test_two_members_with_damage_in_different_keys_are_read_around_named_and_reb
     assert_goes_on_rightly(cluster, endless, inputs)
 
 
-def rot_the_head(member, part):
-    """Flips a bit in the key or the value of the head's last revision. Returns whether the member now serves it so."""
+def read_head(member, revision=0):
+    pairs = (call(member, "kv/range", key=encode("/tickgrid/head"), revision=revision) or {}).get("kvs")
+    return pairs and pairs[0] | {name: base64.b64decode(pairs[0][name]) for name in ("key", "value")}
 
-    def read():
-        pairs = (call(member, "kv/range", key=encode("/tickgrid/head")) or {}).get("kvs")
-        return pairs and {name: base64.b64decode(pairs[0][name]) for name in ("key", "value")}
 
-    if not (head := read()):
+def rot_the_head(member, part, revision=0):
+    """Flips a bit in the head's key or value, by default in its last revision. Returns whether it is now served so."""
+    if not (head := read_head(member, revision)):
         return False
     if head["key"] != b"/tickgrid/head" or not head["value"][-1:].isascii():
         return True
@@ -152,9 +152,13 @@ def test_a_member_whose_head_rots_is_outvoted_and_rebuilt(paused, endless, part)
     before, member = etcd.await_whole(), etcd.members()[0]
     with frozen(paused.up.pid):
         with frozen(*(process["pid"] for process in paused.processes("coordinator"))):
+            etcd.await_whole()  # so that no write of theirs is still on its way
             eventually("the head to rot", lambda: rot_the_head(member, part))
             if part == "key":
-                # When it starts again, the member has the head before this one, with a good checksum.
+                # When it starts again, the member has an earlier head, with a good checksum. If that were the one
+                # before the last, a leader that repeats its last write would mend it.
+                previous = int(eventually("the head", lambda: read_head(member))["mod_revision"]) - 1
+                eventually("the head before it to rot", lambda: rot_the_head(member, part, previous))
                 os.kill(member["pid"], signal.SIGKILL)
         if part == "value":
             paused.await_status("it to be named", lambda status: damaged(status) == {member["address"]})

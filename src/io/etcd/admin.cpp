@@ -79,8 +79,10 @@ std::optional<EtcdStatus> EtcdAdmin::status(std::size_t member) const {
       call_member(options_, member, patience_, "/v3/maintenance/status", "{}" + std::string(kPadding, ' '));
   if (!answer || answer->empty()) return std::nullopt;
   const auto own_id = field_or_default<std::string>(answer->at("header"), "member_id");
+  const auto leader = field_or_default<std::string>(*answer, "leader");
   return EtcdStatus{.id = std::stoull("0" + own_id),
-                    .leads = field_or_default<std::string>(*answer, "leader") == own_id,
+                    .leads = leader == own_id,
+                    .knows_a_leader = std::stoull("0" + leader) != 0,
                     .database_bytes = std::stoull("0" + field_or_default<std::string>(*answer, "dbSize")),
                     .committed = std::stoull("0" + field_or_default<std::string>(*answer, "raftIndex"))};
 }

@@ -34,6 +34,9 @@ constexpr u64 kLooksLeftOut = 30;
 /// once they have written some minutes' worth, their leader would replace its database as soon as they met.
 constexpr Duration kLongestAlone = 60s;
 constexpr Duration kCallPatience = 500ms;
+/// A write waits for the members' disks. It is given as long as a coordinator gives one, since the run goes on with
+/// that.
+constexpr Duration kWritePatience = 2s;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
 /// A leader that steps down stays away for this long, since its log is the longest and it would be elected again.
@@ -243,7 +246,7 @@ class EtcdJob final : public Service {
   }
 
   void note_run() try {
-    const auto stored = EtcdAdmin(every_member(), kCallPatience).head(options_.own_seat);
+    const auto stored = EtcdAdmin(every_member(), kWritePatience).head(options_.own_seat);
     const std::optional<Head> head = stored ? decode_head(*stored) : std::nullopt;
     if (!head) return;
     if (disk_.run() != raw(head->run)) disk_.note_run(raw(head->run));
@@ -336,7 +339,7 @@ class EtcdJob final : public Service {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
     next_watch_ = now + kWatchEvery;
-    if (served_ && admin_of(seat_).healthy()) {
+    if (served_ && takes_a_write(seat_)) {
       stuck_for_ = {};
       last_in_company_ = now;
       return false;
@@ -486,8 +489,8 @@ class EtcdJob final : public Service {
   /// Nothing unless it is one of the others, and both it and its supervisor can be reached from here.
   std::optional<Leader> find_leader() const {
     for (const EtcdSeat& seat : options_.seats) {
-      const EtcdAdmin admin = admin_of(seat);
-      const std::optional<EtcdStatus> status = &seat == &seat_ ? std::nullopt : admin.status(0);
+      const EtcdAdmin admin = admin_of(seat, kWritePatience);
+      const std::optional<EtcdStatus> status = &seat == &seat_ ? std::nullopt : admin_of(seat).status(0);
       if (!status || !status->leads || !admin.healthy()) continue;
       if (const auto standing = ask(seat)) return Leader{admin, *standing, status->database_bytes, admin.members()};
     }
@@ -508,10 +511,10 @@ class EtcdJob final : public Service {
     return disk_.has_room_for_member(leader->database_bytes) ? "" : "its disk has room for a new copy";
   }
 
-  EtcdAdmin admin_of(const EtcdSeat& seat) const {
+  EtcdAdmin admin_of(const EtcdSeat& seat, Duration patience = kCallPatience) const {
     return EtcdAdmin(
         {.endpoints = {seat.client}, .credentials = options_.credentials, .sockets = options_.client_sockets},
-        kCallPatience);
+        patience);
   }
 
   EtcdAdmin others() const {
@@ -529,7 +532,16 @@ class EtcdJob final : public Service {
     return etcd;
   }
 
-  bool others_have_quorum() const { return others().healthy(); }
+  /// Only a member that knows a leader is waited for long, so that a look at a lost quorum stays short.
+  bool takes_a_write(const EtcdSeat& seat) const {
+    const std::optional<EtcdStatus> status = admin_of(seat).status(0);
+    return status && admin_of(seat, status->knows_a_leader ? kWritePatience : kCallPatience).healthy();
+  }
+
+  bool others_have_quorum() const {
+    return std::ranges::any_of(options_.seats,
+                               [&](const EtcdSeat& seat) { return &seat != &seat_ && takes_a_write(seat); });
+  }
 
   /// etcd derives the cluster's id from the token, and takes no message from a member that has another. So the disk of
   /// an earlier run of the same name can do no harm, even while no supervisor sees it.
@@ -591,7 +603,7 @@ class EtcdJob final : public Service {
   /// Whether it is a voter in a working cluster. If it is a learner, this asks for its promotion.
   bool win_vote() {
     // A learner refuses this call.
-    if (admin_of(seat_).healthy()) {
+    if (takes_a_write(seat_)) {
       end_joining();  // The answer to its promotion may have come too late.
       cleared_ = true;
       is_excused_ = false;
