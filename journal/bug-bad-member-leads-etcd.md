@@ -23,6 +23,7 @@ made the followers seem out of reach. They now dial the sockets. And the only vo
 stopped only if the other voters could elect one (`test_a_flood_of_the_followers_ports_does_not_stop_the_leader`, `test_a_survivor_is_not_stopped_while_nobody_else_could_lead`).
 
 **Tests.** `test_etcd_slow_disk.py`, `test_a_leader_that_loses_its_large_packets_steps_down` and `SlowEtcdTest`. Each was seen to fail without the fix, though a chance election can let the second pass on a busy machine.
+`test_a_leader_whose_large_packets_reach_no_follower_steps_down` has the fault as it first showed.
 
 **Cost.** Each second the leader's supervisor reads its member's metrics, and asks every member for its status. While etcd is slow, a lost request is repeated after
 up to 600 ms. `slow_machines` has the new cause `etcd`. The tests need strace.

@@ -350,3 +350,26 @@ the same limits. And the planted bug `no-resend` must now be caught by `healthy`
 
 `test_a_member_rots_while_the_leader_is_killed` looked whether the member had been set aside, then paused it and opened its database. If the supervisor set it aside in between, the
 file was gone and the test failed, although the system had done what it asks. It now looks again while the member is paused. Its faults, limits and demands are the same.
+
+## A second reader, on what changed between 2abd1d4 and 6c6397a
+
+The margins were measured with about ten clusters on three cores.
+
+| change | verdict |
+| --- | --- |
+| 49540ae no longer demanded that etcd's slow member really lose the lead, nor that only it be named. | **Strictness was lost, and is restored.** The test may hand the lead back just before the member speaks, so it allows for one such word, and no second. Its syncs take 100 ms and not 120, which is stricter. |
+| 49540ae gave the leader that loses its large packets another fault. | **A case was lost, and is restored** beside the new one, as `test_a_leader_whose_large_packets_reach_no_follower_steps_down`. |
+| The tests of the name server waited for 90 s and 10 s, where the known issue had 8 s and 5 s. | **Weaker, and restored.** They needed at most 3.0 s and 1.5 s. The second still demands a new process, which is stricter. |
+| A node that runs only etcd had 240 s to exit after the others, and not 5 s. | **Weaker, and restored.** |
+| A long hello had to be closed in 240 s, and not 3 s. | **It proved nothing, and is restored.** Any handshake is given up after 10 s. |
+| The other tests that left `tests/known_issues/`: the port of a dead member, arrival times, and two hopeless links. | As strict. They have the same steps, limits and tolerances. |
+| The three seeds of large inputs left `test_simulated.py`. | **Dropped, and restored.** The sweep covers only the first 100 seeds. They pass, and are ordinary tests now. |
+| Transcript 57 kills the store that returns, where it crashed it with its supervisor. | **Weaker, by [a recorded cost](bug-frozen-leader.md).** The original now waits for ever, and is kept in `tests/known_issues/test_two_of_three.py`. Transcript 58 has its faults, and demands a reason, and recovery once the third store is back. |
+| `crashed` in `test_machines.py`, compared with b246a04. | **Weaker, by [a recorded cost](bug-two-of-three-wait.md).** Of its three lost demands, two were in `test_two_of_three.py`. The third, that the leader may be killed as soon as the third machine is back, is now there too. |
+| The thread sanitizer skips three tests of wildfire. | Sound. The pattern matches only those three, and under `strace` none starts a thread or a process. |
+
+With its fix taken out, each of these fails: `OnlyALinkThatIsFullIsClosedToRelays`, `AHalfJoinedLearnerIsNoSurvivorUnlessItHasMore`, transcript 190 (`suspend`), and transcript 167
+(`Holdups::is_being_served`). That function knows two signs that bytes arrive, and its tests pass with either alone.
+
+This reader changed `test_a_member_whose_head_rots_is_outvoted_and_rebuilt`, [whose fault could undo itself](bug-slow-etcd-outlasts-patience.md). It now lets the frozen coordinators'
+writes end first, and damages the keys of the last two heads instead of one. Its limits and demands are the same. That change has had no second reader.

@@ -52,7 +52,8 @@ def test_a_node_that_runs_only_etcd_exits_without_a_gateway(machines):
     cluster.start(*range(5))
     cluster.await_tick(10)
     cluster.kill(0)
-    cluster.await_exit(1, 2, 3, 4)
+    cluster.await_exit(2, 3, 4)
+    assert cluster.nodes[1].wait(5) == 0
 
 
 def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machines, endless):

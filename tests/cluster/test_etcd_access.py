@@ -87,7 +87,8 @@ def test_a_stranger_is_not_waited_for_with_a_long_hello(etcd):
     host, _, port = etcd.members()[0]["address"].rpartition(":")
     with socket.create_connection((host, int(port)), PATIENCE_S) as link:
         link.sendall(b"\x16\x03\x01\x00\x04\x01" + (60000).to_bytes(3, "big"))
-        eventually("the connection to be closed", lambda: is_closed(link))
+        time.sleep(3)  # any handshake is given up after 10 s
+        assert is_closed(link)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")

@@ -22,6 +22,20 @@ def test_it_halts_without_a_quorum(tmp_path, mode):
             trial.halts("etcd", "leader")
 
 
+def test_a_leader_whose_large_packets_reach_no_follower_steps_down(tmp_path):
+    """Its heartbeats are small and arrive, so no other member calls an election."""
+    with under_load(tmp_path) as trial:
+        members, leader = trial.having("etcd"), trial.etcd_leader()
+        with trial.fault(f"{leader} loses its large packets to the other members"):
+            for member in members:
+                if member is not leader:
+                    member.network.filter([f"ip saddr {leader.address} meta length > 1000 drop"])
+            trial.send_input({"spot": {"rounds": 1, "keys": [[tick, 5000, 606060, 20, 0] for tick in range(100)]}})
+            trial.goes_on()
+            for member in members:
+                member.network.filter([])
+
+
 def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
     """It has lost one follower, and keeps the other, which therefore calls no election. Coordinators hear only that one.
 

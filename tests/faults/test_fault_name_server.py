@@ -10,7 +10,6 @@ from faultlab.trial import Trial, skip_without_rights
 from test_fault_names import LAYOUT, lose_names_and_connections
 
 ROUTE_TO_NOWHERE = "route add default via 198.18.0.200\nneigh add 198.18.0.200 lladdr 02:00:00:00:00:77 dev eth0\n"
-ONE_LOOKUP_S = 10
 
 
 @contextmanager
@@ -27,10 +26,22 @@ def named_machines(folder, *options):
             crash_together(trial.machines)
 
 
+def assert_within(seconds, what, condition):
+    """The limits are below the 10 s of one lookup. The last look begins once the time is up."""
+    deadline_s = time.monotonic() + seconds
+    while True:
+        is_last_look = time.monotonic() >= deadline_s
+        if condition():
+            return
+        assert not is_last_look, f"waited {seconds} s in vain for {what}"
+        time.sleep(0.1)
+
+
 def test_an_insecure_run_goes_on_when_connections_are_reset_while_no_name_resolves(tmp_path):
     with named_machines(tmp_path, "--insecure") as trial:
         lose_names_and_connections(trial)
-        trial.goes_on()
+        tick = trial.wait_for("the gateway answers")["tick"]
+        assert_within(8, "the run to be saved", lambda: (trial.wait_for("an answer")["saved_tick"] or 0) > tick + 15)
 
 
 def test_etcd_is_soon_started_again_while_the_name_server_is_silent(tmp_path):
@@ -42,7 +53,4 @@ def test_etcd_is_soon_started_again_while_the_name_server_is_silent(tmp_path):
         time.sleep(3)  # for the supervisor's next look at the others
         dead = set(machine.pids("etcd"))
         machine.kill("etcd")
-        deadline = time.monotonic() + ONE_LOOKUP_S
-        while not set(machine.pids("etcd")) - dead:
-            assert time.monotonic() < deadline, "the supervisor waits for the name server"
-            time.sleep(0.1)
+        assert_within(5, "etcd to be started again", lambda: set(machine.pids("etcd")) - dead)

@@ -3,13 +3,17 @@
 journal/bug-two-of-three-wait.md shows that whatever passes this diverges after a snapshot has been restored.
 """
 
+import subprocess
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from cluster import PATIENCE_S, eventually
 from harness.gateway import UNREACHABLE
+from harness.local import ROOT, TICKGRID
 from test_etcd_votes import await_seated
+from test_machines import resume, run_and_crash
 from test_trusted_log import await_saving, await_witnesses
 
 
@@ -54,6 +58,28 @@ def test_a_node_can_be_stopped_and_started_while_another_is_down(three_machines)
     cluster.nodes.pop(0).wait(PATIENCE_S)
     cluster.start(0)
     assert_saves_beyond(cluster, tick)
+
+
+@pytest.mark.xfail(strict=False, reason="a store that has just returned vouches for nothing until it has caught up")
+def test_the_leader_can_be_killed_as_soon_as_the_third_machine_is_back(three_machines):
+    cluster = run_and_crash(three_machines)
+    resume(cluster, 0, 1)
+    await_saving(cluster)
+    cluster.start(2)
+    cluster.await_workers(3)
+    cluster.kill(1)
+    assert_saves_beyond(cluster, cluster.await_tick(0)["tick"])
+
+
+@pytest.mark.xfail(strict=False, reason="a store whose supervisor has restarted too may have an old disk")
+def test_new_stores_are_listed_once_a_crashed_one_of_three_is_back(tmp_path):
+    """Transcript 57, in which that store is only killed."""
+    stories = ROOT / "tests/transcripts"
+    story = (stories / "57-new-stores.txt").read_text().replace("kill store1", "crash store1")
+    (tmp_path / "story.txt").write_text(story.replace("scenarios/", f"{stories}/scenarios/"))
+    command = [Path(TICKGRID).with_name("transcripts"), tmp_path / "story.txt"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert result.returncode == 0, result.stdout[-200:]
 
 
 def assert_saves_beyond(cluster, tick):

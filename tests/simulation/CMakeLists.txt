@@ -16,6 +16,9 @@ if(TICKGRID_SANITIZE)
 else()
   add_test(NAME simulation COMMAND simulate --seeds 2000)
   add_test(NAME simulation_with_large_inputs COMMAND simulate --seeds 100 --large-inputs)
+  foreach(seed 219 342 495)
+    add_test(NAME simulation_with_large_inputs_${seed} COMMAND simulate --first ${seed} --seeds 1 --large-inputs)
+  endforeach()
 endif()
 add_test(NAME simulation_replays_alike COMMAND bash -c
   "for seed in $(seq 12); do cmp <($0 --replay $seed --messages) <($0 --replay $seed --messages) || exit; done"
