@@ -50,6 +50,7 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .save_pending = member<bool>(root, "save_pending"),
                    .last_tick = member(root, "last_tick", kNoTick),
                    .ticks_needed = member<Tick>(root, "ticks_needed"),
+                   .cells = member<u64>(root, "cells"),
                    .epoch = member<u64>(root, "epoch"),
                    .generation = member<u64>(root, "generation"),
                    .at_rest = member<bool>(root, "at_rest"),
@@ -72,12 +73,6 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
   return std::nullopt;
 }
 
-u64 RunStatus::cells() const {
-  u64 sum = 0;
-  for (const WorkerStatus& worker : workers) sum += worker.cells;
-  return sum;
-}
-
 double RunStatus::tick_ms() const {
   return workers.empty() ? 0 : std::ranges::max(workers, {}, &WorkerStatus::busy_ms).busy_ms;
 }
@@ -92,6 +87,10 @@ GatewayClient::GatewayClient(const std::vector<HttpServer>& gateways) {
   for (const HttpServer& gateway : gateways) gateways_.emplace_back(gateway);
 }
 
+void GatewayClient::give_up_when(const std::function<bool()>& is_interrupted) {
+  for (HttpClient& gateway : gateways_) gateway.give_up_when(is_interrupted);
+}
+
 HttpAnswer GatewayClient::get(const std::string& target, Duration patience) {
   return ask([&](HttpClient& gateway) { return gateway.get(target, patience); }, target.starts_with("/v1/status"));
 }
@@ -104,6 +103,8 @@ HttpAnswer GatewayClient::post(const std::string& target, Duration patience) {
 
 HttpAnswer GatewayClient::post_once(const std::string& target, Duration patience) {
   if (gateways_.size() > 1) brief_status(kGlancePatience);
+  // A gateway that waits for the operator's word may not know its run yet.
+  gateways_[current_].name_run("");
   return gateways_[current_].post(target, patience);
 }
 
@@ -114,11 +115,11 @@ std::optional<RunStatus> GatewayClient::brief_status(Duration patience) {
 }
 
 HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& request, bool is_status) {
-  HttpAnswer best = request(gateways_[current_]);
+  HttpAnswer best = ask_one(gateways_[current_], request);
   const std::size_t first = current_;
   for (std::size_t step = 1; step < gateways_.size() && service_in(best, is_status) != Service::served; ++step) {
     const std::size_t next = (first + step) % gateways_.size();
-    HttpAnswer answer = request(gateways_[next]);
+    HttpAnswer answer = ask_one(gateways_[next], request);
     // Of several 503s the last is kept, so that a caller who insists gets to hear each gateway's reason.
     if (answer.status == 503 || service_in(answer, is_status) > service_in(best, is_status)) {
       best = std::move(answer);
@@ -127,6 +128,13 @@ HttpAnswer GatewayClient::ask(const std::function<HttpAnswer(HttpClient&)>& requ
   }
   has_answered_ |= best.status != 0;
   return best;
+}
+
+HttpAnswer GatewayClient::ask_one(HttpClient& gateway, const std::function<HttpAnswer(HttpClient&)>& request) {
+  gateway.name_run(run_.value_or(""));
+  HttpAnswer answer = request(gateway);
+  if (run_ == "" && answer.headers.contains("Tickgrid-Run")) run_ = answer.headers.at("Tickgrid-Run");
+  return answer;
 }
 
 }  // namespace tickgrid
