@@ -22,6 +22,9 @@ A member that is silent or has no leader still costs 500 ms.
 | `test_two_members_with_damage_in_different_keys_…` | Before its fault it waits for a base image, which takes 1,024 entries. Each write took half a second, and the test waits for 240 s. | Nothing. The system was right, and this needs writes of over 230 ms for four minutes. |
 | `test_heads_stay_for_the_save_when_every_process_gets_sigterm` | See below. | It is a known issue. |
 
+On a busy host `test_after_a_power_cut_…` failed too, since a new `node` found its folder locked for over 2 s. The tests' crash waited only until no process showed its
+environment, which a dying one stops doing before it lets go of its files. It now waits for the locks too.
+
 ## What is still open
 
 After SIGTERM to every process, a machine does not know how long the others will need it. It makes two guesses, and slow disks defeat both.

@@ -1,5 +1,6 @@
 """Several machines on this one: a `tickgrid node` for each, on loopback addresses of their own."""
 
+import fcntl
 import os
 import subprocess
 from pathlib import Path
@@ -14,6 +15,15 @@ BASE_PORT = 11700
 def machine_name(number):
     pid = os.getpid()
     return f"127.{128 + (pid >> 8) % 127}.{pid & 255}.{number + 1}"
+
+
+def is_held(lock):
+    try:
+        with open(lock) as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 class Machines:
@@ -85,3 +95,5 @@ class Machines:
     def crash(self):
         self.kill()
         eventually("the roles to go with their nodes", lambda: not processes_in(self.folder))
+        # A killed process is no longer listed, but keeps its folder's lock while a thread of it waits for the disk.
+        eventually("their folders to be free", lambda: not any(map(is_held, self.folder.glob("data-*/lock"))))
