@@ -360,7 +360,7 @@ The margins were measured with about ten clusters on three cores.
 | 49540ae no longer demanded that etcd's slow member really lose the lead, nor that only it be named. | **Strictness was lost, and is restored.** The test may hand the lead back just before the member speaks, so it allows for one such word, and no second. Its syncs take 100 ms and not 120, which is stricter. |
 | 49540ae gave the leader that loses its large packets another fault. | **A case was lost, and is restored** beside the new one, as `test_a_leader_whose_large_packets_reach_no_follower_steps_down`. |
 | The tests of the name server waited for 90 s and 10 s, where the known issue had 8 s and 5 s. | **Weaker, and restored.** They needed at most 3.0 s and 1.5 s. The second still demands a new process, which is stricter. |
-| A node that runs only etcd had 240 s to exit after the others, and not 5 s. | **Weaker, and restored.** |
+| A node that runs only etcd had 240 s to exit after the others, and not 5 s. | **Weaker, and restored.** In 24 runs it needed at most 0.5 s. |
 | A long hello had to be closed in 240 s, and not 3 s. | **It proved nothing, and is restored.** Any handshake is given up after 10 s. |
 | The other tests that left `tests/known_issues/`: the port of a dead member, arrival times, and two hopeless links. | As strict. They have the same steps, limits and tolerances. |
 | The three seeds of large inputs left `test_simulated.py`. | **Dropped, and restored.** The sweep covers only the first 100 seeds. They pass, and are ordinary tests now. |
