@@ -70,6 +70,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A member of etcd from an earlier run could join while no other supervisor answered](bug-earlier-member-joins.md)
 - [Empty stores confirmed any log](bug-empty-stores-confirm-any-log.md)
 - [The files of etcd were neither synced when copied nor checked on the disk](bug-etcd-files-unsynced-and-unchecked.md)
+- [A power cut after an export left a raster that showed no smoke](bug-export-lost-in-a-power-cut.md)
 - [Processes adopted, and emptied, the data of other runs](bug-foreign-data.md)
 - [A coordinator that had been frozen went on with a log that had gone back](bug-frozen-leader.md)
 - [etcd lost its last write when the only member that still had it could not start](bug-last-write-of-a-failing-member.md)
@@ -138,12 +139,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
 - [`verify --dir` mended its copy of etcd, and called the run sound](bug-verify-mends-its-copy.md)
 - [`verify` called runs sound that could not resume](bug-verify-vouches-for-lost-runs.md)
+- [A user's own `.vrt` was imported from the overviews of its sources](bug-vrt-reads-overviews.md)
 - [Some wildfire settings were misread, refused or silently useless](bug-wildfire-settings-misread.md)
 
 **Strangers, readers and other users**
 
 - [One legal query killed a worker, again after each rollback](bug-answer-too-large-for-a-link.md)
 - [Coarse queries slowed the ticks, and took a worker past its memory](bug-coarse-queries.md)
+- [Another user could use up a `node`'s descriptors through etcd's dialler](bug-dialler-serves-strangers.md)
 - [Another user of a machine could flood its member of etcd](bug-etcd-on-loopback.md)
 - [Any user of the machine could join or command a local run](bug-other-user-joins-up.md)
 - [A run trusted a folder that another user had made](bug-other-users-folder.md)
@@ -174,6 +177,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Some drains never happened](bug-drains-that-never-happen.md)
 - [After SIGTERM to every node, some waited for a save that never came](bug-each-node-wants-its-own-save.md)
 - [An accepted input halted the run when its embers scattered](bug-embers-scatter-after-vetting.md)
+- [An export ignored Ctrl-C, and left the run paused if it was then killed](bug-ended-export.md)
 - [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
 - [etcd lost its quorum when connections broke while names did not resolve](bug-etcd-remembers-no-addresses.md)
 - [A gateway that was away for a moment left an export's pause in place](bug-export-leaves-the-run-paused.md)
@@ -214,6 +218,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [After a takeover, a run that stood still gave no reason](bug-new-leader-forgets-the-stall.md)
 - [Adding a machine kept a run that had lost half its stores halted for good](bug-new-store-blocks-retirement.md)
 - [No alert fired for a run that stood still](bug-no-alert-for-a-standing-run.md)
+- [SIGTERM to every node saved nothing if the gateway's machine was gone](bug-no-save-without-a-gateway.md)
 - [A node that missed the end never exited, and made the others exit again](bug-nodes-never-exit.md)
 - [A heartbeat that was held up was answered with the whole input log](bug-old-beat-fetches-the-log.md)
 - [An old pace froze a run that had got ahead](bug-old-pace.md)
@@ -233,6 +238,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The search for a lost chunk missed copies, and could wait without end](bug-search-misses-copies.md)
 - [A second run kept the first from leading](bug-second-run-keeps-the-lead.md)
 - [The last checkpoint made poor use of a slow link that all workers shared](bug-shared-link-half-used.md)
+- [Python's `ticks()` gave up late if several gateways were silent](bug-silent-gateways-stretch-the-patience.md)
 - [A checkpoint whose bytes were arriving was begun again](bug-slow-checkpoint-begun-again.md)
 - [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
