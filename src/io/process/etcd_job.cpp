@@ -115,23 +115,13 @@ class EtcdJob final : public Service {
       forget_the_data();
       stamp(Keeping::durable);
     }
-    if (is_alone_ && !is_majority_heard(ask_everybody()) && !others_have_quorum()) {
-      wait("has long heard no majority of the members, and waits to compare its log with theirs");
-      return std::nullopt;
-    }
-    const bool has_been_away = std::exchange(is_alone_, false) || !stamp_ms_;
-    last_in_company_ = std::chrono::steady_clock::now();
     const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
-    if (std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt)
-      return consult_the_others(stop);
-    if (has_been_away) {
-      // A machine that has been restored, or has been away since an earlier run, still knows its disk.
-      const AllStandings all = ask_everybody();
-      if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all) || is_any_fork_cleared(all))
-        return consult_the_others(stop);
-      if (options_.remembers_disk && !is_majority_heard(all)) return start_unheard();
-    }
-    return start_from_disk();
+    const bool must_consult = std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt;
+    if (!must_consult && !has_been_away()) return start_from_disk();
+    // A machine that has been restored, or has been away since an earlier run, still knows its disk.
+    auto invocation = must_consult || !raises_no_doubt(ask_everybody()) ? consult_the_others(stop) : start_from_disk();
+    if (invocation) last_in_company_ = std::chrono::steady_clock::now();
+    return invocation;
   } catch (const std::exception&) {
     ++failed_starts_;
     throw;
@@ -161,9 +151,21 @@ class EtcdJob final : public Service {
     std::vector<EtcdMember> members;
   };
 
+  bool has_been_away() const {
+    if (!last_in_company_) return true;
+    return options_.remembers_disk && std::chrono::steady_clock::now() - *last_in_company_ > kLongestAlone;
+  }
+
+  /// Under `up` all the supervisors come and go together.
+  bool are_enough_heard(const AllStandings& all) const { return !options_.remembers_disk || is_majority_heard(all); }
+
+  bool raises_no_doubt(const AllStandings& all) const {
+    return are_enough_heard(all) && !is_any_foreign_log_cleared(all) && !was_restored(all) &&
+           !is_another_restored(all) && !is_any_fork_cleared(all);
+  }
+
   bool may_go_on() {
-    is_alone_ = options_.remembers_disk && std::chrono::steady_clock::now() - last_in_company_ > kLongestAlone;
-    if (is_alone_ || disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
+    if (has_been_away() || disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -391,7 +393,7 @@ class EtcdJob final : public Service {
       return std::nullopt;
     }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
-    if (may_be_up && others_have_quorum()) return follow_the_quorum();
+    if (may_be_up && others_have_quorum()) return are_enough_heard(all) ? follow_the_quorum() : wait_to_compare();
     if (is_any_fork_cleared(all)) {
       wait("waits for a member that has committed other entries to stop");
       return std::nullopt;
@@ -413,7 +415,7 @@ class EtcdJob final : public Service {
     } else if (!has_sound_log() || is_left_out(all, options_.own_seat)) {
       wait("cannot start from its data, and waits until the other members have a quorum");
     } else if (cleared_ || may_start(all, options_.own_seat)) {
-      return start_from_disk();
+      return are_enough_heard(all) ? start_from_disk() : wait_to_compare();
     } else if (!are_enough_to_compare(all)) {
       wait(fmt::format("cannot tell whether its disk is old, and waits for a quorum, or for {} to compare it with",
                        fmt::join(silent_in(all), " and ")));
@@ -462,15 +464,11 @@ class EtcdJob final : public Service {
     return start_from_disk();
   }
 
-  /// It has not compared its log with the others', and their leader might replace it as soon as they met.
-  std::optional<Invocation> start_unheard() {
-    if (!others_have_quorum()) {
-      is_alone_ = stamp_ms_.has_value();
-      wait("hears no majority of the members, and waits to compare its log with theirs");
-      return std::nullopt;
-    }
-    disk_.copy_data_aside();
-    return start_from_disk();
+  /// Even if the others have a quorum, for its leader might replace this member's log as soon as they met.
+  std::optional<Invocation> wait_to_compare() {
+    wait(fmt::format("{} no majority of the members, and waits to compare its log with theirs",
+                     last_in_company_ && has_been_away() ? "has long heard" : "hears"));
+    return std::nullopt;
   }
 
   Invocation start_from_disk() {
@@ -701,8 +699,6 @@ class EtcdJob final : public Service {
   bool is_stopped_ = false;
   /// It did so for take_over_tail().
   bool is_taker_ = false;
-  /// It did so after kLongestAlone.
-  bool is_alone_ = false;
   bool has_stepped_down_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
@@ -711,7 +707,8 @@ class EtcdJob final : public Service {
   u32 failures_on_data_ = 0;
   u64 looks_left_out_ = 0;
   u64 most_looks_left_out_ = kLooksLeftOut;
-  Instant last_in_company_;
+  /// When it was last in a quorum, or compared its log with a majority's.
+  std::optional<Instant> last_in_company_;
   Instant next_watch_;
   Instant next_listen_;
   Duration stuck_for_{};
