@@ -62,7 +62,7 @@ power cut can tear every member's log at once, and that must not count as damage
 For 3, any start that comes to nothing counts. A failing member is left out only if the rest are enough for a quorum, so a cause that all share, such
 as one full disk, changes nothing in the comparison. While it is left out it does not start, since the others no longer allow for its vote.
 
-**Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own.
+**Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own, and so is [any that has what the others have lost](bug-set-aside-log-discarded.md).
 
 **Founding.** An empty machine cannot tell a new cluster from an old one whose other members are down. So founding takes
 evidence from all of them: each supervisor says that its folder has no stamp, and [no log that has seen an election](bug-founding-beside-unstamped-members.md). The

@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <map>
+#include <ranges>
 #include <system_error>
 
 #include "io/process/resources.hpp"
@@ -16,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMostSetAside = 3;
+constexpr std::string_view kSetAside = "set-aside-";
 /// etcd allocates one file of its log, and the next, in advance.
 constexpr u64 kWalBytes = 128 * MiB;
 
@@ -133,10 +135,9 @@ void EtcdDisk::set_joining(bool joining) const {
 }
 
 Path EtcdDisk::make_room_aside() const {
-  const auto aside = [&](int age) { return folder_ / fmt::format("set-aside-{}", age); };
+  const auto aside = [&](int age) { return folder_ / fmt::format("{}{}", kSetAside, age); };
   int free = 1;
-  while (free < kMostSetAside && fs::exists(aside(free))) ++free;
-  fs::remove_all(aside(free));
+  while (fs::exists(aside(free))) ++free;
   for (; free > 1; --free) fs::rename(aside(free - 1), aside(free));
   return aside(1);
 }
@@ -163,9 +164,22 @@ void EtcdDisk::copy_data_aside() const {
   sync(folder_);
 }
 
-void EtcdDisk::discard_data() const {
+void EtcdDisk::discard_data() const { discard(folder_ / "member"); }
+
+std::vector<Path> EtcdDisk::copies() const {
+  std::map<int, Path> by_age;
+  for (const auto& entry : fs::directory_iterator(folder_)) {
+    const std::string name = entry.path().filename();
+    const int age = name.starts_with(kSetAside) ? std::atoi(name.substr(kSetAside.size()).c_str()) : 0;
+    if (name == fmt::format("{}{}", kSetAside, age)) by_age[age] = entry.path();
+  }
+  const auto paths = std::views::values(by_age);
+  return {paths.begin(), paths.end()};
+}
+
+void EtcdDisk::discard(const Path& data) const {
   fs::remove_all(folder_ / "scratch");
-  fs::rename(folder_ / "member", folder_ / "scratch");
+  fs::rename(data, folder_ / "scratch");
   fs::remove_all(folder_ / "scratch");
 }
 

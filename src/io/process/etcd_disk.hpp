@@ -45,10 +45,13 @@ class EtcdDisk {
   bool is_joining() const;
   void set_joining(bool joining) const;
 
-  /// In one step, so that an interruption cannot leave half of the data to start from. The last few are kept.
+  /// In one step, so that an interruption cannot leave half of the data to start from.
   void set_data_aside() const;
   void copy_data_aside() const;
   void discard_data() const;
+  /// The folders that have been set aside, newest first.
+  std::vector<Path> copies() const;
+  void discard(const Path& data) const;
 
  private:
   Path make_room_aside() const;

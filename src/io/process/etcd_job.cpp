@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <ranges>
 
 #include "io/process/beacon.hpp"
 #include "io/process/etcd_exit.hpp"
@@ -38,6 +39,8 @@ constexpr Duration kCallPatience = 500ms;
 constexpr Duration kFounderStagger = 80ms;
 /// A leader that steps down stays away for this long, since its log is the longest and it would be elected again.
 constexpr Duration kTimeToElect = 2s;
+/// So many of the copies that were set aside last are kept, even if they hold nothing that the others lack.
+constexpr std::size_t kSpareCopies = 3;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 constexpr auto kHasWhatOthersLost =
@@ -74,12 +77,25 @@ std::optional<Standing> standing_of(const EtcdSeat& seat, const std::optional<Cr
   return answer.starts_with(heading) ? parse_standing(answer.substr(heading.size())) : std::nullopt;
 }
 
-WalReading what_can_be_read(const EtcdDisk& disk) {
-  try {
-    return disk.read_log();
-  } catch (const std::exception&) {
-    return {};  // A dead disk has nothing left to lose.
-  }
+Standing standing_by(const WalReading& log) {
+  return {.position = log.position, .committed = log.committed, .term_starts = log.term_starts};
+}
+
+/// The member's own log, and those that it has set aside.
+std::vector<Standing> what_can_be_read(const EtcdDisk& disk) {
+  std::vector<Standing> logs;
+  const auto attempt = [](const auto& read) {
+    try {
+      read();
+    } catch (const std::exception&) {
+      // A dead disk has nothing left to lose.
+    }
+  };
+  attempt([&] { logs.push_back(standing_by(disk.read_log())); });
+  attempt([&] {
+    for (const Path& copy : disk.copies()) attempt([&] { logs.push_back(standing_by(read_wal_of_copy(copy))); });
+  });
+  return logs;
 }
 
 class EtcdJob final : public Service {
@@ -461,7 +477,20 @@ class EtcdJob final : public Service {
     }
     if (leader) disk_.set_joining(false);
     if (!cleared_) disk_.copy_data_aside();
+    discard_old_copies(leader ? leader->standing : standing());
     return start_from_disk();
+  }
+
+  /// One that has entries which this other log lacks stays, however old it is.
+  void discard_old_copies(const Standing& holder) const {
+    const std::vector<Path> copies = disk_.copies();
+    for (const Path& copy : copies | std::views::drop(kSpareCopies)) {
+      try {
+        if (!has_lost(holder, standing_by(read_wal_of_copy(copy)))) disk_.discard(copy);
+      } catch (const std::exception&) {
+        // So does one that cannot be read just now.
+      }
+    }
   }
 
   /// Even if the others have a quorum, for its leader might replace this member's log as soon as they met.
@@ -535,6 +564,7 @@ class EtcdJob final : public Service {
     // A founder that died before its first entry has left a log from which etcd would learn of no member.
     if (disk_.has_data()) disk_.set_data_aside();
     check_log();
+    discard_old_copies(standing());
     u64 lots = 0;
     for (const auto& member : all) lots += member.value().lot;
     sleep_for(options_.own_seat * kFounderStagger, stop);
@@ -548,6 +578,7 @@ class EtcdJob final : public Service {
   Invocation refound() {
     if (!has_refounded_) disk_.copy_data_aside();
     has_refounded_ = true;
+    discard_old_copies(standing());
     // etcd would drop the entries that it does not know to be committed, though they may have been acknowledged.
     disk_.commit_whole_log();
     say("founds the cluster again from its own log, which the stores must now confirm");
@@ -564,6 +595,7 @@ class EtcdJob final : public Service {
     // What a learner has fetched is worth nothing, and would push out the copies that are.
     const bool is_learners = old_self && old_self->learner && old_self->id == log().member;
     is_learners ? disk_.discard_data() : disk_.set_data_aside();
+    discard_old_copies(leader.standing);
     check_log();
     forget_the_data();
     is_excused_ = true;
@@ -731,13 +763,12 @@ class EtcdJob final : public Service {
 std::unique_ptr<Service> etcd_job(EtcdJobOptions options) { return std::make_unique<EtcdJob>(std::move(options)); }
 
 bool do_others_hold_its_log(const EtcdJobOptions& member) {
-  const WalReading log = what_can_be_read(EtcdDisk(member.folder));
-  const Standing own{.committed = log.committed, .term_starts = log.term_starts};
+  const std::vector<Standing> logs = what_can_be_read(EtcdDisk(member.folder));
   std::size_t holders = 0;
   for (std::size_t seat = 0; seat < member.seats.size(); ++seat) {
     if (seat == member.own_seat) continue;
     const std::optional<Standing> other = standing_of(member.seats[seat], member.credentials);
-    if (other && !has_lost(*other, own)) ++holders;
+    if (other && std::ranges::none_of(logs, [&](const Standing& log) { return has_lost(*other, log); })) ++holders;
   }
   return holders > member.seats.size() / 2;
 }

@@ -61,8 +61,8 @@ inline FolderOwner etcd_owner(std::size_t seat, const RunIdentity& run) {
 }
 
 std::unique_ptr<Service> etcd_job(EtcdJobOptions options);
-/// Whether a majority of the seats, without this member, has every entry that it knows to be committed. It must have
-/// ended, since the others may lag behind one that runs.
+/// Whether a majority of the seats, without this member, has every entry that it knows to be committed, in its log or
+/// in one that it has set aside. It must have ended, since the others may lag behind one that runs.
 bool do_others_hold_its_log(const EtcdJobOptions& member);
 
 }  // namespace tickgrid

@@ -353,23 +353,18 @@ bool has_entry(const WalReading& log, RaftPosition entry) {
   return entry.index <= log.position.index && term == entry.term;
 }
 
-}  // namespace
-
-bool has_wal(const Path& data_dir) { return fs::exists(wal_folder(data_dir)); }
-
-std::vector<Path> wal_files(const Path& data_dir) {
+std::vector<Path> files_in(const Path& wal) {
   std::vector<Path> files;
-  if (!has_wal(data_dir)) return files;
-  for (const auto& file : fs::directory_iterator(wal_folder(data_dir))) {
+  if (!fs::exists(wal)) return files;
+  for (const auto& file : fs::directory_iterator(wal)) {
     if (file.path().extension() == ".wal") files.push_back(file.path());
   }
   std::ranges::sort(files);
   return files;
 }
 
-WalReading read_wal(const Path& data_dir) {
+WalReading read_files(const std::vector<Path>& files) {
   WalReading reading;
-  const std::vector<Path> files = wal_files(data_dir);
   for (const Path& path : files) {
     FileWindow file(path);
     reading.end = {path};
@@ -378,6 +373,16 @@ WalReading read_wal(const Path& data_dir) {
   }
   return reading;
 }
+
+}  // namespace
+
+bool has_wal(const Path& data_dir) { return fs::exists(wal_folder(data_dir)); }
+
+std::vector<Path> wal_files(const Path& data_dir) { return files_in(wal_folder(data_dir)); }
+
+WalReading read_wal(const Path& data_dir) { return read_files(wal_files(data_dir)); }
+
+WalReading read_wal_of_copy(const Path& copy) { return read_files(files_in(copy / "wal")); }
 
 bool looks_truncated(const WalReading& reading) {
   constexpr u64 kAllocatedBytes = 64'000'000;

@@ -68,6 +68,8 @@ bool has_wal(const Path& data_dir);
 
 /// Reads and checks all the log's files. Throws if one cannot be opened.
 WalReading read_wal(const Path& data_dir);
+/// The same for what was once a data folder's `member`.
+WalReading read_wal_of_copy(const Path& copy);
 /// Adds what has been written since the reading was made, and looks for no damage.
 void follow_wal(const Path& data_dir, WalReading& reading);
 /// Whether the log has no file, or its newest has less than the size that etcd gives it and ends within a record.
