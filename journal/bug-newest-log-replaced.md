@@ -16,8 +16,20 @@ a minute, or was frozen so long, is stopped until it can compare its log, becaus
 **Cost.** After a minute without a majority, a member needs about two seconds more to come back.
 
 **A second way.** Another tester of this fix lost the log in two tries of three, by starting the newest member while it could not reach the others. So after any absence a member now
-starts only once it has heard a majority of the supervisors. If the others have a quorum but their supervisors do not answer, it copies its data aside first. The log was then kept in four tries of four.
-`test_the_run_resumes_once_the_newest_disk_is_back` shows the wait, and fails without it. It used to wait for the lone member to run, so it no longer covers stopping a restored member that is running.
+starts only once it has heard a majority of the supervisors. At first it could copy its data aside instead, which [was not enough](bug-member-starts-uncompared.md).
 
-**What is left.** The leader's database can still arrive first after a pause that the machine's clock did not count, and an etcd of your own has no guard. And a log that was only copied
-aside has to be put back by hand, which `tests/known_issues/test_newest_log.py` shows.
+**A third way.** After a pause that the machine's clock had not counted, the leader's database arrived before the supervisor's next look. No clock can mend that, so the
+comparison is now tied to the database itself. With TLS, all that a member is sent passes through its `node`. That holds back the request which brings a database, asks the other
+supervisors, and passes it on only if a majority answers and the log has not forked. Raft's other traffic goes on meanwhile.
+`test_the_newest_log_outlasts_an_old_quorum_that_it_meets_after_a_pause` fails without this, and `test_a_member_that_is_far_behind_is_given_the_leaders_database` shows that an honest one still arrives.
+It costs such a member a second for each machine that is down, and it cannot catch up in this way while most `node`s do not answer it.
+
+**What is left.**
+
+- In an `--insecure` cluster etcd listens on its own port, so nothing of ours can hold the request back. The log is lost after a pause that the clock did not count, if the old quorum writes
+  over 5,000 entries within the first minute of an absence, or while only the `node` is frozen. `tests/known_issues/test_newest_log.py` shows it. We tried to win the race by
+  comparing the logs five times a second, and that test still lost the log in TRIES. A proxy in front of that port would mend it, but changes how all the members of such a cluster
+  meet, and we judged that the greater risk.
+- An etcd of your own has no supervisor of ours, so no fix is possible there.
+- The comparison needs the old quorum's logs to reach back to the fork. They may not once they have been through 64 terms, or have been restarted after some 128 MB of writes.
+  We know this only from reading the code. The evidence is then gone, and the newest member looks like any that is far behind.

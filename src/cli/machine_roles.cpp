@@ -253,20 +253,21 @@ void MachineRoles::start_etcd(u32 seat) {
                          .witness = place_of(name_, cluster_.no_store) ? Path() : data_.store() / kWitnessFile,
                          .remembers_disk = true,
                          .notify = notify_};
+  for (const std::string& host : cluster_.etcd) {
+    options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
+                             cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});
+  }
   // etcd has no bound on what strangers may cost it, and even loopback is open to the machine's other users.
   if (options.credentials) {
     options.listen_client_url = "unixs://clients:0";
     options.listen_peer_url = "unixs://peers:0";
     etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
-    etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials);
+    etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials,
+                             RequestGuard{kRequestToReplaceLog, [options] { return may_log_be_replaced(options); }});
   }
   if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
     options.dialler_url = etcd_dialler_.emplace(options.credentials, parse_address(listen(Port::etcd_peer)).port).url();
   etcd_metrics_relay_.emplace(metrics(Port::etcd_client), data_.sockets() / "metrics:0");
-  for (const std::string& host : cluster_.etcd) {
-    options.seats.push_back({host, scheme + cluster_.address(host, Port::etcd_peer),
-                             cluster_.address(host, Port::etcd_client), cluster_.address(host, Port::etcd_beacon)});
-  }
   supervisor_.start({"etcd", seat, data_.etcd(), options.seats[seat].client, metrics(Port::etcd_client)},
                     etcd_job(options));
   etcd_member_ = std::move(options);

@@ -773,4 +773,16 @@ bool do_others_hold_its_log(const EtcdJobOptions& member) {
   return holders > member.seats.size() / 2;
 }
 
+bool may_log_be_replaced(const EtcdJobOptions& member) try {
+  Standing own = standing_by(EtcdDisk(member.folder).read_log());
+  if (own.committed == RaftPosition{}) return true;
+  own.cleared = true;
+  std::vector<std::optional<Standing>> all;
+  for (const EtcdSeat& seat : member.seats)
+    all.push_back(all.size() == member.own_seat ? own : standing_of(seat, member.credentials));
+  return is_majority_heard(all) && !is_forked(all, member.own_seat);
+} catch (const std::exception&) {
+  return false;  // The leader will ask again.
+}
+
 }  // namespace tickgrid

@@ -65,4 +65,10 @@ std::unique_ptr<Service> etcd_job(EtcdJobOptions options);
 /// in one that it has set aside. It must have ended, since the others may lag behind one that runs.
 bool do_others_hold_its_log(const EtcdJobOptions& member);
 
+/// How the request begins in which Raft's leader sends its own database, to take the place of a member's.
+constexpr std::string_view kRequestToReplaceLog = "POST /raft/snapshot ";
+/// Whether the running member may be given that. Its log is compared with the others' now, since no clock need have
+/// counted the time for which it was away.
+bool may_log_be_replaced(const EtcdJobOptions& member);
+
 }  // namespace tickgrid

@@ -9,6 +9,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <future>
 
 #include "io/process/socket_file.hpp"
 
@@ -23,6 +24,7 @@ constexpr Duration kConnectTimeout = 10s;
 constexpr int kKeepAliveSeconds = 30;
 /// A second for the name server, and about as long as etcd gives a dial of its own. It tries again at once.
 constexpr Duration kDialTimeout = 2s;
+constexpr Duration kAskGuardEvery = 10ms;
 constexpr std::string_view kConnect = "CONNECT ";
 constexpr std::string_view kConnected = "HTTP/1.1 200 OK\r\n\r\n";
 /// SOCKS 5, as in RFC 1928, with no authentication. A request goes on with a name's length, the name and a port.
@@ -39,10 +41,11 @@ void keep_alive(Tcp::socket& socket) {
 /// One member's connection, and ours to the target. When either ends, so does the other.
 class Tunnel : public std::enable_shared_from_this<Tunnel> {
  public:
-  Tunnel(std::shared_ptr<MemberStream> member, Tcp::socket target, TlsContext tls)
+  Tunnel(std::shared_ptr<MemberStream> member, Tcp::socket target, TlsContext tls, RequestGuard guard = {})
       : member_(std::move(member)),
         target_(std::move(target), std::move(tls)),
-        deadline_(target_.socket().get_executor()) {}
+        deadline_(target_.socket().get_executor()),
+        guard_(std::move(guard)) {}
 
   /// For a target that is connected already.
   void open() {
@@ -152,7 +155,19 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     const auto write = [this, &to, &buffer, again](std::size_t bytes) {
       to.use([&](auto& stream) { asio::async_write(stream, asio::buffer(buffer, bytes), then(again)); });
     };
-    from.use([&](auto& stream) { stream.async_read_some(asio::buffer(buffer), then(write)); });
+    const auto check = [this, &buffer, write](std::size_t bytes) {
+      // A request is sent only once the last has been answered, so it begins a record of TLS, and thus a read.
+      if (!guard_.allows || !std::string_view(buffer.data(), bytes).starts_with(guard_.beginning)) return write(bytes);
+      once_allowed(std::async(std::launch::async, guard_.allows), [write, bytes] { write(bytes); });
+    };
+    from.use([&](auto& stream) { stream.async_read_some(asio::buffer(buffer), then(check)); });
+  }
+
+  /// The other tunnels go on meanwhile, or Raft's leader would miss this member's heartbeats.
+  void once_allowed(const std::shared_future<bool>& verdict, const std::function<void()>& next) {
+    if (verdict.wait_for(0s) == std::future_status::ready) return verdict.get() ? next() : close();
+    deadline_.expires_after(kAskGuardEvery);
+    deadline_.async_wait([self = shared_from_this(), verdict, next](ErrorCode) { self->once_allowed(verdict, next); });
   }
 
   void close() {
@@ -164,6 +179,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   std::shared_ptr<MemberStream> member_;
   MemberStream target_;
   asio::steady_timer deadline_;
+  RequestGuard guard_;
   std::string request_;
   std::string_view answer_;
   Buffer inward_{};
@@ -172,11 +188,12 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
 }  // namespace
 
-MemberProxy::MemberProxy(const Address& listen, const Path& target, const Credentials& credentials) {
+MemberProxy::MemberProxy(const Address& listen, const Path& target, const Credentials& credentials,
+                         const RequestGuard& guard) {
   const TlsContext tls = load_credentials(credentials);
-  server_ = std::make_unique<MemberServer>(listen, tls, [target, tls](std::shared_ptr<MemberStream> member) {
+  server_ = std::make_unique<MemberServer>(listen, tls, [target, tls, guard](std::shared_ptr<MemberStream> member) {
     Tcp::socket socket = connect_to_socket_file(member->socket().get_executor(), target);
-    std::make_shared<Tunnel>(std::move(member), std::move(socket), tls)->open();
+    std::make_shared<Tunnel>(std::move(member), std::move(socket), tls, guard)->open();
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -11,12 +12,20 @@ namespace tickgrid {
 
 class MemberServer;
 
+/// A request that begins like this is held until `allows` has answered, on a thread of its own. If it is refused, its
+/// connection is closed.
+struct RequestGuard {
+  std::string_view beginning;
+  std::function<bool()> allows;
+};
+
 /// Stands in front of a socket of etcd, which has no limit on what strangers may cost it. It passes on the connections
 /// of members, again under TLS, and holds all others under an Admission.
 class MemberProxy {
  public:
   /// `target` is a Unix socket. Throws a UserError if it cannot listen.
-  MemberProxy(const Address& listen, const Path& target, const Credentials& credentials);
+  MemberProxy(const Address& listen, const Path& target, const Credentials& credentials,
+              const RequestGuard& guard = {});
   ~MemberProxy();
 
  private:
