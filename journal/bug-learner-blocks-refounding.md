@@ -9,4 +9,9 @@ Found by a tester of the fixes to etcd's members.
 
 **Test.** `EtcdStanding.AHalfJoinedLearnerIsNoSurvivorUnlessItHasMore`. **Cost.** None.
 
-**What is left.** A learner with the longer log still blocks it, until the operator moves its `etcd` folder away (`tests/known_issues/test_newest_log.py`).
+**A learner with the longer log** still blocked it. The survivor cannot tell whether that one has just been given its vote, and has helped to acknowledge its last entries.
+It no longer needs to know. The best of the voters adds those entries to its own log, as Raft's leader would, and then founds etcd again. The stores must confirm the result, as ever.
+`test_learner_refounding.py` waited for ever without this. `EtcdStanding.OnlyTheBestSurvivorTakesOverTheLastEntriesOfALearner` has the rule.
+
+Entries that the learner knows to be committed are not taken over. With three members, a sound survivor lacks one only if the learner had its vote, and then the two make a quorum.
+With five, or if the survivor's disk is old too, the operator may still have to move the learner's `etcd` folder away, and the stores then say whether anything was lost.

@@ -313,6 +313,7 @@ class EtcdJob final : public Service {
     // The first stamp comes after the first writes, and a survivor may have been put back without its own. The others
     // must not found a cluster beside either.
     const bool has_seen_an_election = reading.position.term > kFoundingTerm;
+    const bool offers_tail = (failed_turns_ > 0 && !cleared_) || (may_refound_ && disk_.is_joining());
     std::error_code unreadable;
     return {.blank = !disk_.stamp_ms() && !has_seen_an_election,
             .cleared = cleared_,
@@ -325,7 +326,7 @@ class EtcdJob final : public Service {
             .term_starts = reading.term_starts,
             .run = disk_.run(),
             .lot = lot_,
-            .tail = failed_turns_ > 0 && !cleared_ ? reading.tail : std::vector<RaftEntry>(),
+            .tail = offers_tail ? reading.tail : std::vector<RaftEntry>(),
             .is_excused = is_excused_,
             .heard = memory_.recall_heard(options_.seats.size())};
   }
@@ -443,12 +444,13 @@ class EtcdJob final : public Service {
     return std::nullopt;
   }
 
-  /// A member that cannot start may be the only one that still has an acknowledged write.
+  /// A member that cannot start, or one that is joining, may be the only one that still has an acknowledged write.
   void take_over_tail(AllStandings& all) {
-    const std::span<const RaftEntry> tail = tail_to_take_over(all, options_.own_seat);
+    std::span<const RaftEntry> tail = tail_to_take_over(all, options_.own_seat);
+    if (tail.empty() && may_refound_) tail = tail_for_survivor(all, options_.own_seat);
     if (tail.empty()) return;
     disk_.append_to_log(tail);
-    say("has taken over the last entries of a member that cannot start");
+    say("has taken over the last entries of a member that cannot start or has no vote");
     check_log();
     all[options_.own_seat] = standing();
   }

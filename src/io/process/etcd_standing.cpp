@@ -187,6 +187,18 @@ bool is_best_survivor(Standings all, std::size_t seat) {
   return survivors <= all.size() / 2;
 }
 
+std::span<const RaftEntry> tail_for_survivor(Standings all, std::size_t seat) {
+  std::vector<std::optional<Standing>> voters(all.begin(), all.end());
+  for (std::optional<Standing>& member : voters) {
+    if (member && member->joining) member->position = {};
+  }
+  if (!is_best_survivor(voters, seat)) return {};
+  for (const std::optional<Standing>& giver : all) {
+    if (giver->joining && can_take_over(*all[seat], *giver)) return giver->tail;
+  }
+  return {};
+}
+
 bool are_most_stores_empty(Standings all, std::size_t stores) {
   const auto is_empty = [](const auto& member) { return member && member->has_empty_store; };
   return std::size_t(std::ranges::count_if(all, is_empty)) > stores / 2;

@@ -30,7 +30,8 @@ struct Standing {
   u64 run = 0;
   /// Its share of the token of a cluster that is yet to be founded.
   u64 lot = 0;
-  /// As in WalReading, but only from a member that has failed its turn. It may be incomplete.
+  /// As in WalReading, but only from a member that has failed its turn, or was joining when most disks were lost. It
+  /// may be incomplete.
   std::vector<RaftEntry> tail;
   /// It was cleared although its disk might be old, and has not served since.
   bool is_excused = false;
@@ -83,6 +84,8 @@ bool is_majority_cleared(Standings all);
 
 /// Whether too few members have a log for there ever to be a quorum, and this one has the longest.
 bool is_best_survivor(Standings all, std::size_t seat);
+/// The entries that this member must add to its log to become that, since only one that is joining has them.
+std::span<const RaftEntry> tail_for_survivor(Standings all, std::size_t seat);
 /// Whether a majority of the run's stores is known to be empty, so that all who witnessed some entry may be gone.
 bool are_most_stores_empty(Standings all, std::size_t stores);
 

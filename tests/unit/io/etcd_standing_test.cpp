@@ -205,6 +205,18 @@ TEST(EtcdStanding, AHalfJoinedLearnerIsNoSurvivorUnlessItHasMore) {
   EXPECT_FALSE(is_best_survivor(all, 0));
 }
 
+TEST(EtcdStanding, OnlyTheBestSurvivorTakesOverTheLastEntriesOfALearner) {
+  const Standing learner{.joining = true, .position = {2, 21}, .committed = {2, 19}, .tail = {{{2, 20}}, {{2, 21}}}};
+  const Standing lost{.blank = true};
+  const Members all{waiting(20), waiting(19), learner, lost, lost};
+  EXPECT_EQ(tail_for_survivor(all, 0).size(), 2);
+  EXPECT_TRUE(tail_for_survivor(all, 1).empty());
+  EXPECT_TRUE(tail_for_survivor(all, 2).empty());
+  EXPECT_TRUE(tail_for_survivor(Members{waiting(18), learner, lost}, 0).empty());
+  EXPECT_TRUE(tail_for_survivor(Members{waiting(20), learner, waiting(19)}, 0).empty());
+  EXPECT_TRUE(tail_for_survivor(Members{waiting(20), learner, std::nullopt}, 0).empty());
+}
+
 TEST(EtcdStanding, ALogThatHasForkedFromAnotherNeedsAMajorityOnItsSide) {
   const auto on_branch = [](u32 mark, u64 index) {
     return Standing{.position = {3, index}, .committed = {3, index}, .term_starts = {{2, 4}, {3, 10, mark}}};

@@ -1,0 +1,63 @@
+"""One member of etcd is still rejoining when the power fails, and another loses its disk."""
+
+import os
+import shutil
+import signal
+
+from cluster import eventually
+from test_etcd_members import freeze
+from test_etcd_refounding import last_entry
+from test_etcd_rot import EARLY, add_input
+from test_etcd_votes import await_seated
+from test_forked_log import MemberClient, is_running, member_on, start_three
+
+
+def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_path, monkeypatch):
+    cluster = start_three(machines, tmp_path, insecure=True)  # so that etcd is reached without its node
+    add_input(cluster, EARLY)
+    inputs = cluster.gateway.get("/v1/inputs").body
+    *voters, learner = range(3)
+
+    def status_of(number):
+        return eventually("its status", lambda: MemberClient(cluster, number).call("maintenance/status"))
+
+    def leads(number):
+        status = status_of(number)
+        return status.get("leader") == status["header"]["member_id"]
+
+    def end_of_log(number):
+        return last_entry(cluster.data(number) / "etcd")[0]
+
+    before = member_on(cluster, learner)
+    cluster.kill(learner)
+    eventually("its member to go", lambda: not is_running(before["pid"]))
+    shutil.rmtree(cluster.data(learner) / "etcd")
+    # Its node is frozen as its member starts, so that it is not promoted.
+    freezing_etcd = tmp_path / "etcd"
+    freezing_etcd.write_text('#!/bin/sh\n[ "$1" = --version ] || kill -STOP $PPID\nexec etcd "$@"\n')
+    freezing_etcd.chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("TICKGRID_ETCD", str(freezing_etcd))
+        cluster.start(learner)
+    eventually("it to catch up", lambda: status_of(learner).get("isLearner"))
+
+    def leave_a_voter_behind():
+        """It fails if the leader has given up before it was asked to write."""
+        survivor, leader = sorted(voters, key=leads)
+        member = member_on(cluster, survivor)
+        freeze(member["pid"])
+        MemberClient(cluster, leader).write()
+        if end_of_log(learner) > end_of_log(survivor):
+            return survivor, leader
+        os.kill(member["pid"], signal.SIGCONT)
+        eventually("a leader", MemberClient(cluster, survivor).write)
+
+    tick = cluster.await_tick(0, "saved_tick")["saved_tick"]
+    _, leader = eventually("the learner to be ahead", leave_a_voter_behind)
+    cluster.crash()
+    cluster.forget_disks()
+    shutil.rmtree(cluster.data(leader) / "etcd")
+    cluster.start(0, 1, 2, refound_etcd=True)
+    cluster.await_tick(tick + 20, "saved_tick")
+    assert cluster.gateway.get("/v1/inputs").body == inputs
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
