@@ -28,8 +28,8 @@ stopped only if the other voters could elect one (`test_a_flood_of_the_followers
 up to 600 ms. `slow_machines` has the new cause `etcd`. The tests need strace.
 If Raft works but a `node` can make no new connection to most members' port 4, its sound leader is stopped, ever more rarely. With that port closed between the
 three machines for 30 s, there were four elections, and the longest wait for a tick was 0.54 s.
-A member that starts just as another is lost may serve no client for 5.6 s, until etcd repeats its announcement. The run halted for 6 s then. Now the leader is
-stopped for it too, which made one such halt 11.5 s. A longer `kStuckAfter` would avoid that, but lengthen the halt for lost packets by as much.
+A member that starts just as another is lost may serve no client for 5.6 s, until etcd repeats its announcement. The run halted for 6 s then. For a time the leader was
+[stopped for it too](bug-leader-stopped-for-a-starter.md).
 
 **Still open.** A leader whose link is slow but answers within 2 s keeps the lead, and is not named: at 0.5 Mbit/s the run made 6 ticks a second.
 From where it stands, that looks the same as slow links of the others, so the followers would have to judge. (`test_slow_link_leads_etcd.py`)

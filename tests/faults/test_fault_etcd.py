@@ -1,6 +1,7 @@
 """etcd without its quorum, and with empty or old disks. Inputs flow throughout, and no acknowledged one may go."""
 
 import time
+from pathlib import Path
 
 import pytest
 
@@ -42,6 +43,22 @@ def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
             trial.goes_on()
             leader.network.filter([])
             lost.network.filter([])
+
+
+def test_a_leader_is_not_stopped_for_a_member_that_has_just_started(tmp_path):
+    """Such a member may answer no client for 5.6 s. Its port is closed here, so that this does not depend on chance."""
+    with under_load(tmp_path) as trial:
+        leader = trial.etcd_leader()
+        starter, lost = (member for member in trial.having("etcd") if member is not leader)
+        with trial.fault(f"{starter} restarts, and {lost} is lost"):
+            starter.network.filter([f"tcp dport {PORT + 4} drop"])
+            starter.restart()
+            starter.pid("etcd")
+            with lost.down():
+                time.sleep(8)  # the first check ends within 7 s, and the second takes over 6 s more
+                starter.network.filter([])
+                trial.goes_on()
+        assert "gets its writes to too few members" not in Path(f"{leader.disk}.log").read_text()
 
 
 @in_each_mode

@@ -39,6 +39,9 @@ constexpr Duration kCallPatience = 500ms;
 constexpr Duration kFounderStagger = 80ms;
 /// A leader that steps down stays away for this long, since its log is the longest and it would be elected again.
 constexpr Duration kTimeToElect = 2s;
+/// It waits once more for a member that is starting, but not again so soon, in case that one is kept from serving by
+/// it.
+constexpr Duration kWaitForStarterEvery = 60s;
 /// So many of the copies that were set aside last are kept, even if they hold nothing that the others lack.
 constexpr std::size_t kSpareCopies = 3;
 /// The term of the entries that a founder writes before any election.
@@ -200,6 +203,11 @@ class EtcdJob final : public Service {
     const EtcdLead::Finding finding = lead_.poll();
     if (finding == EtcdLead::Finding::passed_on) say("has a slow disk, and has passed the lead to another member");
     if (finding != EtcdLead::Finding::stuck) return false;
+    // One that has just started follows Raft, but may answer no client until etcd has repeated its announcement.
+    if (const Instant now = std::chrono::steady_clock::now(); is_another_starting_ && now >= next_wait_for_starter_) {
+      next_wait_for_starter_ = now + kWaitForStarterEvery;
+      return false;
+    }
     say("leads, but gets its writes to too few members, and stops so that the others elect another leader");
     has_stepped_down_ = true;
     return true;
@@ -279,6 +287,8 @@ class EtcdJob final : public Service {
     }
     if (!answers_.valid() || answers_.wait_for(0s) != std::future_status::ready) return;
     const AllStandings all = answers_.get();
+    is_another_starting_ =
+        std::ranges::any_of(all, [](const auto& each) { return each && each->cleared && !each->served; });
     // Such a member still answers reads, and so seems to serve.
     if (is_forked(all, options_.own_seat)) cleared_ = false;
     for (std::size_t seat = 0; seat < all.size(); ++seat) {
@@ -734,6 +744,7 @@ class EtcdJob final : public Service {
   /// It did so for take_over_tail().
   bool is_taker_ = false;
   bool has_stepped_down_ = false;
+  bool is_another_starting_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
@@ -745,6 +756,7 @@ class EtcdJob final : public Service {
   std::optional<Instant> last_in_company_;
   Instant next_watch_;
   Instant next_listen_;
+  Instant next_wait_for_starter_;
   Duration stuck_for_{};
   std::string waits_for_;
   /// Other threads use the rest.
