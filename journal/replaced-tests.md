@@ -350,3 +350,13 @@ the same limits. And the planted bug `no-resend` must now be caught by `healthy`
 
 `test_a_member_rots_while_the_leader_is_killed` looked whether the member had been set aside, then paused it and opened its database. If the supervisor set it aside in between, the
 file was gone and the test failed, although the system had done what it asks. It now looks again while the member is paused. Its faults, limits and demands are the same.
+
+## Members of etcd that no longer start alone
+
+Since a member [starts only once it has heard a majority](bug-member-starts-uncompared.md), two tests could no longer reach the state that they were written for.
+
+| test | change |
+| --- | --- |
+| `test_the_run_resumes_once_the_newest_disk_is_back`, in `test_restored_machine.py` | 8edc939 made it **weaker**: the first member only waited, so nothing showed that a restored member which is running is stopped. Now the third machine's `node` answers for a moment, as after a reboot, so that the first member runs before the second machine starts. It demands that wait and all that the original did. It fails if a running member does not look whether it was restored. |
+| `test_it_does_not_join_while_no_supervisor_can_be_asked`, in `test_earlier_run.py` | It waited for the `node` to start a member of an earlier run unheard. It now demands that the `node` does not, and then runs that member itself, with the same command. What it demands of that member and of the others is unchanged. |
+| `test_newest_log.py`, which was expected to fail | Its first test is in `test_forked_log.py`, where the old quorum's etcd answers from the start, and its second in `test_learner_refounding.py`, which also compares the inputs. Their limits are those of every cluster test. What is still expected to fail is a pause in an `--insecure` cluster. |

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 from cluster import eventually
 from harness.gateway import UNREACHABLE, Gateway
+from harness.local import listed_processes
 from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
 from test_etcd_members import freeze
@@ -90,6 +92,8 @@ def test_it_does_not_join_while_no_supervisor_can_be_asked(cluster, tmp_path):
     for number in range(3):
         shutil.rmtree(cluster.data(number))
     run_until_saved(cluster)
+    (member,) = listed_processes(cluster.data(2), "etcd")
+    command = Path(f"/proc/{member['pid']}/cmdline").read_text().split("\0")[:-1]
     cluster.kill(2)
     eventually("its member's end", lambda: not call(2, "maintenance/status"))
     eventually("a write", lambda: call(0, "kv/put", '{"key": "eQ=="}'))
@@ -98,13 +102,21 @@ def test_it_does_not_join_while_no_supervisor_can_be_asked(cluster, tmp_path):
     folder.rename(tmp_path / "later")
     earlier.rename(folder)
 
-    log = cluster.data(2) / "logs/etcd-2.log"
-    logged = len(log.read_text())
-    cluster.start(2, trust_etcd_disk=True)  # so that it starts at once, as on a machine that remembers the disk
-    eventually("it to meet the others", lambda: re.search("ID mismatch|established", log.read_text()[logged:]))
-    deadline = time.monotonic() + 3
-    while time.monotonic() < deadline:
-        assert not call(2, "kv/put", '{"key": "eg=="}')
-    assert "established" not in log.read_text()[logged:]
+    cluster.start(2, trust_etcd_disk=True)  # as on a machine that remembers the disk
+    eventually("its node to hold it back", lambda: "hears no majority" in cluster.said(2))
+    cluster.kill(2)
+
+    # Even if it runs all the same, the others take no message from it.
+    log = tmp_path / "etcd.log"
+    with log.open("w") as output, subprocess.Popen(command, cwd=tmp_path, stdout=output, stderr=output) as etcd:
+        try:
+            eventually("it to meet the others", lambda: re.search("ID mismatch|established", log.read_text()))
+            deadline = time.monotonic() + 3
+            while time.monotonic() < deadline:
+                assert not call(2, "kv/put", '{"key": "eg=="}')
+            assert etcd.poll() is None
+        finally:
+            etcd.kill()
+    assert "established" not in log.read_text()
     for number in (0, 1):
         assert "kvs" in eventually("a read", lambda: call(number, "kv/range", '{"key": "eQ=="}'))

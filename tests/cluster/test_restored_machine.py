@@ -6,10 +6,12 @@ import shutil
 import signal
 import struct
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from cluster import eventually
+from harness.local import listed_processes
 from hotspot import steady_fire
 from machines import machine_name
 from test_etcd_rot import EARLY, add_input
@@ -49,6 +51,18 @@ def await_heard_anew():
         eventually("the machines to hear each other", lambda: heard_of_restored() > before)
 
 
+@contextmanager
+def only_answering(cluster, number):
+    """Its `node` runs meanwhile as after a reboot. It remembers nobody, and its member waits for all the others."""
+    memory = memory_of(number)
+    cluster.forget_disks(number)
+    cluster.start(number)
+    yield
+    cluster.kill(number)
+    for path, contents in memory.items():
+        path.write_bytes(contents)
+
+
 @pytest.mark.parametrize("first, second", [(RESTORED, LAGGING), (LAGGING, RESTORED)])
 def test_the_run_resumes_once_the_newest_disk_is_back(machines, tmp_path, first, second):
     cluster = machines(steady_fire(ticks=1_000_000, radius=30).write(tmp_path), 3, tick_ms=20, checkpoint_every=0.2)
@@ -69,8 +83,13 @@ def test_the_run_resumes_once_the_newest_disk_is_back(machines, tmp_path, first,
     cluster.crash()
 
     restore()
+    (cluster.data(first) / "processes.json").unlink()
+    (cluster.folder / f"node-{first}.log").unlink()
     cluster.start(first)
     eventually("its member to wait", lambda: "hears no majority" in cluster.said(first))
+    with only_answering(cluster, NEWEST):
+        eventually("its member to run", lambda: listed_processes(cluster.data(first), "etcd"))
+    assert "has been restored" not in cluster.said(RESTORED)
     cluster.start(second)
     eventually("it to be noticed", lambda: "so its machine has been restored" in cluster.said(RESTORED))
     cluster.start(NEWEST)
