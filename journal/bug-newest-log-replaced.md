@@ -28,7 +28,7 @@ It costs such a member a second for each machine that is down, and it cannot cat
 
 - In an `--insecure` cluster etcd listens on its own port, so nothing of ours can hold the request back. The log is lost after a pause that the clock did not count, if the old quorum writes
   over 5,000 entries within the first minute of an absence, or while only the `node` is frozen. `tests/known_issues/test_newest_log.py` shows it. We tried to win the race by
-  comparing the logs five times a second, and that test still lost the log in TRIES. A proxy in front of that port would mend it, but changes how all the members of such a cluster
+  comparing the logs five times a second, and that test still lost the log in one run of three. A proxy in front of that port would mend it, but changes how all the members of such a cluster
   meet, and we judged that the greater risk.
 - An etcd of your own has no supervisor of ours, so no fix is possible there.
 - The comparison needs the old quorum's logs to reach back to the fork. They may not once they have been through 64 terms, or have been restarted after some 128 MB of writes.

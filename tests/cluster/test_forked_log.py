@@ -233,3 +233,16 @@ def test_a_machine_is_not_drained_while_it_has_set_aside_what_the_others_have_lo
     cluster.await_tick(tick + 20, "saved_tick")
     cluster.await_workers(3)
     assert_is_needed(cluster, NEWEST, "the other members of etcd may lack what it has")
+
+
+def test_a_member_that_is_far_behind_is_given_the_leaders_database(machines, tmp_path):
+    """Even though the quorum needs it, and its supervisor must wait in vain for the third machine's answer."""
+    cluster = start_three(machines, tmp_path)
+    member = member_on(cluster, LAGGING)
+    cluster.kill(LAGGING)
+    eventually("its member to go", lambda: not is_running(member["pid"]))
+    write_for_some_minutes(MemberClient(cluster, NEWEST))
+    freeze(cluster.nodes[RESTORED].pid)
+    freeze(member_on(cluster, RESTORED)["pid"])
+    cluster.start(LAGGING)
+    eventually("it to serve", MemberClient(cluster, LAGGING).write)
