@@ -2,7 +2,9 @@
 
 import subprocess
 import time
+from pathlib import Path
 
+from faultlab.machine import Machine, wait_until
 from faultlab.trial import under_load
 
 LAYOUT = [
@@ -30,3 +32,38 @@ def test_the_run_goes_on_when_connections_are_reset_while_no_name_resolves(tmp_p
         with trial.fault("no name resolves, and each of etcd's machines resets every connection"):
             lose_names_and_connections(trial)
         hosts_file.write_text(names)
+
+
+def give_its_name_to_another(trial, old):
+    """The old machine still takes the name for its own, as one does that has it in its /etc/hosts."""
+    new = Machine(len(trial.machines), old.roles, trial.folder)
+    new.host, new.hosts_file = old.host, old.hosts_file
+    names = new.hosts_file.read_text()
+    old.hosts_file = trial.folder / "old-hosts"
+    old.hosts_file.write_text(names)
+    new.hosts_file.write_text(names.replace(f"{old.address} ", f"{new.address} "))
+    trial.machines.append(new)
+    return new
+
+
+def assert_starts_without_rejoining(machine):
+    log = Path(f"{machine.disk}.log")
+    log.unlink(missing_ok=True)
+    machine.start()
+    wait_until("its supervisor has decided", lambda: "tickgrid: etcd" in log.read_text())
+    time.sleep(5)
+    assert "rejoins as a learner" not in log.read_text()
+
+
+def test_a_replaced_machine_that_boots_again_leaves_its_replacement_in_etcd(tmp_path):
+    with under_load(tmp_path, names=True) as trial:
+        leader = trial.etcd_leader()
+        old, third = (member for member in trial.having("etcd") if member is not leader)
+        with trial.fault(f"{old} is replaced, and boots again"):
+            old.power_off()
+            new = give_its_name_to_another(trial, old)
+            new.start()
+            wait_until("it votes", lambda: "votes again" in Path(f"{new.disk}.log").read_text())
+            assert_starts_without_rejoining(old)
+            with third.down():
+                trial.goes_on()

@@ -113,6 +113,7 @@ class EtcdJob final : public Service {
         lead_(every_member(), options_.own_seat),
         may_refound_(options_.may_refound),
         is_excused_(options_.trusts_disk),
+        lots_heard_(options_.seats.size()),
         beacon_(options_.listen_beacon, options_.credentials,
                 [this] { return heading_of(seat_) + to_text(standing()); }) {}
 
@@ -292,6 +293,7 @@ class EtcdJob final : public Service {
     // Such a member still answers reads, and so seems to serve.
     if (is_forked(all, options_.own_seat)) cleared_ = false;
     for (std::size_t seat = 0; seat < all.size(); ++seat) {
+      lots_heard_[seat] = all[seat] ? all[seat]->lot : 0;
       if (seat != options_.own_seat && all[seat] && all[seat]->served) memory_.keep_heard(seat, all[seat]->committed);
     }
   }
@@ -338,7 +340,8 @@ class EtcdJob final : public Service {
             .lot = lot_,
             .tail = offers_tail ? reading.tail : std::vector<RaftEntry>(),
             .is_excused = is_excused_,
-            .heard = memory_.recall_heard(options_.seats.size())};
+            .heard = memory_.recall_heard(options_.seats.size()),
+            .lots_heard = std::vector<u64>(lots_heard_.begin(), lots_heard_.end())};
   }
 
   std::optional<Standing> ask(const EtcdSeat& seat) const {
@@ -541,6 +544,11 @@ class EtcdJob final : public Service {
   /// What a replacement would have to wait for. It is empty if one can catch up now.
   std::string obstacle_to_rejoining(const std::optional<Leader>& leader) const {
     if (!leader) return "it can reach the other members' leader";
+    // A machine that has been replaced would remove its replacement. Its own idea of its name proves nothing.
+    const std::vector<u64>& lots = leader->standing.lots_heard;
+    const u64 lot_heard = options_.own_seat < lots.size() ? lots[options_.own_seat] : 0;
+    if (options_.remembers_disk && lot_heard != lot_)
+      return lot_heard == 0 ? "their leader reaches it" : "its name leads to it, and not to another machine";
     const auto is_other_learner = [&](const EtcdMember& member) { return member.learner && !is_self(member); };
     if (disk_.has_data() && std::ranges::any_of(leader->members, is_other_learner))
       return "another member has rejoined";
@@ -768,6 +776,7 @@ class EtcdJob final : public Service {
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<u32> failed_turns_ = 0;
+  std::vector<std::atomic<u64>> lots_heard_;
   std::future<AllStandings> answers_;
   Beacon beacon_;
 };

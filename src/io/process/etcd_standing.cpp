@@ -9,7 +9,7 @@ namespace tickgrid {
 namespace {
 
 /// It changes with the fields, so that a supervisor of another build counts as silent, and is not misread.
-constexpr std::string_view kFormat = "standing-2";
+constexpr std::string_view kFormat = "standing-3";
 
 bool is_voter(const std::optional<Standing>& member) {
   return member && !member->joining && member->position != RaftPosition{};
@@ -59,6 +59,8 @@ std::string to_text(const Standing& standing) {
   text += fmt::format(" {} {}", standing.run, standing.lot);
   text += fmt::format(" {:d} {}", standing.is_excused, standing.heard.size());
   for (const RaftPosition& entry : standing.heard) text += fmt::format(" {} {}", entry.term, entry.index);
+  text += fmt::format(" {}", standing.lots_heard.size());
+  for (const u64 lot : standing.lots_heard) text += fmt::format(" {}", lot);
   for (const TermStart& start : standing.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   text += "\n";
@@ -79,6 +81,8 @@ std::optional<Standing> parse_standing(const std::string& text) {
   words >> seats;
   for (RaftPosition entry; standing.heard.size() < seats && words >> entry.term >> entry.index;)
     standing.heard.push_back(entry);
+  words >> seats;
+  for (u64 lot = 0; standing.lots_heard.size() < seats && words >> lot;) standing.lots_heard.push_back(lot);
   for (TermStart start; words >> start.term >> start.index >> start.mark;) standing.term_starts.push_back(start);
   if (to_text(standing) != line) return std::nullopt;
   standing.tail = parse_tail(text.substr(line.size()));

@@ -28,7 +28,7 @@ struct Standing {
   std::vector<TermStart> term_starts;
   /// The id of the run whose log it has, or 0 if it does not know.
   u64 run = 0;
-  /// Its share of the token of a cluster that is yet to be founded.
+  /// Its share of the token of a cluster that is yet to be founded. It also tells apart two machines of one name.
   u64 lot = 0;
   /// As in WalReading, but only from a member that has failed its turn, or was joining when most disks were lost. It
   /// may be incomplete.
@@ -37,6 +37,8 @@ struct Standing {
   bool is_excused = false;
   /// By seat, the last entry that it has heard each member call committed.
   std::vector<RaftPosition> heard;
+  /// By seat, the lot of the supervisor that answered under that name when it last asked, or 0.
+  std::vector<u64> lots_heard;
 };
 
 std::string to_text(const Standing& standing);

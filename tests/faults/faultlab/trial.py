@@ -165,6 +165,7 @@ class Trial:
     def member_tls(self):
         tls = ssl.create_default_context(cafile=self.credentials / "authority.pem")
         tls.load_cert_chain(self.credentials / "member.pem", self.credentials / "member.key")
+        tls.check_hostname = not self.machines[0].hosts_file  # a test dials addresses, even if machines go by names
         return tls
 
     def halts(self, *reasons):

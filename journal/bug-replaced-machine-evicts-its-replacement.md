@@ -1,0 +1,15 @@
+# A machine that had been replaced removed its replacement from etcd
+
+**How it showed.** One of etcd's machines was drained, and another was given its name. When the old one booted again, it removed the new member within a second. With a third
+machine gone, that took the quorum away for good. With all three up, the two removed each other for as long as both ran. Found by a tester of the operator's tools.
+
+**Cause.** A supervisor whose member has no vote removed whichever member had its seat's name, and took that one for dead. The quorum that it saw could be owed to that very member.
+
+**Fix.** A member rejoins only if the supervisor of Raft's leader has just reached this very machine under the seat's name. Supervisors under `node` already ask each other every
+second, and now say whose lot answered. It is not enough to ask under one's own name, which often leads to oneself. The old machine keeps its data, and says that its name leads to another.
+A machine that runs on a copy of the other's disk has the same lot, and is not told apart.
+
+**Test.** `test_a_replaced_machine_that_boots_again_leaves_its_replacement_in_etcd`, in `tests/faults/test_fault_names.py`. It fails without the fix.
+
+**Cost.** A member rejoins a second or two later, and only if the leader's machine can reach its port 6. A supervisor's answer has a new format, so those of an earlier build count as
+silent: a machine with this build starts its member only once most of etcd's machines have it.
