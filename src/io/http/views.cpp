@@ -80,6 +80,7 @@ json::object layer_of(const Layer& layer) {
           {"title", layer.title},
           {"shown", layer.shown},
           {"outlined", layer.outlined},
+          {"at_tick_start", layer.at_tick_start},
           {"stops", array_of(layer.stops, stop_of)}};
 }
 
@@ -109,6 +110,8 @@ json::object move_of(const gateway::MoveStory& move) {
 
 }  // namespace
 
+std::string name_of(RunId run) { return fmt::format("{:016x}", raw(run)); }
+
 std::string_view name_of(RunPhase phase) {
   return std::array{"starting", "running", "recovering", "halted", "finished"}.at(raw(phase));
 }
@@ -128,7 +131,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers) {
   return json_text(
       {{"state", name_of(run.status.phase)},
        {"reason", run.status.reason},
-       {"run", run.run != RunId{} ? json::value(fmt::format("{:016x}", raw(run.run))) : json::value()},
+       {"run", run.run != RunId{} ? json::value(name_of(run.run)) : json::value()},
        {"tick", json_tick(run.tick)},
        {"saved_tick", json_tick(run.saved_tick)},
        {"save_pending", run.save_pending},
