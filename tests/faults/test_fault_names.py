@@ -1,4 +1,4 @@
-"""Machines that go by host names, which stop resolving."""
+"""Machines that go by host names, which stop resolving or pass to another machine."""
 
 import subprocess
 import time
