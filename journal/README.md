@@ -137,6 +137,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
 - [Smoke was given the time of its tick's end, and showed its start](bug-smoke-has-the-wrong-time.md)
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
+- [A stale name led a link to another machine, for good](bug-stale-name-leads-to-another.md)
 - [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
 - [Two exports into one folder left files of two ticks](bug-two-exports-mix-their-files.md)
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
@@ -254,7 +255,6 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
-- [A stale name led a link to another machine, for good](bug-stale-name-leads-to-another.md)
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
 - [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)

@@ -1,7 +1,8 @@
 # A stale name led a link to another machine, for good
 
 **How it showed.** Two machines came back with each other's addresses, and the name server lagged for 10 s. The run then waited for their stores for ever. When the addresses changed
-under running nodes, frames reached the wrong worker, and the run halted on an alarm that blamed the model. Found by a tester of the operator's tools.
+under running nodes, frames reached the wrong worker, and the run halted on an alarm that blamed the model. When a move sent tiles to the wrong worker, one tick was
+published before the alarm, and its windows over those tiles came back empty. Found by a tester of the operator's tools.
 
 **Cause.** All machines share one certificate, and a link checked who had answered only if its address was a guess. A link to the wrong machine was healthy, so it was never dialled again.
 
