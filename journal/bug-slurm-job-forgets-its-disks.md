@@ -9,6 +9,8 @@ published other digests at the same address. The old disks were not harmed, but 
 
 The same tester found a second way to empty disks. If `sinfo` failed on the nodes, their names were empty, and so was the last part of each one's folder. Such a node now fails to start.
 
-**Tests.** The two of a job that is submitted again, and `test_a_node_that_cannot_learn_its_name_does_not_start`, in `test_slurm_disk.py`.
+A relative folder was noted as it was, so a job that was submitted from elsewhere began anew. Found by a tester of this fix. The note now has the whole path.
+
+**Tests.** The two of a job that is submitted again, that of a relative folder, and `test_a_node_that_cannot_learn_its_name_does_not_start`, in `test_slurm_disk.py`.
 
 **Cost.** An operator who moves the disks must correct `slurm-disk`. So must one whose run an earlier script began with the variable set, since its note is wrong.

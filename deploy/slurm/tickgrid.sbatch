@@ -19,6 +19,8 @@ set -euo pipefail
 scenario=${1:?name a scenario} dir=${2:?name a folder that all nodes share}
 shift 2
 export TICKGRID=${TICKGRID:-tickgrid}
+# A later job may be submitted from another folder.
+[[ ${TICKGRID_DISK:-/} == /* ]] || TICKGRID_DISK=$PWD/$TICKGRID_DISK
 
 addresses_of() { sinfo --noheader --Node --nodes="$1" --format=%o | sort --unique --version-sort | paste -sd,; }
 

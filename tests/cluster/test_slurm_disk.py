@@ -41,6 +41,11 @@ def test_a_job_that_is_submitted_again_needs_no_reminder_of_the_disks(tmp_path):
     assert submit(tmp_path, TICKGRID_DISK="/disks/chosen").stdout == "started on /disks/chosen\n"
 
 
+def test_a_relative_folder_is_noted_so_that_a_job_from_elsewhere_finds_it(tmp_path):
+    for settings in {"TICKGRID_DISK": "disks"}, {}, {"TICKGRID_DISK": "disks"}:
+        assert submit(tmp_path, **settings).stdout == f"started on {tmp_path}/disks\n"
+
+
 @pytest.mark.parametrize("at_first", [{}, {"TICKGRID_DISK": "/disks/chosen"}], ids=["default", "chosen"])
 def test_a_job_that_is_submitted_again_with_other_disks_is_refused(tmp_path, at_first):
     disks = submit(tmp_path, **at_first).stdout.split()[-1]
