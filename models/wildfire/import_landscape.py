@@ -245,17 +245,27 @@ def alpha_band_of(dataset, bands_in_use=()):
     return last if is_alpha and last not in bands_in_use else None
 
 
+def source_name(dataset, file):
+    """A relative one is beside the .vrt itself, and not beside a link to it. A driver's name may come before it."""
+    if file.get("relativeToVRT") != "1":
+        return file.text
+    own = dataset.GetDescription()
+    folder = os.path.dirname(os.path.realpath(own) if os.path.islink(own) else own)
+    if os.path.exists(plain := os.path.join(folder, file.text)):
+        return plain
+    driver, path = re.fullmatch(r'([A-Z0-9]+:"?|)(.*)', file.text, re.DOTALL).groups()
+    return driver + os.path.join(folder, path)
+
+
 def vrt_sources(dataset):
     """The name of each, the overview that it is opened at, and how many of its pixels go to one along a side."""
     for source in ElementTree.fromstring(dataset.GetMetadata("xml:VRT")[0]).iter():
         for file in source.findall("SourceFilename") + source.findall("SourceDataset"):
-            folder = os.path.dirname(dataset.GetDescription()) if file.get("relativeToVRT") == "1" else ""
-            driver, path = re.fullmatch(r'([A-Z0-9]+:"?|)(.*)', file.text, re.DOTALL).groups()
             level = source.findtext("OpenOptions/OOI[@key='OVERVIEW_LEVEL']", "").upper()
             given, made, shrinking = source.find("SrcRect"), source.find("DstRect"), 1
             if given is not None and made is not None:
                 shrinking = max(float(given.get(side)) / float(made.get(side)) for side in ("xSize", "ySize"))
-            yield driver + os.path.join(folder, path), level, shrinking
+            yield source_name(dataset, file), level, shrinking
 
 
 def has_overview_for(dataset, shrinking):

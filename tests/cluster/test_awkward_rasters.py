@@ -325,6 +325,18 @@ def test_a_vrt_is_not_read_from_the_overviews_of_its_sources(land, steps, is_ref
         assert ((aspects < 20) | (aspects > 340)).all()
 
 
+@pytest.mark.parametrize("source, named", [("fine.tif", "link.vrt"), ("T12:00.tif", "data/coarse.vrt")])
+def test_the_sources_of_a_vrt_are_looked_for_where_gdal_finds_them(land, source, named):
+    (land.folder / "data").mkdir()
+    source = str(land.folder / land.write(f"data/{source}", np.zeros((130 * 3, 150 * 3)), plot_m=10))
+    gdal.Open(source).BuildOverviews("AVERAGE", [3])
+    gdal.BuildVRT(str(land.folder / "data/coarse.vrt"), [source], xRes=30, yRes=30)
+    (land.folder / "link.vrt").symlink_to("data/coarse.vrt")
+    layers = {key: land.layers()[key] for key in ("fuel", "slope")} | {"slope_unit": "degrees", "aspect": named}
+    done = tickgrid("reference", land.scenario(layers, ticks=1))
+    assert done.returncode == 2 and "would be read from the overviews" in done.stderr, done.stderr
+
+
 @pytest.mark.parametrize("is_named", [True, False])
 def test_giving_the_fuels_band_loses_no_other(land, is_named):
     names = ["US_ELEV", "US_SLPD", "US_ASP", "US_FBFM40", "US_CC", "US_CH"] if is_named else ()
