@@ -75,6 +75,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A coordinator that had been frozen went on with a log that had gone back](bug-frozen-leader.md)
 - [etcd lost its last write when the only member that still had it could not start](bug-last-write-of-a-failing-member.md)
 - [A leader that had been cut off went on with a log that had gone back](bug-leader-returns-to-old-disks.md)
+- [A member of etcd started among others with whom it had not compared its log](bug-member-starts-uncompared.md)
 - [Members of etcd whose log files were gone voted with empty logs](bug-member-votes-with-an-empty-log.md)
 - [A new run began although a store showed that there had been one](bug-new-run-beside-a-witness.md)
 - [Raft replaced the only log that a halted run could be mended from](bug-newest-log-replaced.md)
@@ -82,6 +83,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A passing read error made the run give up its saved tick, and delete it](bug-read-error-deletes-saved-tick.md)
 - [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)
 - [The background check and `verify` read the page cache, and missed rot on the disk](bug-rot-behind-the-page-cache.md)
+- [A log that had been set aside was discarded unread](bug-set-aside-log-discarded.md)
 - [Chunks whose stores were silent kept all others from being fetched](bug-silent-stores-starve-fetches.md)
 - [A Slurm job that was submitted again began the run anew](bug-slurm-job-forgets-its-disks.md)
 - [A member of etcd with a sound disk gave up its vote](bug-sound-member-gives-up-its-vote.md)
@@ -101,6 +103,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A gateway that had just been cut off denied what exists](bug-cut-gateway-denies.md)
 - [An export kept old overviews, and left out fields](bug-export-leaves-stale-files.md)
 - [An export onto a full disk replaced a sound perimeter with a part of one](bug-export-on-a-full-disk.md)
+- [A read that failed was imported as ground that does not burn](bug-failed-read-does-not-burn.md)
 - [A fire that crossed more than a tile in a tick fell behind](bug-fast-fire-falls-behind.md)
 - [A fire that was lit in wet fuel never spread](bug-fire-lit-in-wet-fuel.md)
 - [Fire passed between two firebreaks that overlapped](bug-fire-passes-joined-firebreaks.md)
@@ -134,6 +137,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
 - [Smoke was given the time of its tick's end, and showed its start](bug-smoke-has-the-wrong-time.md)
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
+- [A stale name led a link to another machine, for good](bug-stale-name-leads-to-another.md)
 - [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
 - [Two exports into one folder left files of two ticks](bug-two-exports-mix-their-files.md)
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
@@ -205,6 +209,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A large input log floods etcd, and nobody can lead again](bug-large-log-floods-etcd.md)
 - [A move of over 4 GiB hangs for ever](bug-large-move-hangs.md)
 - [The checker `late-worker` objected to a frame that was rightly sent again](bug-late-worker-checker-loses-count.md)
+- [Raft's leader was stopped because another member had only just started](bug-leader-stopped-for-a-starter.md)
 - [A leader that nobody heard kept the lead](bug-leader-that-nobody-hears.md)
 - [A half-joined learner kept etcd from being founded again](bug-learner-blocks-refounding.md)
 - [The check of the one-definition rule did not finish](bug-lint-takes-too-long.md)
@@ -230,6 +235,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A repartition that was acknowledged could be dropped](bug-repartition-dropped.md)
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
 - [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)
+- [A machine that had been replaced removed its replacement from etcd](bug-replaced-machine-evicts-its-replacement.md)
 - [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
 - [A store that restarted in a resting run never repaired its copies](bug-restarted-store-never-repairs.md)
 - [One restored machine halted a run until the operator acted](bug-restored-machine-halts.md)
@@ -241,6 +247,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python's `ticks()` gave up late if several gateways were silent](bug-silent-gateways-stretch-the-patience.md)
 - [A checkpoint whose bytes were arriving was begun again](bug-slow-checkpoint-begun-again.md)
 - [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
+- [On slow disks, a member of etcd never came back](bug-slow-etcd-outlasts-patience.md)
+- [A node is slow to exit while another member of etcd is cut off](bug-slow-exit-beside-a-silent-member.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
