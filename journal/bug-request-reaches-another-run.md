@@ -11,6 +11,7 @@ have reached the first run is not called refused: it ends in `Unavailable`, with
 
 **Tests.** `tests/cluster/test_another_run.py`.
 
-**What is left.** A client that no gateway has yet told its run has only the address to go by, and has seen nothing that it could mix up. Clients of your own must send the header themselves.
+**What is left.** A client that no gateway has yet told its run has only the address to go by, and has seen nothing that it could mix up. `upgrade` does not name its run, as only a run that waits for that very build would obey it. Clients of your own must send the header themselves.
 
-**Cost.** One header each way. A `Run` in Python can no longer be used again for a new run at the same address.
+**Cost.** One header each way. A `Run` in Python can no longer be used again for a new run at the same address. `/v1/model` answers 503 until the gateway knows its run, as while
+the stores have yet to confirm the log.
