@@ -90,11 +90,7 @@ void RunState::apply(const BookChange& change) {
                  [&](const Alarm& alarm) { books_.alarm = alarm.reason; },
                  [&](Ceiling ceiling) { books_.ceiling = ceiling.tick; },
                  [&](Replay replay) { books_.replay_through = std::max(books_.replay_through, replay.through); },
-                 [&](Impasse impasse) {
-                   if (books_.intent != Intent::run)
-                     books_.promised_rest = std::max(books_.promised_rest, last_reachable_tick());
-                   books_.impasse = impasse;
-                 },
+                 [&](Impasse impasse) { note_impasse(impasse); },
                  [&](const Witnessed& witnessed) { books_.witnessed = witnessed; },
                  [&](const SlowMachines& slow) { books_.slow_machines = slow.machines; },
                  [&](Repartition asked) { books_.owes_repartition = asked.is_owed; },
@@ -148,6 +144,14 @@ void RunState::rehome(const Rehome& rehome) {
 
 void RunState::retire(StoreId store) {
   std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == store; });
+}
+
+/// A pause or a stop lowers the ceiling to just above the tick that it names. After a takeover that is beyond the
+/// horizon.
+void RunState::note_impasse(Impasse impasse) {
+  const Tick named = std::max(last_reachable_tick(), std::min(books_.ceiling, books_.impasse.tick) - 1);
+  if (books_.intent != Intent::run) books_.promised_rest = std::max(books_.promised_rest, named);
+  books_.impasse = impasse;
 }
 
 void RunState::note_restart() {

@@ -300,6 +300,7 @@ class RunState {
   void remember(const RefusedInput& refused);
   void rehome(const Rehome& rehome);
   void retire(StoreId store);
+  void note_impasse(Impasse impasse);
   void note_restart();
 
   LogPosition position_;

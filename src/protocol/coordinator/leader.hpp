@@ -36,6 +36,7 @@ class Leader {
  private:
   struct Request {
     Command::Action action;
+    Instant first_asked_at;
     Instant asked_at;
     /// No later tick had been published when it was first heard, by this leader or an earlier one.
     Tick tick = kNoTick;
@@ -83,7 +84,9 @@ class Leader {
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);
-  std::optional<CommandReply> serve(u64 number, const Request& request);
+  std::optional<CommandReply> serve(Instant now, u64 number, const Request& request);
+  /// The tick that a pause or a stop is answered with. Nothing while it is too soon to say.
+  std::optional<Tick> tick_to_name(Instant now, const Request& request) const;
   /// Until that is given, the run is not at rest, or the gateway might exit before it.
   bool owes_answer_to_stop() const;
   /// Whether the intent, as it is now, can no longer be lost.
@@ -100,6 +103,10 @@ class Leader {
   Status status(Instant now) const;
   std::pair<RunPhase, std::string> diagnose(Instant now) const;
   std::pair<RunPhase, std::string> diagnose_progress(Instant now) const;
+  /// Whether no further tick is coming as things stand.
+  bool rests(RunPhase phase) const;
+  /// Whether a run that is told to stop has done all that it can, so that it ends on its saved tick.
+  bool has_stopped(Instant now) const;
   std::optional<Ending> ending(Instant now) const;
   LogCredit credit() const;
   std::string describe_strangers() const;

@@ -10,6 +10,8 @@ using Outcome = CommandReply::Outcome;
 
 /// A gateway repeats a command until it is answered. One that it no longer repeats is forgotten after this long.
 constexpr Duration kRememberFor = 10s;
+/// Half of the time for which a gateway waits for the answer.
+constexpr Duration kLongestWaitToStop = 4s;
 constexpr std::size_t kMostRequests = 16'384;
 
 bool is_stop(const Command::Action& action) {
@@ -35,7 +37,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   const Tick before = std::min(published_before_, context_.last_owed_tick());
   const Tick published = std::max({publisher_.tick(), context_.books().highest_recorded, before, Tick{0}});
   awaited_write_ = context_.log.writes_begun() + 1;
-  requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
+  requests_.emplace(key,
+                    Request{command.action, now, now, published, context_.state().position().index, awaited_write_});
   if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
     custodian_.inspect();
   std::visit(Overloaded{
@@ -58,7 +61,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
 void Leader::serve_requests(Instant now) {
   std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
   for (auto& [key, request] : requests_) {
-    if (!request.reply) request.reply = serve(key.second, request);
+    if (!request.reply) request.reply = serve(now, key.second, request);
     if (!request.reply || request.is_told || context_.log.writes_confirmed() < request.after_write) continue;
     request.is_told = true;
     request.reply->request = key.second;
@@ -74,7 +77,7 @@ void Leader::answer_again(const Address& gateway) {
   }
 }
 
-std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
+std::optional<CommandReply> Leader::serve(Instant now, u64 number, const Request& request) {
   using Reply = std::optional<CommandReply>;
   const Tick saved = context_.books().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
@@ -93,8 +96,8 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
     if (is_overruled)
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
     if (!is_intent_witnessed() || !rollback_limit_.is_logged()) return std::nullopt;
-    const Tick promised = is_stopped_at_start() ? kNoTick : context_.books().promised_rest;
-    return CommandReply{.tick = std::max(context_.last_owed_tick(), promised)};
+    const std::optional<Tick> tick = tick_to_name(now, request);
+    return tick ? Reply(CommandReply{.tick = *tick}) : std::nullopt;
   };
   return std::visit(
       Overloaded{
@@ -110,6 +113,20 @@ std::optional<CommandReply> Leader::serve(u64 number, const Request& request) {
           [&](const Command::Suspend&) { return settle(intents_.intent() != Intent::stop); },
       },
       request.action);
+}
+
+/// A pause waits for room if a tick does not fit, but a stop ends the run there. So a stop is answered only when its
+/// tick has been computed, or the run has ended short of it. If that takes too long and no room is known to be lacking,
+/// the answer is taken on trust.
+std::optional<Tick> Leader::tick_to_name(Instant now, const Request& request) const {
+  const Tick promised = is_stopped_at_start() ? kNoTick : context_.books().promised_rest;
+  const Tick goal = std::max(context_.last_owed_tick(), promised);
+  const bool is_on_its_way = context_.schedule().recorded() < goal && !recovery_.may_be_cold() && !alarmed();
+  if (!is_stop(request.action) || !is_on_its_way) return goal;
+  if (has_stopped(now)) return context_.books().witnessed.saved_tick;
+  const bool may_not_fit = recovery_.has_overflowed_by(goal) || sealer_.workers_needed() > 0;
+  if (may_not_fit || now - request.first_asked_at < kLongestWaitToStop) return std::nullopt;
+  return goal;
 }
 
 bool Leader::owes_answer_to_stop() const {

@@ -40,16 +40,11 @@ Status Leader::status(Instant now) const {
   if (reason.empty()) reason = context_.etcd.describe_damage();
   if (reason.empty()) reason = describe_strangers();
   if (reason.empty() && phase == RunPhase::running) reason = describe_slow_members(context_.etcd.slow_members());
-  const bool held =
-      phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
-  const bool rests = recovery_.may_be_cold()
-                         ? is_stopped_at_start() && is_intent_witnessed()
-                         : (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held;
   Status status{.phase = phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
                 .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
-                .at_rest = rests && !owes_answer_to_stop(),
+                .at_rest = rests(phase) && !owes_answer_to_stop(),
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
@@ -70,6 +65,21 @@ Status Leader::status(Instant now) const {
   return status;
 }
 
+bool Leader::rests(RunPhase phase) const {
+  if (recovery_.may_be_cold()) return is_stopped_at_start() && is_intent_witnessed();
+  const bool held =
+      phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
+  return (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held;
+}
+
+bool Leader::has_stopped(Instant now) const {
+  const Books& books = context_.books();
+  const bool is_saved = books.witnessed.saved_tick >= publisher_.tick() || recovery_.is_out_of_memory();
+  if (books.intent != Intent::stop || !is_saved || !context_.saved_is_held()) return false;
+  const RunPhase phase = diagnose(now).first;
+  return rests(phase) && (phase == RunPhase::halted || phase == RunPhase::finished);
+}
+
 std::optional<Ending> Leader::ending(Instant now) const {
   if (doubt_ || !notary_.has_trusted_log()) return std::nullopt;
   const Books& books = context_.books();
@@ -79,11 +89,8 @@ std::optional<Ending> Leader::ending(Instant now) const {
   if (!is_finished && books.intent != Intent::stop) return Ending{term};
   if (!context_.saved_is_held()) return std::nullopt;
   // A stop comes first, since it also ends the machines that stay after the last tick.
-  if (books.intent == Intent::stop && (saved >= publisher_.tick() || recovery_.is_out_of_memory())) {
-    const Status run = status(now);
-    if (run.at_rest && (run.phase == RunPhase::halted || run.phase == RunPhase::finished))
-      return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
-  }
+  if (has_stopped(now) && !owes_answer_to_stop())
+    return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
   return is_finished ? std::optional(Ending{term, Ending::Kind::finished, saved}) : std::nullopt;
 }
 
