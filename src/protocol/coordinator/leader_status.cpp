@@ -31,6 +31,22 @@ std::string describe_slow_members(const std::vector<Address>& slow) {
   return fmt::format("etcd at {} answers slowly; check that machine's disk and link", fmt::join(slow, " and "));
 }
 
+bool is_loading(const LeaderContext& context) {
+  const Schedule& schedule = context.schedule();
+  const auto has_loaded = [&](const Member& member) {
+    const WorkerBeat* beat = context.current_beat(member);
+    return beat != nullptr && beat->whole_tick;
+  };
+  return context.books().saved && schedule.recorded() < schedule.generation_first_tick() &&
+         !std::ranges::all_of(*schedule.layouts().front().roster, has_loaded);
+}
+
+std::string describe_replay(const LeaderContext& context) {
+  const Tick first = context.schedule().generation_first_tick();
+  const std::string replay = fmt::format("replaying from tick {} to tick {}", first, context.books().replay_through);
+  return is_loading(context) ? fmt::format("loading tick {} from the stores, before {}", first - 1, replay) : replay;
+}
+
 }  // namespace
 
 Status Leader::status(Instant now) const {
@@ -206,11 +222,11 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
   const auto stall_or = [&](const std::string& usual) {
     return is_stuck || (stall && !stall->is_blocked && usual.empty()) ? stall->reason : usual;
   };
-  const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);
+  const std::string beginning =
+      saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {} from the stores", saved);
   if (cold) return {starting, stall_or(beginning)};
   if (publisher_.tick() < context_.books().replay_through) {
-    return {recovering, stall_or(fmt::format("replaying from tick {} to tick {}", schedule.generation_first_tick(),
-                                             context_.books().replay_through))};
+    return {recovering, stall_or(describe_replay(context_))};
   }
   // A checkpoint may only be waiting for the tick that stands still.
   if (is_stuck && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
