@@ -34,3 +34,21 @@ def test_large_inputs_cost_no_rollback_on_a_slow_link_that_several_workers_share
     command = [Path(TICKGRID).with_name("simulate"), "--large-inputs", "--replay", "163"]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     assert result.returncode == 0, result.stdout[-200:]
+
+
+@pytest.mark.xfail(strict=False, reason="a symptom must be three times as bad as on the median machine")
+def test_a_starved_worker_is_named_on_a_busy_host():
+    assert_passes("slow_machine_tests", "AStarvedWorkerIsNamedThoughAllAreShortOfProcessorTime", 1)
+
+
+@pytest.mark.xfail(strict=False, reason="a part that is still on its way is asked of the next store as well")
+def test_a_load_over_a_slow_link_is_not_sent_several_times():
+    assert_passes("scenario_tests", "AWorkerThatLoadsOverASlowLinkIsSentEachByteAboutOnce", 1)
+
+
+@pytest.mark.xfail(strict=False, reason="a repair has 64 KiB in flight from each store, and each loss stalls that")
+def test_a_store_behind_a_slow_and_lossy_link_has_its_copies_within_a_minute():
+    """A change to the protocol gives this seed another story."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", "3000388"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]

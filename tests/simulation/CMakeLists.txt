@@ -30,7 +30,7 @@ set_tests_properties(simulation PROPERTIES TIMEOUT 3000 RUN_SERIAL ON)
 add_executable(slow_machine_tests scenarios/slow_machine_test.cpp)
 target_link_libraries(slow_machine_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
-  gtest_discover_tests(slow_machine_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+  gtest_discover_tests(slow_machine_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
 # Long runs of large or overloaded clusters, likewise.

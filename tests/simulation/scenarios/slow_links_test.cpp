@@ -172,6 +172,27 @@ TEST(FarTooSlowLink, IsDroppedIfItTakesLongOverEachPartOfALoad) {
   EXPECT_TRUE(run.saves_soon());
 }
 
+TEST(KnownIssue, AWorkerThatLoadsOverASlowLinkIsSentEachByteAboutOnce) {
+  Plan plan = steady_plan(5, 400);
+  plan.stores = 3;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  u64 sent_bytes = 0;
+  std::map<ChunkName, u64> chunks;
+  run.watch_sends([&](const Process&, const Send& send) {
+    const auto* part = std::get_if<ChunkPart>(&send.message);
+    if (part == nullptr || !send.to.starts_with("worker3")) return;
+    sent_bytes += part->bytes.size();
+    chunks[part->name] = part->size;
+  });
+  run.cap(3, 500'000);
+  run.cluster().posts_of(Role::worker).back()->process.kill(true);
+  run.world().timeline.run_until(run.now() + 30s, [] { return false; });
+  u64 needed_bytes = 0;
+  for (const auto& [name, size] : chunks) needed_bytes += size;
+  EXPECT_LE(sent_bytes, needed_bytes * 3 / 2);
+}
+
 TEST(FarTooSlowLink, IsDroppedIfItHoldsUpALoad) {
   Plan plan = steady_plan(6, 40);
   plan.stores = 3;

@@ -151,6 +151,14 @@ TEST(SlowMachine, AProcessorThatMakesATickLateNowAndThenIsEvicted) {
   EXPECT_TRUE(run.passes_until(5s, [&] { return run.victims_share().value_or(1) < 1; }));
 }
 
+/// The shares are those of five workers on two cores, of which one is stopped for three quarters of the time.
+TEST(KnownIssue, AStarvedWorkerIsNamedThoughAllAreShortOfProcessorTime) {
+  Running run(steady_plan(kMachines, kFewTiles));
+  for (NodeId node = 0; node < kMachines; ++node) run.post(Role::worker, node).process.stolen_share = 0.6;
+  run.post(Role::worker, run.victim()).process.stolen_share = 0.75;
+  EXPECT_TRUE(run.passes_until(12s, [&] { return run.victims_share().has_value(); }));
+}
+
 TEST(SlowMachine, ASlowDiskLeavesTheCopysetsAndItsWorkerKeepsItsShare) {
   Running run(steady_plan(kMachines, kFewTiles));
   ASSERT_TRUE(run.passes_until(10s, [&] { return run.status.tick > 120; }) && run.victim_is_in_a_copyset());
