@@ -70,6 +70,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A member of etcd from an earlier run could join while no other supervisor answered](bug-earlier-member-joins.md)
 - [Empty stores confirmed any log](bug-empty-stores-confirm-any-log.md)
 - [The files of etcd were neither synced when copied nor checked on the disk](bug-etcd-files-unsynced-and-unchecked.md)
+- [A power cut after an export left a raster that showed no smoke](bug-export-lost-in-a-power-cut.md)
 - [Processes adopted, and emptied, the data of other runs](bug-foreign-data.md)
 - [A coordinator that had been frozen went on with a log that had gone back](bug-frozen-leader.md)
 - [etcd lost its last write when the only member that still had it could not start](bug-last-write-of-a-failing-member.md)
@@ -113,6 +114,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python took a key of 0 for no key](bug-key-of-zero.md)
 - [A new gateway could say that the run had one tick](bug-last-tick-zero.md)
 - [The map drew marks, tiles and longitudes in the wrong place](bug-map-misplaces-marks.md)
+- [The map acknowledged a wind, and dropped it](bug-map-reuses-an-old-key.md)
 - [The map showed an old picture as "running"](bug-map-shows-old-picture.md)
 - [`reduce=max` gave a value that no cell had](bug-maxima-of-nan.md)
 - [An optional function under another name was ignored](bug-misnamed-function-is-ignored.md)
@@ -126,21 +128,25 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
 - [A raster that was cut short was imported, or refused in words that meant nothing](bug-raster-cut-short.md)
 - [An input that was refused could be applied](bug-refused-input-applied.md)
+- [A request that was repeated was answered by another run](bug-request-reaches-another-run.md)
 - [A paused run that was started again seemed to have no cells](bug-restarted-pause-has-no-cells.md)
 - [A save could name a tick older than one that the client had seen](bug-save-names-older-tick.md)
 - [Short ticks erased the smoke](bug-short-ticks-erase-smoke.md)
+- [Smoke was given the time of its tick's end, and showed its start](bug-smoke-has-the-wrong-time.md)
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
 - [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
 - [Two exports into one folder left files of two ticks](bug-two-exports-mix-their-files.md)
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
 - [`verify --dir` mended its copy of etcd, and called the run sound](bug-verify-mends-its-copy.md)
 - [`verify` called runs sound that could not resume](bug-verify-vouches-for-lost-runs.md)
+- [A user's own `.vrt` was imported from the overviews of its sources](bug-vrt-reads-overviews.md)
 - [Some wildfire settings were misread, refused or silently useless](bug-wildfire-settings-misread.md)
 
 **Strangers, readers and other users**
 
 - [One legal query killed a worker, again after each rollback](bug-answer-too-large-for-a-link.md)
 - [Coarse queries slowed the ticks, and took a worker past its memory](bug-coarse-queries.md)
+- [Another user could use up a `node`'s descriptors through etcd's dialler](bug-dialler-serves-strangers.md)
 - [Another user of a machine could flood its member of etcd](bug-etcd-on-loopback.md)
 - [Any user of the machine could join or command a local run](bug-other-user-joins-up.md)
 - [A run trusted a folder that another user had made](bug-other-users-folder.md)
@@ -171,6 +177,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Some drains never happened](bug-drains-that-never-happen.md)
 - [After SIGTERM to every node, some waited for a save that never came](bug-each-node-wants-its-own-save.md)
 - [An accepted input halted the run when its embers scattered](bug-embers-scatter-after-vetting.md)
+- [An export ignored Ctrl-C, and left the run paused if it was then killed](bug-ended-export.md)
 - [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
 - [etcd lost its quorum when connections broke while names did not resolve](bug-etcd-remembers-no-addresses.md)
 - [A gateway that was away for a moment left an export's pause in place](bug-export-leaves-the-run-paused.md)
@@ -211,6 +218,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [After a takeover, a run that stood still gave no reason](bug-new-leader-forgets-the-stall.md)
 - [Adding a machine kept a run that had lost half its stores halted for good](bug-new-store-blocks-retirement.md)
 - [No alert fired for a run that stood still](bug-no-alert-for-a-standing-run.md)
+- [SIGTERM to every node saved nothing if the gateway's machine was gone](bug-no-save-without-a-gateway.md)
 - [A node that missed the end never exited, and made the others exit again](bug-nodes-never-exit.md)
 - [A heartbeat that was held up was answered with the whole input log](bug-old-beat-fetches-the-log.md)
 - [An old pace froze a run that had got ahead](bug-old-pace.md)
@@ -230,6 +238,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The search for a lost chunk missed copies, and could wait without end](bug-search-misses-copies.md)
 - [A second run kept the first from leading](bug-second-run-keeps-the-lead.md)
 - [The last checkpoint made poor use of a slow link that all workers shared](bug-shared-link-half-used.md)
+- [Python's `ticks()` gave up late if several gateways were silent](bug-silent-gateways-stretch-the-patience.md)
 - [A checkpoint whose bytes were arriving was begun again](bug-slow-checkpoint-begun-again.md)
 - [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)

@@ -8,6 +8,7 @@ import struct
 import sys
 import tempfile
 import time
+import zlib
 from contextlib import suppress
 
 
@@ -47,11 +48,17 @@ class Export:
         # A pixel is centred on the cell that it samples.
         side, back = place["cell_m"] * step, place["cell_m"] * (step - 1) / 2
         self.geotransform = (place["west_m"] - back, side, 0, place["north_m"] + back, 0, -side)
-        self.moment = {"tick": tick} | ({"time_s": (tick + 1) * model["tick_s"]} if model["tick_s"] else {})
+        self.tick, self.tick_s = tick, model["tick_s"]
+        self.at_tick_start = {layer["field"] for layer in model["layers"] if layer.get("at_tick_start")}
         titles = {layer["field"]: layer["title"] for layer in model["layers"]}
         self.rasters = {name: self.create_raster(field, titles.get(name, name)) for name, field in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
+        self.checksums = {name: {} for name in self.fields}
+
+    def moment_of(self, name):
+        ticks_run = self.tick + (name not in self.at_tick_start)
+        return {"tick": self.tick} | ({"time_s": ticks_run * self.tick_s} if self.tick_s else {})
 
     def create_raster(self, field, title):
         number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
@@ -59,7 +66,7 @@ class Export:
         raster = gdal.GetDriverByName("GTiff").Create(path, self.width, self.height, 1, number, OPTIONS)
         raster.SetSpatialRef(self.crs)
         raster.SetGeoTransform(self.geotransform)
-        raster.SetMetadata({key: str(value) for key, value in self.moment.items()})
+        raster.SetMetadata({key: str(value) for key, value in self.moment_of(field["name"]).items()})
         band = raster.GetRasterBand(1)
         band.SetNoDataValue(0)
         band.SetDescription(title)
@@ -80,11 +87,15 @@ class Export:
         west, north = int(x[0]) // BLOCK * BLOCK, int(y[0]) // BLOCK * BLOCK
         for name, raster in self.rasters.items():
             if rows[name].any():
-                block = raster.ReadAsArray(west, north, min(BLOCK, self.width - west), min(BLOCK, self.height - north))
+                block = self.read_block(raster, west, north)
                 block[y - north, x - west] = rows[name]
                 raster.GetRasterBand(1).WriteArray(block, west, north)
+                self.checksums[name][west, north] = zlib.crc32(block)
         if self.outlined and self.drawn(rows[self.outlined["field"]]).any():
             self.outlined_blocks.add((west, north))
+
+    def read_block(self, raster, west, north):
+        return raster.ReadAsArray(west, north, min(BLOCK, self.width - west), min(BLOCK, self.height - north))
 
     def drawn(self, values):
         return values >= self.outlined["stops"][0]["value"]
@@ -115,12 +126,13 @@ class Export:
         # The driver ignores a write that fails, so it is given memory to write to.
         target = ogr.GetDriverByName("GeoJSON").CreateDataSource(IN_MEMORY)
         layer = target.CreateLayer("perimeter", self.crs, ogr.wkbPolygon, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
-        for name in [*self.moment, "area_ha"]:
+        moment = self.moment_of(self.outlined["field"])
+        for name in [*moment, "area_ha"]:
             layer.CreateField(ogr.FieldDefn(name, ogr.OFTInteger64 if name == "tick" else ogr.OFTReal))
         for patch in patches:
             feature = ogr.Feature(layer.GetLayerDefn())
             feature.SetGeometry(patch.geometry())
-            for name, value in (self.moment | {"area_ha": patch.geometry().Area() / 1e4}).items():
+            for name, value in (moment | {"area_ha": patch.geometry().Area() / 1e4}).items():
                 feature.SetField(name, value)
             layer.CreateFeature(feature)
         del layer, target
@@ -128,14 +140,31 @@ class Export:
             file.write(gdal.VSIGetMemFileBuffer_unsafe(IN_MEMORY))
 
     def finish(self):
-        for raster in self.rasters.values():
-            raster.FlushCache()
+        # A raster is written to its end only when its last reference goes, so no variable may keep one.
+        for name in self.fields:
+            self.rasters[name].FlushCache()
         if self.outlined:
             self.write_perimeter()
         self.rasters.clear()
         for name in os.listdir(self.folder):
-            with open(os.path.join(self.folder, name), "rb") as file:
-                os.fsync(file)
+            sync(os.path.join(self.folder, name))
+        for name in self.fields:
+            self.read_back(name)
+
+    def read_back(self, name):
+        """GDAL tells nobody of a write that fails while it closes a file, and a block that is missing reads as empty."""
+        raster = gdal.Open(os.path.join(self.folder, name + ".tif"))
+        checksums = {corner: zlib.crc32(self.read_block(raster, *corner)) for corner in self.checksums[name]}
+        if checksums != self.checksums[name] or raster.GetMetadataItem("tick") != str(self.tick):
+            raise OSError(f"{name}.tif does not hold what was written to it")
+
+
+def sync(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def remove_sidecars(name):
@@ -169,6 +198,9 @@ def main(tick, step):
         for name in os.listdir(drafts):
             remove_sidecars(name)
             os.replace(os.path.join(drafts, name), name)
+    # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
+    with suppress(OSError):
+        sync(".")
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ using boost::system::error_code;
 using boost::system::system_error;
 
 constexpr u64 kMaxAnswerBytes = 512 * MiB;
+constexpr Duration kLookForInterruptionEvery = 100ms;
 
 /// Hands over the data of the whole lines at the start of `text`, and removes those lines.
 void take_events(std::string& text, const std::function<void(std::string_view)>& on_event) {
@@ -78,7 +79,9 @@ class HttpClient::Connection {
     stream_.reset();
   }
 
+  std::string run;
   const HttpServer server;
+  std::function<bool()> is_interrupted = [] { return false; };
 
  private:
   void trust_authority() {
@@ -104,6 +107,7 @@ class HttpClient::Connection {
       return answer;
     } catch (const system_error& error) {
       stream_.reset();
+      if (is_interrupted()) throw std::runtime_error("interrupted");
       return {0, error.code().message()};
     }
   }
@@ -113,6 +117,7 @@ class HttpClient::Connection {
     http::request<http::empty_body> request(method, target, 11);
     request.set(http::field::host, host_header_);
     if (!server.token.empty()) request.set(http::field::authorization, "Bearer " + server.token);
+    if (!run.empty()) request.set("Tickgrid-Run", run);
     request.prepare_payload();
     await([&](auto& stream, auto done) { http::async_write(stream, request, done); });
   }
@@ -135,7 +140,9 @@ class HttpClient::Connection {
       start(stream_->next_layer(), done);
     }
     context_.restart();
-    while (!outcome && !stop_.stop_requested() && context_.run_one_until(deadline_) > 0) {
+    while (!outcome && !stop_.stop_requested() && !is_interrupted()) {
+      const Instant until = std::min(deadline_, std::chrono::steady_clock::now() + kLookForInterruptionEvery);
+      if (context_.run_one_until(until) == 0 && (until == deadline_ || context_.stopped())) break;
     }
     if (!outcome) {
       stream_->next_layer().close();
@@ -164,6 +171,10 @@ HttpClient::~HttpClient() = default;
 
 const std::string& HttpClient::url() const { return connection_->server.url; }
 
+void HttpClient::give_up_when(std::function<bool()> is_interrupted) {
+  connection_->is_interrupted = std::move(is_interrupted);
+}
+
 HttpAnswer HttpClient::get(const std::string& target, Duration patience) {
   return connection_->request(http::verb::get, target, patience);
 }
@@ -171,6 +182,8 @@ HttpAnswer HttpClient::get(const std::string& target, Duration patience) {
 HttpAnswer HttpClient::post(const std::string& target, Duration patience) {
   return connection_->request(http::verb::post, target, patience);
 }
+
+void HttpClient::name_run(std::string run) { connection_->run = std::move(run); }
 
 void HttpClient::follow(const std::string& target, const std::function<void(std::string_view)>& on_event,
                         const std::stop_token& stop) {

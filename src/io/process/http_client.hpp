@@ -38,8 +38,13 @@ class HttpClient {
 
   const std::string& url() const;
 
+  /// From now on a request asks this ten times a second, and throws a std::runtime_error once it is true.
+  void give_up_when(std::function<bool()> is_interrupted);
+
   HttpAnswer get(const std::string& target, Duration patience);
   HttpAnswer post(const std::string& target, Duration patience);
+  /// Later requests are meant for this run, and any other refuses them. Empty means whichever answers.
+  void name_run(std::string run);
 
   /// Passes on the data of each server-sent event, until the stream ends, breaks or is stopped.
   void follow(const std::string& target, const std::function<void(std::string_view)>& on_event,
