@@ -101,6 +101,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A gateway that had just been cut off denied what exists](bug-cut-gateway-denies.md)
 - [An export kept old overviews, and left out fields](bug-export-leaves-stale-files.md)
 - [An export onto a full disk replaced a sound perimeter with a part of one](bug-export-on-a-full-disk.md)
+- [A read that failed was imported as ground that does not burn](bug-failed-read-does-not-burn.md)
 - [A fire that crossed more than a tile in a tick fell behind](bug-fast-fire-falls-behind.md)
 - [A fire that was lit in wet fuel never spread](bug-fire-lit-in-wet-fuel.md)
 - [Fire passed between two firebreaks that overlapped](bug-fire-passes-joined-firebreaks.md)
@@ -247,6 +248,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
+- [A stale name led a link to another machine, for good](bug-stale-name-leads-to-another.md)
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
 - [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)
