@@ -61,9 +61,10 @@ struct RunStatus {
   bool finished() const {
     return last_tick != kNoTick && saved_tick >= last_tick && saved_tick_is_held && !upgrade && ticks_needed == 0;
   }
-  /// Whether an operator's `stop` has brought it to rest, and saved it there.
+  /// Whether an operator's `stop` has brought it to rest, and saved all that this launch can.
   bool stopped() const {
-    return intent == "stop" && at_rest && saved_tick >= tick && saved_tick_is_held &&
+    const bool can_replay = !upgrade && ticks_needed == 0;
+    return intent == "stop" && at_rest && (saved_tick >= tick || !can_replay) && saved_tick_is_held &&
            (state == "halted" || state == "finished");
   }
   bool alarmed() const { return !alarm.empty() && reason == alarm; }

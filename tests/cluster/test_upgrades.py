@@ -178,3 +178,18 @@ def test_nodes_of_another_build_halt_until_it_is_checked(machines, tmp_path, sam
     assert [(build["id"], build["basis"]) for build in cluster.gateway.status()["builds"][1:]] == [
         (same_model.id, "verified")
     ]
+
+
+def test_a_stop_ends_nodes_that_wait_for_an_upgrade_with_ticks_to_replay(machines, tmp_path, other_model):
+    cluster = machines(steady_fire(ENDLESS, radius=30).write(tmp_path), 3, tick_ms=10, checkpoint_every=0.2)
+    cluster.start(0, 1, 2)
+    cluster.await_tick(20, "saved_tick")
+    cluster.crash()
+    cluster.start(0, 1, 2, program=other_model.path)
+    halted = cluster.await_status("the halt", lambda now: "whose model may differ" in now["reason"])
+    stopped = int(cluster.order("stop").split()[-1])
+    cluster.await_exit()
+    assert halted["saved_tick"] <= stopped <= halted["pending_upgrade"]["through_tick"]
+
+    cluster.start(0, 1, 2)
+    cluster.await_tick(stopped + 100)

@@ -331,8 +331,9 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
 bool Leader::stores_have_quorum() const { return !choose_copysets(context_, 0).empty(); }
 
 bool Leader::is_stopped_at_start() const {
-  return intents_.stops_this_launch() && recovery_.may_be_cold() &&
-         context_.books().witnessed.saved_tick >= context_.last_owed_tick();
+  const bool owes_ticks = context_.books().witnessed.saved_tick < context_.last_owed_tick();
+  const bool can_replay = !context_.awaits_upgrade() && !context_.ends_too_soon();
+  return intents_.stops_this_launch() && recovery_.may_be_cold() && !(owes_ticks && can_replay);
 }
 
 Tick Leader::seal_limit() const {

@@ -75,7 +75,7 @@ class Leader {
 
   bool alarmed() const { return !alarm_.empty(); }
   bool stores_have_quorum() const;
-  /// Whether the run was stopped while it was starting, and has nothing to replay or to save.
+  /// Whether the run was stopped while it was starting, and has nothing that this launch could replay or save.
   bool is_stopped_at_start() const;
   /// The furthest that may be sealed as things stand.
   Tick seal_limit() const;

@@ -130,8 +130,8 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, const Request
 /// tick has been computed, or the run has ended short of it. If that takes too long and no room is known to be lacking,
 /// the answer is taken on trust.
 std::optional<Tick> Leader::tick_to_name(Instant now, const Request& request) const {
-  const Tick promised = is_stopped_at_start() ? kNoTick : context_.books().promised_rest;
-  const Tick goal = std::max(context_.last_owed_tick(), promised);
+  if (is_stopped_at_start()) return std::min(context_.last_owed_tick(), context_.books().witnessed.saved_tick);
+  const Tick goal = std::max(context_.last_owed_tick(), context_.books().promised_rest);
   const bool is_on_its_way = context_.schedule().recorded() < goal && !recovery_.may_be_cold() && !alarmed();
   if (!is_stop(request.action) || !is_on_its_way) return goal;
   if (has_stopped(now)) return context_.books().witnessed.saved_tick;

@@ -90,8 +90,9 @@ bool Leader::rests(RunPhase phase) const {
 
 bool Leader::has_stopped(Instant now) const {
   const Books& books = context_.books();
-  const bool is_saved = books.witnessed.saved_tick >= publisher_.tick() || recovery_.is_out_of_memory();
-  if (books.intent != Intent::stop || !is_saved || !context_.saved_is_held()) return false;
+  const bool is_saved = books.witnessed.saved_tick >= publisher_.tick();
+  const bool can_save_no_more = is_saved || recovery_.is_out_of_memory() || is_stopped_at_start();
+  if (books.intent != Intent::stop || !can_save_no_more || !context_.saved_is_held()) return false;
   const RunPhase phase = diagnose(now).first;
   return rests(phase) && (phase == RunPhase::halted || phase == RunPhase::finished);
 }
