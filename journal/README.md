@@ -204,6 +204,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [An interrupted verify left its copy of etcd's data behind](bug-interrupted-verify.md)
 - [`up --json` never exited after a crash just behind the last manifest](bug-json-resume-never-exits.md)
 - [Archiving a large input log stalls the ticks, or never ends](bug-large-base-stalls-ticks.md)
+- [Large wildfire inputs hold up the tick that they are bound to (open)](bug-large-inputs-in-one-tick.md)
 - [A worker that was slow to receive large inputs was taken for deaf](bug-large-inputs-on-a-slow-link.md)
 - [A gateway repeated large inputs while they were on their way](bug-large-inputs-repeated.md)
 - [A large input log floods etcd, and nobody can lead again](bug-large-log-floods-etcd.md)
@@ -237,6 +238,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)
 - [A machine that had been replaced removed its replacement from etcd](bug-replaced-machine-evicts-its-replacement.md)
 - [Replacing the program's file halted the run at the next death](bug-replaced-program.md)
+- [The status said "replaying" while nobody could load](bug-replaying-while-loading.md)
 - [A store that restarted in a resting run never repaired its copies](bug-restarted-store-never-repairs.md)
 - [One restored machine halted a run until the operator acted](bug-restored-machine-halts.md)
 - [A save waited for a leisurely checkpoint](bug-save-waits-for-checkpoint.md)
@@ -250,6 +252,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [On slow disks, a member of etcd never came back](bug-slow-etcd-outlasts-patience.md)
 - [A node is slow to exit while another member of etcd is cut off](bug-slow-exit-beside-a-silent-member.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
+- [A slow link outlasts the simulator's patience (open)](bug-slow-links-outlast-the-simulator.md)
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
 - [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
@@ -260,8 +263,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)
 - [A run that stood still was `running`, with no reason](bug-standstill-without-a-reason.md)
 - [A starved machine went unnamed if the others lost processor time too](bug-starved-among-the-busy.md)
+- [A starved worker is not named on a host that starves them all (open)](bug-starved-worker-on-a-busy-host.md)
 - [A stop was acknowledged after the last tick, and nothing exited](bug-stop-after-the-last-tick.md)
+- [A pause or a stop named a tick that was never reached](bug-stop-names-a-tick-never-reached.md)
 - [`tickgrid stop` failed with "end of stream", though the run had stopped](bug-stop-outruns-its-answer.md)
+- [A stop never ended a run that waited for an upgrade](bug-stop-while-an-upgrade-waits.md)
 - [Faults of the stores got sound workers evicted](bug-stores-fault-evicts-workers.md)
 - [A tick stream that could not be served stayed alive for ever](bug-stream-that-hangs.md)
 - [A worker that restarted during a recovery got the share of its last process](bug-table-cut-for-a-dead-process.md)
