@@ -705,10 +705,16 @@ def read_ignitions(path, grid):
             document = json.load(file)
         named_crs = (document.get("crs") or {}).get("properties", {}).get("name")
         ignitions = []
-        for feature in document.get("features", [document]):
-            ignitions += [
-                shape | settings_of(path, feature) for shape in shapes_of(feature.get("geometry", feature), place)
-            ]
+        features = document.get("features", [document])
+        empty = []
+        for number, feature in enumerate(features, 1):
+            shapes = shapes_of(feature.get("geometry", feature), place)
+            ignitions += [shape | settings_of(path, feature) for shape in shapes]
+            if not shapes:
+                empty.append(number)
+        if empty:
+            count = f"{len(empty)} of its {len(features)} features"
+            note(f"{path} has no geometry in {count}, which light nothing; the first is number {empty[0]}")
         return ignitions
     except OSError as error:
         refuse("ignitions", f"cannot read {path}; paths are relative to the scenario ({error.strerror})")
