@@ -33,10 +33,20 @@ Task<void> catch_up(Services& services, const Request& request) {
   reply->get<gateway::Done>();
 }
 
+/// An order may have lain unread for any time, as in a frozen gateway. If its client has gone, it might undo a later
+/// one.
+void require_waiting_client(const Request& request) {
+  if (request.is_abandoned && request.is_abandoned())
+    throw Problem(503, "the order is dropped, since its client has closed the connection, or its sending half");
+}
+
 Task<Response> set_intent(Services& services, const Request& request, Intent intent) {
   const auto holder = request.find_integer("holder", 1, std::numeric_limits<i64>::max());
-  if (!holder) return command(services, request, intent);
-  return command(services, request, Command::Hold{u64(*holder), intent == Intent::run});
+  // To lift one's own pause or stop undoes nobody's order, however late.
+  if (holder && intent == Intent::run) return command(services, request, Command::Hold{u64(*holder), true});
+  require_waiting_client(request);
+  if (holder) return command(services, request, Command::Hold{u64(*holder), false});
+  return command(services, request, intent);
 }
 
 }  // namespace
@@ -152,6 +162,7 @@ Task<Response> post_save(Services& services, const Request& request) {
 }
 Task<Response> post_stop(Services& services, const Request& request) {
   if (request.choice("keep_pause", {"false", "true"}) == "true") return command(services, request, Command::Suspend{});
+  require_waiting_client(request);
   return command(services, request, Intent::stop);
 }
 

@@ -1,0 +1,15 @@
+# A gateway that thawed obeyed a pause whose client had long gone
+
+**How it showed.** A pause or a stop was sent to a frozen gateway, and its client gave up. The operator resumed the run through another gateway. When the first thawed, it paused or stopped the run.
+Found by a tester of the clients, in reading the code.
+
+**Cause.** The leader ignores an order that its gateway sent before it knew of the last one, but a gateway repeats an order for 8 s from when it *reads* it, and never asked whether the client was still there.
+
+**Fix.** A gateway drops a pause, a resume or a stop whose client has hung up by the time that it is read. It still passes on the two that programs send as they leave: a resume with a `holder`, and a stop that keeps a pause.
+
+**Test.** `test_a_thawed_gateway_drops_the_orders_of_clients_that_have_gone`.
+
+**What is left.** If the connection stays open, as when the client's machine is lost, the order cannot be told from one that is still awaited: `tests/known_issues/test_late_order.py`. A request would have to
+name the last order that its client knew of. An order that was read in time is still repeated for up to 8 s after its client has gone. In both cases the client was given no answer, so the outcome was unknown to it.
+
+**Cost.** A client that closes its sending half straight after such an order may get 503, where it used to be obeyed.
