@@ -4,6 +4,7 @@
 
 #include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
+#include "io/process/member_server.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/store/files.hpp"
@@ -13,6 +14,9 @@ namespace {
 
 constexpr std::string_view kMachineRole = "machine ";
 constexpr Duration kEtcdPatience = 4s;
+constexpr Duration kNamesakePatience = 2s;
+/// A machine keeps its name while one of its roles is being started again.
+constexpr Duration kNameIsKeptFor = 10s;
 
 /// Worker 17003 is the fourth on machine 17.
 constexpr u32 kWorkerIdsPerMachine = 1000;
@@ -113,6 +117,7 @@ void MachineRoles::reserve_ports() {
 }
 
 bool MachineRoles::start() {
+  if (is_name_taken()) return false;
   const auto machine = number();
   if (!machine) return false;
   const std::optional<u32> seat = place_of(name_, cluster_.etcd);
@@ -183,11 +188,32 @@ std::optional<u32> MachineRoles::number() try {
   return std::nullopt;
 }
 
+// Nothing listens here yet, so a member that answers to this name is another machine. Without TLS, whatever forwards a
+// port might answer.
+bool MachineRoles::is_name_taken() {
+  const auto credentials = tls_from(cluster_.credentials());
+  if (!credentials) return false;
+  const bool was_taken = clock_now() < name_taken_until_;
+  if (!does_member_answer(cluster_.address(name_, lasting_port()), *credentials, kNamesakePatience)) return was_taken;
+  name_taken_until_ = clock_now() + kNameIsKeptFor;
+  if (!was_taken) {
+    notify_(fmt::format("another machine answers to the name {}, so this one waits; if it was replaced, switch it off",
+                        name_));
+  }
+  return true;
+}
+
 bool MachineRoles::has_store() const { return !place_of(name_, cluster_.no_store); }
 
 // Workers can be drained, and etcd hears nothing from the leader.
 bool MachineRoles::has_lasting_role() const {
   return has_store() || place_of(name_, cluster_.coordinators) || place_of(name_, cluster_.gateways);
+}
+
+// A port at which this machine listens for as long as it runs.
+Port MachineRoles::lasting_port() const {
+  if (place_of(name_, cluster_.gateways)) return Port::gateway;
+  return place_of(name_, cluster_.coordinators) ? Port::coordinator : Port::store;
 }
 
 // The leader answers at the port of the store that this machine does not have.

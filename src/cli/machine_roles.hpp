@@ -34,7 +34,8 @@ class MachineRoles {
   /// Refuses whatever it can foresee. Nothing runs until start().
   MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario, Notify notify);
 
-  /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet.
+  /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet,
+  /// or while its name leads to another machine of the cluster.
   bool start();
 
   const DataFolder& data() const { return data_; }
@@ -49,6 +50,7 @@ class MachineRoles {
 
  private:
   std::optional<u32> number();
+  bool is_name_taken();
   void reserve_ports();
   Address listen(Port port, u32 offset = 0) const;
   Address on_loopback(Port port, u32 offset = 0) const;
@@ -57,6 +59,7 @@ class MachineRoles {
   void start_etcd(u32 seat);
   void start_coordinator(u32 id);
   bool has_lasting_role() const;
+  Port lasting_port() const;
   void watch_for_ending();
 
   const ClusterFile& cluster_;
@@ -80,6 +83,7 @@ class MachineRoles {
   Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;
+  Instant name_taken_until_{};
   /// The first head of the log that was read after its coordinator had ended.
   std::optional<Head> head_at_parting_;
 };
