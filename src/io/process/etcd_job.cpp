@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <ranges>
 
 #include "io/process/beacon.hpp"
 #include "io/process/etcd_exit.hpp"
@@ -34,10 +35,18 @@ constexpr u64 kLooksLeftOut = 30;
 /// once they have written some minutes' worth, their leader would replace its database as soon as they met.
 constexpr Duration kLongestAlone = 60s;
 constexpr Duration kCallPatience = 500ms;
+/// A write waits for the members' disks. It is given as long as a coordinator gives one, since the run goes on with
+/// that.
+constexpr Duration kWritePatience = 2s;
 /// Founders that start at the same instant each wait a second for another's answer, before any of them serves.
 constexpr Duration kFounderStagger = 80ms;
 /// A leader that steps down stays away for this long, since its log is the longest and it would be elected again.
 constexpr Duration kTimeToElect = 2s;
+/// It waits once more for a member that is starting, but not again so soon, in case that one is kept from serving by
+/// it.
+constexpr Duration kWaitForStarterEvery = 60s;
+/// So many of the copies that were set aside last are kept, even if they hold nothing that the others lack.
+constexpr std::size_t kSpareCopies = 3;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 constexpr auto kHasWhatOthersLost =
@@ -74,12 +83,25 @@ std::optional<Standing> standing_of(const EtcdSeat& seat, const std::optional<Cr
   return answer.starts_with(heading) ? parse_standing(answer.substr(heading.size())) : std::nullopt;
 }
 
-WalReading what_can_be_read(const EtcdDisk& disk) {
-  try {
-    return disk.read_log();
-  } catch (const std::exception&) {
-    return {};  // A dead disk has nothing left to lose.
-  }
+Standing standing_by(const WalReading& log) {
+  return {.position = log.position, .committed = log.committed, .term_starts = log.term_starts};
+}
+
+/// The member's own log, and those that it has set aside.
+std::vector<Standing> what_can_be_read(const EtcdDisk& disk) {
+  std::vector<Standing> logs;
+  const auto attempt = [](const auto& read) {
+    try {
+      read();
+    } catch (const std::exception&) {
+      // A dead disk has nothing left to lose.
+    }
+  };
+  attempt([&] { logs.push_back(standing_by(disk.read_log())); });
+  attempt([&] {
+    for (const Path& copy : disk.copies()) attempt([&] { logs.push_back(standing_by(read_wal_of_copy(copy))); });
+  });
+  return logs;
 }
 
 class EtcdJob final : public Service {
@@ -94,6 +116,7 @@ class EtcdJob final : public Service {
         lead_(every_member(), options_.own_seat),
         may_refound_(options_.may_refound),
         is_excused_(options_.trusts_disk),
+        lots_heard_(options_.seats.size()),
         beacon_(options_.listen_beacon, options_.credentials,
                 [this] { return heading_of(seat_) + to_text(standing()); }) {}
 
@@ -115,23 +138,13 @@ class EtcdJob final : public Service {
       forget_the_data();
       stamp(Keeping::durable);
     }
-    if (is_alone_ && !is_majority_heard(ask_everybody()) && !others_have_quorum()) {
-      wait("has long heard no majority of the members, and waits to compare its log with theirs");
-      return std::nullopt;
-    }
-    const bool has_been_away = std::exchange(is_alone_, false) || !stamp_ms_;
-    last_in_company_ = std::chrono::steady_clock::now();
     const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
-    if (std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt)
-      return consult_the_others(stop);
-    if (has_been_away) {
-      // A machine that has been restored, or has been away since an earlier run, still knows its disk.
-      const AllStandings all = ask_everybody();
-      if (is_any_foreign_log_cleared(all) || was_restored(all) || is_another_restored(all) || is_any_fork_cleared(all))
-        return consult_the_others(stop);
-      if (options_.remembers_disk && !is_majority_heard(all)) return start_unheard();
-    }
-    return start_from_disk();
+    const bool must_consult = std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt;
+    if (!must_consult && !has_been_away()) return start_from_disk();
+    // A machine that has been restored, or has been away since an earlier run, still knows its disk.
+    auto invocation = must_consult || !raises_no_doubt(ask_everybody()) ? consult_the_others(stop) : start_from_disk();
+    if (invocation) last_in_company_ = std::chrono::steady_clock::now();
+    return invocation;
   } catch (const std::exception&) {
     ++failed_starts_;
     throw;
@@ -161,9 +174,21 @@ class EtcdJob final : public Service {
     std::vector<EtcdMember> members;
   };
 
+  bool has_been_away() const {
+    if (!last_in_company_) return true;
+    return options_.remembers_disk && std::chrono::steady_clock::now() - *last_in_company_ > kLongestAlone;
+  }
+
+  /// Under `up` all the supervisors come and go together.
+  bool are_enough_heard(const AllStandings& all) const { return !options_.remembers_disk || is_majority_heard(all); }
+
+  bool raises_no_doubt(const AllStandings& all) const {
+    return are_enough_heard(all) && !is_any_foreign_log_cleared(all) && !was_restored(all) &&
+           !is_another_restored(all) && !is_any_fork_cleared(all);
+  }
+
   bool may_go_on() {
-    is_alone_ = options_.remembers_disk && std::chrono::steady_clock::now() - last_in_company_ > kLongestAlone;
-    if (is_alone_ || disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
+    if (has_been_away() || disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -182,6 +207,11 @@ class EtcdJob final : public Service {
     const EtcdLead::Finding finding = lead_.poll();
     if (finding == EtcdLead::Finding::passed_on) say("has a slow disk, and has passed the lead to another member");
     if (finding != EtcdLead::Finding::stuck) return false;
+    // One that has just started follows Raft, but may answer no client until etcd has repeated its announcement.
+    if (const Instant now = std::chrono::steady_clock::now(); is_another_starting_ && now >= next_wait_for_starter_) {
+      next_wait_for_starter_ = now + kWaitForStarterEvery;
+      return false;
+    }
     say("leads, but gets its writes to too few members, and stops so that the others elect another leader");
     has_stepped_down_ = true;
     return true;
@@ -243,7 +273,7 @@ class EtcdJob final : public Service {
   }
 
   void note_run() try {
-    const auto stored = EtcdAdmin(every_member(), kCallPatience).head(options_.own_seat);
+    const auto stored = EtcdAdmin(every_member(), kWritePatience).head(options_.own_seat);
     const std::optional<Head> head = stored ? decode_head(*stored) : std::nullopt;
     if (!head) return;
     if (disk_.run() != raw(head->run)) disk_.note_run(raw(head->run));
@@ -261,9 +291,12 @@ class EtcdJob final : public Service {
     }
     if (!answers_.valid() || answers_.wait_for(0s) != std::future_status::ready) return;
     const AllStandings all = answers_.get();
+    is_another_starting_ =
+        std::ranges::any_of(all, [](const auto& each) { return each && each->cleared && !each->served; });
     // Such a member still answers reads, and so seems to serve.
     if (is_forked(all, options_.own_seat)) cleared_ = false;
     for (std::size_t seat = 0; seat < all.size(); ++seat) {
+      lots_heard_[seat] = all[seat] ? all[seat]->lot : 0;
       if (seat != options_.own_seat && all[seat] && all[seat]->served) memory_.keep_heard(seat, all[seat]->committed);
     }
   }
@@ -295,6 +328,7 @@ class EtcdJob final : public Service {
     // The first stamp comes after the first writes, and a survivor may have been put back without its own. The others
     // must not found a cluster beside either.
     const bool has_seen_an_election = reading.position.term > kFoundingTerm;
+    const bool offers_tail = (failed_turns_ > 0 && !cleared_) || (may_refound_ && disk_.is_joining());
     std::error_code unreadable;
     return {.blank = !disk_.stamp_ms() && !has_seen_an_election,
             .cleared = cleared_,
@@ -307,9 +341,10 @@ class EtcdJob final : public Service {
             .term_starts = reading.term_starts,
             .run = disk_.run(),
             .lot = lot_,
-            .tail = failed_turns_ > 0 && !cleared_ ? reading.tail : std::vector<RaftEntry>(),
+            .tail = offers_tail ? reading.tail : std::vector<RaftEntry>(),
             .is_excused = is_excused_,
-            .heard = memory_.recall_heard(options_.seats.size())};
+            .heard = memory_.recall_heard(options_.seats.size()),
+            .lots_heard = std::vector<u64>(lots_heard_.begin(), lots_heard_.end())};
   }
 
   std::optional<Standing> ask(const EtcdSeat& seat) const {
@@ -336,7 +371,7 @@ class EtcdJob final : public Service {
     const Instant now = std::chrono::steady_clock::now();
     if (now < next_watch_) return false;
     next_watch_ = now + kWatchEvery;
-    if (served_ && admin_of(seat_).healthy()) {
+    if (served_ && takes_a_write(seat_)) {
       stuck_for_ = {};
       last_in_company_ = now;
       return false;
@@ -391,7 +426,7 @@ class EtcdJob final : public Service {
       return std::nullopt;
     }
     const bool may_be_up = std::ranges::any_of(all, [](const auto& member) { return !member || member->served; });
-    if (may_be_up && others_have_quorum()) return follow_the_quorum();
+    if (may_be_up && others_have_quorum()) return are_enough_heard(all) ? follow_the_quorum() : wait_to_compare();
     if (is_any_fork_cleared(all)) {
       wait("waits for a member that has committed other entries to stop");
       return std::nullopt;
@@ -413,7 +448,7 @@ class EtcdJob final : public Service {
     } else if (!has_sound_log() || is_left_out(all, options_.own_seat)) {
       wait("cannot start from its data, and waits until the other members have a quorum");
     } else if (cleared_ || may_start(all, options_.own_seat)) {
-      return start_from_disk();
+      return are_enough_heard(all) ? start_from_disk() : wait_to_compare();
     } else if (!are_enough_to_compare(all)) {
       wait(fmt::format("cannot tell whether its disk is old, and waits for a quorum, or for {} to compare it with",
                        fmt::join(silent_in(all), " and ")));
@@ -425,12 +460,13 @@ class EtcdJob final : public Service {
     return std::nullopt;
   }
 
-  /// A member that cannot start may be the only one that still has an acknowledged write.
+  /// A member that cannot start, or one that is joining, may be the only one that still has an acknowledged write.
   void take_over_tail(AllStandings& all) {
-    const std::span<const RaftEntry> tail = tail_to_take_over(all, options_.own_seat);
+    std::span<const RaftEntry> tail = tail_to_take_over(all, options_.own_seat);
+    if (tail.empty() && may_refound_) tail = tail_for_survivor(all, options_.own_seat);
     if (tail.empty()) return;
     disk_.append_to_log(tail);
-    say("has taken over the last entries of a member that cannot start");
+    say("has taken over the last entries of a member that cannot start or has no vote");
     check_log();
     all[options_.own_seat] = standing();
   }
@@ -459,18 +495,27 @@ class EtcdJob final : public Service {
     }
     if (leader) disk_.set_joining(false);
     if (!cleared_) disk_.copy_data_aside();
+    discard_old_copies(leader ? leader->standing : standing());
     return start_from_disk();
   }
 
-  /// It has not compared its log with the others', and their leader might replace it as soon as they met.
-  std::optional<Invocation> start_unheard() {
-    if (!others_have_quorum()) {
-      is_alone_ = stamp_ms_.has_value();
-      wait("hears no majority of the members, and waits to compare its log with theirs");
-      return std::nullopt;
+  /// One that has entries which this other log lacks stays, however old it is.
+  void discard_old_copies(const Standing& holder) const {
+    const std::vector<Path> copies = disk_.copies();
+    for (const Path& copy : copies | std::views::drop(kSpareCopies)) {
+      try {
+        if (!has_lost(holder, standing_by(read_wal_of_copy(copy)))) disk_.discard(copy);
+      } catch (const std::exception&) {
+        // So does one that cannot be read just now.
+      }
     }
-    disk_.copy_data_aside();
-    return start_from_disk();
+  }
+
+  /// Even if the others have a quorum, for its leader might replace this member's log as soon as they met.
+  std::optional<Invocation> wait_to_compare() {
+    wait(fmt::format("{} no majority of the members, and waits to compare its log with theirs",
+                     last_in_company_ && has_been_away() ? "has long heard" : "hears"));
+    return std::nullopt;
   }
 
   Invocation start_from_disk() {
@@ -486,8 +531,8 @@ class EtcdJob final : public Service {
   /// Nothing unless it is one of the others, and both it and its supervisor can be reached from here.
   std::optional<Leader> find_leader() const {
     for (const EtcdSeat& seat : options_.seats) {
-      const EtcdAdmin admin = admin_of(seat);
-      const std::optional<EtcdStatus> status = &seat == &seat_ ? std::nullopt : admin.status(0);
+      const EtcdAdmin admin = admin_of(seat, kWritePatience);
+      const std::optional<EtcdStatus> status = &seat == &seat_ ? std::nullopt : admin_of(seat).status(0);
       if (!status || !status->leads || !admin.healthy()) continue;
       if (const auto standing = ask(seat)) return Leader{admin, *standing, status->database_bytes, admin.members()};
     }
@@ -502,16 +547,21 @@ class EtcdJob final : public Service {
   /// What a replacement would have to wait for. It is empty if one can catch up now.
   std::string obstacle_to_rejoining(const std::optional<Leader>& leader) const {
     if (!leader) return "it can reach the other members' leader";
+    // A machine that has been replaced would remove its replacement. Its own idea of its name proves nothing.
+    const std::vector<u64>& lots = leader->standing.lots_heard;
+    const u64 lot_heard = options_.own_seat < lots.size() ? lots[options_.own_seat] : 0;
+    if (options_.remembers_disk && lot_heard != lot_)
+      return lot_heard == 0 ? "their leader reaches it" : "its name leads to it, and not to another machine";
     const auto is_other_learner = [&](const EtcdMember& member) { return member.learner && !is_self(member); };
     if (disk_.has_data() && std::ranges::any_of(leader->members, is_other_learner))
       return "another member has rejoined";
     return disk_.has_room_for_member(leader->database_bytes) ? "" : "its disk has room for a new copy";
   }
 
-  EtcdAdmin admin_of(const EtcdSeat& seat) const {
+  EtcdAdmin admin_of(const EtcdSeat& seat, Duration patience = kCallPatience) const {
     return EtcdAdmin(
         {.endpoints = {seat.client}, .credentials = options_.credentials, .sockets = options_.client_sockets},
-        kCallPatience);
+        patience);
   }
 
   EtcdAdmin others() const {
@@ -529,7 +579,16 @@ class EtcdJob final : public Service {
     return etcd;
   }
 
-  bool others_have_quorum() const { return others().healthy(); }
+  /// Only a member that knows a leader is waited for long, so that a look at a lost quorum stays short.
+  bool takes_a_write(const EtcdSeat& seat) const {
+    const std::optional<EtcdStatus> status = admin_of(seat).status(0);
+    return status && admin_of(seat, status->knows_a_leader ? kWritePatience : kCallPatience).healthy();
+  }
+
+  bool others_have_quorum() const {
+    return std::ranges::any_of(options_.seats,
+                               [&](const EtcdSeat& seat) { return &seat != &seat_ && takes_a_write(seat); });
+  }
 
   /// etcd derives the cluster's id from the token, and takes no message from a member that has another. So the disk of
   /// an earlier run of the same name can do no harm, even while no supervisor sees it.
@@ -537,6 +596,7 @@ class EtcdJob final : public Service {
     // A founder that died before its first entry has left a log from which etcd would learn of no member.
     if (disk_.has_data()) disk_.set_data_aside();
     check_log();
+    discard_old_copies(standing());
     u64 lots = 0;
     for (const auto& member : all) lots += member.value().lot;
     sleep_for(options_.own_seat * kFounderStagger, stop);
@@ -550,6 +610,7 @@ class EtcdJob final : public Service {
   Invocation refound() {
     if (!has_refounded_) disk_.copy_data_aside();
     has_refounded_ = true;
+    discard_old_copies(standing());
     // etcd would drop the entries that it does not know to be committed, though they may have been acknowledged.
     disk_.commit_whole_log();
     say("founds the cluster again from its own log, which the stores must now confirm");
@@ -566,6 +627,7 @@ class EtcdJob final : public Service {
     // What a learner has fetched is worth nothing, and would push out the copies that are.
     const bool is_learners = old_self && old_self->learner && old_self->id == log().member;
     is_learners ? disk_.discard_data() : disk_.set_data_aside();
+    discard_old_copies(leader.standing);
     check_log();
     forget_the_data();
     is_excused_ = true;
@@ -591,7 +653,7 @@ class EtcdJob final : public Service {
   /// Whether it is a voter in a working cluster. If it is a learner, this asks for its promotion.
   bool win_vote() {
     // A learner refuses this call.
-    if (admin_of(seat_).healthy()) {
+    if (takes_a_write(seat_)) {
       end_joining();  // The answer to its promotion may have come too late.
       cleared_ = true;
       is_excused_ = false;
@@ -701,9 +763,8 @@ class EtcdJob final : public Service {
   bool is_stopped_ = false;
   /// It did so for take_over_tail().
   bool is_taker_ = false;
-  /// It did so after kLongestAlone.
-  bool is_alone_ = false;
   bool has_stepped_down_ = false;
+  bool is_another_starting_ = false;
   bool has_refounded_ = false;
   bool has_noted_run_ = false;
   /// Since it last served: the starts that came to nothing, and those of them for which etcd blamed its data.
@@ -711,9 +772,11 @@ class EtcdJob final : public Service {
   u32 failures_on_data_ = 0;
   u64 looks_left_out_ = 0;
   u64 most_looks_left_out_ = kLooksLeftOut;
-  Instant last_in_company_;
+  /// When it was last in a quorum, or compared its log with a majority's.
+  std::optional<Instant> last_in_company_;
   Instant next_watch_;
   Instant next_listen_;
+  Instant next_wait_for_starter_;
   Duration stuck_for_{};
   std::string waits_for_;
   /// Other threads use the rest.
@@ -725,6 +788,7 @@ class EtcdJob final : public Service {
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<u32> failed_turns_ = 0;
+  std::vector<std::atomic<u64>> lots_heard_;
   std::future<AllStandings> answers_;
   Beacon beacon_;
 };
@@ -734,15 +798,26 @@ class EtcdJob final : public Service {
 std::unique_ptr<Service> etcd_job(EtcdJobOptions options) { return std::make_unique<EtcdJob>(std::move(options)); }
 
 bool do_others_hold_its_log(const EtcdJobOptions& member) {
-  const WalReading log = what_can_be_read(EtcdDisk(member.folder));
-  const Standing own{.committed = log.committed, .term_starts = log.term_starts};
+  const std::vector<Standing> logs = what_can_be_read(EtcdDisk(member.folder));
   std::size_t holders = 0;
   for (std::size_t seat = 0; seat < member.seats.size(); ++seat) {
     if (seat == member.own_seat) continue;
     const std::optional<Standing> other = standing_of(member.seats[seat], member.credentials);
-    if (other && !has_lost(*other, own)) ++holders;
+    if (other && std::ranges::none_of(logs, [&](const Standing& log) { return has_lost(*other, log); })) ++holders;
   }
   return holders > member.seats.size() / 2;
+}
+
+bool may_log_be_replaced(const EtcdJobOptions& member) try {
+  Standing own = standing_by(EtcdDisk(member.folder).read_log());
+  if (own.committed == RaftPosition{}) return true;
+  own.cleared = true;
+  std::vector<std::optional<Standing>> all;
+  for (const EtcdSeat& seat : member.seats)
+    all.push_back(all.size() == member.own_seat ? own : standing_of(seat, member.credentials));
+  return is_majority_heard(all) && !is_forked(all, member.own_seat);
+} catch (const std::exception&) {
+  return false;  // The leader will ask again.
 }
 
 }  // namespace tickgrid
