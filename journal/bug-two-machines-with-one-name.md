@@ -6,13 +6,14 @@ Found by a tester of the operator's tools.
 
 **Cause.** The leader knows a gateway by its address and a worker by its id, and takes the later process for the one that has been started again.
 
-**Fix.** Before it starts any role, a `node` calls a port of its own under its own name. Nothing listens there yet, so whatever shows the cluster's certificate is another machine. The `node`
-then says so, and waits until that one has been silent for 10 s. Only that proof holds it back: an address that is not the machine's own may be a translated one, and a lookup may fail.
+**Fix.** Before it starts any role, a `node` calls a port of its own under its own name. Nothing listens there yet, so a role that answers with that name in its hello is on another machine. The `node`
+then says so, and waits until that one has been silent for 10 s. Only that proof holds it back: an address that is not the machine's own may be a translated one, a lookup may fail, and a stale name may lead to any member.
 
 **Test.** `test_a_replaced_machine_starts_no_role_until_it_has_its_name_back`, in `tests/faults/test_fault_namesakes.py`.
 
-**What is left.** The old machine is not held back if its name still leads to itself, as Debian's `/etc/hosts` has it; if its replacement does not answer when it starts; if it was only cut off or frozen;
-or in an `--insecure` cluster. `tests/known_issues/test_unseen_namesake.py` shows the first. For these the leader would have to prefer the process that shows that it hears the leader. We did not try that, since it
+**What is left.** The old machine is not held back if its name still leads to itself, as Debian's `/etc/hosts` has it; if its replacement does not answer when it starts; or if it was only cut off or frozen.
+`tests/known_issues/test_unseen_namesake.py` shows the first. For these the leader would have to prefer the process that shows that it hears the leader. We did not try that, since it
 changes how every restart is noticed. Switching the old machine off ends the trouble.
 
 **Cost.** A `node` starts up to 2 s later if its own name is slow to resolve, or its call is dropped. A new machine that is started while its name still leads to the running old one waits until 10 s after that has ended.
+The role that is called logs and counts a refused connection.

@@ -4,7 +4,7 @@
 
 #include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
-#include "io/process/member_server.hpp"
+#include "io/process/namesake.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/store/files.hpp"
@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::string_view kMachineRole = "machine ";
 constexpr Duration kEtcdPatience = 4s;
-constexpr Duration kNamesakePatience = 2s;
 /// A machine keeps its name while one of its roles is being started again.
 constexpr Duration kNameIsKeptFor = 10s;
 
@@ -188,14 +187,11 @@ std::optional<u32> MachineRoles::number() try {
   return std::nullopt;
 }
 
-// Nothing listens here yet, so a member that answers to this name is another machine. Without TLS, whatever forwards a
-// port might answer.
+// Nothing listens here yet, so a role that answers to this name is on another machine.
 bool MachineRoles::is_name_taken() {
-  const auto credentials = tls_from(cluster_.credentials());
-  if (!credentials) return false;
-  const bool was_taken = clock_now() < name_taken_until_;
-  if (!does_member_answer(cluster_.address(name_, lasting_port()), *credentials, kNamesakePatience)) return was_taken;
-  name_taken_until_ = clock_now() + kNameIsKeptFor;
+  const bool was_taken = std::chrono::steady_clock::now() < name_taken_until_;
+  if (!is_address_claimed(cluster_.address(name_, lasting_port()), tls_from(cluster_.credentials()))) return was_taken;
+  name_taken_until_ = std::chrono::steady_clock::now() + kNameIsKeptFor;
   if (!was_taken) {
     notify_(fmt::format("another machine answers to the name {}, so this one waits; if it was replaced, switch it off",
                         name_));

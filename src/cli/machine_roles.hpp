@@ -35,7 +35,7 @@ class MachineRoles {
   MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario, Notify notify);
 
   /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet,
-  /// or while its name leads to another machine of the cluster.
+  /// or while another machine answers to its name.
   bool start();
 
   const DataFolder& data() const { return data_; }

@@ -12,7 +12,7 @@ LAYOUT = [("etcd", "gateway", "store"), *[("etcd", "coordinator", "store")] * 2,
 
 
 @contextlib.contextmanager
-def replaced_machine(folder):
+def replaced_machine(folder, *options):
     """Yields the trial, the old machine, which is off, and the new one, which has the run's only worker."""
     skip_without_rights()
     with network.hub():
@@ -20,7 +20,7 @@ def replaced_machine(folder):
         trial.name_machines()
         old, new = trial.machines[-1], Machine(len(LAYOUT), LAYOUT[-1], folder)
         try:
-            trial.start("slices", 50, ["--checkpoint-every=0.2"])
+            trial.start("slices", 50, ["--checkpoint-every=0.2", *options])
             trial.goes_on()
             old.power_off()
             new.host, new.hosts_file = old.host, old.hosts_file
@@ -49,3 +49,17 @@ def test_a_replaced_machine_starts_no_role_until_it_has_its_name_back(tmp_path):
         old.hosts_file.write_text(old.hosts_file.read_text().replace(f"{new.address} ", f"{old.address} "))
         old.pid("worker")
         trial.goes_on()
+
+
+def test_a_replaced_machine_of_an_insecure_cluster_waits_too(tmp_path):
+    with replaced_machine(tmp_path, "--insecure") as (_, old, _):
+        assert "another machine answers to the name" in boot(old)
+
+
+def test_a_stale_name_that_leads_to_a_machine_of_another_name_holds_nobody_back(tmp_path):
+    with replaced_machine(tmp_path) as (trial, _, new):
+        new.power_off()
+        new.hosts_file.write_text(
+            new.hosts_file.read_text().replace(f"{new.address} ", f"{trial.machines[0].address} ")
+        )
+        assert " is machine 3 of " in boot(new)

@@ -2,7 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 
 namespace tickgrid {
@@ -73,20 +72,6 @@ void MemberServer::run() {
       // The member hears nothing, and connects again.
     }
   }
-}
-
-bool does_member_answer(const Address& address, const Credentials& credentials, Duration patience) {
-  asio::io_context context(1);
-  MemberStream call(Tcp::socket(context), load_credentials(credentials));
-  bool has_answered = false;
-  resolve(context, address, [&](const std::vector<Tcp::endpoint>& endpoints) {
-    asio::async_connect(call.socket(), endpoints, [&](ErrorCode not_connected, const Tcp::endpoint&) {
-      if (not_connected) return;
-      call.shake_hands(asio::ssl::stream_base::client, [&](ErrorCode refused) { has_answered = !refused; });
-    });
-  });
-  context.run_for(patience);
-  return has_answered;
 }
 
 }  // namespace tickgrid

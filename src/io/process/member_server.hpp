@@ -56,7 +56,4 @@ class MemberServer {
   std::jthread thread_;
 };
 
-/// Whether something at the address shows the cluster's certificate within `patience`, which includes the lookup.
-bool does_member_answer(const Address& address, const Credentials& credentials, Duration patience);
-
 }  // namespace tickgrid
