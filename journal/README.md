@@ -138,6 +138,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Smoke was given the time of its tick's end, and showed its start](bug-smoke-has-the-wrong-time.md)
 - [The cache of imports served old fuel](bug-stale-import-cache.md)
 - [A stale name led a link to another machine, for good](bug-stale-name-leads-to-another.md)
+- [A pause or a stop named a tick that was never reached](bug-stop-names-a-tick-never-reached.md)
 - [A wind that swings made the fire too small](bug-swinging-wind-shrinks-the-fire.md)
 - [Two exports into one folder left files of two ticks](bug-two-exports-mix-their-files.md)
 - [The cluster and the reference could read one input differently](bug-two-readers-of-inputs.md)
@@ -162,6 +163,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 **Hangs, halts and other broken promises**
 
+- [A gateway that thawed obeyed a pause whose client had long gone](bug-abandoned-order-obeyed.md)
 - [A node that is away until the others have gone never exits](bug-absent-node-misses-the-end.md)
 - [A worker could not hold more than 127 GiB](bug-allocator-runs-out-of-mappings.md)
 - [A member with a bad disk or link kept the lead of etcd, and slowed or halted the run](bug-bad-member-leads-etcd.md)
@@ -185,6 +187,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
 - [etcd lost its quorum when connections broke while names did not resolve](bug-etcd-remembers-no-addresses.md)
 - [A gateway that was away for a moment left an export's pause in place](bug-export-leaves-the-run-paused.md)
+- [An ignition with no geometry was dropped without a word](bug-feature-without-geometry.md)
 - [A finished run refused queries without a reason](bug-finished-run-gives-no-reason.md)
 - [A finished run that could not load its last tick gave no reason](bug-finished-run-hides-its-shortage.md)
 - [A worker whose link came and went stopped the saving](bug-flapping-worker.md)
@@ -265,7 +268,6 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A starved machine went unnamed if the others lost processor time too](bug-starved-among-the-busy.md)
 - [A starved worker is not named on a host that starves them all (open)](bug-starved-worker-on-a-busy-host.md)
 - [A stop was acknowledged after the last tick, and nothing exited](bug-stop-after-the-last-tick.md)
-- [A pause or a stop named a tick that was never reached](bug-stop-names-a-tick-never-reached.md)
 - [`tickgrid stop` failed with "end of stream", though the run had stopped](bug-stop-outruns-its-answer.md)
 - [A stop never ended a run that waited for an upgrade](bug-stop-while-an-upgrade-waits.md)
 - [Faults of the stores got sound workers evicted](bug-stores-fault-evicts-workers.md)
@@ -273,6 +275,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A worker that restarted during a recovery got the share of its last process](bug-table-cut-for-a-dead-process.md)
 - [A run resumed with too low a `--ticks` said that it had finished, and answered nothing](bug-ticks-below-published.md)
 - [A power cut between a record of etcd's log and its length word passed for damage](bug-torn-length-word.md)
+- [A machine that had been replaced got in the way of its replacement](bug-two-machines-with-one-name.md)
 - [Two machines of three waited for the third, though no disk was old](bug-two-of-three-wait.md)
 - [A firebreak that wound around a fire slowed every tick](bug-winding-firebreak-slows-ticks.md)
 - [A worker that could not reach the stores halted the next recovery](bug-worker-cannot-load.md)
