@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from cluster import TINY, eventually
 from hotspot import steady_fire
-from local_etcd import database_of
+from local_etcd import database_of, flip_a_bit_after
 from test_etcd_members import Etcd, freeze, kill_unnoticed
 
 # Stands in for etcd, and runs a member's file of faults first, if there is one.
@@ -165,6 +165,36 @@ def test_a_running_member_whose_log_rots_is_rebuilt(etcd):
     zero(victim, 512, 512)
     eventually("a new identity", lambda: etcd.await_whole() != before)
     assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == {"etcd-0"}
+    etcd.assert_nothing_lost()
+
+
+def raise_applied_index(member, bit):
+    """The index is a big-endian word, and far too small to have this bit already."""
+    assert flip_a_bit_after(member["data_dir"], b"consistent_index", 7 - bit // 8, bit % 8)
+
+
+@pytest.mark.parametrize("bit", [15, 32])
+def test_a_member_whose_database_claims_entries_that_nobody_has_is_rebuilt(etcd, bit):
+    before, victim = etcd.await_whole(), etcd.members()[0]
+    freeze(etcd.cluster.up.pid)
+    kill_unnoticed(victim["pid"])
+    etcd.write_some(1, etcd.members()[1])  # so that the others have a leader
+    raise_applied_index(victim, bit)
+    etcd.cluster.up.send_signal(signal.SIGCONT)
+    assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == {"etcd-0"}
+    assert "claims to have applied" in etcd.cluster.complaints()
+    etcd.assert_nothing_lost()
+
+
+def test_a_member_whose_database_is_far_beyond_its_log_is_not_started_to_make_a_quorum(etcd):
+    """It might be elected, and send that database to the one that is away."""
+    away, damaged, _ = etcd.members()
+    etcd.cluster.crash()
+    raise_applied_index(damaged, 32)
+    etcd.fail_starts(away, "killed")
+    etcd.start()
+    eventually("it to wait", lambda: f"etcd {damaged['id']} cannot start from its data" in etcd.cluster.complaints())
+    etcd.mend(away)
     etcd.assert_nothing_lost()
 
 

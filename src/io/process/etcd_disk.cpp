@@ -11,6 +11,7 @@
 #include <ranges>
 #include <system_error>
 
+#include "io/process/etcd_database.hpp"
 #include "io/process/resources.hpp"
 
 namespace tickgrid {
@@ -69,6 +70,8 @@ std::optional<u64> find_difference_from_cache(const Path& path) {
 }  // namespace
 
 bool EtcdDisk::has_database() const { return fs::exists(database_in(folder_)) && !fs::is_empty(database_in(folder_)); }
+
+u64 EtcdDisk::applied_index() const { return read_applied_index(database_in(folder_)); }
 
 std::string EtcdDisk::find_rot() const {
   for (const Path& file : wal_files(folder_)) ::posix_fadvise(open_to_read(file).get(), 0, 0, POSIX_FADV_DONTNEED);

@@ -13,6 +13,8 @@ class EtcdDisk {
   bool has_data() const { return has_wal(folder_); }
   /// etcd makes it before its log, and silently makes another if it is gone.
   bool has_database() const;
+  /// The last entry that the database claims to have applied, or 0. etcd must not be running.
+  u64 applied_index() const;
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
   WalReading read_log() const { return read_wal(folder_); }
   void follow_log(WalReading& reading) const { follow_wal(folder_, reading); }

@@ -49,6 +49,9 @@ constexpr Duration kWaitForStarterEvery = 60s;
 constexpr std::size_t kSpareCopies = 3;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
+/// Some releases of etcd apply a batch of committed entries while they are still writing it to the log, so a crash can
+/// leave a sound database ahead. A batch has at most 1 MB, and so fewer entries than this.
+constexpr u64 kMostAppliedAhead = 1 << 16;
 constexpr auto kHasWhatOthersLost =
     "has committed entries that the other members have lost, and keeps its data and stays out";
 
@@ -138,7 +141,8 @@ class EtcdJob final : public Service {
       forget_the_data();
       stamp(Keeping::durable);
     }
-    const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining();
+    const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining() ||
+                             is_database_ahead_of(log().position);
     const bool must_consult = std::exchange(is_taker_, false) || !cleared_ || !has_sound_log() || is_in_doubt;
     if (!must_consult && !has_been_away()) return start_from_disk();
     // A machine that has been restored, or has been away since an earlier run, still knows its disk.
@@ -230,7 +234,23 @@ class EtcdJob final : public Service {
       cleared_ = !may_refound_ && (options_.trusts_disk || (remembered && is_whole(*remembered)));
     }
     if (!log.damage.empty() && (!log_ || log_->damage.empty())) say("has a damaged write-ahead log, at " + log.damage);
+    check_database(log);
     log_ = log;
+  }
+
+  /// etcd skips every entry that its database claims to have applied. With a false claim it would vote and lead, serve
+  /// nobody, and send that database to any member that is behind.
+  void check_database(const WalReading& log) {
+    applied_index_ = disk_.applied_index();
+    const bool is_false = log.damage.empty() && applied_index_ > log.position.index + kMostAppliedAhead;
+    if (!has_false_database_.exchange(is_false) && is_false) say(false_claim("its log", log.position));
+  }
+
+  bool is_database_ahead_of(RaftPosition end) const { return applied_index_ > end.index; }
+
+  std::string false_claim(std::string_view whose_log, RaftPosition end) const {
+    return fmt::format("has a damaged database, which claims to have applied entry {} though {} ends at {}",
+                       applied_index_, whose_log, end.index);
   }
 
   /// Throws until the log has been checked, so that the others are told nothing rather than something wrong.
@@ -243,7 +263,7 @@ class EtcdJob final : public Service {
   /// On a log without entries etcd would take its old identity, and vote as if it had never held anything.
   bool has_sound_log() const {
     const WalReading reading = log();
-    return disk_.has_data() && reading.damage.empty() && reading.position != RaftPosition{};
+    return disk_.has_data() && reading.damage.empty() && !has_false_database_ && reading.position != RaftPosition{};
   }
 
   void forget_the_data() {
@@ -336,7 +356,7 @@ class EtcdJob final : public Service {
             .joining = is_leaving_ || disk_.is_joining(),
             .has_empty_store = !options_.witness.empty() && !fs::exists(options_.witness, unreadable),
             .failed_turns = failed_turns_,
-            .position = reading.damage.empty() ? reading.position : RaftPosition{},
+            .position = reading.damage.empty() && !has_false_database_ ? reading.position : RaftPosition{},
             .committed = reading.committed,
             .term_starts = reading.term_starts,
             .run = disk_.run(),
@@ -486,9 +506,14 @@ class EtcdJob final : public Service {
       wait(kHasWhatOthersLost);
       return std::nullopt;
     }
-    const bool cannot_start = !has_sound_log() || (leader && !has_vote(*leader));
+    // Only committed entries are applied, and the leader has them all.
+    const bool is_refuted =
+        leader && is_database_ahead_of(log().position) && is_database_ahead_of(leader->standing.position);
+    const bool cannot_start = !has_sound_log() || is_refuted || (leader && !has_vote(*leader));
     if (cannot_start || is_rotten_ || failures_on_data_ >= kMostFailedStarts) {
       const std::string obstacle = obstacle_to_rejoining(leader);
+      if (obstacle.empty() && is_refuted && has_sound_log())
+        say(false_claim("the leader's log", leader->standing.position));
       if (obstacle.empty()) return rejoin(leader.value());
       wait("has no sound data, and waits to rejoin until " + obstacle);
       if (cannot_start) return std::nullopt;
@@ -759,6 +784,8 @@ class EtcdJob final : public Service {
   EtcdLead lead_;
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
+  /// What the database claimed when etcd last was not running.
+  u64 applied_index_ = 0;
   /// It was this supervisor that ended the running etcd.
   bool is_stopped_ = false;
   /// It did so for take_over_tail().
@@ -784,6 +811,8 @@ class EtcdJob final : public Service {
   mutable std::optional<WalReading> log_;
   std::atomic<bool> may_refound_;
   std::atomic<bool> is_excused_;
+  /// Its claim is far beyond the log. The member then counts as one whose log is damaged.
+  std::atomic<bool> has_false_database_ = false;
   std::atomic<bool> cleared_ = false;
   std::atomic<bool> served_ = false;
   std::atomic<bool> is_leaving_ = false;
