@@ -31,6 +31,22 @@ std::string describe_slow_members(const std::vector<Address>& slow) {
   return fmt::format("etcd at {} answers slowly; check that machine's disk and link", fmt::join(slow, " and "));
 }
 
+bool is_loading(const LeaderContext& context) {
+  const Schedule& schedule = context.schedule();
+  const auto has_loaded = [&](const Member& member) {
+    const WorkerBeat* beat = context.current_beat(member);
+    return beat != nullptr && beat->whole_tick;
+  };
+  return context.books().saved && schedule.recorded() < schedule.generation_first_tick() &&
+         !std::ranges::all_of(*schedule.layouts().front().roster, has_loaded);
+}
+
+std::string describe_replay(const LeaderContext& context) {
+  const Tick first = context.schedule().generation_first_tick();
+  const std::string replay = fmt::format("replaying from tick {} to tick {}", first, context.books().replay_through);
+  return is_loading(context) ? fmt::format("loading tick {} from the stores, before {}", first - 1, replay) : replay;
+}
+
 }  // namespace
 
 Status Leader::status(Instant now) const {
@@ -40,16 +56,11 @@ Status Leader::status(Instant now) const {
   if (reason.empty()) reason = context_.etcd.describe_damage();
   if (reason.empty()) reason = describe_strangers();
   if (reason.empty() && phase == RunPhase::running) reason = describe_slow_members(context_.etcd.slow_members());
-  const bool held =
-      phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
-  const bool rests = recovery_.may_be_cold()
-                         ? is_stopped_at_start() && is_intent_witnessed()
-                         : (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held;
   Status status{.phase = phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
                 .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
-                .at_rest = rests && !owes_answer_to_stop(),
+                .at_rest = rests(phase) && !owes_answer_to_stop(),
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
@@ -68,6 +79,22 @@ Status Leader::status(Instant now) const {
     if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back({id, heard.beat.member.machine});
   }
   return status;
+}
+
+bool Leader::rests(RunPhase phase) const {
+  if (recovery_.may_be_cold()) return is_stopped_at_start() && is_intent_witnessed();
+  const bool held =
+      phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
+  return (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held;
+}
+
+bool Leader::has_stopped(Instant now) const {
+  const Books& books = context_.books();
+  const bool is_saved = books.witnessed.saved_tick >= publisher_.tick();
+  const bool can_save_no_more = is_saved || recovery_.is_out_of_memory() || is_stopped_at_start();
+  if (books.intent != Intent::stop || !can_save_no_more || !context_.saved_is_held()) return false;
+  const RunPhase phase = diagnose(now).first;
+  return rests(phase) && (phase == RunPhase::halted || phase == RunPhase::finished);
 }
 
 Ending::Leavers Leader::leavers() const {
@@ -92,11 +119,8 @@ std::optional<Ending> Leader::ending(Instant now) const {
   }
   if (!context_.saved_is_held()) return std::nullopt;
   // A stop comes first, since it also ends the machines that stay after the last tick.
-  if (books.intent == Intent::stop && (saved >= publisher_.tick() || recovery_.is_out_of_memory())) {
-    const Status run = status(now);
-    if (run.at_rest && (run.phase == RunPhase::halted || run.phase == RunPhase::finished))
-      return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
-  }
+  if (has_stopped(now) && !owes_answer_to_stop())
+    return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
   return is_finished ? std::optional(Ending{term, Ending::Kind::finished, saved}) : std::nullopt;
 }
 
@@ -212,11 +236,11 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
   const auto stall_or = [&](const std::string& usual) {
     return is_stuck || (stall && !stall->is_blocked && usual.empty()) ? stall->reason : usual;
   };
-  const std::string beginning = saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {}", saved);
+  const std::string beginning =
+      saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {} from the stores", saved);
   if (cold) return {starting, stall_or(beginning)};
   if (publisher_.tick() < context_.books().replay_through) {
-    return {recovering, stall_or(fmt::format("replaying from tick {} to tick {}", schedule.generation_first_tick(),
-                                             context_.books().replay_through))};
+    return {recovering, stall_or(describe_replay(context_))};
   }
   // A checkpoint may only be waiting for the tick that stands still.
   if (is_stuck && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
