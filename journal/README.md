@@ -187,6 +187,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A worker that could not save could keep a run from ever finishing](bug-endless-replays.md)
 - [etcd lost its quorum when connections broke while names did not resolve](bug-etcd-remembers-no-addresses.md)
 - [A gateway that was away for a moment left an export's pause in place](bug-export-leaves-the-run-paused.md)
+- [A member of etcd with one flipped bit applied nothing, and passed its database on](bug-false-applied-index.md)
 - [An ignition with no geometry was dropped without a word](bug-feature-without-geometry.md)
 - [A finished run refused queries without a reason](bug-finished-run-gives-no-reason.md)
 - [A finished run that could not load its last tick gave no reason](bug-finished-run-hides-its-shortage.md)
