@@ -3,7 +3,8 @@
 import os
 import re
 import signal
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, suppress
 
 import pytest
 from cluster import TINY
@@ -47,3 +48,29 @@ def test_a_signal_to_every_node_saves_without_a_gateway_though_the_workers_were_
             node.terminate()
         machines.await_exit()
         assert int(re.search(r"saved through tick (\d+)", machines.said(3))[1]) >= seen
+
+
+@pytest.mark.xfail(strict=False, reason="a node that hears neither a gateway nor the leader waits for only 10 s")
+def test_a_signal_to_every_node_saves_without_a_gateway_though_the_stores_freeze_for_a_while(tmp_path):
+    def signal_stores(what):
+        for process in stores:
+            with suppress(ProcessLookupError):
+                os.kill(process["pid"], what)
+
+    with ExitStack() as stack:
+        scenario = steady_fire(ticks=1_000_000).write(tmp_path)
+        options = {"no_workers": machine_name(0), "checkpoint_every": 3600}
+        machines = Machines(scenario, 5, tmp_path, tick_ms=20, threads=1, **options)
+        stack.callback(machines.forget_disks)
+        stack.callback(machines.crash)
+        machines.start(*range(5))
+        machines.await_workers(4)
+        machines.await_tick(20)
+        machines.kill(0)
+        stores = [each for number in machines.nodes for each in listed_processes(machines.data(number), "store")]
+        signal_stores(signal.SIGSTOP)
+        for node in machines.nodes.values():
+            node.terminate()
+        time.sleep(14)
+        signal_stores(signal.SIGCONT)
+        assert [node.wait(90) for node in machines.nodes.values()] == [0] * 4
