@@ -13,3 +13,9 @@ A machine that runs on a copy of the other's disk has the same lot, and is not t
 
 **Cost.** A member rejoins a second or two later, and only if the leader's machine can reach its port 6. A supervisor's answer has a new format, so those of an earlier build count as
 silent: a machine with this build starts its member only once most of etcd's machines have it.
+
+**What is left.** Found by a tester of this fix. If the leader's machine still has the old address, as with an `/etc/hosts` that was not brought up to date, it vouches for the old machine, which
+then removes its replacement. The third machine knows that seat by the other address. In two tries of two the seat was then missing, and the loss of the third machine halted the run.
+`tests/known_issues/test_stale_leader.py` shows the removal. We have not tried to ask every supervisor, since one stale answer would then keep an honest replacement out.
+
+While the replacement itself leads, the old machine finds no leader to ask. It starts its member again and again, which the others refuse, and it does not give the true reason.

@@ -383,3 +383,24 @@ Since a member [starts only once it has heard a majority](bug-member-starts-unco
 | `test_the_run_resumes_once_the_newest_disk_is_back`, in `test_restored_machine.py` | 8edc939 made it **weaker**: the first member only waited, so nothing showed that a restored member which is running is stopped. Now the third machine's `node` answers for a moment, as after a reboot, so that the first member runs before the second machine starts. It demands that wait and all that the original did. It fails if a running member does not look whether it was restored. |
 | `test_it_does_not_join_while_no_supervisor_can_be_asked`, in `test_earlier_run.py` | It waited for the `node` to start a member of an earlier run unheard. It now demands that the `node` does not, and then runs that member itself, with the same command. What it demands of that member and of the others is unchanged. |
 | `test_newest_log.py`, which was expected to fail | Its first test is in `test_forked_log.py`, where the old quorum's etcd answers from the start, and its second in `test_learner_refounding.py`, which also compares the inputs. Their limits are those of every cluster test. What is still expected to fail is a pause in an `--insecure` cluster. |
+
+## A second reader, on the last two sections
+
+Each change was read against its diff, and against the test as it was at 2abd1d4 or before 49540ae.
+
+| change | verdict |
+| --- | --- |
+| The slow member's lead, the leader's large packets, the name server, the node that runs only etcd, the long hello, and the three seeds | Restored, with the original faults, limits and demands. |
+| Transcripts 57 and 58, and the two cases added to `test_two_of_three.py` | As recorded. Transcript 57 is weaker, and its original is kept as an expected failure. |
+| `Machines.crash()` also waits for the folders' locks. | As strict. It waits only for killed processes to end, within the usual limit, and a lock that stayed held would fail it. Nothing waits for a living process. |
+| `test_a_member_whose_head_rots_is_outvoted_and_rebuilt` | As strict in its limits and demands, and `[value]` has the same fault. `[key]` has more damage, and no longer covers the loss of just one head, after which the demand for a rebuild could be wrong. |
+| `test_the_run_resumes_once_the_newest_disk_is_back` | As strict as the original, and it also demands the wait. With a running member's look taken out, one of its two orders fails. |
+| `test_it_does_not_join_while_no_supervisor_can_be_asked` | As strict. It has the same 3 s, and now also demands that the member is still running at the end of them. |
+| The two tests that left `test_newest_log.py` | The demands are the same or stricter, but **one limit is looser**: the learner's test waits for 240 s where it had 10 s. The bug was a wait without end. On a busy host three members took up to 9 s to serve again, so 10 s could fail by chance. The old quorum is now made with `--trust-etcd-disk`. |
+
+The new and changed tests of etcd's members passed in five runs of five (the slow drain ran once), and those with network faults in four of four, with up to about ten clusters on seven cores of an overloaded host.
+Two kinds could still fail by chance:
+
+- `test_a_leader_is_not_stopped_for_a_member_that_has_just_started` ends its fault after 8 s. With the fault left on, the leader was stopped after 11.2 to 14.8 s, and after 4.3 to 4.9 s without the fix.
+  The leader's last call begins 2 s before that, so a stall of about 2 s could fail the test. So could a supervisor that takes over a second to answer just as the first check ends.
+- The restored limits of 3, 5 and 8 s are real time, as they were.
