@@ -252,9 +252,10 @@ def alpha_band_of(dataset, bands_in_use=()):
 
 def source_name(dataset, file):
     """A relative one is beside the .vrt itself, and not beside a link to it. A driver's name may come before it."""
-    if file.get("relativeToVRT") != "1":
-        return file.text
     own = dataset.GetDescription()
+    # A vrt:// is in no folder, so GDAL has rewritten the names of its sources to start from the working one.
+    if file.get("relativeToVRT") != "1" or own.startswith("vrt://"):
+        return file.text
     folder = os.path.dirname(os.path.realpath(own) if os.path.islink(own) else own)
     if os.path.exists(plain := os.path.join(folder, file.text)):
         return plain
