@@ -23,3 +23,11 @@ A database that cannot be parsed proves nothing, and is left to etcd.
 **Cost.** A few pages are read before each start, and tickgrid knows one more private format of etcd's. If the index is less far ahead and the
 others have no leader, as after a power cut, the member starts. It is replaced only when it is started again for not serving, which took
 86 s in a trial. Until then it could still pass its database on.
+While one of the other two machines is down, a member that is refused leaves the run without a quorum.
+
+**Still open.** A second tester showed that gap on three machines, one of which had been away. With 32,768 entries too many, the run halted for
+over a minute. With 16 to 1,024 it is worse. The member skips entries that it had acknowledged and then serves, and once it has passed its
+database on, two members of three agree on an old head. In four trials of five the run stayed halted because etcd had lost an entry, and the
+status named the sound member as damaged. That member kept its data, since its log was the longest. In the fifth it was rebuilt from the others,
+and nothing that a client had been told was lost. `tests/known_issues/test_false_applied_index.py` shows the spread. A margin of 0 for the
+releases of etcd that write a batch before they apply it would narrow the gap, and has not been tried.
