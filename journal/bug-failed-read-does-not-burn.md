@@ -7,10 +7,13 @@ and the cache gave the same fire once the fault had gone. So did an `.img` whose
 
 **Fix.** The landscape is read twice, from separate openings, and must come out the same. That catches a passing fault in any format. For one that lasts, the importer
 then reads each source file to its end by itself. An `.ige` must have room for its pixels.
+At first that refused a sound `.img` whose `.ige` holds only overviews, as a tester of the fix found. The header of the `.ige` tells the two apart.
 
-**Tests.** `test_a_read_that_fails_is_not_taken_for_ground_that_does_not_burn` and `test_an_erdas_raster_whose_file_of_pixels_was_cut_short_is_refused`.
+**Tests.** `test_a_read_that_fails_is_not_taken_for_ground_that_does_not_burn`, `test_an_erdas_raster_whose_file_of_pixels_was_cut_short_is_refused`
+and `test_an_erdas_raster_may_keep_only_its_overviews_in_a_file_of_pixels`.
 
 **What is left.** Only 2 GiB of files are read to their ends, the smallest first, since a landscape may need little of a national raster. A lasting fault in the rest can still go unnoticed, as
 `tests/known_issues/test_huge_raster.py` shows.
 
-**Cost.** An import does its reading twice, which we did not time. A cached one costs nothing more.
+**Cost.** An import does its reading twice. Importing the Santa Ana landscape and computing one tick took 2.7 s of processor time against 1.9 s, the medians of three runs on a busy machine.
+A cached one costs nothing more.

@@ -833,6 +833,12 @@ def bytes_at(name, offset, count):
         gdal.VSIFCloseL(file)
 
 
+def holds_only_overviews(ige, dataset):
+    """Its header gives the sides of the first raster that it holds."""
+    sides = bytes_at(ige, 31, 8)
+    return len(sides) == 8 and 0 < math.prod(struct.unpack("<II", sides)) < dataset.RasterXSize * dataset.RasterYSize
+
+
 def require_whole(dataset):
     """ENVI, classic netCDF and the .ige of an .img read as zeros beyond the end of the file, which must at least have
     room for the pixels."""
@@ -843,7 +849,7 @@ def require_whole(dataset):
         header = dataset.GetMetadata("ENVI")
         start = int(re.match(r"\d*", header.get("header_offset", ""))[0] or 0)
         name = f"/vsigzip/{name}" if header.get("file_compression") == "1" else name
-    elif driver == "HFA" and spilt:
+    elif driver == "HFA" and spilt and not holds_only_overviews(spilt[0], dataset):
         blocks = dataset.GetRasterBand(1).GetBlockSize()
         name, sides = spilt[0], [-(-side // block) * block for side, block in zip(sides, blocks)]
     elif driver != "netCDF" or not dataset.RasterCount or bytes_at(name, 0, 3) != b"CDF":

@@ -411,6 +411,15 @@ def test_an_erdas_raster_whose_file_of_pixels_was_cut_short_is_refused(land):
     assert done.returncode == 2 and "cut.ige is cut short" in done.stderr, done.stderr
 
 
+def test_an_erdas_raster_may_keep_only_its_overviews_in_a_file_of_pixels(land):
+    fuel = land.layers()["fuel"]
+    gdal.Translate(str(land.folder / "sound.img"), str(land.folder / fuel), format="HFA")
+    command = ["gdaladdo", "--config", "USE_SPILL", "YES", "sound.img", "2"]
+    subprocess.run(command, cwd=land.folder, check=True, timeout=PATIENCE_S)
+    assert (land.folder / "sound.ige").exists()
+    assert (imported_ground(land, {"fuel": "sound.img"}) == imported_ground(land, {"fuel": fuel})).all()
+
+
 @pytest.mark.parametrize("failures", [1, 1000], ids=["once", "for good"])
 def test_a_read_that_fails_is_not_taken_for_ground_that_does_not_burn(land, failures):
     assert is_refused_with_a_bad_sector(land, failures)
