@@ -276,11 +276,12 @@ class Recorder:
         for name in also:
             clients += map(further[name], self.gateways)
         threads = [threading.Thread(target=self.run_client, args=(client,), daemon=True) for client in clients]
+        # A handler could run while this thread holds the lock of the event that it has to set.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
         for thread in threads:
             thread.start()
-        # Python runs a signal's handler only in this thread, which sleeps on if another one took the signal.
-        while not self.stopping.wait(0.2):
-            pass
+        signal.sigwait([signal.SIGTERM])
+        self.stopping.set()
         for thread in threads:
             thread.join(timeout=1)
 
@@ -319,7 +320,6 @@ def main():
     token = options.token_file and options.token_file.read_text().strip()
     gateways = [Gateway(url, options.authority, token) for url in options.urls]
     recorder = Recorder(gateways, options.history, options.model, options.window)
-    signal.signal(signal.SIGTERM, lambda *_: recorder.stopping.set())
     recorder.record(options.also)
     recorder.close()
 
