@@ -270,7 +270,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A starved worker is not named on a host that starves them all (open)](bug-starved-worker-on-a-busy-host.md)
 - [A stop was acknowledged after the last tick, and nothing exited](bug-stop-after-the-last-tick.md)
 - [`tickgrid stop` failed with "end of stream", though the run had stopped](bug-stop-outruns-its-answer.md)
-- [A stop never ends a run that has no room to replay](bug-stop-when-no-replay-fits.md)
+- [A stop never ends a run that has no room to replay (open)](bug-stop-when-no-replay-fits.md)
 - [A stop never ended a run that waited for an upgrade](bug-stop-while-an-upgrade-waits.md)
 - [Faults of the stores got sound workers evicted](bug-stores-fault-evicts-workers.md)
 - [A tick stream that could not be served stayed alive for ever](bug-stream-that-hangs.md)

@@ -12,4 +12,4 @@ The clients, their load and the checks are as they were.
 
 **Test.** `test_the_recorder_closes_its_record_whenever_the_signal_comes`.
 
-**Cost.** None.
+**Cost.** Ctrl-C no longer ends a recorder that was started by hand, until it has had its SIGTERM. A trial kills its own, and is not affected.

@@ -35,7 +35,7 @@ After SIGTERM to every process, a machine does not know how long the others will
   which [stay for only 5 s](bug-each-node-wants-its-own-save.md) after their save. It then exits 1, although the run has been saved.
 
 No saved tick is lost. At worst, the next launch repeats the ticks since the last checkpoint. A rule without guesses needs the leader to say that it has saved the run
-since all began to leave. We have not tried that. `tests/known_issues/test_stop_on_slow_disks.py` shows the bug.
+since all began to leave. It [now does](bug-no-save-without-a-gateway.md), but a `node` heeds that only if its gateway does not answer or hears no leader, and we have not tried more. `tests/known_issues/test_stop_on_slow_disks.py` shows the bug.
 
 ## A signal that nobody sent
 

@@ -1,4 +1,4 @@
-# A stop never ends a run that has no room to replay
+# A stop never ends a run that has no room to replay (open)
 
 **How it shows.** Tick 42 overflowed while tick 37 was saved, and the leader judged that no generation from tick 38 would fit. `stop` named tick 42, the saved tick stayed 37, and `up`
 did not exit. Nothing that was saved is lost. Found by a tester of the fixes to `stop`. It is older than those, and showed in 4 of 10 runs of the build before them.

@@ -404,3 +404,15 @@ Two kinds could still fail by chance:
 - `test_a_leader_is_not_stopped_for_a_member_that_has_just_started` ends its fault after 8 s. With the fault left on, the leader was stopped after 11.2 to 14.8 s, and after 4.3 to 4.9 s without the fix.
   The leader's last call begins 2 s before that, so a stall of about 2 s could fail the test. So could a supervisor that takes over a second to answer just as the first check ends.
 - The restored limits of 3, 5 and 8 s are real time, as they were.
+
+## A second reader, on the recorder's signal
+
+The recorder [now waits for SIGTERM, and has no handler](bug-recorder-hangs.md).
+
+| question | verdict |
+| --- | --- |
+| Is every trial as strict? | Yes. The clients, their seeds and rests, the closing with its 120 s, and the checker are unchanged. The clients stop at the signal, as before. The recorder starts no process that could inherit the blocked signal. |
+| Can it still hang? | Not on the signal, which is blocked before the first thread starts. Frozen, signalled and thawed, it began to close in ten tries of ten. As before, its closing looks at its limit only between attempts, so a stream that stays alive and never reaches the last tick would hold it until the test's 15 minutes are over. That would be the system's fault, and fails the trial. |
+| Does the new test fail without the fix? | Yes, after 60 s, with the recorder as it was before ffbbb0e. |
+| Can it fail by chance? | Only by a stall of 60 s. It passed ten times of ten, with all ten at once on one core of a busy host. |
+| Does it show all that its name says? | **No.** It takes any input that is sent 2 s after the signal for the closing, and the clients repeat inputs too. So it catches the deadlock, but it also passes with a recorder that never heeds the signal. Every trial would time out with such a recorder. |
