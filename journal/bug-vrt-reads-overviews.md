@@ -9,7 +9,7 @@ So it was with `gdalbuildvrt`, `gdal_translate` and `gdalwarp`, and with one `.v
 The refusal says how to make a `.vrt` that reads the pixels. The importer does not rewrite the file, since a warped one describes the overview's grid and not the raster's.
 
 The first fix missed the sources of a `.vrt` that was named through a symbolic link, and one with a name such as `T12:00.tif`. Found by a tester of the fix.
-The second missed those of one that was named as `vrt://data/coarse.vrt`. Found by another tester of the fix.
+The second missed those of one that was named as `vrt://data/coarse.vrt`. Found by another tester of the fix. The third missed `VRT://` in capitals, as a second reader found.
 
 **Tests.** `test_a_vrt_is_not_read_from_the_overviews_of_its_sources` and `test_the_sources_of_a_vrt_are_looked_for_where_gdal_finds_them`.
 

@@ -254,7 +254,7 @@ def source_name(dataset, file):
     """A relative one is beside the .vrt itself, and not beside a link to it. A driver's name may come before it."""
     own = dataset.GetDescription()
     # A vrt:// is in no folder, so GDAL has rewritten the names of its sources to start from the working one.
-    if file.get("relativeToVRT") != "1" or own.startswith("vrt://"):
+    if file.get("relativeToVRT") != "1" or own.lower().startswith("vrt://"):
         return file.text
     folder = os.path.dirname(os.path.realpath(own) if os.path.islink(own) else own)
     if os.path.exists(plain := os.path.join(folder, file.text)):

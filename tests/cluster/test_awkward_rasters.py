@@ -362,7 +362,12 @@ def test_a_vrt_is_not_read_from_the_overviews_of_its_sources(land, steps, is_ref
 
 @pytest.mark.parametrize(
     "source, named",
-    [("fine.tif", "link.vrt"), ("T12:00.tif", "data/coarse.vrt"), ("fine.tif", "vrt://data/coarse.vrt")],
+    [
+        ("fine.tif", "link.vrt"),
+        ("T12:00.tif", "data/coarse.vrt"),
+        ("fine.tif", "vrt://data/coarse.vrt"),
+        ("fine.tif", "VRT://data/coarse.vrt"),
+    ],
 )
 def test_the_sources_of_a_vrt_are_looked_for_where_gdal_finds_them(land, source, named):
     (land.folder / "data").mkdir()
