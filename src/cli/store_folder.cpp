@@ -11,11 +11,9 @@ void check_store_folder(const Path& folder, const FolderOwner& owner) {
   // To a store, chunks of another format would look damaged, and it would delete them.
   const std::string witness = read_file(folder / kWitnessFile).value_or("");
   const u64 version = version_of_witness_file(std::as_bytes(std::span(witness))).value_or(kStorageVersion);
-  if (version == kStorageVersion) return refuse_other_owner(folder, owner);
-  throw UserError(
-      fmt::format("{}: holds a run in format {}, and this build reads only format {}; "
-                  "use the build that began it, or another folder",
-                  folder.string(), version, kStorageVersion));
+  if (can_read_storage(version)) return refuse_other_owner(folder, owner);
+  throw UserError(fmt::format("{}: holds a run in {}; use the build that began it, or another folder", folder.string(),
+                              describe_unreadable_storage(version)));
 }
 
 }  // namespace tickgrid

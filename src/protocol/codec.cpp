@@ -7,6 +7,8 @@
 #include <boost/pfr/core.hpp>
 #include <utility>
 
+#include "base/hash.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -78,6 +80,8 @@ class Reader {
   }
 
   bool finished() const { return at_ == end_; }
+  /// From now on a struct may lack its last members, which keep their defaults.
+  void allow_older_structs() { allows_older_structs_ = true; }
 
  private:
   struct Malformed : std::exception {};
@@ -151,13 +155,22 @@ class Reader {
       array(value.size(), value.size());
       for (auto& element : value) read(element);
     } else {
-      array(boost::pfr::tuple_size_v<T>, boost::pfr::tuple_size_v<T>);
-      boost::pfr::for_each_field(value, [this](auto& member) { this->read(member); });
+      read_struct(value);
     }
+  }
+
+  template <class T>
+  void read_struct(T& value) {
+    constexpr std::size_t kMembers = boost::pfr::tuple_size_v<T>;
+    const std::size_t stored = array(allows_older_structs_ ? 0 : kMembers, kMembers);
+    boost::pfr::for_each_field(value, [&](auto& member, std::size_t index) {
+      if (index < stored) this->read(member);
+    });
   }
 
   const char* at_;
   const char* end_;
+  bool allows_older_structs_ = false;
 };
 
 Bytes* body_of(Message& message) {
@@ -175,6 +188,11 @@ Bytes* body_of(Message& message) {
 }
 
 }  // namespace
+
+std::string describe_unreadable_storage(u64 version) {
+  return fmt::format("format {}, and this build reads only formats {} to {}", version, kOldestStorageVersion,
+                     kStorageVersion);
+}
 
 EncodedMessage encode_message(Message message) {
   Writer head;
@@ -219,12 +237,14 @@ template <class Stored>
 Stored decode(std::string_view bytes) {
   Reader reader(bytes);
   const auto version = reader.next<u32>();
-  if (version && *version != kStorageVersion) {
-    throw Violation(
-        fmt::format("the run was stored in format {}, and this build reads only format {}", *version, kStorageVersion));
-  }
+  if (version && !can_read_storage(*version))
+    throw Violation("the run was stored in " + describe_unreadable_storage(*version));
+  if (version != kStorageVersion) reader.allow_older_structs();
   auto value = version ? reader.next<Stored>() : std::nullopt;
   ensure(value && reader.finished(), "a stored value is damaged");
+  if constexpr (std::is_same_v<Stored, Entry>) {
+    if (version != kStorageVersion) value->stored_hash = hash_text(bytes);
+  }
   return std::move(*value);
 }
 

@@ -10,9 +10,15 @@
 namespace tickgrid {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 13;
+inline constexpr u32 kWireVersion = 14;
 /// Raised with every change to what is kept in etcd or in a chunk.
-inline constexpr u32 kStorageVersion = 9;
+inline constexpr u32 kStorageVersion = 10;
+/// Since this version, stored structs have only gained members at their ends, and variants alternatives.
+inline constexpr u32 kOldestStorageVersion = 9;
+
+constexpr bool can_read_storage(u64 version) { return kOldestStorageVersion <= version && version <= kStorageVersion; }
+/// "format 6, and this build reads only formats 9 to 10"
+std::string describe_unreadable_storage(u64 version);
 
 /// The value of "head" in etcd: who leads, and where the log ends.
 struct Head {

@@ -51,7 +51,7 @@ void RunState::apply(const Entry& entry) {
     schedule_.apply(change);
   }
   books_.witnessed = books_.witnessed.within(facts());
-  position_ = {entry.index, hash_text(encode(entry))};
+  position_ = {entry.index, entry.stored_hash ? *entry.stored_hash : hash_text(encode(entry))};
 }
 
 Author RunState::author_of(LogIndex index) const {

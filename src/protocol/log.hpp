@@ -204,6 +204,9 @@ struct Entry {
   std::vector<BookChange> books;
   std::vector<ScheduleChange> schedule;
   Author author{};
+  /// Set if the entry was read in an older format. Its hash is that of the bytes that were stored, which encode() would
+  /// not give again.
+  std::optional<u64> stored_hash;
 };
 
 /// The entries from this one until the next tenure are by one author.

@@ -32,9 +32,9 @@ struct ChunkHeader {
 };
 static_assert(sizeof(ChunkHeader) == kChunkHeaderBytes && std::has_unique_object_representations_v<ChunkHeader>);
 
-ChunkHeader header_of(const ChunkKey& key, u64 size) {
+ChunkHeader header_of(const ChunkKey& key, u64 size, u32 version) {
   const ChunkName& name = key.name;
-  return {kChunkMagic, kStorageVersion, raw(name.kind), name.entry, name.worker, name.part, size, key.hash};
+  return {kChunkMagic, version, raw(name.kind), name.entry, name.worker, name.part, size, key.hash};
 }
 
 /// Reads the number after the next hyphen. If there is none, the name will not survive being printed again.
@@ -67,7 +67,7 @@ std::optional<ChunkKey> parse_chunk_file_name(std::string_view file) {
 
 Buffer begin_chunk_file(const ChunkKey& key, u64 size) {
   Buffer file(kChunkHeaderBytes + std::min(size, kLargeChunkBytes));
-  file.append_value(header_of(key, size));
+  file.append_value(header_of(key, size, kStorageVersion));
   return file;
 }
 
@@ -76,9 +76,8 @@ std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> fi
   const auto header = read_value<ChunkHeader>(file.data());
   const auto chunk = file.subspan(kChunkHeaderBytes);
   if (header.magic != kChunkMagic) return "it is not a chunk's file";
-  if (header.version != kStorageVersion)
-    return fmt::format("it has storage version {}, and this build reads {}", header.version, kStorageVersion);
-  if (header != header_of(key, header.size)) return "its header names another chunk";
+  if (!can_read_storage(header.version)) return "it is in " + describe_unreadable_storage(header.version);
+  if (header != header_of(key, header.size, header.version)) return "its header names another chunk";
   if (header.size != chunk.size()) return fmt::format("it holds {} bytes of {}", chunk.size(), header.size);
   if (hash_bytes(chunk) != key.hash) return "its bytes do not match their hash";
   return {};
@@ -95,10 +94,10 @@ Bytes witness_file(LogPosition position, Provenance provenance) {
 }
 
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
-  if (file.size() < kProvenanceOffset + sizeof(Provenance)) return std::nullopt;
-  const auto position = read_value<LogPosition>(file.data() + kPositionOffset);
-  const Bytes expected = witness_file(position, read_value<Provenance>(file.data() + kProvenanceOffset));
-  return std::ranges::equal(expected.span(), file) ? std::optional(position) : std::nullopt;
+  if (file.size() != kProvenanceOffset + sizeof(Provenance) + sizeof(u64)) return std::nullopt;
+  if (read_value<Magic>(file.data()) != kWitnessMagic) return std::nullopt;
+  if (!can_read_storage(version_of_witness_file(file).value_or(0))) return std::nullopt;
+  return read_value<LogPosition>(file.data() + kPositionOffset);
 }
 
 std::optional<Provenance> provenance_in_witness_file(std::span<const std::byte> file) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/hash.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 
@@ -102,6 +103,20 @@ TEST_F(StoredLogTest, HalfALargeEntryIsNoEntryAndItsWriterIsFenced) {
   next.append(input_of(MiB), std::nullopt);
   while (next.writing()) next.handle(now, run(next_of(next)));
   EXPECT_EQ(take_over().state().schedule().inputs().at(0).json.size(), MiB);
+}
+
+TEST(Codec, AnEntryOfVersion9KeepsItsHashWhereverItIsSent) {
+  // The version, and then: index 1, term 1, no hash before it, no changes of either kind, author 7.
+  const std::string stored("\x09\x96\x01\x01\x00\x90\x90\x07", 8);
+  const auto entry = decode<Entry>(stored);
+  EXPECT_EQ(entry.author, Author{7});
+  for (const Entry& copy : {entry, decode<Entry>(encode(entry))}) {
+    RunState state;
+    state.apply(copy);
+    EXPECT_EQ(state.position().hash, hash_text(stored));
+  }
+  EXPECT_THROW(decode<Entry>(char(kStorageVersion) + stored.substr(1)), Violation);
+  EXPECT_THROW(decode<Entry>(char(kOldestStorageVersion - 1) + stored.substr(1)), Violation);
 }
 
 TEST(Codec, RefusesAnotherVersionAndEveryTruncation) {
