@@ -16,7 +16,7 @@ sound model with a helper of that name. The check for slips of one letter stays 
 
 A private `omits` at first turned the check off. A tester of this fix found that, and it is now an error too.
 
-**What is left.** At first `omits` was required. That closed the class, but no earlier model compiled any more, however sound. We took that for the worse bug, so a model
-with no `omits` is checked only as before. `tests/known_issues/test_misnamed_function.py` shows it. No rule can have both, since the two kinds of model are the same text.
-
-**The cost.** One more line in a model that wants the check.
+**A wrong turn.** At first `omits` was required. That closed the class, but no earlier model compiled any more, however sound. We took that for the worse bug, and let a model
+with no `omits` be checked only as before. No rule can have both, since a sound model of that kind and a faulty one are the same text.
+But a compile error that names a one-line mend costs its author a minute, and an ignored function gives wrong answers for good. So `omits` is required again,
+of any model that lacks one of the four. `test_a_misnamed_function_does_not_compile_without_omits_either` fails with the exception in place.

@@ -24,7 +24,7 @@
 //   Description describe() const;   where the grid lies and how to draw it, for the map and for exports
 //
 // Each of those four must either be there, as shown, or be listed in `omits`. Anything else is a compile error, so that
-// a function with a wrong name is not ignored. A model with no `omits` at all has only slips of one letter caught.
+// a function with a wrong name is not ignored.
 //
 // Each thread has its own copy of the model, and steps any tiles, of any ticks, in any order, some more than once. So
 // every answer must follow from the setup, the inputs and the arguments alone: members may cache, but not remember.

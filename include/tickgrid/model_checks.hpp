@@ -71,23 +71,23 @@ concept HasPages = requires(const M& model, Square square) { model.pages(square)
 template <class M>
 concept HasDescribe = requires(const M& model) { model.describe(); };
 
-/// A model from before `omits` is taken to omit what it lacks.
+/// A model that has all the optional functions needs no `omits`.
 template <class M>
-constexpr bool omits(Optional function, bool has_it) {
+constexpr bool omits(Optional function) {
   if constexpr (requires { M::omits; }) {
     return std::ranges::count(M::omits, function) > 0;
   } else {
-    return !has_it;
+    return false;
   }
 }
 
 /// C++ cannot list a class's members, so a function with a wrong name shows only in that the right one is missing.
 #define TICKGRID_HAS_OR_OMITS(M, Has, hook)                                                            \
-  static_assert(Has<M> || omits<M>(Optional::hook, Has<M>),                                            \
+  static_assert(Has<M> || omits<M>(Optional::hook),                                                    \
                 "the model has no `" #hook                                                             \
                 "`; if you wrote one, correct its name, and if it needs none, "                        \
                 "list it in a public `static constexpr std::array omits{Optional::" #hook ", ...};`"); \
-  static_assert(!Has<M> || !omits<M>(Optional::hook, Has<M>), "the model has `" #hook "`, so take it out of `omits`")
+  static_assert(!Has<M> || !omits<M>(Optional::hook), "the model has `" #hook "`, so take it out of `omits`")
 
 template <class M>
 constexpr void check_declarations() {

@@ -70,9 +70,10 @@ def test_the_compiler_says_how_to_mend_a_mistake(mistake, tmp_path):
     assert any("static assertion failed" in line and advice in line for line in errors), errors
 
 
-def test_a_model_from_before_omits_still_compiles(tmp_path):
-    compiled = compile_model(tmp_path, EXAMPLE.replace("static constexpr std::array omits", "//"))
-    assert compiled.returncode == 0, compiled.stderr
+def test_a_misnamed_function_does_not_compile_without_omits_either(tmp_path):
+    text = EXAMPLE.replace(OMITS, "").replace(*member("Description discibe() const;"))
+    errors = compile_model(tmp_path, text).stderr.splitlines()
+    assert any("static assertion failed" in line and "has no `describe`" in line for line in errors), errors
 
 
 @pytest.mark.parametrize(
