@@ -8,7 +8,8 @@
 
 **Test.** `test_a_paused_run_that_is_started_again_still_counts_its_cells`.
 
-**What is left.** Each worker's figures are still 0 until the next tick, as `tests/known_issues/test_workers_figures.py` shows. Mending that needs them in the
-heartbeats and in the leader's status. We did not try it. Saying null instead would break every client that adds them up.
+**Each worker's figures** stayed 0 until the next tick. Saying null instead would have broken every client that adds them up. Putting them in the leader's status would have sent every gateway
+all of them whenever one worker's memory changed. So they are in the workers' heartbeats, and a gateway that has not seen the current tick computed asks for them in its own. That also covers a
+restarted gateway, and the new generation after a paused drain. `test_workers_figures.py` has all three.
 
-**Cost.** None.
+**Cost.** Four numbers in each worker's heartbeat.

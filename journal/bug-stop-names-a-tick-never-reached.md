@@ -8,9 +8,22 @@ And a stop does not wait for room, so no tick that has yet to be computed is sur
 
 **Fix.** The tick that is kept follows from the ceiling. A stop is answered when its tick has been computed, or with the saved tick when the run has ended short of it.
 
-**Test.** Transcripts 210, 211, 212 and 215 fail without the fix. Transcript 213 shows that a run which stands still is still answered.
+**Test.** Transcripts 210, 211, 212 and 215 fail without the fix.
 
 **Cost.** The answer to a stop takes about half a second longer, and the run ends no later. If the recovery from an overflow takes over 8 s, the stop gets 503, and is obeyed all the same.
 
-**Still open.** A gateway waits for 8 s. If a stop never named a tick that is yet to come, every stop of a run with slow ticks or a dead worker would get 503. So after 4 s, or at once while the
-cluster is starting, the leader names that tick, unless it knows that room is lacking. An overflow after that still ends the run sooner. `tests/known_issues/test_stop_of_a_slow_run.py` shows it.
+**The first fix was not enough.** A gateway waited for 8 s, so after 4 s, or at once while the cluster was starting, the leader named its tick on trust. With ticks of 2 s an overflow
+then still ended the run sooner. After an alarm, a pause or a stop named the last sealed tick, which never comes.
+
+| option | why not |
+| --- | --- |
+| name the published tick, as a lower bound | the run goes on beyond it, and scripts take T for the last tick |
+| answer null | that is documented to mean that there has been no tick |
+| end the run on the published tick | the workers have left it, so to save it takes a rollback |
+| **wait** | chosen |
+
+Now a stop names only a tick that has been computed. Once its gateway sees it in the log, it waits for 60 s, as for a save. One that is not in the log is still dropped after 8 s, so no stop is
+obeyed later than before. The cost is that a stop of a run with no workers gets 503, which says that the stop holds, where it got a guess. Transcript 260 is the slow run. Transcripts 73 and 213
+had required the guess; they now require that nothing is named before it is computed, and the same end as before.
+
+A pause still names its tick beforehand. It waits for room, so the run cannot end short of it unless a later order says so.

@@ -91,6 +91,14 @@ struct WorkerTick {
   LinkUse link;
 };
 
+/// What a worker holds, for a gateway that has no WorkerTick to tell it.
+struct WorkerFigures {
+  WorkerId worker{};
+  u64 cells = 0;
+  u64 memory_bytes = 0;
+  Duration busy{};  ///< in its last tick; 0 if it has only loaded one
+};
+
 /// A sum over ranges that equals that of kAllKeys only if they cover every key exactly once.
 struct Coverage {
   u64 keys = 0;
@@ -234,6 +242,7 @@ struct WorkerBeat {
   std::optional<std::vector<RangeLoad>> overflow;
   /// The first tick that it will then never report. It has reported one that it has stepped, but cannot hold whole.
   Impasse impasse;
+  WorkerFigures figures;
 
   bool is_receiving(Lane lane) const { return std::ranges::count(receiving_lanes, lane) > 0; }
 };
@@ -391,6 +400,8 @@ struct GatewayBeat {
   Term term{};
   /// Rises whenever the gateway needs to know that its log is up to date.
   u64 question = 0;
+  /// It has not seen the current tick computed.
+  bool lacks_figures = false;
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
@@ -456,6 +467,8 @@ struct Feed {
   RunId run{};
   /// The sender still led after it had heard this GatewayBeat::question.
   u64 answered = 0;
+  /// Only in answer to a beat that lacks them.
+  std::vector<WorkerFigures> figures;
 };
 
 /// A standby's answer to a gateway's heartbeat, while something that an operator must fix keeps it from leading.

@@ -20,7 +20,9 @@ std::string key_text(TileKey key) { return fmt::format("{:016x}", key << kCellBi
 
 json::array workers_of(const gateway::Overview& run) {
   std::map<WorkerId, WorkerTick> ticks;
-  if (run.timing) {
+  if (run.figures) {
+    for (const auto& [id, cells, memory_bytes, busy] : *run.figures) ticks[id] = {id, cells, memory_bytes, busy};
+  } else if (run.timing) {
     for (const WorkerTick& tick : run.timing->workers) ticks[tick.worker] = tick;
   }
   const auto describe = [&](WorkerId id, const std::string& machine, bool spare) {

@@ -217,6 +217,11 @@ void Herald::feed(const Status& status) {
       for (const StoredLog::Link& link : log.links_after(reader.sent)) feed.entries.push_back(link.entry);
       reader.sent = end.index;
     }
+    if (!reader.status && context_.roll.gateways().at(gateway).beat.lacks_figures) {
+      for (const auto& [id, heard] : context_.roll.workers()) {
+        if (heard.beat.whole_tick) feed.figures.push_back(heard.beat.figures);
+      }
+    }
     context_.effects.send(gateway, Lane::control, std::move(feed));
     reader.status = status;
   }

@@ -36,7 +36,6 @@ class Leader {
  private:
   struct Request {
     Command::Action action;
-    Instant first_asked_at;
     Instant asked_at;
     /// No later tick had been published when it was first heard, by this leader or an earlier one.
     Tick tick = kNoTick;

@@ -10,8 +10,6 @@ using Outcome = CommandReply::Outcome;
 
 /// A gateway repeats a command until it is answered. One that it no longer repeats is forgotten after this long.
 constexpr Duration kRememberFor = 10s;
-/// Half of the time for which a gateway waits for the answer.
-constexpr Duration kLongestWaitToStop = 4s;
 constexpr std::size_t kMostRequests = 16'384;
 
 bool is_stop(const Command::Action& action) {
@@ -48,8 +46,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
   const Tick published = tick_to_save();
   awaited_write_ = context_.log.writes_begun() + 1;
-  requests_.emplace(key,
-                    Request{command.action, now, now, published, context_.state().position().index, awaited_write_});
+  requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
   if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
     custodian_.inspect();
   std::visit(Overloaded{
@@ -127,17 +124,13 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, const Request
 }
 
 /// A pause waits for room if a tick does not fit, but a stop ends the run there. So a stop is answered only when its
-/// tick has been computed, or the run has ended short of it. If that takes too long and no room is known to be lacking,
-/// the answer is taken on trust.
+/// tick has been computed, or the run has ended short of it. After an alarm no further tick comes.
 std::optional<Tick> Leader::tick_to_name(Instant now, const Request& request) const {
   if (is_stopped_at_start()) return std::min(context_.last_owed_tick(), context_.books().witnessed.saved_tick);
+  if (alarmed() && !recovery_.may_be_cold()) return std::max(publisher_.tick(), context_.books().highest_recorded);
   const Tick goal = std::max(context_.last_owed_tick(), context_.books().promised_rest);
-  const bool is_on_its_way = context_.schedule().recorded() < goal && !recovery_.may_be_cold() && !alarmed();
-  if (!is_stop(request.action) || !is_on_its_way) return goal;
-  if (has_stopped(now)) return context_.books().witnessed.saved_tick;
-  const bool may_not_fit = recovery_.has_overflowed_by(goal) || sealer_.workers_needed() > 0;
-  if (may_not_fit || now - request.first_asked_at < kLongestWaitToStop) return std::nullopt;
-  return goal;
+  if (!is_stop(request.action) || context_.schedule().recorded() >= goal) return goal;
+  return has_stopped(now) ? std::optional(context_.books().witnessed.saved_tick) : std::nullopt;
 }
 
 bool Leader::owes_answer_to_stop() const {

@@ -52,8 +52,6 @@ class Recovery {
   void propose_impasse(Entry& entry) const;
   /// Whether the tick after the saved one has overflowed, and no generation can be begun for it.
   bool is_out_of_memory() const;
-  /// Whether this tick or an earlier one has overflowed, and has not been saved since.
-  bool has_overflowed_by(Tick tick) const { return overflow_ && overflow_->tick <= tick; }
 
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
   std::optional<Tick> barrier() const;

@@ -9,6 +9,7 @@ constexpr std::size_t kMostPending = 256;
 constexpr Duration kSendEvery = 500ms;
 constexpr Duration kPatience = 8s;
 constexpr Duration kPatienceForSave = 60s;
+constexpr const char* kStillStopping = "the run is told to stop, but its last tick is not known yet; see /v1/status";
 
 Refusal::Kind kind_of(CommandReply::Outcome outcome) {
   if (outcome == CommandReply::Outcome::not_found) return Refusal::Kind::not_found;
@@ -17,6 +18,11 @@ Refusal::Kind kind_of(CommandReply::Outcome outcome) {
 
 /// A repetition of the operator's word might reach a later leader, which may have read another log.
 bool is_sent_once(const Command::Action& action) { return std::holds_alternative<Command::TrustLog>(action); }
+
+/// Such a stop waits only for its last tick, and to repeat it can do no harm.
+bool is_obeyed_stop(const Books& books, u64 number) {
+  return books.intent == Intent::stop && std::ranges::count(books.commanded.requests, number) > 0;
+}
 
 bool shows(const RunState& log, const Command::Action& action, Done done) {
   if (const auto* input = std::get_if<Command::AddInput>(&action)) {
@@ -62,6 +68,7 @@ void Commands::send_again(Instant when) {
 std::optional<Result> Commands::result_of(const Pending& pending, Instant now, const RunState& log) {
   if (pending.done && shows(log, pending.action, *pending.done)) return *pending.done;
   if (now < pending.deadline) return std::nullopt;
+  if (pending.is_stopping) return Refusal{Refusal::Kind::unavailable, kStillStopping};
   const bool is_input = std::holds_alternative<Command::AddInput>(pending.action);
   const char* advice = is_input ? "a retry with the same Idempotency-Key is safe" : "see /v1/status before a retry";
   return Refusal{Refusal::Kind::unavailable,
@@ -72,6 +79,8 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
   Instant next = kNever;
   for (auto at = pending_.begin(); at != pending_.end();) {
     auto& [number, pending] = *at;
+    if (now >= pending.deadline && is_obeyed_stop(log.books(), number) && !std::exchange(pending.is_stopping, true))
+      pending.deadline += kPatienceForSave - kPatience;
     if (auto result = result_of(pending, now, log)) {
       if (pending.request) answers.push_back({{*pending.request}, *std::move(result)});
       at = pending_.erase(at);

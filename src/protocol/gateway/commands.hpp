@@ -34,6 +34,7 @@ class Commands {
     Instant deadline;
     std::optional<Done> done;
     std::string obstacle = "no leader has answered";
+    bool is_stopping = false;
   };
 
   static std::optional<Result> result_of(const Pending& pending, Instant now, const RunState& log);

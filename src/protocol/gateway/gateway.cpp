@@ -78,6 +78,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
     status_ = std::move(feed.status);
     announced_ = std::max(announced_, status_.tick);
     caught_up_ |= status_.caught_up;
+    if (!feed.figures.empty()) figures_ = std::make_shared<const std::vector<WorkerFigures>>(std::move(feed.figures));
     if (status_.at_rest) timings_.note_rest();
     last_fed_ = now;
     out_of_touch_ = is_long_unconfirmed_ = false;
@@ -159,10 +160,15 @@ void Gateway::raise_alarm(Instant now, std::string reason) {
 void Gateway::beat(Instant now) {
   for (const Address& coordinator : options_.coordinators) {
     effects_.send(coordinator, Lane::control,
-                  GatewayBeat{options_.incarnation, state_.position(), term_, news_.question()});
+                  GatewayBeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures()});
   }
   last_beat_ = now;
   next_beat_ = now + kBeatEvery;
+}
+
+bool Gateway::lacks_figures() const {
+  const auto seen = timings_.latest();
+  return !seen || seen->generation != state_.schedule().generation() || (status_.at_rest && seen->tick < status_.tick);
 }
 
 void Gateway::beat_soon() { next_beat_ = std::min(next_beat_, last_beat_ + kLeastBetweenBeats); }
@@ -288,6 +294,7 @@ Overview Gateway::overview() const {
                     .cells = (highest ? highest->tally : state_.books().last_tally).cells,
                     .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
                     .timing = timings_.latest(),
+                    .figures = lacks_figures() ? figures_ : nullptr,
                     .moves = moves_.count(),
                     .slow_ticks = timings_.slow_count(),
                     .waiting_queries = queries_.waiting(),

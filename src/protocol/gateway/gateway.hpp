@@ -59,6 +59,7 @@ class Gateway : public Machine {
   void raise_alarm(Instant now, std::string reason);
   void beat(Instant now);
   void beat_soon();
+  bool lacks_figures() const;
 
   void ask_cells(Instant now, RequestId request, const AskCells& query);
   void ask_table(Instant now, RequestId request, std::optional<Epoch> epoch);
@@ -104,6 +105,7 @@ class Gateway : public Machine {
   EpochLog epochs_;
   MoveLog moves_;
   Timings timings_;
+  std::shared_ptr<const std::vector<WorkerFigures>> figures_;
 
   Queries queries_;
   Commands commands_;

@@ -29,6 +29,8 @@ struct Overview {
   /// Either may be null.
   std::shared_ptr<const Roster> roster;
   std::shared_ptr<const TickTiming> timing;
+  /// Null unless `timing` is missing or out of date.
+  std::shared_ptr<const std::vector<WorkerFigures>> figures;
 
   u64 moves = 0;
   u64 slow_ticks = 0;

@@ -185,7 +185,8 @@ Instant TickLoop::advance(Instant now, Loading& loading) {
   }
   if (!loading.ordered || loading.fetcher->busy() || shard_job_.running())
     return loading.fetcher->advance(now, effects_);
-  effects_.info("loaded", fmt::format("tick {}, {} cells", tick_, shard_->tiles().sum().cells));
+  last_outcome_.tally.cells = shard_->tiles().sum().cells;
+  effects_.info("loaded", fmt::format("tick {}, {} cells", tick_, last_outcome_.tally.cells));
   news_ = true;
   reach_boundary();
   return now;
@@ -424,6 +425,7 @@ Instant TickLoop::busy_poll_until() const {
 void TickLoop::describe(WorkerBeat& beat) const {
   beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
   beat.whole_tick = whole_tick_;
+  beat.figures = {context_.id(), last_outcome_.tally.cells, context_.options.resident_bytes(), last_outcome_.elapsed};
   beat.tile_bytes = shard_->tiles().weight();
   beat.message_load_bytes = MemoryBudget::message_load_bytes(beat.tile_bytes, last_outcome_.sent_bytes,
                                                              waiting_message_bytes_, budget_.message_share());
