@@ -48,6 +48,13 @@ struct Backdrop {
   std::vector<std::uint8_t> rgb;
 };
 
+/// It blows everywhere, until the next one begins or a live input of the kind "wind" replaces the forecast.
+struct ForecastWind {
+  double from_s = 0;  ///< simulated time
+  double speed_m_s = 0;
+  double from_deg = 0;  ///< clockwise from true north
+};
+
 struct Description {
   std::optional<Georeference> place;
   /// Tick t shows the simulated time (t + 1) * tick_s.
@@ -55,6 +62,7 @@ struct Description {
   std::vector<Layer> layers;  ///< from the bottom up
   std::optional<Backdrop> backdrop;
   std::vector<std::string> inputs;  ///< the values of "kind" that live inputs may have
+  std::vector<ForecastWind> winds;  ///< in order
 };
 
 }  // namespace tickgrid

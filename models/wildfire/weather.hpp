@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "tickgrid/description.hpp"
 #include "tickgrid/input_index.hpp"
 #include "wildfire/fuel_models.hpp"
 #include "wildfire/options.hpp"
@@ -56,6 +57,7 @@ class Weather {
 
   /// Its periods in order, without the live winds.
   const std::vector<Period>& forecast() const { return *forecast_; }
+  std::vector<ForecastWind> describe_winds() const;
   /// No wind in the run is stronger.
   double strongest_wind_m_s() const { return strongest_wind_m_s_; }
   /// The date and time at which the run starts, as parse_time() gives them, if the scenario has dates.

@@ -96,7 +96,8 @@ class Wildfire {
             .tick_s = options_.tick_s(),
             .layers = layers(double(ticks_) * options_.tick_s()),
             .backdrop = shaded_relief(landscape.overview(), landscape.place().cell_m, options_.cell_m),
-            .inputs = {"ignite", "firebreak", "wind"}};
+            .inputs = {"ignite", "firebreak", "wind"},
+            .winds = weather_.describe_winds()};
   }
 
   void step(Tile<Wildfire>& tile) {

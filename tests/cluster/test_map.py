@@ -18,9 +18,9 @@ from hotspot import steady_fire
 WILDFIRE = ROOT / "examples/wildfire.toml"
 
 
-def visit(cluster, script="visit.cjs", *arguments):
+def visit(cluster, script="visit.cjs", *arguments, state="running"):
     modules = Path(TICKGRID).parents[1] / "web/node_modules"
-    cluster.await_state("running")
+    cluster.await_state(state)
     command = ["node", ROOT / "web/test" / script, cluster.gateway.url, *arguments]
     subprocess.run(command, env={**os.environ, "NODE_PATH": str(modules)}, check=True, timeout=2 * PATIENCE_S)
 

@@ -18,6 +18,14 @@ export function toast(text) {
   toastTimer = setTimeout(() => (byId("toast").hidden = true), 5000);
 }
 
+/** Unlike a toast, it stays until it is removed. */
+export const notice = (...children) => byId("notices").appendChild(element("p", { className: "card" }, ...children));
+
+/** A notice that stays until it has been read. */
+export function warn(text) {
+  const shown = notice(`${text} `, element("button", { onclick: () => shown.remove() }, "OK"));
+}
+
 export const whole = new Intl.NumberFormat("en").format;
 export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(1)} MiB`;

@@ -3,9 +3,6 @@ import { byId } from "./dom.js";
 import { parseNpy } from "./npy.js";
 
 const RETRY_MS = 1000;
-const POST_ATTEMPTS = 3;
-/** These refuse an input itself, and for good with that key. The others, such as 401, refuse only one attempt. */
-const VERDICTS = [400, 409, 413];
 /** A gateway holds a request for at most two minutes. */
 const LONGEST_ANSWER_MS = 130_000;
 const STREAM_CHECK_MS = 500;
@@ -49,49 +46,12 @@ export async function getCells(window) {
   return { window, tick, epoch, ...parseNpy(await response.arrayBuffer()) };
 }
 
-async function getInputLog() {
+export async function getInputLog() {
   const lines = (await (await request("v1/inputs")).text()).split("\n");
   return lines.filter(Boolean).map((line) => JSON.parse(line));
 }
 
-export const getInputs = async () => (await getInputLog()).map(({ input }) => input);
-
 export const post = async (path, options) => (await request(path, { method: "POST", ...options })).json();
-
-/** The last input, for as long as its fate is unknown. If it is sent again, it goes with the same key. */
-let unsettled;
-
-/** Whether a later input has undone this one of `tick`. Only a wind can be undone. */
-async function isUndone(input, tick) {
-  if (input.kind !== "wind") return false;
-  const last = (await getInputLog()).findLast((entry) => entry.input.kind === "wind");
-  return last?.tick >= tick && JSON.stringify(last.input) !== JSON.stringify(input);
-}
-
-/** Resolves to the tick that the input was bound to. */
-export async function addInput(input) {
-  const body = JSON.stringify(input);
-  const isRepeated = unsettled?.body === body;
-  if (!isRepeated) unsettled = { body, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
-  const { key } = unsettled;
-  const settle = () => unsettled?.key === key && (unsettled = undefined);
-  for (let attempt = 1; ; attempt++) {
-    try {
-      const { tick } = await post("v1/inputs", { headers: { "Idempotency-Key": key }, body });
-      const isWantedAgain = isRepeated && (await isUndone(input, tick));
-      settle();
-      return isWantedAgain ? addInput(input) : tick;
-    } catch (error) {
-      const isVerdict = VERDICTS.includes(error.status);
-      if (isVerdict) settle();
-      if (isVerdict || (error.status < 500 && attempt === 1)) throw error;
-      if (error.status < 500 || attempt === POST_ATTEMPTS) {
-        throw new Error(`The input may still take effect (${error.message})`);
-      }
-      await sleep(RETRY_MS);
-    }
-  }
-}
 
 /** Resolves to what `attempt` gives when it first succeeds. */
 export async function insist(attempt, onFailure = () => {}) {

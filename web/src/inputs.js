@@ -5,12 +5,17 @@ import { Draw } from "ol/interaction.js";
 import { Vector as VectorLayer } from "ol/layer.js";
 import { Vector as VectorSource } from "ol/source.js";
 
-import { byId, isPressed, press, toast, whole } from "./dom.js";
-import { addInput, getInputs, repeat } from "./gateway.js";
+import { byId, isPressed, press, toast, warn, whole } from "./dom.js";
+import { getInputLog, repeat } from "./gateway.js";
 import { cellAt, coordinateOf } from "./grid.js";
+import { watchIgnitions } from "./ignitions.js";
+import { addInput } from "./outbox.js";
+import { showWind } from "./wind.js";
 
 const KINDS = ["ignite", "firebreak", "wind"];
 const REFRESH_MS = 3000;
+const LOOK_MS = 1000;
+const NO_FUEL = "The ground there does not burn, or has burnt already.";
 const DOUBLE_CLICK = { ms: 600, pixels: 8 };
 const STYLE = [
   { "stroke-color": "#0d1117", "stroke-width": 6, "circle-radius": 6, "circle-fill-color": "#0d1117" },
@@ -38,15 +43,28 @@ function watchPresses() {
 }
 
 /** Returns a function that says whether clicks on the map belong to a tool. */
-export function offerInputs(map, model) {
+export function offerInputs(map, model, run) {
   const kinds = KINDS.filter((kind) => model.inputs.includes(kind));
   const marks = new VectorSource();
-  const refresh = async () => {
-    const inputs = await getInputs();
+  const [updateWind, ignitions] = [showWind(model), watchIgnitions(model)];
+  /** The ticks of the inputs that this page has sent. */
+  const sent = new Set();
+  let log = [];
+  const draw = () => {
     marks.clear();
-    marks.addFeatures(inputs.flatMap(markOf));
+    marks.addFeatures(log.flatMap((entry) => (ignitions.isIdle(entry) ? [] : markOf(entry.input))));
+    for (const { tick } of log.filter(ignitions.isIdle)) {
+      if (sent.delete(tick)) warn(`Ignite: nothing caught fire in tick ${whole(tick)}. ${NO_FUEL}`);
+    }
+  };
+  const refresh = async () => {
+    const { tick } = run;
+    log = await getInputLog();
+    updateWind(log, tick);
+    draw();
   };
   if (kinds.length) repeat(REFRESH_MS, refresh);
+  if (kinds.length) repeat(LOOK_MS, async () => (await ignitions.look(log, run.tick)).length && draw());
   map.addLayer(new VectorLayer({ source: marks, style: STYLE }));
 
   const pens = {
@@ -62,13 +80,18 @@ export function offerInputs(map, model) {
   };
   const isRepeatedPress = watchPresses();
   const send = async (kind, where) => {
+    const name = byId(kind).textContent;
+    const wrong = optionsOf(kind).querySelector(":invalid");
+    if (wrong) return toast(`${name}: not sent. ${wrong.labels[0].firstChild.data.trim()}: ${wrong.validationMessage}`);
     const options = [...new FormData(optionsOf(kind))].map(([name, value]) => [name, Number(value)]);
     try {
-      const tick = await addInput({ kind, ...where, ...Object.fromEntries(options) });
-      toast(`${byId(kind).textContent}: takes effect in tick ${whole(tick)}`);
-      await refresh();
+      const tick = await addInput(name, { kind, ...where, ...Object.fromEntries(options) });
+      sent.add(tick);
+      toast(`${name}: takes effect in tick ${whole(tick)}${kind === "ignite" ? ", if anything there can burn" : ""}`);
+      // The input is in the log, so a failure here must not look like a refusal. The next refresh will show the mark.
+      refresh().catch(() => {});
     } catch (error) {
-      toast(error.message);
+      warn(`${name}: refused. ${error.message}`);
     }
   };
 
@@ -87,9 +110,6 @@ export function offerInputs(map, model) {
   pens.firebreak.on("drawend", ({ feature }) =>
     send("firebreak", { line: feature.getGeometry().getCoordinates().map(rounded) }),
   );
-  const turnVane = () => (byId("vane").style.rotate = `${optionsOf("wind").from_deg.value}deg`);
-  optionsOf("wind").oninput = turnVane;
-  turnVane();
   document.addEventListener("keydown", ({ key }) => key === "Escape" && choose(null));
   choose(null);
   return () => kinds.some((kind) => isPressed(byId(kind)));

@@ -41,7 +41,7 @@ showFrames(map, model, layersOf(model), run, async (frame) => {
   updateProbe();
 });
 const updateOwners = showOwners(map, model, run);
-const updateProbe = showProbe(map, model, offerInputs(map, model));
+const updateProbe = showProbe(map, model, offerInputs(map, model, run));
 
 const find = createFinder(map, model);
 byId("find").onclick = () =>

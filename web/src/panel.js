@@ -19,12 +19,15 @@ export function showState(state, reason) {
   Object.assign(byId("banner"), { textContent: `${state}: ${reason}`, className: state, hidden: !reason });
 }
 
+const markOld = (isOld) => byId("figures").classList.toggle("old", isOld);
+
 function showFigures(model, status) {
+  const ifKnown = (value) => (status.tick === null ? "–" : value);
   const tick = (number) => (number === null ? "–" : whole(number));
   const figures = {
     tick: `${tick(status.tick)} of ${tick(status.last_tick)}`,
-    ...(model.tick_s && { simulated: clock(((status.tick ?? -1) + 1) * model.tick_s) }),
-    cells: brief(status.cells),
+    ...(model.tick_s && { simulated: ifKnown(clock((status.tick + 1) * model.tick_s)) }),
+    cells: ifKnown(brief(status.cells)),
     workers: status.workers.length,
     epoch: whole(status.epoch),
     saved: tick(status.saved_tick),
@@ -105,6 +108,19 @@ function operate(command, describe) {
   );
 }
 
+/** A finished run takes these orders too, but they would only act on a later, longer launch. */
+async function setIntent(command, describe) {
+  const hasFinished = async () => (await getJson("v1/status?workers=false")).state === "finished";
+  try {
+    const answer = (await hasFinished()) ? null : await post(`v1/${command}`);
+    toast(answer ? describe(answer.tick) : "The run has finished");
+  } catch (error) {
+    toast(error.message);
+  }
+}
+
+const describePause = (tick) => (tick === null ? "Paused before the first tick" : `Pausing on tick ${whole(tick)}`);
+
 const isPictureOld = ({ tick, pictured }) =>
   pictured && Math.abs(tick - pictured.tick) > USUAL_LAG_TICKS && performance.now() - pictured.at > OLD_PICTURE_MS;
 
@@ -113,8 +129,7 @@ export function showPanel(model, run) {
   let isPaused = false;
   const statuses = [];
   byId("model").textContent = model.model;
-  byId("pause").onclick = () =>
-    isPaused ? operate("resume", () => "Resumed") : operate("pause", (tick) => `Pausing on tick ${tick}`);
+  byId("pause").onclick = () => (isPaused ? setIntent("resume", () => "Resumed") : setIntent("pause", describePause));
   byId("save").onclick = () => operate("save", (tick) => `Tick ${tick} is saved`);
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning");
   byId("sign-in").onclick = askForToken;
@@ -123,7 +138,12 @@ export function showPanel(model, run) {
     const [status, { moves }] = await Promise.all([getJson("v1/status", { signal }), getJson("v1/moves", { signal })]);
     run.id ??= status.run;
     if ((status.run ?? run.id) !== run.id) return location.reload();
-    Object.assign(run, { tick: status.tick ?? 0, moves, heardAt: performance.now() });
+    run.heardAt = performance.now();
+    // A gateway that has just started knows less than the page.
+    const knowsLess = status.run === null || (status.tick === null && statuses.some(({ tick }) => tick !== null));
+    markOld(knowsLess || status.leader === null);
+    if (knowsLess) return showState(status.run === null ? "connecting" : status.state, status.reason);
+    Object.assign(run, { tick: status.tick ?? 0, moves });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
     if (["running", "finished"].includes(status.state) && isPictureOld(run)) {
@@ -145,5 +165,7 @@ export function showPanel(model, run) {
   setInterval(() => performance.now() - run.heardAt > OLD_STATUS_MS && showUnreachable(failure), POLL_MS);
 }
 
-export const showUnreachable = (error) =>
+export function showUnreachable(error) {
+  markOld(true);
   showState("offline", error.status ? error.message : "the gateway does not answer");
+}

@@ -18,6 +18,11 @@ async function open(context, prepare = never) {
   return page;
 }
 
+async function chooseWind(page) {
+  await page.click("#wind");
+  await shows(page, "#wind-now", "In tick");
+}
+
 /** Changes the JSON that the page gets from a route. */
 const alter = (page, route, change) =>
   page.route(route, async (request) => request.fulfill({ json: change(await (await request.fetch()).json()) }));
@@ -57,7 +62,7 @@ const CASES = {
     await page.click("#ignite");
     await page.mouse.dblclick(400, 300);
     await shows(page, "#toast", "Ignite: takes effect");
-    await page.click("#wind");
+    await chooseWind(page);
     await page.dblclick("text=Turn the wind");
     await shows(page, "#toast", "Wind: takes effect");
     assert.deepEqual(sent, ["ignite", "wind"]);
@@ -65,7 +70,7 @@ const CASES = {
 
   async keys(context) {
     const page = await open(context);
-    await page.click("#wind");
+    await chooseWind(page);
     const keys = [];
     /** Sends the same wind, whose attempts get these answers. */
     const send = async (statuses, words) => {
@@ -80,14 +85,11 @@ const CASES = {
       // A toast soon fades, so its text is read whether or not it shows.
       await page.evaluate(() => (document.querySelector("#toast").textContent = ""));
       await page.locator("text=Turn the wind").press("Enter");
-      await page.waitForFunction(() => document.querySelector("#toast").textContent);
-      assert.match(await page.textContent("#toast"), words);
+      await page.locator("#toast, #notices", { hasText: words }).waitFor({ state: "attached" });
     };
-    await send([503, 503, 503], /may still take effect/);
-    await send([200], /takes effect in tick 7/);
-    await send([400], /^answer 5/);
-    await send([503, 429], /may still take effect/);
-    await send([200], /takes effect in tick 7/);
+    await send([503, 503, 503, 200], /takes effect in tick 7/);
+    await send([400], /refused. answer 5/);
+    await send([503, 429, 200], /takes effect in tick 7/);
     assert.deepEqual(
       keys.map((key) => keys.indexOf(key)),
       [0, 0, 0, 0, 4, 5, 5, 5],
@@ -96,13 +98,10 @@ const CASES = {
 
   async wind_turned_back(context) {
     const page = await open(context);
-    await page.click("#wind");
-    const turn = async (words) => {
-      await page.evaluate(() => (document.querySelector("#toast").textContent = ""));
-      await page.locator("text=Turn the wind").press("Enter");
-      await page.waitForFunction(() => document.querySelector("#toast").textContent);
-      assert.match(await page.textContent("#toast"), words);
-    };
+    await chooseWind(page);
+    await page.fill("[name=from_deg]", "270");
+    await page.fill("[name=speed_m_s]", "8");
+    const turn = () => page.locator("text=Turn the wind").press("Enter");
     const inputs = new URL("v1/inputs", page.url()).href;
     let losesAnswers = true;
     await page.route(inputs, async (route) => {
@@ -110,12 +109,14 @@ const CASES = {
       await route.fetch();
       return route.fulfill({ status: 503, json: { detail: "the answer was lost" } });
     });
-    await turn(/may still take effect/);
-    losesAnswers = false;
+    await turn();
+    await shows(page, "#notices", "not confirmed yet");
     const headers = { "Idempotency-Key": "a colleague's" };
     const data = { kind: "wind", speed_m_s: 1.5, from_deg: 13 };
     while (!(await page.request.post(inputs, { headers, data })).ok());
-    await turn(/takes effect/);
+    await turn();
+    losesAnswers = false;
+    await page.locator("#notices:empty").waitFor({ state: "attached" });
     let log;
     while (!(log = await page.request.get(inputs)).ok());
     const winds = (await log.text()).trim().split("\n");

@@ -29,6 +29,7 @@ async function sendInputs(page) {
   await page.mouse.dblclick(590, 480, { delay: 20 });
   await acknowledged("Firebreak");
   await page.click("#wind");
+  await page.locator("#wind-now", { hasText: "In tick" }).waitFor();
   await page.fill("[name=from_deg]", "200");
   await page.click("text=Turn the wind");
   await acknowledged("Wind");

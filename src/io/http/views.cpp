@@ -90,6 +90,10 @@ json::object backdrop_of(const Backdrop& backdrop) {
   return {{"cells_per_pixel", backdrop.cells_per_pixel}, {"width", backdrop.width}, {"height", backdrop.height}};
 }
 
+json::object wind_of(const ForecastWind& wind) {
+  return {{"from_s", wind.from_s}, {"speed_m_s", wind.speed_m_s}, {"from_deg", wind.from_deg}};
+}
+
 json::object move_of(const gateway::MoveStory& move) {
   constexpr std::array kStates{"sealed", "moving", "done", "voided"};
   const auto range_of = [](Range range) {
@@ -183,6 +187,7 @@ std::string model_json(const Scenario& scenario, const Description& description,
                     {"place", description.place ? place_of(*description.place) : json::value()},
                     {"backdrop", description.backdrop ? backdrop_of(*description.backdrop) : json::value()},
                     {"layers", array_of(description.layers, layer_of)},
+                    {"winds", array_of(description.winds, wind_of)},
                     {"inputs", json::array(description.inputs.begin(), description.inputs.end())}});
 }
 
