@@ -20,7 +20,9 @@ std::string key_text(TileKey key) { return fmt::format("{:016x}", key << kCellBi
 
 json::array workers_of(const gateway::Overview& run) {
   std::map<WorkerId, WorkerTick> ticks;
-  if (run.timing) {
+  if (run.figures) {
+    for (const auto& [id, cells, memory_bytes, busy] : *run.figures) ticks[id] = {id, cells, memory_bytes, busy};
+  } else if (run.timing) {
     for (const WorkerTick& tick : run.timing->workers) ticks[tick.worker] = tick;
   }
   const auto describe = [&](WorkerId id, const std::string& machine, bool spare) {
@@ -86,6 +88,10 @@ json::object layer_of(const Layer& layer) {
 
 json::object backdrop_of(const Backdrop& backdrop) {
   return {{"cells_per_pixel", backdrop.cells_per_pixel}, {"width", backdrop.width}, {"height", backdrop.height}};
+}
+
+json::object wind_of(const ForecastWind& wind) {
+  return {{"from_s", wind.from_s}, {"speed_m_s", wind.speed_m_s}, {"from_deg", wind.from_deg}};
 }
 
 json::object move_of(const gateway::MoveStory& move) {
@@ -181,6 +187,7 @@ std::string model_json(const Scenario& scenario, const Description& description,
                     {"place", description.place ? place_of(*description.place) : json::value()},
                     {"backdrop", description.backdrop ? backdrop_of(*description.backdrop) : json::value()},
                     {"layers", array_of(description.layers, layer_of)},
+                    {"winds", array_of(description.winds, wind_of)},
                     {"inputs", json::array(description.inputs.begin(), description.inputs.end())}});
 }
 
