@@ -123,6 +123,7 @@ std::optional<Bytes> Audit::check_chunk(const ChunkRef& chunk, bool needed, Audi
     report.doubt(fmt::format("unknown: whether other machines have two copies of {}", chunk_file_name(key_of(chunk))));
   }
   if (unseen > 0) report.complete = false;
+  if (unseen > 0 && needed && !found) ++report.unseen_chunks;
   return found;
 }
 

@@ -20,6 +20,8 @@ struct AuditReport {
   bool decided = true;
   /// Whether everything that the run keeps was in sight.
   bool complete = true;
+  /// The chunks that are needed, and of which no sound copy was in sight.
+  std::size_t unseen_chunks = 0;
 
   void fail(std::string line) {
     lines.push_back(std::move(line));

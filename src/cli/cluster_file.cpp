@@ -48,6 +48,11 @@ void read_machines(const Settings& table, ClusterFile& cluster) {
   if (all.size() - cluster.no_store.size() < kCopies) {
     table["all"].refuse("copies never share a machine, so name at least 3 that have a store; for one, use `up`");
   }
+  if (const auto lasting = table.find("lasting")) {
+    cluster.lasting = read_names(*lasting, nullptr);
+    if (cluster.lasting.empty() || cluster.count_lasting_stores() < kCopies)
+      lasting->refuse("name at least 3 machines that have a store, or remove it to mean those in `all`");
+  }
   if (cluster.coordinators.empty()) table["coordinators"].refuse("name at least one machine");
   if (cluster.gateways.empty()) table["gateways"].refuse("name at least one machine");
   if (cluster.external_etcd.empty() ? cluster.etcd.size() != 3 && cluster.etcd.size() != 5 : !cluster.etcd.empty()) {
@@ -132,10 +137,13 @@ std::string ClusterFile::text() const {
       "insecure = {}  # true: no TLS and no tokens\n"
       "open_metrics = {}  # true: anybody on the network may read each role's /metrics\n\n"
       "[machines]\n# Once the run has begun, leave `all` and `etcd` as they are. Other machines may still join.\n"
-      "all = {}\netcd = {}\ncoordinators = {}\ngateways = {}\nno_workers = {}\nno_store = {}\n\n"
+      "all = {}\netcd = {}\ncoordinators = {}\ngateways = {}\nno_workers = {}\nno_store = {}\n"
+      "# Only lasting machines are relied on to keep the run. Unless they are named here, they are those in "
+      "`all`.\n{}\n"
       "[run]\ntick_ms = {}\ncutover = \"{}\"\nbalance = {}\nrepartition_every_s = {}\ncheckpoint_every_s = {}\n",
       name, base_port, insecure, open_metrics, machines, etcd, coordinators, gateways, no_workers, no_store,
-      run.tick_ms, name_of(run.cutover), run.balance, run.repartition_every_s, run.checkpoint_every_s);
+      line(!lasting.empty(), "lasting", lasting), run.tick_ms, name_of(run.cutover), run.balance,
+      run.repartition_every_s, run.checkpoint_every_s);
   text +=
       fmt::format("use_all_workers = {}  # true: keep no worker as a spare for lack of load\n", run.use_all_workers);
   text += line(run.ticks.has_value(), "ticks", run.ticks.value_or(1000));
@@ -146,6 +154,15 @@ std::string ClusterFile::text() const {
   return text + fmt::format("\n[external_etcd]\nendpoints = {}\n", external_etcd) +
          line(!external_etcd_credentials.empty(), "credentials",
               fmt::format("{:?}", external_etcd_credentials.string()));
+}
+
+bool ClusterFile::is_lasting(const std::string& machine) const {
+  return place_of(machine, lasting.empty() ? machines : lasting).has_value();
+}
+
+std::size_t ClusterFile::count_lasting_stores() const {
+  return std::ranges::count_if(lasting.empty() ? machines : lasting,
+                               [&](const std::string& machine) { return !place_of(machine, no_store); });
 }
 
 Address ClusterFile::address(const std::string& host, Port port, u32 offset) const {

@@ -47,6 +47,8 @@ struct ClusterFile {
   Names gateways;
   Names no_workers;
   Names no_store;
+  /// Those that are not expected to vanish. They need not be in `machines`, which is what an empty list stands for.
+  Names lasting;
 
   /// Client addresses of an etcd that somebody else runs, in place of `etcd`.
   std::vector<Address> external_etcd;
@@ -62,6 +64,8 @@ struct ClusterFile {
   static ClusterFile parse(const Path& file, std::string_view text);
   std::string text() const;
 
+  bool is_lasting(const std::string& machine) const;
+  std::size_t count_lasting_stores() const;
   Address address(const std::string& host, Port port, u32 offset = 0) const;
   std::vector<Address> addresses(const Names& hosts, Port port) const;
   /// Empty if the cluster is insecure.

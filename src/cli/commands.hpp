@@ -116,6 +116,14 @@ struct DrainArguments {
   std::string machine;
 };
 
+struct ForgetArguments {
+  RunLocation where;
+  Names machines;
+  /// Gains a run back whose remaining stores cannot confirm the log, which is nothing to measure. Off, since a log that
+  /// has gone back would then lose inputs. Turn it on if no disk was restored (journal/lasting-machines.md).
+  bool trust_log = false;
+};
+
 /// Either `dir`, or `cluster` with the data folders that are in reach.
 struct VerifyArguments {
   Path dir;
@@ -152,6 +160,7 @@ int run(const StatusArguments& status);
 int run(const OrderArguments& order);
 int run(const UpgradeArguments& upgrade, Models models);
 int run(const DrainArguments& drain);
+int run(const ForgetArguments& forget);
 int run(const ExportArguments& arguments, Models models);
 
 }  // namespace tickgrid

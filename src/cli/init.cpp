@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "cli/begun_mark.hpp"
 #include "cli/commands.hpp"
 #include "cli/worker_layout.hpp"
 #include "io/process/resources.hpp"
@@ -12,7 +13,7 @@ namespace {
 /// Expands the patterns, and gives the roles that have no machine to the first ones.
 ClusterFile complete(ClusterFile cluster) {
   for (Names* names : {&cluster.machines, &cluster.etcd, &cluster.coordinators, &cluster.gateways, &cluster.no_workers,
-                       &cluster.no_store}) {
+                       &cluster.no_store, &cluster.lasting}) {
     *names = expand_names(*names);
   }
   const auto fill = [&](Names& role, std::size_t from, std::size_t to) {
@@ -20,7 +21,7 @@ ClusterFile complete(ClusterFile cluster) {
       role.assign(&cluster.machines[from], &cluster.machines[to - 1] + 1);
   };
   if (cluster.external_etcd.empty()) fill(cluster.etcd, 0, 3);
-  fill(cluster.gateways, 0, 1);
+  fill(cluster.gateways, 0, 3);
   fill(cluster.coordinators, 1, 3);
   cluster.name = fmt::format("cluster-{:016x}", random_word());
   return cluster;
@@ -74,6 +75,7 @@ int run(const InitArguments& init, Models models) {
     CredentialsFolder{cluster.credentials()}.create(cluster.name, servers);
   }
   write_prometheus_targets(cluster);
+  std::filesystem::remove(begun_mark_in(init.dir));
   replace_file(file, text, Keeping::durable);
 
   fmt::print(

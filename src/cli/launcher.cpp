@@ -35,11 +35,13 @@ void Launcher::start(const CoordinatorArguments& coordinator) {
   more.push_back("--etcd-prefix=" + coordinator.etcd_prefix);
   if (!coordinator.etcd_credentials.empty())
     more.push_back("--etcd-credentials=" + coordinator.etcd_credentials.string());
+  for (const Path& mark : coordinator.begun_marks) more.push_back("--begun-mark=" + mark.string());
   start({"coordinator"}, coordinator.role, std::move(more));
 }
 
 void Launcher::start(const StoreArguments& store) {
   std::vector<std::string> more{"--data=" + store.data.string()};
+  if (!store.is_lasting) more.emplace_back("--not-lasting");
   // It has no name, so nothing but this process can bring it back. It stays open for as long as that lives.
   const int memory = ::memfd_create("witness", MFD_CLOEXEC);
   if (memory != -1) more.emplace_back("--supervised");

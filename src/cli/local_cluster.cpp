@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "cli/begun_mark.hpp"
 #include "cli/store_folder.hpp"
 #include "io/process/resources.hpp"
 #include "protocol/store/files.hpp"
@@ -69,6 +70,8 @@ RunIdentity RunFolder::identify(const Scenario& scenario) const {
   };
   for (u32 id = 0; id < kEtcdMembers; ++id) note_owner(etcd(id));
   for (u32 id = 0; id < kStores; ++id) note_owner(store(id));
+  if (const std::string refusal = refusal_to_begin({{begun_mark_in(path)}}); names.empty() && !refusal.empty())
+    throw UserError(refusal);
   // Going by the commonest name makes the refusal blame the folder that is out of place.
   const auto count = [&](const std::string& name) { return std::ranges::count(names, name); };
   RunIdentity run{names.empty() ? fmt::format("local-{:016x}", random_word()) : std::ranges::max(names, {}, count),

@@ -137,7 +137,9 @@ bool MachineRoles::start() {
   if (const auto id = place_of(name_, cluster_.gateways)) {
     launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)});
   }
-  if (has_store()) launcher_.start(StoreArguments{role(*machine, Port::store), data_.store()});
+  if (has_store())
+    launcher_.start(
+        StoreArguments{.role = role(*machine, Port::store), .data = data_.store(), .is_lasting = is_lasting()});
   for (u32 i = 0; i < workers_.count; ++i)
     launcher_.start(workers_.worker(i, role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i)));
   notify_(fmt::format("{} is machine {} of {}, with {}; its logs are in {}", name_, *machine, cluster_.name,
@@ -239,8 +241,8 @@ Address MachineRoles::metrics(Port port, u32 offset) const {
 }
 
 RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
-  // The leader answers each role that asks, and workers are many.
-  const bool asks_for_ending = port != Port::first_worker || !has_store();
+  // The leader answers each role that asks, and workers are many. The first asks since it may outlast the store.
+  const bool asks_for_ending = port != Port::first_worker || offset == 0 || !has_store();
   return {.scenario = scenario_copy_in(cluster_.folder),
           .id = id,
           .cluster = cluster_.name,
@@ -271,8 +273,8 @@ void MachineRoles::start_etcd(u32 seat) {
                          .credentials = tls_from(cluster_.credentials()),
                          .trusts_disk = trusts_etcd_disk_,
                          .may_refound = may_refound_etcd_,
-                         .stores = cluster_.machines.size() - cluster_.no_store.size(),
-                         .witness = place_of(name_, cluster_.no_store) ? Path() : data_.store() / kWitnessFile,
+                         .stores = cluster_.count_lasting_stores(),
+                         .witness = has_store() && is_lasting() ? data_.store() / kWitnessFile : Path(),
                          .remembers_disk = true,
                          .notify = notify_};
   for (const std::string& host : cluster_.etcd) {
@@ -304,7 +306,8 @@ void MachineRoles::start_coordinator(u32 id) {
                                        .etcd_prefix = etcd.prefix,
                                        .etcd_credentials = cluster_.etcd_credentials(),
                                        .workers = std::max(1U, working_machines * workers_each),
-                                       .run = cluster_.run});
+                                       .run = cluster_.run,
+                                       .begun_marks = begun_marks()});
 }
 
 }  // namespace tickgrid

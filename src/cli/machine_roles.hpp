@@ -1,6 +1,7 @@
 // One machine's part of a cluster of many.
 #pragma once
 
+#include "cli/begun_mark.hpp"
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
@@ -42,6 +43,8 @@ class MachineRoles {
   void drain_workers();
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
   bool has_store() const;
+  bool is_lasting() const { return cluster_.is_lasting(name_); }
+  std::vector<Path> begun_marks() const { return {begun_mark_in(cluster_.folder), begun_mark_in(data_.path)}; }
   /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
   bool drain_store() { return supervisor_.drain_store(); }
   /// Ends its member of etcd and its coordinator. It must be called until it returns nothing, which means that the

@@ -49,6 +49,7 @@ class Node {
     }
     while (!signals_.wait(kPollEvery)) {
       const Ending ending = ending_by(glance());
+      if (status_.generation > 0 || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
         if (ending.kind == Ending::Kind::stopped) lift(ending.stop);
       } else if (linger_unless_resumed(ending)) {
@@ -74,6 +75,12 @@ class Node {
     status_ = std::move(*status);
     display_.show(status_);
     return true;
+  }
+
+  void note_that_run_has_begun() {
+    if (std::exchange(has_begun_, true)) return;
+    for (const Path& mark : roles_.begun_marks())
+      write_begun_mark(mark, [this](const std::string& text) { display_.notify(text); });
   }
 
   /// A gateway that hears no leader knows less than this machine's roles may have heard.
@@ -126,18 +133,22 @@ class Node {
     display_.notify(error.what());
   }
 
-  /// Drains this machine's workers, and then its store. If every worker of the run turns out to be leaving, there is
-  /// nowhere to drain to, and the run is saved instead. A second signal ends the wait.
+  /// Drains this machine's workers and its store. If every worker of the run turns out to be leaving, the tiles have
+  /// nowhere to go, and the run is saved instead. A second signal ends the wait.
   int leave() {
     if (is_over()) return 0;
     display_.notify("draining this machine's workers");
     if (glance()) note_tick_to_save();
+    if (status_.generation > 0) note_that_run_has_begun();
+    roles_.drain_store();
     roles_.drain_workers();
     const Instant began = std::chrono::steady_clock::now();
     const auto waited = [&] { return std::chrono::steady_clock::now() - began; };
     const Duration grace = from_seconds(node_.grace_s);
     Duration last_answer{};
+    bool is_saved = false;
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
+      const bool store_has_left = roles_.drain_store();
       const bool answered = refresh();
       if (answered) note_tick_to_save();
       // A store has nothing to wait for while nobody leads.
@@ -148,13 +159,17 @@ class Node {
         return linger(ending.saved_tick);
       }
       // If no gateway hears the leader, its word comes through this machine's roles.
-      if (ending.leavers == Ending::Leavers::all_and_saved) return linger(ending.saved_tick);
+      const bool store_is_done = store_has_left || have_chunks_nowhere_to_go();
+      if (ending.leavers >= Ending::Leavers::all_and_saved && store_is_done)
+        return linger_after_save(ending.saved_tick);
       const Ending::Leavers leavers = answered ? Ending::Leavers::none : ending.leavers;
       if (leavers != Ending::Leavers::none) last_answer = waited();
-      if (leavers == Ending::Leavers::all) continue;
-      if (answered && all_are_leaving()) {
-        if (save()) return linger(status_.saved_tick);
-      } else if (answered && status_.everyone_is_leaving && !roles_.any_worker_runs()) {
+      if (leavers >= Ending::Leavers::all) continue;
+      if (is_saved || (answered && all_are_leaving())) {
+        is_saved = is_saved || save();
+        if (is_saved && (store_is_done || have_chunks_nowhere_to_go())) return linger_after_save(status_.saved_tick);
+      } else if (answered && status_.everyone_is_leaving && !roles_.any_worker_runs() &&
+                 std::ranges::none_of(status_.workers, &WorkerStatus::leaving)) {
         display_.notify("every machine is stopping, and so does this one; keep its disk");
         signals_.wait(kLinger);
         return 0;
@@ -163,11 +178,25 @@ class Node {
         return step_down(began + grace);
       }
     }
-    if (!roles_.has_store() && drain_the_rest()) return step_down(began + grace);
-    display_.notify(roles_.any_worker_runs()
-                        ? "this machine stops without having drained; the run will go back to its saved tick"
-                        : "this machine stops without having drained; keep its disk, which the run may still need");
+    return drain_the_rest() ? step_down(began + grace) : stop_undrained();
+  }
+
+  int stop_undrained() {
+    display_.notify(fmt::format("this machine stops without having drained{}{}",
+                                roles_.any_worker_runs() ? "; the run will go back to its saved tick" : "",
+                                is_disk_needed() ? "; keep its disk, which the run may still need" : ""));
     return 1;
+  }
+
+  int linger_after_save(Tick saved_tick) {
+    if (is_disk_needed()) display_.notify("too few machines stay to take over this one's chunks; keep its disk");
+    return linger(saved_tick);
+  }
+
+  bool is_disk_needed() { return roles_.is_lasting() && !roles_.drain_store(); }
+
+  bool have_chunks_nowhere_to_go() const {
+    return status_.everyone_is_leaving || read_ending(roles_.data().ending()).leavers == Ending::Leavers::everybody;
   }
 
   /// Returns whether the machine has no tiles and no chunks left.
@@ -221,6 +250,7 @@ class Node {
   RunStatus status_;
   std::optional<Tick> tick_to_save_;
   bool said_it_cannot_lift_ = false;
+  bool has_begun_ = false;
 };
 
 }  // namespace

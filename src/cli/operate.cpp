@@ -121,6 +121,19 @@ int run(const OrderArguments& order) {
   return 0;
 }
 
+int run(const ForgetArguments& forget) {
+  const Names machines = expand_names(forget.machines);
+  for (const std::string& name : machines) {
+    if (!is_machine_name(name)) throw UserError(fmt::format("\"{}\" is not a host name or an IP address", name));
+  }
+  GatewayClient gateway(gateways_of(forget.where));
+  const std::string target =
+      fmt::format("/v1/forget?machines={}&trust_log={}", fmt::join(machines, ","), forget.trust_log);
+  require_success(gateway, gateway.post_once(target, kWordPatience));
+  fmt::print("the run has no store on {} any more\n", fmt::join(machines, ", "));
+  return 0;
+}
+
 int run(const DrainArguments& drain) {
   GatewayClient gateway(gateways_of(drain.where));
   gateway.keep_to_one_run();

@@ -71,6 +71,9 @@ void add_coordinator(CommandLine& line) {
   command.add_option("--workers", coordinator.workers, "How many to wait for at the start")
       ->transform(whole_number(1, kMostId))
       ->capture_default_str();
+  command
+      .add_option("--begun-mark", coordinator.begun_marks, "If this file is there, begin no new run on an empty etcd")
+      ->allow_extra_args(false);
   add_run_options(command, coordinator.run);
 }
 
@@ -78,6 +81,7 @@ void add_store(CommandLine& line) {
   auto [command, store] = line.add<StoreArguments>(kGroup, "store", "Keep checkpoints and tick records");
   add_follower(command, store.role);
   command.add_option("--data", store.data, "Its folder")->required();
+  command.add_flag("!--not-lasting", store.is_lasting, "Its machine may vanish, together with all others of that kind");
   command.add_flag("--supervised", store.is_supervised)->group("");
 }
 

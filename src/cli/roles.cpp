@@ -9,6 +9,7 @@
 
 #include <cerrno>
 
+#include "cli/begun_mark.hpp"
 #include "cli/credentials_folder.hpp"
 #include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
@@ -132,6 +133,7 @@ int run(const CoordinatorArguments& coordinator, Models models) {
   options.build = build_id();
   options.etcd_members = coordinator.etcd;
   options.expected_workers = coordinator.workers;
+  options.refusal_to_begin = refusal_to_begin(coordinator.begun_marks);
   return host.run(*make_coordinator(scenario, options));
 }
 
@@ -147,7 +149,7 @@ int run(const StoreArguments& store, Models models) {
   // Only now is the folder locked against other stores.
   claim_folder(store.data, owner,
                [](const std::string& text) { write_log(Note::Level::warning, "owner_damaged", text); });
-  StoreOptions options{.self = {StoreId{role.id}, host.address(), machine_of(role)},
+  StoreOptions options{.self = {StoreId{role.id}, host.address(), machine_of(role), store.is_lasting},
                        .incarnation = new_incarnation(),
                        .coordinators = role.coordinators,
                        .files = host.files()};

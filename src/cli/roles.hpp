@@ -45,6 +45,8 @@ struct CoordinatorArguments {
   Path etcd_credentials;
   u32 workers = 1;
   RunOptions run;
+  /// If one of these files is there, it begins no new log.
+  std::vector<Path> begun_marks;
 };
 
 struct StoreArguments {
@@ -54,6 +56,8 @@ struct StoreArguments {
   /// It gains a restart without a wait for the other stores, which was not timed. Off, since a store that is started by
   /// hand has no such memory; `up` and `node` turn it on (journal/bug-two-of-three-wait.md).
   bool is_supervised = false;
+  /// See StoreLocation.
+  bool is_lasting = true;
 };
 
 struct GatewayArguments {

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <future>
 
+#include "cli/begun_mark.hpp"
 #include "cli/display.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/record_printer.hpp"
@@ -66,6 +67,8 @@ class Up {
     if (status) status_ = std::move(*status);
     status_.last_tick = last_tick_;
     display_.show(status_);
+    if (status_.generation > 0 && !std::exchange(has_begun_, true))
+      write_begun_mark(begun_mark_in(up_.dir), [this](const std::string& text) { display_.notify(text); });
     return status.has_value();
   }
 
@@ -161,6 +164,7 @@ class Up {
   GatewayClient gateway_;
   const Tick last_tick_;
   RunStatus status_;
+  bool has_begun_ = false;
   /// What had been printed when the reader was last seen to get on, after the run's end.
   std::optional<Tick> printed_;
   Instant printed_at_;

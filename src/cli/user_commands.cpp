@@ -71,9 +71,10 @@ void add_init(CommandLine& line) {
   add_names("--machines", cluster.machines, "Host names or addresses, such as head,node[1-99]")->required();
   add_names("--etcd", cluster.etcd, "3 or 5 of them; by default the first three");
   add_names("--coordinators", cluster.coordinators, "By default the second and the third");
-  add_names("--gateways", cluster.gateways, "By default the first");
+  add_names("--gateways", cluster.gateways, "By default the first three");
   add_names("--no-workers", cluster.no_workers, "Machines that run no workers");
   add_names("--no-store", cluster.no_store, "Machines that run no store");
+  add_names("--lasting", cluster.lasting, "Machines that are relied on to keep the run; by default all of --machines");
   add_names("--external-etcd", cluster.external_etcd, "Use this etcd instead")
       ->type_name("HOST:PORT,...")
       ->delimiter(',');
@@ -129,6 +130,14 @@ void add_drain(CommandLine& line) {
   add_location(command, drain.where);
   command.add_option("WORKERS", drain.workers, "Their ids")->type_name("");
   command.add_option("--machine", drain.machine, "All workers of this machine");
+}
+
+void add_forget(CommandLine& line) {
+  auto [command, forget] =
+      line.add<ForgetArguments>(kOperate, "forget", "Declare machines gone for good. What only they held is given up");
+  add_location(command, forget.where);
+  command.add_option("MACHINES", forget.machines, "Their names, such as head,node[1-99]")->type_name("")->required();
+  command.add_flag("--trust-log", forget.trust_log, "Vouch for etcd's log too, as `trust-log` does");
 }
 
 void add_upgrade(CommandLine& line) {
@@ -191,6 +200,7 @@ void add_user_commands(CommandLine& line) {
   add_order(line, "save", "Take a checkpoint now, and wait until it is saved");
   add_order(line, "stop", "Save, and have every process exit");
   add_order(line, "trust-log", "Vouch for etcd's log where the stores cannot. A mistake can lose inputs");
+  add_forget(line);
   add_upgrade(line);
   add_export(line);
   add_verify(line);

@@ -1,12 +1,15 @@
 #include <fmt/format.h>
 
 #include "cli/machine_roles.hpp"
+#include "cli/operate.hpp"
 #include "cli/run_storage.hpp"
 #include "io/process.hpp"
 #include "io/process/resources.hpp"
 
 namespace tickgrid {
 namespace {
+
+constexpr Duration kStatusPatience = 5s;
 
 /// If the same tick is still the saved one after the files are open, then no store had a reason to delete any.
 AuditReport audit_saved(const EtcdOptions& etcd, const StoreFolders& folders, const Scenario& scenario) {
@@ -67,6 +70,18 @@ AuditReport audit_local_run(const Path& dir, Models models) {
   return with_imported_pages(std::move(report), run.scenario(), true);
 }
 
+/// Only a leader that hears the other machines can tell that they still exist.
+AuditReport with_unseen_chunks(AuditReport report, const RunLocation& where) {
+  if (report.unseen_chunks == 0) return report;
+  const std::optional<RunStatus> status = GatewayClient(gateways_of(where)).brief_status(kStatusPatience);
+  if (!status || !status->leader || !status->saved_tick_is_held || status->missing_copies > 0) {
+    report.doubt(
+        fmt::format("unknown: whether {} chunks have any copy; none is here, and no leader vouches for all the others",
+                    report.unseen_chunks));
+  }
+  return report;
+}
+
 AuditReport audit_machines(const VerifyArguments& verify, Models models) {
   const ClusterFile cluster = ClusterFile::load(verify.cluster);
   StoreFolders folders;
@@ -77,7 +92,9 @@ AuditReport audit_machines(const VerifyArguments& verify, Models models) {
     coordinates |= place_of(machine, cluster.coordinators).has_value();
   }
   const Scenario scenario = load_scenario(scenario_copy_in(cluster.folder), models);
-  return with_imported_pages(audit(cluster.etcd_options(), folders, scenario), scenario, coordinates);
+  AuditReport report =
+      with_unseen_chunks(audit(cluster.etcd_options(), folders, scenario), {.cluster = verify.cluster});
+  return with_imported_pages(std::move(report), scenario, coordinates);
 }
 
 /// The last line, and the exit status.

@@ -39,6 +39,8 @@ struct StoreLocation {
   StoreId id{};
   Address address;
   std::string machine;
+  /// Otherwise its machine may vanish at any time, together with all others of that kind.
+  bool is_lasting = true;
 
   friend bool operator==(const StoreLocation&, const StoreLocation&) = default;
 };

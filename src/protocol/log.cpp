@@ -81,7 +81,7 @@ void RunState::apply(const BookChange& change) {
                    books_.stores.push_back(store);
                  },
                  [&](const Rehome& move) { rehome(move); },
-                 [&](const Retirement& gone) { retire(gone.store); },
+                 [&](const Retirement& gone) { retire(gone); },
                  [&](Intent intent) {
                    books_.intent = intent;
                    books_.promised_rest = kNoTick;
@@ -142,8 +142,9 @@ void RunState::rehome(const Rehome& rehome) {
   });
 }
 
-void RunState::retire(StoreId store) {
-  std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == store; });
+void RunState::retire(Retirement gone) {
+  std::erase_if(books_.stores, [&](const StoreLocation& known) { return known.id == gone.store; });
+  if (gone.is_gone_for_good) for_each_chunk(books_, [&](ChunkRef& chunk) { std::erase(chunk.stores, gone.store); });
 }
 
 /// A pause or a stop lowers the ceiling to just above the tick that it names. After a takeover that is beyond the

@@ -41,9 +41,10 @@ struct Rehome {
 };
 
 /// A store that is away, failing or leaving is a witness no more. A chunk of which it may have the last copy still
-/// names it.
+/// names it, unless the operator has said that its disk is gone for good.
 struct Retirement {
   StoreId store{};
+  bool is_gone_for_good = false;
 };
 
 /// What happens to the older of the two checkpoints that are kept.
@@ -299,7 +300,7 @@ class RunState {
   void restore_previous();
   void remember(const RefusedInput& refused);
   void rehome(const Rehome& rehome);
-  void retire(StoreId store);
+  void retire(Retirement gone);
   void note_impasse(Impasse impasse);
   void note_restart();
 

@@ -500,8 +500,15 @@ struct Command {
   /// A stop that a program gives, and not the operator. It does not overrule the operator's pause, which comes back
   /// when the stop is lifted.
   struct Suspend {};
+  /// The operator's word that these machines and their disks will never return.
+  struct Forget {
+    std::vector<std::string> machines;
+    /// It is a TrustLog too, for which those machines need not be heard.
+    bool trusts_log = false;
+  };
   /// An Alarm says that the gateway saw a tick published twice with different tallies.
-  using Action = std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog, Suspend>;
+  using Action =
+      std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog, Suspend, Forget>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;
@@ -515,6 +522,12 @@ inline constexpr std::size_t kMaxInputBytes = 64 * KiB;
 inline bool is_large(const Command::Action& action) {
   const auto* input = std::get_if<Command::AddInput>(&action);
   return input != nullptr && input->json.size() > 4 * KiB;
+}
+
+/// Whether it is the operator's word for the log as it is now.
+inline bool vouches_for_log(const Command::Action& action) {
+  const auto* forget = std::get_if<Command::Forget>(&action);
+  return std::holds_alternative<Command::TrustLog>(action) || (forget != nullptr && forget->trusts_log);
 }
 
 struct CommandReply {
@@ -565,14 +578,16 @@ struct AskEnding {};
 struct Ending {
   enum class Kind : u8 { goes_on, stopped, finished };
   /// Which workers are leaving. If all are, they have nowhere to drain to, and the leader saves the run instead.
-  enum class Leavers : u8 { none, some, all, all_and_saved };
+  /// After that it is `all_and_saved` while their stores can still hand over their chunks, and `everybody` if too few
+  /// stores stay for that.
+  enum class Leavers : u8 { none, some, all, all_and_saved, everybody };
 
   Term term{};
   Kind kind = Kind::goes_on;
   Tick saved_tick = kNoTick;
   /// With `stopped`: the Command::Hold::holder that lifts this stop, and no other.
   u64 stop = 0;
-  /// With `goes_on`. `saved_tick` is then set only with `all_and_saved`.
+  /// With `goes_on`. `saved_tick` is then set only from `all_and_saved` on.
   Leavers leavers = Leavers::none;
 };
 

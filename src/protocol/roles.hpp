@@ -56,6 +56,8 @@ struct CoordinatorOptions {
   u32 always_used_workers = 8;
   /// The log's old entries move from etcd to the stores once there are this many.
   u32 archive_every = 1024;
+  /// If not empty, the run is known to have begun, and this tells the operator why an empty etcd gets no new log.
+  std::string refusal_to_begin;
 };
 
 /// One each for vetting inputs, finding ignitions and planning, so that none of these waits for another.

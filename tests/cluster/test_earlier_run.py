@@ -57,6 +57,7 @@ def test_it_stays_out_and_keeps_its_data(cluster, tmp_path, remembers_its_disk):
     cluster.forget_disks()
     for number in range(3):
         shutil.rmtree(cluster.data(number))
+    (cluster.cluster / "begun").unlink(missing_ok=True)
     saved = run_until_saved(cluster)
     cluster.crash()
     cluster.forget_disks()
@@ -91,6 +92,7 @@ def test_it_does_not_join_while_no_supervisor_can_be_asked(cluster, tmp_path):
     cluster.forget_disks()
     for number in range(3):
         shutil.rmtree(cluster.data(number))
+    (cluster.cluster / "begun").unlink(missing_ok=True)
     run_until_saved(cluster)
     (member,) = listed_processes(cluster.data(2), "etcd")
     command = Path(f"/proc/{member['pid']}/cmdline").read_text().split("\0")[:-1]

@@ -118,7 +118,7 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
       return make_coordinator(scenario, options);
     }
     case Role::store:
-      return make_store({{StoreId{post.id}, address, node},
+      return make_store({{StoreId{post.id}, address, node, is_lasting(StoreId{post.id})},
                          incarnation,
                          coordinators_,
                          post.drive->open(),

@@ -46,6 +46,7 @@ class Cluster {
   std::vector<Post*> staying_workers();
   const Drive& drive_of(StoreId store) const { return *stores_.at(raw(store))->drive; }
   bool is_retired(StoreId store) const { return stores_.at(raw(store))->retired; }
+  bool is_lasting(StoreId store) const { return raw(store) < plan_.stores - plan_.spot_stores; }
   /// The positions beyond this entry that stores have synced as witnesses.
   std::vector<LogPosition> witnessed_beyond(LogIndex index);
 

@@ -20,10 +20,11 @@ int main(int argc, char** argv) try {
   app.add_option("--first", sweep.first_seed, "The first of them")->capture_default_str();
   app.add_option("--jobs", sweep.jobs, "How many at once")->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--most-failures", sweep.most_failures, "Stop after this many")->capture_default_str();
-  // Each of these two gains a rare story in every seed; how many more bugs that finds was not measured. Off, so that a
+  // Each of these gains a rare story in every seed; how many more bugs that finds was not measured. Off, so that a
   // sweep has a mixture. Turn them on after a change to the witnesses, or to large messages (journal/simulator.md).
   app.add_flag("--amnesia", sweep.theme.amnesia, "Turn etcd back in every seed, not just in one of twelve");
   app.add_flag("--large-inputs", sweep.theme.large_inputs, "Give every seed a large input log, on slow links");
+  app.add_flag("--spot-stores", sweep.theme.spot_stores, "Give every seed stores that are not lasting");
   app.add_option("--all-faults-from", sweep.all_faults_from, "From this many seeds on, every kind of fault must fire")
       ->capture_default_str();
   auto* replay = app.add_option("--replay", replayed, "Run this one seed, and print its transcript");

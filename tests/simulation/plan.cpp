@@ -150,6 +150,11 @@ Plan draw_any_plan(Random& random, bool always_amnesia) {
 
 Plan draw_plan(Random& random, Theme theme) {
   Plan plan = draw_any_plan(random, theme.amnesia);
+  // The stories in which etcd goes back choose their minorities among all the stores.
+  if (theme.spot_stores && plan.weather != Weather::amnesia) {
+    plan.spot_stores = random.between(1u, 7u);
+    plan.stores += plan.spot_stores;
+  }
   if (!theme.large_inputs) return plan;
   while (plan.weather == Weather::calm || plan.scenario.model == "life" || plan.scarce_memory_bytes > 0)
     plan = draw_any_plan(random, theme.amnesia);

@@ -27,6 +27,8 @@ struct Plan {
   u32 most_threads = 1;
   u32 stores = 3;
   u32 stores_per_node = 1;
+  /// The last so many of the stores are not lasting.
+  u32 spot_stores = 0;
   u32 coordinators = 2;
   u32 gateways = 1;
   u32 etcd_members = 1;
@@ -51,6 +53,8 @@ struct Theme {
   bool amnesia = false;
   /// Each has faults, and a large input log on links of 100 Mbit/s.
   bool large_inputs = false;
+  /// Each has further stores that are not lasting, and that vanish together.
+  bool spot_stores = false;
 };
 
 Plan draw_plan(Random& random, Theme theme);

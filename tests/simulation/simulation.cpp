@@ -11,6 +11,12 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kPatience = 60s;
 constexpr Duration kLongestCalm = 600s;
 
+std::vector<StoreLocation> witnesses_in(const Books& books) {
+  std::vector<StoreLocation> witnesses;
+  std::ranges::copy_if(books.stores, std::back_inserter(witnesses), &StoreLocation::is_lasting);
+  return witnesses;
+}
+
 }  // namespace
 
 Simulation::Simulation(Plan plan, u64 seed, Timeline::Detail detail)
@@ -79,19 +85,20 @@ std::string Simulation::outstanding() {
 }
 
 bool Simulation::is_halted_for_lost_stores() {
-  const auto& known = referee_.state().books().stores;
-  const std::size_t left =
-      std::ranges::count_if(known, [&](const StoreLocation& store) { return !cluster_.is_retired(store.id); });
+  const std::vector<StoreLocation> known = witnesses_in(referee_.state().books());
+  const auto is_lost = [&](const StoreLocation& store) { return cluster_.is_retired(store.id); };
+  const std::size_t left = known.size() - std::ranges::count_if(known, is_lost);
   const bool enough_left = 2 * left > known.size() || (2 * left == known.size() && left >= kCopies);
   // Nobody can know that a lost store did not have the last copy of a saved chunk.
-  const bool has_cause = !enough_left || (referee_.checkpoint_destroyed && left < known.size());
+  const bool has_cause =
+      !enough_left || (referee_.checkpoint_destroyed && std::ranges::any_of(referee_.state().books().stores, is_lost));
   const gateway::Gateway* gateway = cluster_.posts_of(Role::gateway).front()->gateway;
   return has_cause && gateway != nullptr && gateway->overview().status.reason.find("store") != std::string::npos;
 }
 
 /// The stores cannot confirm the log if most are empty, or if one is gone and too many of the rest have lost power.
 bool Simulation::needs_operators_word() {
-  const auto& known = referee_.state().books().stores;
+  const std::vector<StoreLocation> known = witnesses_in(referee_.state().books());
   std::size_t left = 0;
   std::size_t rebooted = 0;
   std::size_t witnesses = 0;

@@ -73,6 +73,8 @@ Storm::Storm(World& world, Cluster& cluster, Referee& referee, const Plan& plan)
   if (plan.weather == Weather::amnesia)
     world.timeline.at(random_.between(0s, plan.storm / 2),
                       [this] { random_.one_in(2) ? turn_etcd_back() : turn_etcd_and_stores_back(); });
+  if (plan.spot_stores > 0 && plan.weather == Weather::rough)
+    world.timeline.at(random_.between(0s, plan.storm), [this] { take_back_spot_stores(); });
   cluster.slowest_restart = random_.scale(100ms, kLongestFault);
   strike_next();
 }
@@ -454,6 +456,18 @@ bool Storm::destroy_store() {
   store.retired = true;
   store.drive->overwrite({});
   return true;
+}
+
+/// One stays only if other faults have left it with a last copy.
+void Storm::take_back_spot_stores() {
+  for (Post* store : cluster_.posts_of(Role::store)) {
+    if (cluster_.is_lasting(StoreId{store->id})) continue;
+    cut_power(*store);
+    if (!may_lose(*store, {})) continue;
+    world_.timeline.trace(store->process.name(), "is taken back");
+    store->retired = true;
+    store->drive->overwrite({});
+  }
 }
 
 /// The store lives on. Its disk is dead for long enough to be replaced, and then has all its files again.

@@ -85,6 +85,7 @@ class Storm {
   bool damage_file();
   bool swap_disk();
   bool destroy_store();
+  void take_back_spot_stores();
   bool kill_disk();
   bool fail_reads();
   bool remove_store();

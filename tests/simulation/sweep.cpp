@@ -103,8 +103,9 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
     std::istringstream report(read_report(child, status));
     std::string line;
     if (std::getline(report, line); !line.empty()) {
-      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}\n", child.seed, line, program,
-                 sweep.theme.amnesia ? " --amnesia" : "", sweep.theme.large_inputs ? " --large-inputs" : "");
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}\n", child.seed, line, program,
+                 sweep.theme.amnesia ? " --amnesia" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
+                 sweep.theme.spot_stores ? " --spot-stores" : "");
       ++failures;
     }
     std::string name;

@@ -38,6 +38,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/save", operate, {}, post_save},
       {"POST", "/v1/stop", operate, {"keep_pause"}, post_stop},
       {"POST", "/v1/trust-log", operate, {}, post_trust_log},
+      {"POST", "/v1/forget", operate, {"machines", "trust_log"}, post_forget},
       {"POST", "/v1/upgrade", operate, {"build", "ticks", "fingerprint", "force"}, post_upgrade},
       {"GET", "/metrics", read, {}, get_metrics},
       {"GET", "/v1/tiles/{layer}/{z}/{x}/{y}.png", read, {"min_tick"}, get_map_tile},

@@ -16,5 +16,6 @@ Handler get_page, get_script, get_style, get_openapi;
 Handler get_table, get_status, get_model, get_moves, get_slow_ticks, get_trace, get_inputs, get_metrics;
 Handler post_input, post_repartition, post_drain, post_pause, post_resume, post_save, post_stop, post_upgrade;
 Handler post_trust_log;
+Handler post_forget;
 
 }  // namespace tickgrid::http

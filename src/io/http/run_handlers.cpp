@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/split.hpp>
 #include <charconv>
 
 #include "io/host.hpp"
@@ -128,6 +129,16 @@ Task<Response> post_input(Services& services, const Request& request) {
 Task<Response> post_drain(Services& services, const Request& request) {
   return command(services, request,
                  Command::Drain{WorkerId(request.integer("id", 0, std::numeric_limits<u32>::max()))});
+}
+
+Task<Response> post_forget(Services& services, const Request& request) {
+  const auto machines = request.parameters.find("machines");
+  if (machines == request.parameters.end() || machines->second.empty())
+    throw Problem(400, "`machines` must name the machines that are gone, with commas between");
+  Command::Forget forget{.trusts_log = request.choice("trust_log", {"false", "true"}) == "true"};
+  boost::split(forget.machines, machines->second, [](char letter) { return letter == ','; });
+  require_waiting_client(request);
+  return command(services, request, std::move(forget));
 }
 
 Task<Response> post_upgrade(Services& services, const Request& request) {

@@ -29,19 +29,13 @@ struct Testimony {
   }
 };
 
-/// None, if the run could not go on without them. They then count as staying, and help to replace those that are gone.
+/// No lasting one, if the run could not go on without them. They then count as staying, and help to replace those that
+/// are gone.
 std::set<StoreId> find_leavers(const Books& books, const Roll& roll) {
-  std::set<std::string_view> machines;
-  std::size_t staying = 0;
-  for (const StoreLocation& store : books.stores) {
-    if (!roll.is_usable(store) || roll.is_leaving(store.id)) continue;
-    machines.insert(store.machine);
-    ++staying;
-  }
+  const bool enough_stay = do_enough_stores_stay(books, roll);
   std::set<StoreId> leavers;
-  if (machines.size() < kCopies && (machines.size() < kQuorum || 2 * staying <= books.stores.size())) return leavers;
   for (const auto& [id, heard] : roll.stores()) {
-    if (heard.beat.leaving) leavers.insert(id);
+    if (roll.is_leaving(id) && (enough_stay || !heard.beat.location.is_lasting)) leavers.insert(id);
   }
   return leavers;
 }
@@ -55,7 +49,7 @@ std::map<StoreId, Testimony> gather(const Books& books, const Roll& roll, const 
   std::map<std::string_view, std::size_t> machines;
   for (const StoreLocation& location : books.stores) {
     Testimony& store = stores[location.id];
-    store.machine = machines.try_emplace(location.machine, machines.size() + 1).first->second;
+    store.machine = machines.try_emplace(failure_domain(location), machines.size() + 1).first->second;
     if (roll.has_given_up_on(location.id) || roll.has_dead_disk(location.id)) continue;
     store.standing = leavers.contains(location.id) ? Standing::leaving : Standing::staying;
   }
@@ -83,6 +77,8 @@ std::string describe_danger(const Census::Chunk& chunk, Tick tick) {
   const auto unreadable = std::ranges::find(chunk.copies, State::unreadable, &Census::Copy::state);
   if (unreadable != chunk.copies.end())
     return fmt::format("store {} cannot read a chunk of saved tick {}", raw(unreadable->store), tick);
+  if (std::ranges::count_if(chunk.copies, may_be_held) > 1)
+    return fmt::format("a chunk of saved tick {} has only copies that may be lost together", tick);
   if (chunk.machines(may_be_held) > 0)
     return fmt::format("a chunk of saved tick {} has only one copy on the stores that are up", tick);
   std::set<u32> awaited;

@@ -1,7 +1,7 @@
 // Which stores really hold which chunks. The log says only where they belong.
 #pragma once
 
-#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/placement.hpp"
 
 namespace tickgrid {
 
@@ -32,7 +32,7 @@ class Census {
     bool is_fresh = false;
     State state = State::untold;
     Standing standing = Standing::staying;
-    /// Equal for the stores of one machine.
+    /// Equal for the stores of one failure_domain(), so all the machines that are not lasting count as one.
     std::size_t machine = 0;
     /// When it was last held, or had nowhere to come from, or its store was seen to catch up.
     Instant excused_at = kNever;

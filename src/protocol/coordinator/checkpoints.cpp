@@ -36,10 +36,11 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
   std::ranges::sort(known, {}, &StoreLocation::id);
   std::set<std::string_view> staying;
   for (const StoreLocation& store : context.books().stores) {
-    if (roll.is_usable(store) && !roll.is_leaving(store.id)) staying.insert(store.machine);
+    if (store.is_lasting && roll.is_usable(store) && !roll.is_leaving(store.id)) staying.insert(store.machine);
   }
-  if (staying.size() >= kQuorum)
-    std::erase_if(known, [&](const StoreLocation& store) { return roll.is_leaving(store.id); });
+  std::erase_if(known, [&](const StoreLocation& store) {
+    return roll.is_leaving(store.id) && (staying.size() >= kQuorum || !store.is_lasting);
+  });
   const auto unusable =
       std::ranges::stable_partition(known, [&](const StoreLocation& store) { return roll.is_usable(store); });
   std::set<std::string> machines;
@@ -50,22 +51,20 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
   });
 
   Copyset stores;
+  const auto lasting = [&]() -> std::size_t { return std::ranges::count_if(stores, &StoreLocation::is_lasting); };
   const auto fill_up_from = [&](const auto& candidates) {
     for (const StoreLocation& store : candidates) {
-      if (stores.size() < kCopies && on_new_machine(store)) stores.push_back(store);
+      const bool is_wanted = stores.size() < kCopies || (store.is_lasting && lasting() < kQuorum);
+      if (is_wanted && on_new_machine(store)) stores.push_back(store);
     }
   };
   std::copy_if(known.begin(), slow.begin(), std::back_inserter(stores), on_new_machine);
   fill_up_from(slow);
-  if (stores.size() < kQuorum) return {};
+  if (lasting() < kQuorum) return {};
   // A store that is away is listed if there is no other, and fetches its copies when it is back.
   fill_up_from(unusable);
   if (stores.size() <= kCopies) return {stores};
-
-  std::vector<Copyset> copysets((stores.size() + kCopies - 1) / kCopies);
-  for (std::size_t at = 0; at < copysets.size() * kCopies; ++at)
-    copysets[at / kCopies].push_back(stores[(at + rotation) % stores.size()]);
-  return copysets;
+  return spread_copysets(std::move(stores), rotation);
 }
 
 void Checkpoints::restart(Instant now) {

@@ -5,7 +5,7 @@
 
 namespace tickgrid {
 
-/// Sets of three stores on different machines, such that each usable store is in one. None without a quorum.
+/// Sets of three stores in different failure domains, with each usable store in one. None without a lasting quorum.
 /// A store whose machine is in quarantine is used only if there would otherwise be fewer than three, and one that is
 /// leaving only if there would otherwise be no quorum.
 std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation);

@@ -78,8 +78,10 @@ class Coordinator final : public Machine {
 
   /// Without a leader, nobody else can tell the operator why the run has halted.
   void report_obstacle(const Address& gateway) {
-    if (etcd_.obstacle().empty()) return;
-    effects_.send(gateway, Lane::control, CannotLead{etcd_.obstacle(), etcd_.damaged_members()});
+    const std::string& obstacle =
+        std::get<Standby>(role_).refuses_to_begin() ? options_.refusal_to_begin : etcd_.obstacle();
+    if (obstacle.empty()) return;
+    effects_.send(gateway, Lane::control, CannotLead{obstacle, etcd_.damaged_members()});
   }
 
   /// Returns false for a message that should be ignored.

@@ -23,7 +23,7 @@ bool is_held(const Copy& copy) { return copy.state == State::held && copy.standi
 /// The copy is there or can be expected, and will remain.
 bool is_home(const Copy& copy) { return copy.standing == Standing::staying && !copy.is_overdue; }
 
-bool is_lasting(const Copy& copy) { return is_held(copy) && is_home(copy); }
+bool is_settled(const Copy& copy) { return is_held(copy) && is_home(copy); }
 
 }  // namespace
 
@@ -61,7 +61,8 @@ void Custodian::committed(const Entry& entry) {
   const auto* manifest = find_change<Manifest>(entry.books);
   if (std::ranges::any_of(entry.books, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
     revise_keeps(manifest != nullptr ? manifest->order : LogIndex{});
-  if (find_change<Rehome>(entry.books) != nullptr || find_change<Retirement>(entry.books) != nullptr)
+  if (std::exchange(is_changing_witnesses_, false) || find_change<Rehome>(entry.books) != nullptr ||
+      find_change<Retirement>(entry.books) != nullptr)
     rearranged_in_ = entry.index;
 }
 
@@ -119,7 +120,7 @@ void Custodian::propose(Entry& entry, const std::set<StoreId>& receiving) {
     context_.effects.info("rehoming", fmt::format("{} chunks change their stores", rehome.chunks.size()));
     entry.books.emplace_back(std::move(rehome));
   } else if (find_change<StoreLocation>(entry.books) == nullptr) {
-    retire(entry, able, receiving);
+    if (!change_a_witness(entry)) retire(entry, able, receiving);
     dismiss(receiving);
   }
 }
@@ -129,11 +130,29 @@ void Custodian::enlist(Entry& entry) const {
   const std::vector<StoreLocation>& listed = context_.books().stores;
   for (const auto& [id, heard] : context_.roll.stores()) {
     const StoreBeat& beat = heard.beat;
-    if (std::ranges::count(listed, beat.location) > 0) continue;
+    const auto known = std::ranges::find(listed, id, &StoreLocation::id);
+    StoreLocation location = beat.location;
+    if (known != listed.end()) location.is_lasting = known->is_lasting;
+    if (known != listed.end() && *known == location) continue;
     const bool is_fit = context_.roll.is_usable(beat.location) && !beat.leaving;
-    const bool has_moved = std::ranges::count(listed, id, &StoreLocation::id) > 0;
-    if (is_fit || has_moved || is_needed(id)) entry.books.emplace_back(beat.location);
+    if (is_fit || known != listed.end() || is_needed(id)) entry.books.emplace_back(std::move(location));
   }
+}
+
+/// They change one at a time, so that each majority of witnesses overlaps the one before.
+bool Custodian::change_a_witness(Entry& entry) {
+  const Roll& roll = context_.roll;
+  const Books& books = context_.books();
+  const std::size_t able = std::ranges::count_if(
+      books.stores, [&](const StoreLocation& store) { return store.is_lasting && roll.is_usable(store); });
+  const bool can_spare_one = able > kCopies && 2 * (able - 1) >= count_witnesses(books);
+  const auto changed = std::ranges::find_if(books.stores, [&](const StoreLocation& store) {
+    return roll.is_usable(store) && roll.stores().at(store.id).beat.location.is_lasting != store.is_lasting &&
+           (!store.is_lasting || can_spare_one);
+  });
+  is_changing_witnesses_ = changed != books.stores.end() && notary_.is_witnessed(rearranged_in_);
+  if (is_changing_witnesses_) entry.books.emplace_back(roll.stores().at(changed->id).beat.location);
+  return is_changing_witnesses_;
 }
 
 bool Custodian::is_needed(StoreId store) const { return keeps_.contains(store) && needed_stores().contains(store); }
@@ -155,6 +174,7 @@ std::vector<StoreLocation> Custodian::hosts() const {
   std::ranges::copy_if(context_.books().stores, std::back_inserter(found), [&](const StoreLocation& store) {
     return context_.roll.is_usable(store) && !census_.may_leave(store.id);
   });
+  std::ranges::stable_partition(found, &StoreLocation::is_lasting);
   return found;
 }
 
@@ -184,13 +204,14 @@ Rehome Custodian::list_finders() const {
 
 Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
   std::map<StoreId, std::string_view> machine_of;
-  for (const StoreLocation& store : context_.books().stores) machine_of[store.id] = store.machine;
+  for (const StoreLocation& store : context_.books().stores) machine_of[store.id] = failure_domain(store);
 
   const std::size_t left_behind = copies_to_leave_behind(hosts);
+  const std::size_t lasting_hosts = std::ranges::count_if(hosts, &StoreLocation::is_lasting);
   Rehome rehome;
   for (const auto& [name, chunk] : census_.chunks()) {
-    const auto is_surplus = [&, lasting = chunk.machines(is_lasting)](const Copy& copy) {
-      return !is_home(copy) && lasting >= (copy.standing == Standing::leaving ? left_behind : kCopies);
+    const auto is_surplus = [&, settled = chunk.machines(is_settled)](const Copy& copy) {
+      return !is_home(copy) && settled >= (copy.standing == Standing::leaving ? left_behind : kCopies);
     };
     const bool has_surplus = std::ranges::any_of(chunk.copies, is_surplus);
     const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
@@ -203,10 +224,11 @@ Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
       if (!is_surplus(copy)) stores.push_back(copy.store);
     }
     // The chunks of one copyset stay together, and those of different ones go to different stores.
-    const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(hosts.size(), 1);
+    const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(lasting_hosts, 1);
     for (std::size_t tried = 0; tried < hosts.size() && machines.size() < kCopies; ++tried) {
       const StoreLocation& host = hosts[(first + tried) % hosts.size()];
-      if (std::ranges::count(stores, host.id) == 0 && machines.insert(host.machine).second) stores.push_back(host.id);
+      if (std::ranges::count(stores, host.id) == 0 && machines.insert(failure_domain(host)).second)
+        stores.push_back(host.id);
     }
     if (has_surplus || stores.size() != chunk.copies.size()) rehome.chunks.push_back({name, std::move(stores)});
     if (rehome.chunks.size() == kMostRehomedAtOnce) break;
@@ -217,14 +239,15 @@ Rehome Custodian::find_homes(std::span<const StoreLocation> hosts) const {
 /// Two must do if only two machines stay, and their stores are a majority of the witnesses.
 std::size_t Custodian::copies_to_leave_behind(std::span<const StoreLocation> hosts) const {
   std::set<std::string_view> machines;
-  for (const StoreLocation& host : hosts) machines.insert(host.machine);
-  return machines.size() == kQuorum && 2 * hosts.size() > context_.books().stores.size() ? kQuorum : kCopies;
+  for (const StoreLocation& host : hosts) machines.insert(failure_domain(host));
+  const std::size_t witnesses = std::ranges::count_if(hosts, &StoreLocation::is_lasting);
+  return machines.size() == kQuorum && 2 * witnesses > count_witnesses(context_.books()) ? kQuorum : kCopies;
 }
 
 std::set<StoreId> Custodian::needed_stores() const {
   std::set<StoreId> needed;
   for (const auto& [name, chunk] : census_.chunks()) {
-    if (chunk.machines(is_lasting) >= kCopies) continue;
+    if (chunk.machines(is_settled) >= kCopies) continue;
     // An archive that nobody is known to have goes on naming its stores, but does not keep the silent ones witnesses.
     const auto is_missing = [](const Copy& copy) { return copy.state >= State::absent; };
     if (chunk.use == Use::archive && std::ranges::all_of(chunk.copies, is_missing)) continue;
@@ -236,18 +259,20 @@ std::set<StoreId> Custodian::needed_stores() const {
 void Custodian::retire(Entry& entry, std::span<const StoreLocation> hosts, const std::set<StoreId>& receiving) const {
   const Roll& roll = context_.roll;
   std::optional<std::set<StoreId>> needed;
+  std::vector<StoreLocation> lasting;
+  std::ranges::copy_if(hosts, std::back_inserter(lasting), &StoreLocation::is_lasting);
   for (const StoreLocation& store : context_.books().stores) {
     const bool is_silent = roll.has_given_up_on(store.id);
-    // Stores that leave go one at a time, so that each majority of witnesses overlaps the one before.
+    // Witnesses that leave go one at a time, so that each majority of witnesses overlaps the one before.
     const bool may_leave = census_.may_leave(store.id) && notary_.is_witnessed(rearranged_in_);
     if (!is_silent && !roll.has_dead_disk(store.id) && !may_leave) continue;
     if (!is_silent && receiving.contains(store.id)) continue;
-    if (hosts.size() < (may_leave ? copies_to_leave_behind(hosts) : kCopies)) continue;
+    if (store.is_lasting && lasting.size() < (may_leave ? copies_to_leave_behind(lasting) : kCopies)) continue;
     if (!needed) needed = needed_stores();
     if (needed->contains(store.id)) continue;
     context_.effects.warn("store_retired", fmt::format("the run does without store {}", raw(store.id)));
     entry.books.emplace_back(Retirement{store.id});
-    return;
+    if (store.is_lasting) return;
   }
 }
 

@@ -22,10 +22,12 @@ class Custodian {
  private:
   void revise_keeps(LogIndex counted = {});
   void enlist(Entry& entry) const;
+  /// Lists a store anew that has become lasting, or has ceased to be. Returns whether it has done so.
+  bool change_a_witness(Entry& entry);
   bool is_needed(StoreId store) const;
   bool is_being_searched(StoreId store) const;
   bool saved_has_all_copies() const;
-  /// The stores that can be given chunks.
+  /// The stores that can be given chunks, the lasting ones first.
   std::vector<StoreLocation> hosts() const;
   /// Asks each store that a search awaits for none of the chunk's bytes, which makes it check its file.
   void seek_lost_chunks() const;
@@ -46,8 +48,9 @@ class Custodian {
   std::map<StoreId, Keep> keeps_;
   /// The round of the census that has been acted on.
   u64 round_ = 0;
-  /// No later entry has rehomed a chunk or retired a store.
+  /// No later entry has rehomed a chunk, retired a store, or changed whether one is a witness.
   LogIndex rearranged_in_;
+  bool is_changing_witnesses_ = false;
 };
 
 }  // namespace tickgrid

@@ -288,6 +288,7 @@ void Leader::draft(Instant now, Entry& entry) {
   recovery_.propose_impasse(entry);
   inputs_.propose_refusals(entry);
   notary_.propose(entry);
+  for (const StoreId store : stores_to_forget_) entry.books.emplace_back(Retirement{store, true});
   rollback_limit_.propose(entry);
   context_.quarantine.propose(context_.books(), entry);
   intents_.propose(entry, recovery_.may_be_cold());

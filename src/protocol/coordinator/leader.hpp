@@ -47,6 +47,8 @@ class Leader {
     /// It stands once it is known, since the command's own effect may change what a later look would find.
     std::optional<CommandReply> reply;
     bool is_told = false;
+    /// Of a Command::Forget: the entry that is to retire the stores.
+    LogIndex retires_in{};
   };
 
   /// A position that the log contradicts. It may only mean that there is a newer leader, until a later write succeeds.
@@ -87,20 +89,23 @@ class Leader {
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);
-  std::optional<CommandReply> serve(Instant now, u64 number, const Request& request);
+  std::optional<CommandReply> serve(Instant now, u64 number, Request& request);
   /// The tick that a pause or a stop is answered with. Nothing while it is too soon to say.
   std::optional<Tick> tick_to_name(Instant now, const Request& request) const;
   /// Until that is given, the run is not at rest, or the gateway might exit before it.
   bool owes_answer_to_stop() const;
   /// Whether the intent, as it is now, can no longer be lost.
   bool is_intent_witnessed() const;
-  std::optional<CommandReply> trust_log(const Request& request);
+  std::optional<CommandReply> trust_log(const Request& request, const std::set<StoreId>& lost = {});
   /// The operator's word waits for etcd, and says nothing of a disk on which a store has started since.
   void refuse_waiting_trust(StoreId started);
   std::optional<CommandReply> drain(WorkerId worker);
   /// Whether the worker says so, or has been asked to and may not have heard yet.
   bool is_leaving(const WorkerBeat& beat) const;
   std::optional<CommandReply> upgrade(const Command::Upgrade& asked);
+
+  // leader_forget.cpp
+  std::optional<CommandReply> forget(Request& request, const Command::Forget& asked);
 
   // leader_status.cpp
   Status status(Instant now) const;
@@ -150,6 +155,8 @@ class Leader {
   Instant next_review_;
   std::map<std::pair<Address, u64>, Request> requests_;
   std::map<WorkerId, Incarnation> asked_to_leave_;
+  /// The stores that are gone for good, by the requests that have just been served.
+  std::set<StoreId> stores_to_forget_;
   /// The write that the newest request waits for.
   u64 awaited_write_ = 0;
   /// What there was to save when the last worker began to leave.

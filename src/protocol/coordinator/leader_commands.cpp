@@ -71,6 +71,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
 
 void Leader::serve_requests(Instant now) {
   std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
+  stores_to_forget_.clear();
   for (auto& [key, request] : requests_) {
     if (!request.reply) request.reply = serve(now, key.second, request);
     if (!request.reply || request.is_told || context_.log.writes_confirmed() < request.after_write) continue;
@@ -88,7 +89,7 @@ void Leader::answer_again(const Address& gateway) {
   }
 }
 
-std::optional<CommandReply> Leader::serve(Instant now, u64 number, const Request& request) {
+std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& request) {
   using Reply = std::optional<CommandReply>;
   const Tick saved = context_.books().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
@@ -117,6 +118,7 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, const Request
           [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           [&](const Command::TrustLog&) { return trust_log(request); },
+          [&](const Command::Forget& asked) { return forget(request, asked); },
           repartition,
           save,
           [&](Intent intent) { return settle(intent != intents_.intent()); },
@@ -167,18 +169,18 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
   return std::nullopt;
 }
 
-std::optional<CommandReply> Leader::trust_log(const Request& request) {
+std::optional<CommandReply> Leader::trust_log(const Request& request, const std::set<StoreId>& lost) {
   if (credit() == LogCredit::contradicted)
     return CommandReply{.outcome = Outcome::conflict, .detail = "etcd has lost an entry, and no word can replace it"};
   // If etcd is away, the lapse with which it returns would undo the word.
   if (doubt_ || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
-  if (notary_.take_operators_word()) return CommandReply{};
+  if (notary_.take_operators_word(lost)) return CommandReply{};
   return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
 }
 
 void Leader::refuse_waiting_trust(StoreId started) {
   for (auto& [key, request] : requests_) {
-    if (request.reply || !std::holds_alternative<Command::TrustLog>(request.action)) continue;
+    if (request.reply || !vouches_for_log(request.action)) continue;
     request.reply = CommandReply{
         .outcome = Outcome::conflict,
         .detail = fmt::format("store {} has started meanwhile; see /v1/status, and check its disk", raw(started))};

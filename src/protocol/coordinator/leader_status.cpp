@@ -104,7 +104,8 @@ Ending::Leavers Leader::leavers() const {
     return std::ranges::any_of(context_.roll.workers(), leaves) ? some : none;
   }
   const bool is_saved = parting_tick_ && context_.books().witnessed.saved_tick >= *parting_tick_;
-  return is_saved && context_.saved_is_held() ? all_and_saved : all;
+  if (!is_saved || !context_.saved_is_held()) return all;
+  return do_enough_stores_stay(context_.books(), context_.roll) ? all_and_saved : everybody;
 }
 
 std::optional<Ending> Leader::ending(Instant now) const {
@@ -115,7 +116,7 @@ std::optional<Ending> Leader::ending(Instant now) const {
   const bool is_finished = saved >= context_.last_tick() && !context_.awaits_upgrade() && !context_.ends_too_soon();
   if (!is_finished && books.intent != Intent::stop) {
     const Ending::Leavers who = leavers();
-    return Ending{.term = term, .saved_tick = who == Ending::Leavers::all_and_saved ? saved : kNoTick, .leavers = who};
+    return Ending{.term = term, .saved_tick = who >= Ending::Leavers::all_and_saved ? saved : kNoTick, .leavers = who};
   }
   if (!context_.saved_is_held()) return std::nullopt;
   // A stop comes first, since it also ends the machines that stay after the last tick.
@@ -150,6 +151,10 @@ std::string Leader::describe_health() const {
   if (health_.too_small) {
     return fmt::format("the cluster is too small to keep the pace: it needs {} cores, and is stepping on {}",
                        health_.threads_needed, health_.threads);
+  }
+  if (checkpoints_.arrears(reviewed_at_) > context_.options.checkpoint_every) {
+    const std::string shortage = describe_lasting_shortage(context_.books(), context_.roll);
+    if (!shortage.empty()) return "the saving is late" + shortage;
   }
   const std::vector<SlowMachine> slow = context_.quarantine.list();
   if (slow.empty()) return sealer_.is_trying() ? kNearlyFull : "";
@@ -209,7 +214,8 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
                         "(if none was restored, run `tickgrid trust-log`); waiting for store {}",
                         fmt::join(awaited, ", "))};
   }
-  if (!notary_.has_witnesses() || !stores_have_quorum()) return {cold ? starting : halted, kTooFewStores};
+  if (!notary_.has_witnesses() || !stores_have_quorum())
+    return {cold ? starting : halted, kTooFewStores + describe_lasting_shortage(context_.books(), context_.roll)};
   if (!recovery_.cause().empty()) {
     if (rollback_limit_.halts(now) && !cold) return {halted, rollback_limit_.describe()};
     const Recovery::Obstacle& obstacle = recovery_.obstacle();
@@ -247,6 +253,7 @@ std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
   std::string trouble = checkpoints_.trouble(now);
   const bool begins = publisher_.tick() < schedule.generation_first_tick();
   if (trouble.empty()) return {running, stall_or(begins ? beginning : describe_health())};
+  trouble += describe_lasting_shortage(context_.books(), context_.roll);
   return {publisher_.tick() == context_.rest_tick() && schedule.horizon() >= seal_limit() ? halted : running,
           std::move(trouble)};
 }

@@ -19,8 +19,10 @@ constexpr Duration kCallAgainAfter = 2s;
 /// If the stores hear no coordinator, the lead changes hands this often.
 constexpr Duration kLongestRollCall = 10s;
 
+/// Of the witnesses. What the other stores have seen can contradict a log, but not confirm one.
 std::size_t count_stores(const LeaderContext& context, auto&& counts) {
-  return std::ranges::count_if(context.books().stores, counts);
+  return std::ranges::count_if(context.books().stores,
+                               [&](const StoreLocation& store) { return store.is_lasting && counts(store); });
 }
 
 bool has_witnessed(const LeaderContext& context, StoreId store, LogIndex index) {
@@ -79,8 +81,8 @@ std::size_t Notary::count_answers(LogIndex witnessed) const {
   });
 }
 
-bool Notary::take_operators_word() {
-  if (trusts_log() || !hears_enough()) return trusted_;
+bool Notary::take_operators_word(const std::set<StoreId>& lost) {
+  if (trusts_log() || !hears_enough(lost)) return trusted_;
   context_.effects.warn("log_trusted", "the stores cannot confirm the log, and the operator has vouched for it");
   trust();
   return true;
@@ -92,14 +94,18 @@ void Notary::trust() {
   if (!claims_.empty()) call_witnesses();
 }
 
-bool Notary::hears_enough() const {
+bool Notary::hears_enough(const std::set<StoreId>& lost) const {
   // The log may have gone back to before it listed any store.
-  const auto lives = [&](const auto& answer) { return answer_of(answer.first) != nullptr; };
+  const auto lives = [&](const auto& answer) {
+    const StoreBeat* beat = answer_of(answer.first);
+    return beat != nullptr && beat->location.is_lasting;
+  };
   if (std::cmp_less(std::ranges::count_if(answered_, lives), kQuorum)) return false;
-  const std::size_t all = context_.books().stores.size();
+  const std::size_t all = count_stores(context_, [&](const StoreLocation& store) { return !lost.contains(store.id); });
   const std::size_t heard = count_answers();
-  const std::size_t gone =
-      count_stores(context_, [&](const StoreLocation& store) { return context_.roll.has_given_up_on(store.id); });
+  const std::size_t gone = count_stores(context_, [&](const StoreLocation& store) {
+    return context_.roll.has_given_up_on(store.id) && !lost.contains(store.id);
+  });
   // A store with an empty disk has witnessed nothing, and counts only if there is nobody left to wait for. So does a
   // half, which still shares a store with every majority, if it is large enough to carry on.
   const bool enough = all == 0 || 2 * heard > all || (2 * heard == all && heard >= kCopies);
@@ -109,7 +115,7 @@ bool Notary::hears_enough() const {
 /// Any minority of the disks may have gone back together with etcd. Without them, those that are heard must still share
 /// a store with every majority.
 bool Notary::allows_for_old_disks() const {
-  const std::size_t all = context_.books().stores.size();
+  const std::size_t all = count_witnesses(context_.books());
   const std::size_t heard = count_answers();
   if (heard == all) return true;
   const std::size_t may_be_old = count_stores(context_, [&](const StoreLocation& store) {
@@ -121,38 +127,38 @@ bool Notary::allows_for_old_disks() const {
 
 /// An empty store agrees with any log, even another run's. The rest must share a store with every majority.
 bool Notary::has_evidence() const {
-  return !was_ever_witnessed(context_.books()) || 2 * count_answers(LogIndex{1}) >= context_.books().stores.size();
+  return !was_ever_witnessed(context_.books()) || 2 * count_answers(LogIndex{1}) >= count_witnesses(context_.books());
 }
 
 bool Notary::finds_stores_empty() const {
   const std::size_t empty = count_answers() - count_answers(LogIndex{1});
-  return !trusted_ && hears_enough() && !has_evidence() && 2 * empty > context_.books().stores.size();
+  return !trusted_ && hears_enough() && !has_evidence() && 2 * empty > count_witnesses(context_.books());
 }
 
 std::vector<u32> Notary::stores_awaited() const {
   std::vector<u32> ids;
   if (trusted_ || !hears_enough()) return ids;
   for (const StoreLocation& store : context_.books().stores) {
-    if (answer_of(store.id) == nullptr) ids.push_back(raw(store.id));
+    if (store.is_lasting && answer_of(store.id) == nullptr) ids.push_back(raw(store.id));
   }
   return ids;
 }
 
 bool Notary::has_witnesses() const {
   const auto usable = [&](const StoreLocation& store) { return context_.roll.is_usable(store); };
-  return trusted_ && 2 * count_stores(context_, usable) > context_.books().stores.size();
+  return trusted_ && 2 * count_stores(context_, usable) > count_witnesses(context_.books());
 }
 
 bool Notary::is_witnessed(LogIndex index) const {
   const auto is_witness = [&](const StoreLocation& store) { return has_witnessed(context_, store.id, index); };
-  return 2 * count_stores(context_, is_witness) > context_.books().stores.size();
+  return 2 * count_stores(context_, is_witness) > count_witnesses(context_.books());
 }
 
 std::vector<u32> Notary::stores_behind() const {
   std::vector<u32> ids;
   if (claims_.empty()) return ids;
   for (const StoreLocation& store : context_.books().stores) {
-    if (!has_witnessed(context_, store.id, claims_.front().entry)) ids.push_back(raw(store.id));
+    if (store.is_lasting && !has_witnessed(context_, store.id, claims_.front().entry)) ids.push_back(raw(store.id));
   }
   return ids;
 }
@@ -171,7 +177,7 @@ bool Notary::keeps_waiting(Instant now, const StoreBeat& beat) {
   const auto is_up = [&](const StoreLocation& store) {
     return roll.contains(store.id) && roll.at(store.id).beat_at >= since;
   };
-  if (2 * count_stores(context_, is_up) <= context_.books().stores.size()) return true;
+  if (2 * count_stores(context_, is_up) <= count_witnesses(context_.books())) return true;
   waiting_since_.erase(beat.location.id);
   return false;
 }
@@ -251,7 +257,8 @@ void Notary::hold_back_new_stores(Entry& entry) const {
   const std::size_t able = count_stores(context_, [&](const StoreLocation& store) {
     return roll.contains(store.id) && roll.at(store.id).beat.trouble.empty();
   });
-  const bool is_open = (listed.size() < kCopies && !context_.begun()) || 2 * able > listed.size();
+  const std::size_t all = count_witnesses(context_.books());
+  const bool is_open = (all < kCopies && !context_.begun()) || 2 * able > all;
   std::erase_if(entry.books, [&](const BookChange& change) {
     // Nor do they count among the three that may carry on without the rest.
     if (std::holds_alternative<Retirement>(change)) return !is_open && able < kCopies;

@@ -4,8 +4,9 @@
 
 namespace tickgrid {
 
-/// Has the stores witness the log. If etcd loses an entry that a majority of them has synced, the next leader notices
-/// and halts. The loss of any later one may go unseen, so the run relies only on what the books list as Witnessed.
+/// Has the lasting stores witness the log. If etcd loses an entry that most of them have synced, the next leader
+/// notices and halts. The loss of any later one may go unseen, so the run relies only on what the books list as
+/// Witnessed.
 class Notary {
  public:
   Notary(const LeaderContext& context, Instant now);
@@ -25,8 +26,9 @@ class Notary {
   bool awaits_answers(Instant now) const;
   /// Whether most of the stores that it hears do not answer, so that what it sends does not seem to arrive.
   bool is_unheard() const;
-  /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few.
-  bool take_operators_word();
+  /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few,
+  /// among those that the operator has not declared `lost`.
+  bool take_operators_word(const std::set<StoreId>& lost = {});
   /// Whether the log is trusted, and enough stores are up to witness more of it.
   bool has_witnesses() const;
   /// Whether a majority of the stores has synced a position at or after this entry.
@@ -72,7 +74,7 @@ class Notary {
   const StoreBeat* answer_of(StoreId store) const;
   /// How many of the listed stores have answered, and have witnessed this entry.
   std::size_t count_answers(LogIndex witnessed = {}) const;
-  bool hears_enough() const;
+  bool hears_enough(const std::set<StoreId>& lost = {}) const;
   bool allows_for_old_disks() const;
   bool has_evidence() const;
   void trust();

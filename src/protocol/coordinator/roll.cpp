@@ -11,18 +11,22 @@ constexpr Duration kLongestHearsay = 5s;
 constexpr Duration kLongBacklog = 2500ms;
 /// Long enough for a restart; the next checkpoint makes new copies anyway.
 constexpr Duration kGiveUpOnStoreAfter = 20s;
+/// When a scheduler stops every machine, their signals come within about this time of each other.
+constexpr Duration kSignalSpread = 2s;
 constexpr u32 kWeightOfWitness = 1 << 20;
 
 }  // namespace
 
 void Roll::pass_time(Instant now) {
-  if (!began_) began_ = now_ = next_sweep_ = last_arrival_ = now;
+  if (!began_) began_ = now_ = next_sweep_ = last_arrival_ = all_stores_stayed_at_ = now;
   if (now - now_ > 2 * kBeatEvery) forgive(now - now_);
   now_ = now;
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepEvery;
   strike_off_the_dead();
   update_message_share();
+  const auto leaves = [](const auto& store) { return store.second.beat.leaving; };
+  if (std::ranges::none_of(stores_, leaves)) all_stores_stayed_at_ = now;
   const auto lately = [&](const auto& store) { return now_ - store.second.at < kLately; };
   if (std::cmp_less(std::ranges::count_if(stores_, lately), kQuorum)) began_ = now;
 }
@@ -125,8 +129,14 @@ u64 Roll::capacity_bytes() const {
 
 bool Roll::is_usable(const StoreLocation& store) const {
   const auto known = stores_.find(store.id);
-  return known != stores_.end() && known->second.beat.location == store && known->second.beat.trouble.empty() &&
+  if (known == stores_.end()) return false;
+  const StoreBeat& beat = known->second.beat;
+  return beat.location.address == store.address && beat.location.machine == store.machine && beat.trouble.empty() &&
          !has_dead_disk(store.id);
+}
+
+bool Roll::is_leaving(StoreId store) const {
+  return stores_.contains(store) && stores_.at(store).beat.leaving && now_ - all_stores_stayed_at_ >= kSignalSpread;
 }
 
 bool Roll::is_prompt(StoreId store) const {

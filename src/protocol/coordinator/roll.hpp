@@ -58,7 +58,8 @@ class Roll {
 
   /// Alive, at this address, and able to write.
   bool is_usable(const StoreLocation& store) const;
-  bool is_leaving(StoreId store) const { return stores_.contains(store) && stores_.at(store).beat.leaving; }
+  /// It is false for a moment after the first store has asked, since all the others may be about to ask too.
+  bool is_leaving(StoreId store) const;
   /// Whether the store is up and its disk keeps up, so that a worker which it does not answer has a bad link.
   bool is_prompt(StoreId store) const;
   /// Whether the store has been silent for so long that the run carries on without it.
@@ -91,6 +92,7 @@ class Roll {
   Instant now_;
   Instant next_sweep_;
   Instant last_arrival_;
+  Instant all_stores_stayed_at_;
   std::optional<double> message_share_;
   std::map<WorkerId, Heard<WorkerBeat>> workers_;
   std::map<StoreId, Heard<StoreBeat>> stores_;

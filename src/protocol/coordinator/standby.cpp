@@ -86,6 +86,9 @@ Head Standby::first_head() const {
 }
 
 void Standby::consider(Instant now, const std::optional<std::string>& seen) {
+  const bool did_refuse = std::exchange(refuses_to_begin_, !seen && !options_.refusal_to_begin.empty());
+  if (refuses_to_begin_ && !did_refuse) effects_.error("log_is_gone", options_.refusal_to_begin);
+  if (refuses_to_begin_) return;
   const Head head = seen ? decode_head(*seen).value() : first_head();
   if (head.scenario != scenario_)
     throw UserError("etcd holds a run of another scenario; use that one, or a new cluster");

@@ -18,6 +18,8 @@ class Standby {
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
   std::optional<StoredLog> handle(Instant now, const TransactionResult& result);
+  /// Whether etcd is empty, although the run is known to have begun.
+  bool refuses_to_begin() const { return refuses_to_begin_; }
 
  private:
   /// Counts polls as well as time, so that a stall of etcd, or of this process, is not held against the leader.
@@ -51,6 +53,7 @@ class Standby {
   Grievance deaf_;
   /// A large log is read before it is claimed, since a claimant that was still reading would be taken for dead.
   bool reading_ = false;
+  bool refuses_to_begin_ = false;
   u32 reads_ = 0;
   /// What was read, and the head that it leads to.
   std::shared_ptr<const LogCopy> copy_;

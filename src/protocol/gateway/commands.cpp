@@ -16,7 +16,7 @@ Refusal::Kind kind_of(CommandReply::Outcome outcome) {
 }
 
 /// A repetition of the operator's word might reach a later leader, which may have read another log.
-bool is_sent_once(const Command::Action& action) { return std::holds_alternative<Command::TrustLog>(action); }
+bool is_sent_once(const Command::Action& action) { return vouches_for_log(action); }
 
 bool shows(const RunState& log, const Command::Action& action, Done done) {
   if (const auto* input = std::get_if<Command::AddInput>(&action)) {

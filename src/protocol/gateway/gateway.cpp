@@ -192,7 +192,7 @@ void Gateway::ask(Instant now, RequestId request, Request what) {
   if (is_contradicted()) {
     // No repetition can make up for a lost entry, so the operator's word gets a refusal that is final.
     const auto* action = std::get_if<Command::Action>(&what);
-    const bool is_final = action != nullptr && std::holds_alternative<Command::TrustLog>(*action);
+    const bool is_final = action != nullptr && vouches_for_log(*action);
     const Refusal::Kind kind = is_final ? Refusal::Kind::conflict : Refusal::Kind::unavailable;
     return answers_.push_back({{request}, Refusal{kind, trouble()}});
   }

@@ -168,6 +168,7 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
   }
   if (wanted.untried.empty()) {
     wanted.due = now + kBetweenRounds;
+    if (wanted.ref.stores.empty()) wanted.stuck = wanted.lost = true;
     return;
   }
   const auto rank = [&](StoreId id) {

@@ -54,6 +54,8 @@ void CopiesChecker::check_counts(const ChunkRef& chunk) const {
   const std::size_t copies = std::ranges::count_if(
       chunk.stores, [&](StoreId store) { return synced != synced_.end() && synced->second.contains(store); });
   demand(copies >= kQuorum, "saved", "{} counts with {} durable copies", file, copies);
+  const auto lasts = [&](StoreId store) { return cluster_.is_lasting(store); };
+  demand(std::ranges::any_of(synced->second, lasts), "saved", "{} counts with no copy on a lasting store", file);
 }
 
 void CopiesChecker::note_witness(StoreId store) {
@@ -62,7 +64,8 @@ void CopiesChecker::note_witness(StoreId store) {
 }
 
 void CopiesChecker::check_witnessed(LogIndex entry, std::size_t stores) const {
-  const std::size_t witnesses = std::ranges::count_if(witnessed_, [&](const auto& one) { return one.second >= entry; });
+  const std::size_t witnesses = std::ranges::count_if(
+      witnessed_, [&](const auto& one) { return one.second >= entry && cluster_.is_lasting(one.first); });
   demand(2 * witnesses > stores, "inputs", "an input in entry {} is acknowledged with {} witnesses among {} stores",
          raw(entry), witnesses, stores);
 }

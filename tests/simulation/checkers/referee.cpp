@@ -1,6 +1,7 @@
 #include "checkers/referee.hpp"
 
 #include "checkers/promise.hpp"
+#include "protocol/coordinator/placement.hpp"
 #include "world/describe.hpp"
 
 namespace tickgrid::sim {
@@ -42,7 +43,7 @@ void Referee::see_acknowledged(const Input& input) {
   if (!log()) return;
   log_.check_acknowledged(input);
   const auto [entry, stores] = logged_.at(input.key);
-  copies_.check_witnessed(entry, std::min(stores, state().books().stores.size()));
+  copies_.check_witnessed(entry, std::min(stores, count_witnesses(state().books())));
 }
 
 void Referee::see_called_saved(Tick tick) {
@@ -137,7 +138,7 @@ void Referee::see_entry(const Entry& entry, bool writer_lives) {
   }
   for (const ScheduleChange& change : entry.schedule) {
     if (const auto* input = std::get_if<Input>(&change))
-      logged_[input->key] = {entry.index, state().books().stores.size()};
+      logged_[input->key] = {entry.index, count_witnesses(state().books())};
   }
   const bool restarts = std::ranges::any_of(
       entry.schedule, [](const ScheduleChange& change) { return std::holds_alternative<Restart>(change); });

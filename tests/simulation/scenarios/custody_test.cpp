@@ -15,6 +15,7 @@ class Custody : public testing::Test {
     plan.weather = Weather::rough;
     plan.stores = stores;
     plan.stores_per_node = stores_per_node;
+    plan.spot_stores = spot_stores;
     plan.run.archive_every = 41;  // odd, so that archives go to different copysets
     simulation_.emplace(std::move(plan), 1, Timeline::Detail::none);
     stores_ = cluster().posts_of(Role::store);
@@ -114,6 +115,18 @@ class Custody : public testing::Test {
     EXPECT_TRUE(within(30s, [&] { return status().tick > resting_tick; })) << status().reason;
   }
 
+  void restart_everything() {
+    for (const Role role : {Role::coordinator, Role::store, Role::worker})
+      for (Post* post : cluster().posts_of(role)) post->process.kill();
+  }
+
+  /// As an edit of the cluster file does, or an upgrade from a build to which every machine was lasting.
+  void restart_with_spot_stores(u32 count) {
+    simulation_->plan().spot_stores = count;
+    restart_everything();
+  }
+
+  u32 spot_stores = 0;
   Tick resting_tick = kNoTick;
   bool answered = false;
 
@@ -348,6 +361,102 @@ TEST_F(Custody, ALostArchiveDoesNotKeepItsStoresFromBeingRetired) {
   EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 4; }));
   EXPECT_EQ(books().archives.front().chunk.stores, archive.stores) << "one of them may come back with it";
   EXPECT_GE(status().missing_copies, kCopies);
+}
+
+TEST_F(Custody, AllStoresThatAreNotLastingMayVanishTogether) {
+  spot_stores = 6;
+  start(9);
+  for (u32 id = 3; id < 9; ++id) destroy(StoreId{id});
+  EXPECT_EQ(fewest_copies(), kQuorum);
+  restart_everything();
+  pass(5s);
+  expect_to_go_on();
+  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 3 && fewest_copies() == kCopies; }));
+  EXPECT_EQ(status().given_up_tick, kNoTick);
+}
+
+TEST_F(Custody, ALostLastingCopyIsMadeAgainOnALastingStore) {
+  spot_stores = 6;
+  start(9);
+  destroy(StoreId{0});
+  pass(40s);
+  EXPECT_TRUE(is_listed(StoreId{0})) << "two witnesses are too few to carry on for good";
+  for (u32 id = 3; id < 9; ++id) destroy(StoreId{id});
+  EXPECT_EQ(fewest_copies(), kQuorum);
+}
+
+TEST_F(Custody, OtherStoresDoNotStandInForTheLastingOnes) {
+  spot_stores = 6;
+  start(9);
+  for (const u32 away : {0U, 1U}) store(StoreId{away}).process.pause(30s);
+  pass(10s);
+  EXPECT_THAT(status().reason, testing::HasSubstr("the lasting machines are too few"));
+}
+
+TEST_F(Custody, StoresThatCeaseToBeLastingAreSoonNotNeeded) {
+  start(9);
+  restart_with_spot_stores(6);
+  pass(15s);
+  for (u32 id = 3; id < 9; ++id) destroy(StoreId{id});
+  EXPECT_EQ(fewest_copies(), kQuorum);
+  restart_everything();
+  pass(5s);
+  expect_to_go_on();
+}
+
+TEST_F(Custody, StoresThatBecomeLastingLetTheOthersLeave) {
+  spot_stores = 3;
+  start(6);
+  restart_with_spot_stores(0);
+  pass(10s);
+  for (u32 id = 0; id < 3; ++id) drain_and_remove(StoreId{id});
+  EXPECT_EQ(fewest_copies(), kCopies);
+}
+
+TEST_F(Custody, StoresThatAllBeginToLeaveWithinAMomentStayWitnesses) {
+  start(4);
+  for (u32 id = 0; id < 4; ++id) {
+    store(StoreId{id}).process.deliver(Terminate{.for_good = true});
+    if (id == 0) pass(1500ms);
+  }
+  pass(20s);
+  EXPECT_EQ(books().stores.size(), 4U);
+}
+
+TEST_F(Custody, NobodyWaitsForAChunkFromMachinesThatAreGoneForGood) {
+  start(7);
+  excuse_lost_checkpoint();
+  Command::Forget forget;
+  for (const StoreId holder : saved_chunk().stores) {
+    destroy(holder);
+    forget.machines.push_back(fmt::format("node{}", raw(holder)));
+  }
+  roll_back();
+  pass(40s);
+  ASSERT_EQ(status().given_up_tick, kNoTick);
+  command(forget);
+  EXPECT_TRUE(within(10s, [&] { return answered && status().given_up_tick == resting_tick; })) << status().reason;
+}
+
+TEST_F(Custody, AMachineThatIsUpIsNotForgotten) {
+  start(4);
+  command(Command::Forget{{"node3"}});
+  ASSERT_TRUE(within(5s, [&] { return answered; }));
+  EXPECT_TRUE(is_listed(StoreId{3}));
+}
+
+TEST_F(Custody, MostWitnessesAreForgottenOnlyWithTheOperatorsWordForTheLog) {
+  start(5);
+  excuse_lost_checkpoint();
+  for (u32 id = 2; id < 5; ++id) destroy(StoreId{id});
+  restart_everything();
+  pass(30s);
+  for (const bool trusts_log : {false, true}) {
+    command(Command::Forget{{"node2", "node3", "node4"}, trusts_log});
+    ASSERT_TRUE(within(5s, [&] { return answered; }));
+    EXPECT_EQ(books().stores.size(), trusts_log ? 2U : 5U);
+  }
+  expect_to_go_on();
 }
 
 }  // namespace

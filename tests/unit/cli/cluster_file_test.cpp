@@ -35,6 +35,16 @@ TEST(ClusterFile, ReadsWhatItWrites) {
   EXPECT_EQ(read.etcd_credentials(), "/etc/tickgrid/odd \"folder\"");
 }
 
+TEST(ClusterFile, ItsOwnMachinesAreLastingUnlessItNamesOthers) {
+  ClusterFile cluster = ClusterFile::parse("cluster.toml", example().text());
+  EXPECT_TRUE(cluster.is_lasting("a"));
+  EXPECT_FALSE(cluster.is_lasting("later"));
+  cluster.lasting = {"b", "10.0.0.4", "later"};
+  cluster = ClusterFile::parse("cluster.toml", cluster.text());
+  EXPECT_FALSE(cluster.is_lasting("a"));
+  EXPECT_TRUE(cluster.is_lasting("later"));
+}
+
 TEST(ClusterFile, NamesTheKeyOfAMistake) {
   const auto expect_refused = [](const std::string& good, const std::string& bad, const char* key) {
     std::string text = example().text();
@@ -45,6 +55,7 @@ TEST(ClusterFile, NamesTheKeyOfAMistake) {
   expect_refused("gateways = [\"a\"]", "gateways = [\"z\"]", "machines.gateways[0]");
   expect_refused("no_store = []", "no_store = [\"a\", \"b\"]", "machines.all");
   expect_refused("etcd = []", "etcd = [\"a\"]", "machines.etcd");
+  expect_refused("# lasting = []", "lasting = [\"a\", \"b\"]", "machines.lasting");
   expect_refused("300MiB", "3MiB", "run.worker_memory");
   expect_refused("ticks = 12", "tics = 12", "run.tics");
   expect_refused("etcd.example:2379", "http://etcd.example:2379", "external_etcd.endpoints[0]");
