@@ -460,6 +460,7 @@ bool Storm::destroy_store() {
 
 /// One stays only if other faults have left it with a last copy.
 void Storm::take_back_spot_stores() {
+  if (!raging()) return;
   for (Post* store : cluster_.posts_of(Role::store)) {
     if (cluster_.is_lasting(StoreId{store->id})) continue;
     cut_power(*store);
