@@ -14,13 +14,21 @@ bool is_there(const Path& mark) {
 
 }  // namespace
 
-void write_begun_mark(const Path& mark, const Notify& notify) try {
+void write_begun_mark(const Path& mark, const std::string& run, const Notify& notify) try {
   if (is_there(mark)) return;
-  replace_file(mark, "This run has begun. While this file is here, it does not begin again on empty disks.\n",
-               Keeping::durable);
+  replace_file(mark, run, Keeping::durable);
 } catch (const UserError& error) {
   // In a shared folder, another machine may have been writing it too.
   if (!is_there(mark)) notify(fmt::format("cannot note that the run has begun: {}", error.what()));
+}
+
+void refuse_mark_of_other_run(const Path& mark, const std::string& run) {
+  const std::string begun = read_file(mark).value_or("");
+  if (begun.empty() || run.empty() || begun == run) return;
+  throw UserError(
+      fmt::format("{}: run {} had begun here, but the cluster has begun again at tick 0, as run {}; stop it and bring "
+                  "back the disks, or delete this file to join the new run",
+                  mark.string(), begun, run));
 }
 
 std::string refusal_to_begin(std::span<const Path> marks) {
@@ -31,7 +39,7 @@ std::string refusal_to_begin(std::span<const Path> marks) {
   if (found.empty()) return {};
   return fmt::format(
       "etcd has lost the whole log of a run that had begun; bring back its disks. To begin again at tick 0 and without "
-      "its inputs, delete {} and start again",
+      "its inputs, delete {} on every machine, and start again",
       fmt::join(found, " and "));
 }
 

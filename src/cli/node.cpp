@@ -79,8 +79,9 @@ class Node {
 
   void note_that_run_has_begun() {
     if (std::exchange(has_begun_, true)) return;
+    for (const Path& mark : roles_.begun_marks()) refuse_mark_of_other_run(mark, status_.run);
     for (const Path& mark : roles_.begun_marks())
-      write_begun_mark(mark, [this](const std::string& text) { display_.notify(text); });
+      write_begun_mark(mark, status_.run, [this](const std::string& text) { display_.notify(text); });
   }
 
   /// A gateway that hears no leader knows less than this machine's roles may have heard.

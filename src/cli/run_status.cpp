@@ -60,7 +60,8 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .missing_copies = member<u64>(root, "missing_copies"),
                    .saved_tick_is_held = member(root, "saved_tick_is_held", true),
                    .given_up_tick = member(root, "given_up_tick", kNoTick),
-                   .everyone_is_leaving = member<bool>(root, "everyone_is_leaving")};
+                   .everyone_is_leaving = member<bool>(root, "everyone_is_leaving"),
+                   .run = member<std::string>(root, "run")};
   if (const Tick highest = member(root, "tick", kNoTick); highest != kNoTick) status.highest_tick = highest;
   if (!root.at("leader").is_null()) status.leader = member<u32>(root, "leader");
   if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {

@@ -52,6 +52,8 @@ struct RunStatus {
   bool saved_tick_is_held = true;
   Tick given_up_tick = kNoTick;
   bool everyone_is_leaving = false;
+  /// The id that was drawn when the run was founded.
+  std::string run;
   std::optional<PendingUpgrade> upgrade;
   std::vector<WorkerStatus> workers;
 

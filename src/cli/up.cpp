@@ -68,7 +68,7 @@ class Up {
     status_.last_tick = last_tick_;
     display_.show(status_);
     if (status_.generation > 0 && !std::exchange(has_begun_, true))
-      write_begun_mark(begun_mark_in(up_.dir), [this](const std::string& text) { display_.notify(text); });
+      write_begun_mark(begun_mark_in(up_.dir), status_.run, [this](const std::string& text) { display_.notify(text); });
     return status.has_value();
   }
 

@@ -140,9 +140,14 @@ def test_a_cluster_does_not_begin_again_on_empty_disks(machines, endless):
     assert status["tick"] is None and str(cluster.cluster / "begun") in status["reason"]
     eventually("the node to say so", lambda: "had begun" in cluster.said(0))
     cluster.crash()
-    (cluster.cluster / "begun").unlink()
+
+    # The coordinators no longer know of it, but another machine does.
+    cluster.data(3).mkdir(mode=0o700)
+    (cluster.cluster / "begun").rename(cluster.data(3) / "begun")
     cluster.start(*LISTED)
     cluster.await_tick(0)
+    cluster.start(3)
+    assert cluster.nodes[3].wait(PATIENCE_S) == 2 and "has begun again" in cluster.said(3)
 
 
 def test_up_does_not_begin_again_on_empty_disks(tmp_path):
