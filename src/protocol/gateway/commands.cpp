@@ -17,7 +17,7 @@ Refusal::Kind kind_of(CommandReply::Outcome outcome) {
 }
 
 /// A repetition of the operator's word might reach a later leader, which may have read another log.
-bool is_sent_once(const Command::Action& action) { return std::holds_alternative<Command::TrustLog>(action); }
+bool is_sent_once(const Command::Action& action) { return vouches_for_log(action); }
 
 /// Such a stop waits only for its last tick, and to repeat it can do no harm.
 bool is_obeyed_stop(const Books& books, u64 number) {
