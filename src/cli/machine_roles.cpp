@@ -263,7 +263,7 @@ void MachineRoles::start_etcd(u32 seat) {
                          .run = run_,
                          .cluster = cluster_.name,
                          .prefix = cluster_.etcd_options().prefix,
-                         .listen_peer_url = scheme + listen(Port::etcd_peer),
+                         .listen_peer_url = cluster_.insecure ? "unix://peers:0" : "unixs://peers:0",
                          .listen_client_url = scheme + listen(Port::etcd_client),
                          .listen_beacon = listen(Port::etcd_beacon),
                          .listen_metrics_url = "unix://metrics:0",
@@ -282,11 +282,10 @@ void MachineRoles::start_etcd(u32 seat) {
   // etcd has no bound on what strangers may cost it, and even loopback is open to the machine's other users.
   if (options.credentials) {
     options.listen_client_url = "unixs://clients:0";
-    options.listen_peer_url = "unixs://peers:0";
     etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
-    etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials,
-                             RequestGuard{kRequestToReplaceLog, [options] { return may_log_be_replaced(options); }});
   }
+  etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", options.credentials,
+                           RequestGuard{kRequestToReplaceLog, [options] { return may_log_be_replaced(options); }});
   if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
     options.dialler_url = etcd_dialler_.emplace(options.credentials, parse_address(listen(Port::etcd_peer)).port).url();
   etcd_metrics_relay_.emplace(metrics(Port::etcd_client), data_.sockets() / "metrics:0");

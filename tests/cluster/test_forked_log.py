@@ -156,8 +156,12 @@ def test_the_newest_log_outlasts_an_old_quorum_that_it_meets_after_a_pause(machi
     meet_an_old_quorum_after_a_pause(start_three(machines, tmp_path))
 
 
+def test_the_newest_log_of_an_insecure_cluster_outlasts_an_old_quorum_that_it_meets_after_a_pause(machines, tmp_path):
+    meet_an_old_quorum_after_a_pause(start_three(machines, tmp_path, insecure=True))
+
+
 def test_the_newest_log_outlasts_an_old_quorum_whose_nodes_do_not_answer(machines, tmp_path):
-    cluster = start_three(machines, tmp_path, insecure=True)  # so that etcd is reached without its node
+    cluster = start_three(machines, tmp_path, insecure=True)  # so that clients reach etcd without its node
     put_back = go_on_from_a_backup(cluster)
     inputs = cluster.gateway.get("/v1/inputs").body
     cluster.crash()

@@ -166,7 +166,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
       to.use([&](auto& stream) { asio::async_write(stream, asio::buffer(buffer, bytes), then(again)); });
     };
     const auto check = [this, &buffer, write](std::size_t bytes) {
-      // A request is sent only once the last has been answered, so it begins a record of TLS, and thus a read.
+      // A request is sent only once the last has been answered, so it begins a read.
       if (!guard_.allows || !std::string_view(buffer.data(), bytes).starts_with(guard_.beginning)) return write(bytes);
       once_allowed(std::async(std::launch::async, guard_.allows), [write, bytes] { write(bytes); });
     };
@@ -198,9 +198,9 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
 }  // namespace
 
-MemberProxy::MemberProxy(const Address& listen, const Path& target, const Credentials& credentials,
+MemberProxy::MemberProxy(const Address& listen, const Path& target, const std::optional<Credentials>& credentials,
                          const RequestGuard& guard) {
-  const TlsContext tls = load_credentials(credentials);
+  const TlsContext tls = credentials ? load_credentials(*credentials) : nullptr;
   server_ = std::make_unique<MemberServer>(listen, tls, [target, tls, guard](std::shared_ptr<MemberStream> member) {
     Tcp::socket socket = connect_to_socket_file(member->socket().get_executor(), target);
     std::make_shared<Tunnel>(std::move(member), std::move(socket), tls, guard)->open();

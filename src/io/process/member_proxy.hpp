@@ -20,11 +20,11 @@ struct RequestGuard {
 };
 
 /// Stands in front of a socket of etcd, which has no limit on what strangers may cost it. It passes on the connections
-/// of members, again under TLS, and holds all others under an Admission.
+/// of members, again under TLS, and holds all others under an Admission. Without credentials it passes on all.
 class MemberProxy {
  public:
   /// `target` is a Unix socket. Throws a UserError if it cannot listen.
-  MemberProxy(const Address& listen, const Path& target, const Credentials& credentials,
+  MemberProxy(const Address& listen, const Path& target, const std::optional<Credentials>& credentials,
               const RequestGuard& guard = {});
   ~MemberProxy();
 
