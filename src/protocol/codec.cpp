@@ -7,6 +7,8 @@
 #include <boost/pfr/core.hpp>
 #include <utility>
 
+#include "protocol/essentials.hpp"
+
 namespace tickgrid {
 namespace {
 
@@ -171,6 +173,7 @@ Bytes* body_of(Message& message) {
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* probe = std::get_if<Probe>(&message)) return &probe->padding;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;
+  if (auto* piece = std::get_if<Piece>(&message)) return &piece->bytes;
   return nullptr;
 }
 
@@ -239,5 +242,8 @@ TICKGRID_STORED(Input);
 TICKGRID_STORED(ArchiveRef);
 TICKGRID_STORED(Archive);
 TICKGRID_STORED(LogPosition);
+TICKGRID_STORED(Manifest);
+TICKGRID_STORED(Lineage);
+TICKGRID_STORED(History);
 
 }  // namespace tickgrid

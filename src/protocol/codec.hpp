@@ -49,7 +49,7 @@ std::optional<Message> decode_message(std::string_view head, Bytes body);
 Bytes encode_news(const ScheduleNews& news);
 ScheduleNews decode_news(const Bytes& bytes);
 
-/// For Head, Entry, RunImage, Input, ArchiveRef, Archive and LogPosition. The encoding starts with kStorageVersion.
+/// For the types that the end of codec.cpp lists. The encoding starts with kStorageVersion.
 template <class Stored>
 std::string encode(const Stored& value);
 

@@ -313,11 +313,26 @@ struct StoreBeat {
   bool is_current = false;
   /// The number of the RollCall that it answers, if any.
   u64 roll_call = 0;
+  /// Its disk is not known to hold the Essentials of `witnessed`, so it can contradict a log but not witness one.
+  bool lacks_essentials = false;
+  bool keeps_catalogue = false;
 };
 
 /// Asks a store for a beat at once. Any other beat may have been on its way since before the leader was cut off.
 struct RollCall {
   u64 number = 0;
+};
+
+/// What a store keeps of the log, each as the hash of the last piece of a chain (essentials.hpp), or 0 for none.
+struct Essentials {
+  u64 inputs = 0;
+  u64 lineage = 0;
+  /// The catalogue, which only a few stores keep: the History, and the manifests of the two checkpoints.
+  u64 history = 0;
+  u64 saved = 0;
+  u64 previous = 0;
+
+  friend bool operator==(const Essentials&, const Essentials&) = default;
 };
 
 /// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
@@ -329,6 +344,24 @@ struct Witness {
   Incarnation store{};
   /// The sender still led after that process had started, so the position covers all that its disk may have forgotten.
   bool is_current = false;
+  /// Of the log up to `position`. The store syncs these first.
+  Essentials essentials;
+};
+
+/// To the sender of a Witness, for a piece of its essentials. There is no answer if it no longer has that.
+struct PieceRequest {
+  StoreId store{};
+  u64 hash = 0;
+  /// A piece that the store has, and with which the other may begin.
+  u64 known_hash = 0;
+  u64 known_bytes = 0;
+};
+
+struct Piece {
+  u64 hash = 0;
+  /// If not 0, `bytes` follow those of this piece.
+  u64 goes_on_from = 0;
+  Bytes bytes;
 };
 
 /// What a store should hold. It states only facts from the log, so a stale one does no harm, and the saved tick that
@@ -579,6 +612,6 @@ struct Ending {
 using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,
                              StoreBeat, Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat,
                              Feed, Published, Command, CommandReply, Query, QueryPart, Ping, Relay, Probe, PageRequest,
-                             PageReply, CannotLead, AskEnding, Ending, RollCall>;
+                             PageReply, CannotLead, AskEnding, Ending, RollCall, PieceRequest, Piece>;
 
 }  // namespace tickgrid

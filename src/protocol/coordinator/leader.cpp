@@ -63,6 +63,7 @@ void Leader::handle(Instant now, Received received) {
                    notary_.hear(now, beat);
                    if (notary_.trusts_log()) custodian_.hear(beat);
                  },
+                 [&](PieceRequest& request) { notary_.handle(request); },
                  [&](ChunkAck& ack) {
                    archiver_.handle(now, ack);
                    checkpoints_.handle(now, ack);

@@ -1,6 +1,7 @@
 #include "protocol/coordinator/notary.hpp"
 
 #include "base/hash.hpp"
+#include "protocol/witness_quorum.hpp"
 
 namespace tickgrid {
 namespace {
@@ -25,7 +26,8 @@ std::size_t count_stores(const LeaderContext& context, auto&& counts) {
 
 bool has_witnessed(const LeaderContext& context, StoreId store, LogIndex index) {
   const auto& heard = context.roll.stores();
-  return heard.contains(store) && heard.at(store).beat.witnessed.index >= index;
+  return heard.contains(store) && heard.at(store).beat.witnessed.index >= index &&
+         !heard.at(store).beat.lacks_essentials;
 }
 
 /// Whether the log shows that the stores have witnessed it. Until then it is as it should be that they are empty.
@@ -106,8 +108,6 @@ bool Notary::hears_enough() const {
   return 2 * count_answers(LogIndex{1}) > all || (enough && heard + gone == all);
 }
 
-/// Any minority of the disks may have gone back together with etcd. Without them, those that are heard must still share
-/// a store with every majority.
 bool Notary::allows_for_old_disks() const {
   const std::size_t all = context_.books().stores.size();
   const std::size_t heard = count_answers();
@@ -116,7 +116,7 @@ bool Notary::allows_for_old_disks() const {
     const StoreBeat* answer = answer_of(store.id);
     return answer != nullptr && !answer->is_current;
   });
-  return 2 * (heard - std::min(may_be_old, (all - 1) / 2)) >= all;
+  return outweighs_old_disks(all, heard, may_be_old);
 }
 
 /// An empty store agrees with any log, even another run's. The rest must share a store with every majority.
@@ -182,16 +182,18 @@ void Notary::note_newcomer(const StoreBeat& beat) {
 
 void Notary::hear(Instant now, const StoreBeat& beat) {
   note_newcomer(beat);
+  essentials_.hear(beat);
   if (beat.roll_call == roll_call_.number) answered_[beat.location.id] = now;
   const auto answer = answered_.find(beat.location.id);
   if (answer == answered_.end() || now - answer->second > kCallAgainAfter)
     context_.effects.send(beat.location.address, Lane::control, roll_call_);
   // A new process follows no Keep until it has been called, even if it has nothing more to witness.
-  const bool is_uncalled = !beat.is_current || beat.keep == LogIndex{};
+  const bool is_uncalled = !beat.is_current || beat.keep == LogIndex{} || essentials_.is_wanting(beat);
   if (trusts_log() && (beat.witnessed != context_.state().position() || is_uncalled)) call_witness(beat, false);
 }
 
 void Notary::confirmed() {
+  if (trusted_) essentials_.review();
   if (trusted_) vouch_for_newcomers();
 }
 
@@ -205,6 +207,7 @@ void Notary::vouch_for_newcomers() {
 }
 
 void Notary::committed(const Entry& entry) {
+  essentials_.follow_log();
   note_claims();
   if (!trusted_) return;
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
@@ -234,12 +237,21 @@ void Notary::call_witness(const StoreBeat& beat, bool urgent) const {
   const bool is_current =
       newcomer != newcomers_.end() && newcomer->second.incarnation == beat.incarnation && newcomer->second.is_told;
   context_.effects.send(beat.location.address, Lane::control,
-                        Witness{log.state().position(), urgent, log.provenance(), beat.incarnation, is_current});
+                        Witness{log.state().position(), urgent, log.provenance(), beat.incarnation, is_current,
+                                essentials_.for_store(beat)});
 }
 
 Witnessed Notary::witnessed() const {
   const auto open = std::ranges::find_if(claims_, [&](const Claim& claim) { return !is_witnessed(claim.entry); });
-  return open == claims_.begin() ? context_.books().witnessed : std::prev(open)->facts;
+  Witnessed facts = context_.books().witnessed;
+  for (const Claim& claim : std::ranges::subrange(claims_.begin(), open)) {
+    const Witnessed before = std::exchange(facts, claim.facts);
+    if (facts.checkpoint == before.checkpoint || essentials_.is_catalogue_kept(claim.entry)) continue;
+    // Only the saved tick waits for its manifest, which may be large.
+    facts.saved_tick = before.saved_tick;
+    facts.checkpoint = before.checkpoint;
+  }
+  return facts;
 }
 
 /// If etcd went back to before they were listed, no leader would know to ask them. So new stores must not make up for a

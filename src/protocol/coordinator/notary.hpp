@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/essentials_source.hpp"
 
 namespace tickgrid {
 
@@ -40,6 +41,7 @@ class Notary {
   /// for it would only keep the others from carrying on without them.
   bool keeps_waiting(Instant now, const StoreBeat& beat);
   void hear(Instant now, const StoreBeat& beat);
+  void handle(const PieceRequest& request) { essentials_.handle(request); }
   /// Call when etcd has confirmed a write, unless the log is in doubt.
   void confirmed();
   void committed(const Entry& entry);
@@ -84,6 +86,7 @@ class Notary {
   Witnessed witnessed() const;
 
   const LeaderContext& context_;
+  EssentialsSource essentials_{context_};
   bool trusted_ = false;
   RollCall roll_call_;
   Instant called_at_;

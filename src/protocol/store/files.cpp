@@ -17,6 +17,7 @@ constexpr Magic kChunkMagic{'T', 'G', '-', 'C', 'H', 'U', 'N', 'K'};
 constexpr Magic kWitnessMagic{'T', 'G', '-', 'W', 'I', 'T', 'N', 'S'};
 constexpr std::size_t kPositionOffset = sizeof(Magic) + sizeof(u64);
 constexpr std::size_t kProvenanceOffset = kPositionOffset + sizeof(LogPosition);
+constexpr std::size_t kEssentialsOffset = kProvenanceOffset + sizeof(Provenance);
 
 struct ChunkHeader {
   Magic magic = kChunkMagic;
@@ -84,12 +85,13 @@ std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> fi
   return {};
 }
 
-Bytes witness_file(LogPosition position, Provenance provenance) {
+Bytes witness_file(LogPosition position, Provenance provenance, const Essentials& essentials) {
   Buffer file;
   file.append_value(kWitnessMagic);
   file.append_value(u64{kStorageVersion});
   file.append_value(position);
   file.append_value(provenance);
+  if (essentials != Essentials{}) file.append_value(essentials);
   file.append_value(hash_bytes(file.span()));
   return file.share();
 }
@@ -97,13 +99,19 @@ Bytes witness_file(LogPosition position, Provenance provenance) {
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
   if (file.size() < kProvenanceOffset + sizeof(Provenance)) return std::nullopt;
   const auto position = read_value<LogPosition>(file.data() + kPositionOffset);
-  const Bytes expected = witness_file(position, read_value<Provenance>(file.data() + kProvenanceOffset));
+  const Bytes expected =
+      witness_file(position, read_value<Provenance>(file.data() + kProvenanceOffset), essentials_in_witness_file(file));
   return std::ranges::equal(expected.span(), file) ? std::optional(position) : std::nullopt;
 }
 
 std::optional<Provenance> provenance_in_witness_file(std::span<const std::byte> file) {
   if (!parse_witness_file(file)) return std::nullopt;
   return read_value<Provenance>(file.data() + kProvenanceOffset);
+}
+
+Essentials essentials_in_witness_file(std::span<const std::byte> file) {
+  if (file.size() < kEssentialsOffset + sizeof(Essentials)) return {};
+  return read_value<Essentials>(file.data() + kEssentialsOffset);
 }
 
 std::optional<u64> version_of_witness_file(std::span<const std::byte> file) {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/bytes.hpp"
-#include "protocol/chunks.hpp"
+#include "protocol/messages.hpp"
 
 namespace tickgrid {
 
@@ -34,10 +34,12 @@ inline Bytes chunk_in(const Bytes& file) { return file.slice(kChunkHeaderBytes, 
 
 inline constexpr std::string_view kWitnessFile = "witness";
 
-Bytes witness_file(LogPosition position, Provenance provenance = {});
+Bytes witness_file(LogPosition position, Provenance provenance = {}, const Essentials& essentials = {});
 /// Each gives nothing if the file is damaged.
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file);
 std::optional<Provenance> provenance_in_witness_file(std::span<const std::byte> file);
+/// Of a sound file. They are empty if its store kept none.
+Essentials essentials_in_witness_file(std::span<const std::byte> file);
 /// The storage version of the build that wrote it. Nothing if the file is damaged.
 std::optional<u64> version_of_witness_file(std::span<const std::byte> file);
 

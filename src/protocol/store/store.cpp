@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/store/essentials_copy.hpp"
 #include "protocol/store/keeper.hpp"
 
 namespace tickgrid {
@@ -19,7 +20,8 @@ class Store final : public Machine {
         disk_(effects_),
         shelf_(disk_, effects_, options_.files),
         intake_(options_.self.id, shelf_, effects_),
-        keeper_(options_.self, shelf_, intake_, effects_) {}
+        keeper_(options_.self, shelf_, intake_, effects_),
+        essentials_(options_.self.id, disk_, effects_, options_.files) {}
 
   void handle(Instant now, Event event) override {
     std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
@@ -39,8 +41,10 @@ class Store final : public Machine {
       intake_.drop_abandoned(now);
       keeper_.review(now);
       shelf_.scrub(now);
+      essentials_.scrub(now);
       for (const Address& coordinator : options_.coordinators) beat(coordinator);
     }
+    essentials_.advance(now);
     write_witness(now);
     intake_.advance();
     const Instant repair_at = disk_.trouble().empty() ? keeper_.advance(now) : kNever;
@@ -60,7 +64,8 @@ class Store final : public Machine {
                    [&](const ChunkMissing& missing) { keeper_.fetcher().handle(now, missing); },
                    [&](const ChunkRequest& request) { serve(now, from, request); },
                    [&](const RollCall& call) { beat(from, call.number); },
-                   [&](const Witness& witness) { bear_witness(from, witness); },
+                   [&](const Witness& witness) { bear_witness(now, from, witness); },
+                   [&](const Piece& piece) { essentials_.handle(piece); },
                    [&](const Leave& leave) { effects_.exit |= leave.now && leave.incarnation == options_.incarnation; },
                    [&](Keep& keep) {
                      if (keep.run == checked_by_) keeper_.follow(now, std::move(keep));
@@ -73,7 +78,7 @@ class Store final : public Machine {
   void terminate(const Terminate& asked) {
     if (asked.for_good && !std::exchange(leaving_, true))
       effects_.info("store_leaving", "others must hold its chunks first");
-    const bool is_witness = witnessed_ != LogPosition{} || heard_.position != LogPosition{};
+    const bool is_witness = witnessed_ != LogPosition{} || essentials_.heard().position != LogPosition{};
     const bool is_unused = !is_witness && keeper_.version() == LogIndex{} && shelf_.is_empty();
     effects_.exit |= !leaving_ || is_unused;
   }
@@ -98,7 +103,7 @@ class Store final : public Machine {
     effects_.send(to, Lane::control,
                   StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(), shortfalls.size(),
                             disk_.trouble(), disk_backlog_, shortfalls, keeper_.inspection(), leaving_, provenance_,
-                            is_current(), roll_call});
+                            is_current(), roll_call, essentials_.is_lacking(), essentials_.keeps_catalogue()});
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }
@@ -117,17 +122,18 @@ class Store final : public Machine {
         effects_.warn("witness_damaged", "the record of the log's end is damaged, and starts afresh");
       witnessed_ = position.value_or(LogPosition{});
       provenance_ = provenance_in_witness_file(result.bytes.span()).value_or(Provenance{});
+      essentials_.start_from(*witnessed_, position ? essentials_in_witness_file(result.bytes.span()) : Essentials{});
       if (options_.remembered != LogIndex{} && witnessed_->index >= options_.remembered)
         current_from_ = options_.remembered;
       beat_at_ = now;
     });
   }
 
-  void bear_witness(const Address& from, const Witness& witness) {
-    const RunId own = provenance_.run != RunId{} ? provenance_.run : heard_.provenance.run;
+  void bear_witness(Instant now, const Address& from, const Witness& witness) {
+    const RunId own = provenance_.run != RunId{} ? provenance_.run : essentials_.heard().provenance.run;
     if (witness.store != options_.incarnation || (own != RunId{} && own != witness.provenance.run)) return;
     checked_by_ = witness.provenance.run;
-    if (witness.position.index > heard_.position.index) heard_ = witness;
+    essentials_.hear(now, from, witness);
     if (witness.is_current && !current_from_) {
       current_from_ = witness.position.index;
       // Any of them may have to take over.
@@ -144,23 +150,27 @@ class Store final : public Machine {
   }
 
   void write_witness(Instant now) {
-    if (!witnessed_ || writing_witness_ || heard_.position.index <= witnessed_->index) return;
+    if (writing_witness_ || !essentials_.is_ready()) return;
     const bool urgent = !awaiting_witness_.empty() && disk_.trouble().empty();
     if (!urgent && now < witness_at_) return;
     writing_witness_ = true;
     witness_at_ = now + kWitnessEvery;
-    disk_.write(
-        std::string(kWitnessFile), witness_file(heard_.position, heard_.provenance),
-        [this, written = heard_, waiting = std::exchange(awaiting_witness_, {})](Instant, const DiskResult& result) {
-          writing_witness_ = false;
-          if (result.error.empty()) {
-            witnessed_ = written.position;
-            provenance_ = written.provenance;
-          }
-          for (const Address& leader : waiting) beat(leader);
-          if (witnessed_->index < heard_.position.index) return;
-          for (const Address& leader : std::exchange(awaiting_witness_, {})) beat(leader);
-        });
+    const Witness written = essentials_.begin_write();
+    disk_.write(std::string(kWitnessFile), witness_file(written.position, written.provenance, written.essentials),
+                [this, written, waiting = awaiting_witness_](Instant, const DiskResult& result) {
+                  writing_witness_ = false;
+                  essentials_.end_write(result.error.empty());
+                  if (result.error.empty()) {
+                    witnessed_ = written.position;
+                    provenance_ = written.provenance;
+                  }
+                  for (const Address& leader : waiting) beat(leader);
+                  if (witnessed_->index < essentials_.heard().position.index) return;
+                  for (const Address& leader : std::exchange(awaiting_witness_, {})) beat(leader);
+                });
+    if (written.position == essentials_.heard().position) awaiting_witness_.clear();
+    // The next pieces are fetched meanwhile.
+    essentials_.advance(now);
   }
 
   StoreOptions options_;
@@ -168,14 +178,14 @@ class Store final : public Machine {
   store::Shelf shelf_;
   store::Intake intake_;
   store::Keeper keeper_;
+  store::EssentialsCopy essentials_;
   Instant beat_at_ = Instant::min();
   Duration disk_backlog_{};
   bool leaving_ = false;
 
-  /// The furthest position on the disk, once that has been read, and the furthest that it has been told of.
+  /// The furthest position on the disk, once that has been read.
   std::optional<LogPosition> witnessed_;
   Provenance provenance_;
-  Witness heard_;
   /// The run whose leader has found no fault with the witness on this disk.
   RunId checked_by_{};
   /// With this entry synced, the disk lacks nothing that the store has ever witnessed.

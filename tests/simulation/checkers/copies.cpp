@@ -17,6 +17,7 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
   for (Post* post : cluster.posts_of(Role::store)) {
     post->drive->on_change = [this, store = StoreId{post->id}](const std::string& file, bool present) {
       if (file == kWitnessFile && present) note_witness(store);
+      kept_inputs_.see_change(store, cluster_.drive_of(store).durable(), file, present);
       const auto key = parse_chunk_file_name(file);
       if (!key) return;
       if (present) {

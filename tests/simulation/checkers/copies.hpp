@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checkers/kept_inputs.hpp"
 #include "cluster.hpp"
 
 namespace tickgrid::sim {
@@ -14,6 +15,7 @@ class CopiesChecker {
   void check_counts(const ChunkRef& chunk) const;
   /// A majority of so many stores has synced a witness of the entry, so that etcd cannot lose it unnoticed.
   void check_witnessed(LogIndex entry, std::size_t stores) const;
+  const KeptInputsChecker& kept_inputs() const { return kept_inputs_; }
 
   /// Empty if every chunk that the log relies on is sound on each of its stores that still exists.
   std::string missing_copy() const;
@@ -35,6 +37,7 @@ class CopiesChecker {
   /// For each file, the stores that have synced it and not removed it. Faults do not show here.
   std::map<std::string, std::set<StoreId>> synced_;
   std::map<StoreId, LogIndex> witnessed_;
+  KeptInputsChecker kept_inputs_;
   std::set<std::string> written_off_;
 };
 

@@ -43,6 +43,7 @@ void Referee::see_acknowledged(const Input& input) {
   log_.check_acknowledged(input);
   const auto [entry, stores] = logged_.at(input.key);
   copies_.check_witnessed(entry, std::min(stores, state().books().stores.size()));
+  copies_.kept_inputs().check_acknowledged(input, std::min(stores, state().books().stores.size()));
 }
 
 void Referee::see_called_saved(Tick tick) {

@@ -1,6 +1,7 @@
 #include "protocol/store/store.hpp"
 
 #include "fixtures.hpp"
+#include "protocol/essentials.hpp"
 
 namespace tickgrid::store_test {
 namespace {
@@ -50,6 +51,7 @@ class StoreTest : public testing::Test {
   std::string witness_read_error;
   std::optional<StoreBeat> beat;
   std::size_t removals = 0;
+  std::vector<PieceRequest> asked;
 
  private:
   Lines advance() {
@@ -58,6 +60,8 @@ class StoreTest : public testing::Test {
     std::ranges::copy(effects.disk_requests, std::back_inserter(requests_));
     for (const Send& send : effects.sends)
       if (const auto* sent = std::get_if<StoreBeat>(&send.message)) beat = *sent;
+    for (const Send& send : effects.sends)
+      if (const auto* sent = std::get_if<PieceRequest>(&send.message)) asked.push_back(*sent);
     return transcript(effects.sends);
   }
 
@@ -268,6 +272,116 @@ TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   work_disk();
   EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{7}, 77}));
   EXPECT_EQ(parse_witness_file(files.at(std::string(kWitnessFile)).span()), beat->witnessed);
+}
+
+/// With a leader whose input log grows.
+class KeptInputs : public StoreTest {
+ protected:
+  void log(const std::string& text) {
+    call.position.index = successor(call.position.index);
+    call.essentials.inputs = extend_chain(pieces, call.essentials.inputs, text);
+    receive("leader", call);
+  }
+
+  void answer_once() {
+    for (const PieceRequest& request : std::exchange(asked, {}))
+      receive("leader", Piece{request.hash, 0, pieces.at(request.hash)});
+    work_disk();
+  }
+
+  void answer_all() {
+    work_disk();
+    while (!asked.empty()) answer_once();
+    wait(1s);
+  }
+
+  std::optional<std::string> text_on_disk() const {
+    Pieces sound;
+    for (const auto& [name, bytes] : files)
+      if (const auto hash = parse_piece_file_name(name); hash && is_piece(*hash, bytes)) sound[*hash] = bytes;
+    return text_of_chain(sound, essentials_in_witness_file(files.at(std::string(kWitnessFile)).span()).inputs);
+  }
+
+  const std::string large = std::string(3 * kPieceBytes, 'x');
+  Pieces pieces;
+  Witness call{.urgent = true, .store = Incarnation{1}};
+};
+
+TEST_F(KeptInputs, AreOnTheDiskBeforeTheyAreWitnessedAndLeaveNoLitter) {
+  start();
+  log(large);
+  wait(1s);
+  EXPECT_EQ(beat->witnessed, LogPosition{});
+  answer_all();
+  log("more");
+  answer_all();
+  EXPECT_EQ(beat->witnessed, call.position);
+  EXPECT_EQ(text_on_disk(), large + "more");
+  EXPECT_EQ(files.size(), 1 + chain_of(pieces, call.essentials.inputs).size());
+}
+
+TEST_F(KeptInputs, ReachAWitnessThatKeptNoneThoughTheLogStandsStill) {
+  files[std::string(kWitnessFile)] = witness_file({LogIndex{1}, 0});
+  start();
+  work_disk();
+  EXPECT_TRUE(beat->lacks_essentials);
+  log(large);
+  answer_all();
+  EXPECT_FALSE(beat->lacks_essentials);
+  EXPECT_EQ(text_on_disk(), large);
+}
+
+TEST_F(KeptInputs, AreMendedFromMemoryAndAfterARestartFromTheLeader) {
+  start();
+  log(large);
+  answer_all();
+  const std::string first = piece_file_name(chain_of(pieces, call.essentials.inputs).back());
+  files.at(first) = Bytes::copy_of("rotten to the core");
+  wait(40s);
+  EXPECT_EQ(text_on_disk(), large);
+
+  files.at(first) = Bytes::copy_of("rotten to the core");
+  start();
+  wait(1s);
+  EXPECT_TRUE(beat->lacks_essentials);
+  receive("leader", call);
+  answer_all();
+  EXPECT_FALSE(beat->lacks_essentials);
+  EXPECT_EQ(text_on_disk(), large);
+}
+
+TEST_F(KeptInputs, AreWitnessedThoughMoreComeFasterThanTheyAreFetched) {
+  start();
+  for (int round = 0; round < 8; ++round) {
+    log(large);
+    answer_once();
+  }
+  EXPECT_NE(beat->witnessed, LogPosition{});
+}
+
+TEST_F(KeptInputs, AreAskedForEverMoreRarelyOnASlowLink) {
+  start();
+  log(large);
+  for (Duration waited{}; waited < 20s; waited += kBeatEvery) {
+    wait(kBeatEvery);
+    receive("leader", call);
+  }
+  EXPECT_THAT(asked.size(), testing::AllOf(testing::Ge(2), testing::Le(6)));
+}
+
+TEST_F(KeptInputs, ThatDiedWithTheirLeaderDoNotHoldUpTheNext) {
+  start();
+  call.position.index = LogIndex{5};
+  log("lost by etcd");
+  wait(1s);
+  asked.clear();
+  pieces.clear();
+  call.position = {};
+  call.essentials = {};
+  log("another");
+  answer_all();
+  EXPECT_EQ(beat->witnessed, call.position);
+  EXPECT_EQ(text_on_disk(), "another");
 }
 
 }  // namespace
