@@ -123,6 +123,11 @@ struct VerifyArguments {
   std::vector<Path> data;
 };
 
+struct SnapshotArguments {
+  std::vector<Path> stores;
+  Path out;
+};
+
 struct ExportArguments {
   /// Either this or `scenario` is given.
   RunLocation where;
@@ -152,6 +157,7 @@ int run(const StatusArguments& status);
 int run(const OrderArguments& order);
 int run(const UpgradeArguments& upgrade, Models models);
 int run(const DrainArguments& drain);
+int run(const SnapshotArguments& snapshot);
 int run(const ExportArguments& arguments, Models models);
 
 }  // namespace tickgrid

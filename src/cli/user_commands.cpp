@@ -167,6 +167,15 @@ void add_verify(CommandLine& line) {
                      ->type_name("DIR"));
 }
 
+void add_snapshot(CommandLine& line) {
+  auto [command, snapshot] =
+      line.add<SnapshotArguments>(kOperate, "snapshot", "Recover the inputs and the saved tick without etcd");
+  command.add_option("--stores", snapshot.stores, "The folders of stores, of `node`s, or of an `up`")
+      ->type_name("FOLDER")
+      ->required();
+  add_path(command, "--out", "FOLDER", snapshot.out, "A new folder to write to")->required();
+}
+
 void add_order(CommandLine& line, const char* name, const char* summary) {
   auto [command, order] = line.add<OrderArguments>(kOperate, name, summary);
   order.order = name;
@@ -194,6 +203,7 @@ void add_user_commands(CommandLine& line) {
   add_upgrade(line);
   add_export(line);
   add_verify(line);
+  add_snapshot(line);
 }
 
 }  // namespace tickgrid

@@ -15,10 +15,15 @@ MISTAKES = {
     "BUG_EMPTY_STORES_CONFIRM ENTRIES=2": "acknowledged",
     "BUG_SNAPSHOT_HOLDS_THE_MEMORY": "acknowledged",
     "BUG_NO_CHECK_BEFORE_BASE": "writer|acknowledged",
+    "BUG_WITNESS_BEFORE_BYTES SALVAGE": "kept",
+    "BUG_SALVAGE_FROM_ANY_MAJORITY SALVAGE": "kept",
+    "BUG_SALVAGE_OVERLOOKS_A_FORK SALVAGE": "kept",
 }
+SIZES = ["STORES=3 ENTRIES=3", "STORES=4 ENTRIES=2", "STORES=5 ENTRIES=1"]
+SIZES += ["STORES=3 ENTRIES=2 SALVAGE", "STORES=4 ENTRIES=1 SALVAGE"]
 
 
-@pytest.mark.parametrize("size", ["STORES=3 ENTRIES=3", "STORES=4 ENTRIES=2", "STORES=5 ENTRIES=1"])
+@pytest.mark.parametrize("size", SIZES)
 def test_no_acknowledged_entry_is_lost_unnoticed(tmp_path, size):
     printed = verify(tmp_path, size, MODEL)
     assert "errors: 0" in printed, printed

@@ -6,6 +6,9 @@
  * its supervisor knows is as one that never stopped. Most of the disks may also be lost, if etcd keeps some entry.
  * The leader that finds etcd gone back may be an earlier one that was suspended, and has noticed nothing.
  *
+ * With SALVAGE, a store fetches the inputs in a step of its own, and an operator may at any time recover them from any
+ * of the folders, as in src/protocol/salvage.cpp.
+ *
  * Defining one of the names that start with BUG_ plants a mistake, which test_witness.py expects to be found.
  */
 #ifndef STORES
@@ -25,6 +28,8 @@ byte author[ENTRIES + 1];
 typedef Store {
   byte index;
   byte writer;
+  /* The entries up to which it has fetched the inputs, and up to which its witness names them. */
+  byte fetched, fetched_writer, kept, kept_writer;
   bit is_current;
   bit is_new
 }
@@ -57,7 +62,53 @@ byte acknowledged, acknowledged_author;
 #define has_evidence (last == 0 || 2 * witnesses >= STORES)
 #endif
 
-byte i, heard, restarted, witnesses;
+#if defined(SALVAGE) && !defined(BUG_WITNESS_BEFORE_BYTES)
+#define has_fetched(s) (stores[s].fetched == last && stores[s].fetched_writer == author[last])
+#else
+#define has_fetched(s) true
+#endif
+
+#ifdef BUG_SALVAGE_FROM_ANY_MAJORITY
+#define OLD_FOLDERS 0
+#else
+#define OLD_FOLDERS MINORITY
+#endif
+
+/* Whether the log that ends in the first entry has the second. */
+#define leads_back(end, end_by, at, by) ((at) == 0 || ((at) <= (end) && (by) == ((end_by) == 1 -> 1 : author[at])))
+#define precedes(s, t) leads_back(stores[t].index, stores[t].writer, stores[s].index, stores[s].writer)
+
+byte i, heard, restarted, witnesses, furthest, given;
+
+inline salvage() {
+  for (i : 0 .. STORES - 1) {
+    if
+    :: stores[i].index > 0 ->
+       furthest = (heard == 0 || stores[i].index > stores[furthest].index -> i : furthest);
+       given = given | 1 << i;
+       heard++
+    :: true
+    fi
+  }
+#ifndef BUG_SALVAGE_OVERLOOKS_A_FORK
+  for (i : 0 .. STORES - 1) {
+    heard = ((given >> i & 1) == 0 || precedes(i, furthest) -> heard : 0)
+  }
+#endif
+  if
+  :: heard == STORES || 2 * (heard - smaller(heard, OLD_FOLDERS)) >= STORES ->
+     assert(leads_back(stores[furthest].kept, stores[furthest].kept_writer, acknowledged, acknowledged_author))
+  :: else
+  fi;
+  i = 0; heard = 0; furthest = 0; given = 0
+}
+
+inline keep_as_witnessed(s) {
+#ifdef SALVAGE
+  stores[s].kept = stores[s].index; stores[s].kept_writer = stores[s].writer;
+#endif
+  stores[s].fetched = stores[s].kept; stores[s].fetched_writer = stores[s].kept_writer
+}
 
 inline acknowledge() {
   for (i : 0 .. STORES - 1) { heard = heard + (stores[i].index == last && is_genuine(i)) }
@@ -92,7 +143,7 @@ inline restart(s) {
 }
 
 inline lose_most_disks() {
-  for (i : 0 .. STORES / 2) { stores[i].index = 0; stores[i].writer = 0; restart(i) }
+  for (i : 0 .. STORES / 2) { stores[i].index = 0; stores[i].writer = 0; keep_as_witnessed(i); restart(i) }
   i = 0
 }
 
@@ -114,12 +165,17 @@ inline lose_entries() {
 proctype store(byte me) {
 end:
   do
+#ifdef SALVAGE
+  :: d_step { trusted && !stores[me].is_new -> stores[me].fetched = last; stores[me].fetched_writer = author[last] }
+#endif
   /* It is told of the log's end, and may prune. Whatever it held against the log is gone after that. */
   :: d_step {
-       trusted && !stores[me].is_new && !contradicts(me) ->
+       trusted && !stores[me].is_new && !contradicts(me) && has_fetched(me) ->
        assert(is_genuine(me));
        stores[me].index = last;
        stores[me].writer = author[last];
+       stores[me].kept = stores[me].fetched;
+       stores[me].kept_writer = stores[me].fetched_writer;
        stores[me].is_current = true
      }
 #ifdef BUG_DEPOSED_LEADER_VOUCHES
@@ -143,7 +199,8 @@ end:
        if
        :: stores[me].index = 0; stores[me].writer = 0
        :: stores[me].index > 1 && stores[me].writer == 1 -> stores[me].index--
-       fi
+       fi;
+       keep_as_witnessed(me)
      }
   od
 }
@@ -161,5 +218,8 @@ end:
   :: atomic { leader == 1 -> lose_entries() }
   :: atomic { leader == 2 && !trusted && last > 0 -> lose_most_disks() }
   :: atomic { !trusted -> consult_stores() }
+#ifdef SALVAGE
+  :: atomic { salvage() }
+#endif
   od
 }

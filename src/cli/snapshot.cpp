@@ -1,0 +1,107 @@
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/snapshot_folder.hpp"
+#include "cli/store_remains.hpp"
+#include "io/http/input_log_text.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid {
+namespace {
+
+/// Copies the newest catalogue, and the chunks that it names.
+class CatalogueCopier {
+ public:
+  CatalogueCopier(const StoreRemains& remains, SnapshotWriter& out) : remains_(remains), out_(out) {}
+
+  /// Returns the saved tick, or the one before if only that is whole.
+  std::optional<Tick> copy() {
+    const Testimony& keeper = *std::ranges::max_element(remains_.testimonies, {}, [](const Testimony& one) {
+      return std::pair(one.essentials.history != 0, one.position.index);
+    });
+    if (keeper.essentials.history == 0)
+      gaps_.emplace_back("none of these stores keeps the manifests; add the folders of the others");
+    if (const auto history = text_of(keeper, keeper.essentials.history)) {
+      out_.add("history", *history);
+      std::vector<ChunkRef> archives;
+      std::ranges::transform(decode<History>(*history).archives, std::back_inserter(archives), &ArchiveRef::chunk);
+      copy_chunks("the records of past ticks", archives);
+    }
+    for (const u64 chain : {keeper.essentials.saved, keeper.essentials.previous}) {
+      const std::optional<std::string> text = text_of(keeper, chain);
+      if (!text) continue;
+      const auto manifest = decode<Manifest>(*text);
+      std::vector<ChunkRef> chunks;
+      std::ranges::transform(manifest.chunks, std::back_inserter(chunks), &CheckpointChunk::ref);
+      if (!copy_chunks(fmt::format("saved tick {}", manifest.tick), chunks)) continue;
+      out_.add("manifest", *text);
+      return manifest.tick;
+    }
+    return std::nullopt;
+  }
+
+  /// What could not be copied, in words for an operator.
+  const std::vector<std::string>& gaps() const { return gaps_; }
+
+ private:
+  std::optional<std::string> text_of(const Testimony& keeper, u64 chain) {
+    if (chain == 0) return std::nullopt;
+    std::optional<std::string> text = text_of_chain(remains_.pieces, chain);
+    if (!text) gaps_.push_back(describe_missing_piece(keeper, chain_of(remains_.pieces, chain).back()));
+    return text;
+  }
+
+  bool copy_chunks(std::string_view what, std::span<const ChunkRef> chunks) {
+    std::vector<std::string> missing;
+    for (const ChunkRef& chunk : chunks) {
+      if (chunk.size == 0) continue;
+      const std::string name = chunk_file_name(key_of(chunk));
+      if (const std::optional<std::string> file = remains_.chunk_file(key_of(chunk)))
+        out_.add("chunks/" + name, *file);
+      else
+        missing.push_back(name);
+    }
+    if (missing.empty()) return true;
+    gaps_.push_back(
+        fmt::format("there is no sound copy of {} of the chunks of {}; add the folder of a store that has {}",
+                    missing.size(), what, missing.front()));
+    return false;
+  }
+
+  const StoreRemains& remains_;
+  SnapshotWriter& out_;
+  std::vector<std::string> gaps_;
+};
+
+void complain(std::string_view heading, std::span<const std::string> lines) {
+  for (const std::string& line : lines) fmt::print(stderr, "{}: {}\n", heading, line);
+}
+
+}  // namespace
+
+int run(const SnapshotArguments& snapshot) {
+  const StoreRemains remains = StoreRemains::read(snapshot.stores);
+  complain("warning", remains.remarks);
+  const Salvage salvage = salvage_inputs(remains.testimonies, remains.pieces);
+  complain("acknowledged inputs may be missing", salvage.doubts);
+
+  SnapshotWriter out(snapshot.out);
+  out.add("inputs.jsonl", http::InputLogText().of(salvage.inputs).text());
+  CatalogueCopier catalogue(remains, out);
+  const std::optional<Tick> tick = catalogue.copy();
+  complain("not recovered", catalogue.gaps());
+  const bool is_complete = salvage.doubts.empty() && catalogue.gaps().empty();
+  out.finish({{"complete", is_complete},
+              {"has_every_input", salvage.doubts.empty()},
+              {"inputs", salvage.inputs.size()},
+              {"tick", tick ? boost::json::value(*tick) : boost::json::value()},
+              {"run", remains.run.name},
+              {"run_id", fmt::format("{:016x}", raw(salvage.source.provenance.run))},
+              {"scenario", fmt::format("{:016x}", remains.run.scenario)},
+              {"entry", raw(salvage.source.position.index)}});
+  fmt::print("inputs: {}, in {}\nsaved tick: {}\n{}\n", salvage.inputs.size(), (snapshot.out / "inputs.jsonl").string(),
+             tick ? std::to_string(*tick) : "none", is_complete ? "complete" : "NOT KNOWN TO BE COMPLETE");
+  return is_complete ? 0 : 1;
+}
+
+}  // namespace tickgrid
