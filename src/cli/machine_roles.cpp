@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/ending_file.hpp"
+#include "cli/etcd_guard.hpp"
 #include "cli/store_folder.hpp"
 #include "io/process/namesake.hpp"
 #include "io/process/resources.hpp"
@@ -98,7 +99,7 @@ void MachineRoles::reserve_ports() {
     keep(listen(port, offset));
     keep(metrics(port, offset));
   };
-  // The node listens on these itself. Without TLS it leaves two of them to etcd, which cannot share a port.
+  // The node listens on these itself. Without TLS it leaves two to etcd and its guard, which cannot share a port.
   if (place_of(name_, cluster_.etcd)) {
     ports_.reserve(listen(Port::etcd_client));
     ports_.reserve(metrics(Port::etcd_client));
@@ -283,9 +284,12 @@ void MachineRoles::start_etcd(u32 seat) {
   if (options.credentials) {
     options.listen_client_url = "unixs://clients:0";
     etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
+    etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials,
+                             guard_of_log(options));
+  } else {
+    supervisor_.start({.role = "etcd-guard", .id = seat, .address = cluster_.address(name_, Port::etcd_peer)},
+                      etcd_guard_job(options, listen(Port::etcd_peer), data_.sockets() / "peers:0"));
   }
-  etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", options.credentials,
-                           RequestGuard{kRequestToReplaceLog, [options] { return may_log_be_replaced(options); }});
   if (!std::ranges::all_of(cluster_.etcd, is_ip_address))
     options.dialler_url = etcd_dialler_.emplace(options.credentials, parse_address(listen(Port::etcd_peer)).port).url();
   etcd_metrics_relay_.emplace(metrics(Port::etcd_client), data_.sockets() / "metrics:0");

@@ -1,5 +1,6 @@
 // The options of the commands in roles.hpp.
 #include "cli/command_line.hpp"
+#include "cli/etcd_guard.hpp"
 #include "cli/roles.hpp"
 
 namespace tickgrid {
@@ -97,6 +98,7 @@ void add_role_commands(CommandLine& line) {
   add_coordinator(line);
   add_store(line);
   add_gateway(line);
+  add_etcd_guard(line);
 }
 
 }  // namespace tickgrid

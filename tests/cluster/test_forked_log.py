@@ -161,7 +161,7 @@ def test_the_newest_log_of_an_insecure_cluster_outlasts_an_old_quorum_that_it_me
 
 
 def test_the_newest_log_outlasts_an_old_quorum_whose_nodes_do_not_answer(machines, tmp_path):
-    cluster = start_three(machines, tmp_path, insecure=True)  # so that clients reach etcd without its node
+    cluster = start_three(machines, tmp_path, insecure=True)  # so that etcd is reached without its node
     put_back = go_on_from_a_backup(cluster)
     inputs = cluster.gateway.get("/v1/inputs").body
     cluster.crash()
