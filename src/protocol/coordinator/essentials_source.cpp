@@ -12,6 +12,14 @@ constexpr std::size_t kCatalogueKeepers = 7;
 constexpr u64 kMostBytesUnderWay = 8 * kPieceBytes;
 constexpr u64 kSweepEveryBytes = 2 * MiB;
 
+/// The stores of which a majority must witness an entry.
+std::vector<StoreId> witnesses_of(const Books& books) {
+  std::vector<StoreId> witnesses;
+  witnesses.reserve(books.stores.size());
+  for (const StoreLocation& store : books.stores) witnesses.push_back(store.id);
+  return witnesses;
+}
+
 }  // namespace
 
 u64 EssentialsSource::extend(u64 last, std::string_view text) {
@@ -30,8 +38,7 @@ void EssentialsSource::follow_log() {
     newest_.inputs = extend(newest_.inputs, pack_inputs(inputs.subspan(std::exchange(inputs_, inputs.size()))));
 
   const Books& books = context_.books();
-  std::vector<StoreId> witnesses;
-  std::ranges::transform(books.stores, std::back_inserter(witnesses), &StoreLocation::id);
+  std::vector<StoreId> witnesses = witnesses_of(books);
   if (!lineage_ || lineage_->witnesses != witnesses || lineage_->tenures.size() != books.tenures.size()) {
     lineage_ = {std::move(witnesses), books.tenures};
     newest_.lineage = extend(0, encode(*lineage_));
@@ -70,11 +77,12 @@ bool EssentialsSource::is_wanting(const StoreBeat& beat) const {
 }
 
 bool EssentialsSource::is_catalogue_kept(LogIndex entry) const {
-  const auto has_it = [&](const auto& store) {
-    const StoreBeat& beat = store.second.beat;
+  const auto has_it = [&](StoreId store) {
+    if (!context_.roll.stores().contains(store)) return false;
+    const StoreBeat& beat = context_.roll.stores().at(store).beat;
     return beat.keeps_catalogue && !beat.lacks_essentials && beat.witnessed.index >= entry;
   };
-  return std::cmp_greater_equal(std::ranges::count_if(context_.roll.stores(), has_it), kQuorum);
+  return std::cmp_greater_equal(std::ranges::count_if(lineage_.value().witnesses, has_it), kQuorum);
 }
 
 void EssentialsSource::review() {

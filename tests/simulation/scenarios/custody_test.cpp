@@ -125,6 +125,23 @@ class Custody : public testing::Test {
   u64 requests_ = 1'000'000;
 };
 
+TEST_F(Custody, SevenOfManyStoresKeepTheManifestAndOthersTakeTheirPlace) {
+  start(20);
+  const auto keepers = [&] {
+    std::vector<StoreId> found;
+    for (const Post* post : cluster().posts_of(Role::store)) {
+      if (essentials_in_witness_file(post->drive->durable().at(std::string(kWitnessFile)).span()).saved != 0)
+        found.push_back(StoreId{post->id});
+    }
+    return found;
+  };
+  const std::vector<StoreId> first = keepers();
+  ASSERT_EQ(first.size(), 7);
+  for (const StoreId id : std::span(first).first(2)) destroy(id);
+  EXPECT_TRUE(within(10s, [&] { return keepers().size() == 7; }));
+  expect_to_go_on();
+}
+
 TEST_F(Custody, TheSavedTickOutlastsReadErrorsOnAllItsStores) {
   start(3);
   for (Post* post : cluster().posts_of(Role::store)) post->drive->unreadable = true;
