@@ -131,6 +131,11 @@ struct VerifyArguments {
   std::vector<Path> data;
 };
 
+struct SnapshotArguments {
+  std::vector<Path> stores;
+  Path out;
+};
+
 struct ExportArguments {
   /// Either this or `scenario` is given.
   RunLocation where;
@@ -161,6 +166,7 @@ int run(const OrderArguments& order);
 int run(const UpgradeArguments& upgrade, Models models);
 int run(const DrainArguments& drain);
 int run(const ForgetArguments& forget);
+int run(const SnapshotArguments& snapshot);
 int run(const ExportArguments& arguments, Models models);
 
 }  // namespace tickgrid

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "protocol/essentials.hpp"
 
 namespace tickgrid {
 namespace {
@@ -184,6 +185,7 @@ Bytes* body_of(Message& message) {
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* probe = std::get_if<Probe>(&message)) return &probe->padding;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;
+  if (auto* piece = std::get_if<Piece>(&message)) return &piece->bytes;
   return nullptr;
 }
 
@@ -259,5 +261,8 @@ TICKGRID_STORED(Input);
 TICKGRID_STORED(ArchiveRef);
 TICKGRID_STORED(Archive);
 TICKGRID_STORED(LogPosition);
+TICKGRID_STORED(Manifest);
+TICKGRID_STORED(Lineage);
+TICKGRID_STORED(History);
 
 }  // namespace tickgrid

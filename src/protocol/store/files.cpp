@@ -17,6 +17,7 @@ constexpr Magic kChunkMagic{'T', 'G', '-', 'C', 'H', 'U', 'N', 'K'};
 constexpr Magic kWitnessMagic{'T', 'G', '-', 'W', 'I', 'T', 'N', 'S'};
 constexpr std::size_t kPositionOffset = sizeof(Magic) + sizeof(u64);
 constexpr std::size_t kProvenanceOffset = kPositionOffset + sizeof(LogPosition);
+constexpr std::size_t kEssentialsOffset = kProvenanceOffset + sizeof(Provenance);
 
 struct ChunkHeader {
   Magic magic = kChunkMagic;
@@ -83,18 +84,20 @@ std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> fi
   return {};
 }
 
-Bytes witness_file(LogPosition position, Provenance provenance) {
+Bytes witness_file(LogPosition position, Provenance provenance, const Essentials& essentials) {
   Buffer file;
   file.append_value(kWitnessMagic);
   file.append_value(u64{kStorageVersion});
   file.append_value(position);
   file.append_value(provenance);
+  if (essentials != Essentials{}) file.append_value(essentials);
   file.append_value(hash_bytes(file.span()));
   return file.share();
 }
 
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
-  if (file.size() != kProvenanceOffset + sizeof(Provenance) + sizeof(u64)) return std::nullopt;
+  constexpr std::size_t kLeastBytes = kEssentialsOffset + sizeof(u64);
+  if (file.size() != kLeastBytes && file.size() != kLeastBytes + sizeof(Essentials)) return std::nullopt;
   if (read_value<Magic>(file.data()) != kWitnessMagic) return std::nullopt;
   if (!can_read_storage(version_of_witness_file(file).value_or(0))) return std::nullopt;
   return read_value<LogPosition>(file.data() + kPositionOffset);
@@ -103,6 +106,11 @@ std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
 std::optional<Provenance> provenance_in_witness_file(std::span<const std::byte> file) {
   if (!parse_witness_file(file)) return std::nullopt;
   return read_value<Provenance>(file.data() + kProvenanceOffset);
+}
+
+Essentials essentials_in_witness_file(std::span<const std::byte> file) {
+  if (file.size() < kEssentialsOffset + sizeof(Essentials)) return {};
+  return read_value<Essentials>(file.data() + kEssentialsOffset);
 }
 
 std::optional<u64> version_of_witness_file(std::span<const std::byte> file) {

@@ -43,7 +43,9 @@ void Referee::see_acknowledged(const Input& input) {
   if (!log()) return;
   log_.check_acknowledged(input);
   const auto [entry, stores] = logged_.at(input.key);
-  copies_.check_witnessed(entry, std::min(stores, count_witnesses(state().books())));
+  const std::size_t witnesses = std::min(stores, count_witnesses(state().books()));
+  copies_.check_witnessed(entry, witnesses);
+  copies_.kept_inputs().check_acknowledged(input, witnesses);
 }
 
 void Referee::see_called_saved(Tick tick) {
