@@ -4,6 +4,7 @@ add_library(tickgrid_models STATIC ${sources})
 target_include_directories(tickgrid_models PUBLIC .)
 target_compile_options(tickgrid_models PRIVATE -O3)
 target_link_libraries(tickgrid_models PUBLIC tickgrid_api)
+tickgrid_embed_text(tickgrid_models ${CMAKE_CURRENT_SOURCE_DIR} wildfire/import_ignitions.py)
 tickgrid_embed_text(tickgrid_models ${CMAKE_CURRENT_SOURCE_DIR} wildfire/import_landscape.py)
 
 add_executable(tickgrid main.cpp)

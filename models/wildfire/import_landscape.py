@@ -65,17 +65,6 @@ CACHED_FORMATS = {"GTiff", "LCP", "VRT", "AAIGrid", "AIG", "EHdr", "ENVI", "GPKG
 # How much of its files an import reads, beyond what it needs, to learn whether they can be read.
 MOST_BYTES_TO_TRY = 2 << 30
 NO_FILE = "/dev/null/unknown"
-GEOJSON_MEMBERS = {"type", "id", "bbox", "crs", "geometry", "properties", "coordinates", "geometries"}
-TIME_NAMES = re.compile(
-    r"time|date|(?<![a-z])(when|start(ed|s)?|begin|ignited|dtg|year|month|day|doy|hours?|minutes?|seconds|t)(?![a-z])"
-)
-MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
-# Dates and times of day, also without separators, and seconds or milliseconds since 1970.
-TIME_VALUES = re.compile(
-    r"\d{4}[-/.]\d\d?[-/.]\d|\d[-/.]\d\d?[-/.]\d\d|\d:\d\d|\d{4}z|\b\d\d? ?[ap]m\b"
-    rf"|\d[ -]?({MONTHS})|({MONTHS})\w*\W+\d"
-    r"|(?<![\d.])((19|20)\d\d[01]\d[0-3]\d(\d{4}|\d{6})?|[12]\d{9}(\d{3})?)(?!\d)"
-)
 
 
 @functools.cache
@@ -689,35 +678,10 @@ def read_landscape_twice(options):
     return landscape
 
 
-def shapes_of(geometry, place):
-    """A geometry as the ignitions of a scenario, with positions in plots."""
-    if geometry is None:
-        return []
-    kind, coordinates = geometry["type"], geometry.get("coordinates")
-    if kind == "GeometryCollection":
-        return [shape for part in geometry["geometries"] for shape in shapes_of(part, place)]
-    if kind.startswith("Multi"):
-        return [shape for part in coordinates for shape in shapes_of({"type": kind[5:], "coordinates": part}, place)]
-    if kind == "Point":
-        return [dict(zip("xy", place([coordinates])[0]))]
-    return [{"line": place(coordinates)} if kind == "LineString" else {"perimeter": [place(r) for r in coordinates]}]
+def read_ignitions(options, grid):
+    import import_ignitions
 
-
-def settings_of(path, feature):
-    """The properties that mean something. A feature whose time goes by another name must not be lit at the start."""
-    properties = {key.lower(): value for key, value in (feature.get("properties") or {}).items() if value is not None}
-    settings = {key: properties[key] for key in ("time", "time_s", "radius_m") if key in properties}
-    if not settings.keys() & {"time", "time_s"}:
-        members = {key: value for key, value in feature.items() if key not in GEOJSON_MEMBERS and value is not None}
-        for key, value in (members | properties).items():
-            if key not in settings and (TIME_NAMES.search(key) or TIME_VALUES.search(json.dumps(value).lower())):
-                mend = 'rename that to "time" among its properties, or add "time_s": 0 to them'
-                refuse("ignitions", f'{path} has a feature with "{key}"; {mend}')
-    return settings
-
-
-def read_ignitions(path, grid):
-    def place(points):
+    def place(points, named_crs):
         # GeoJSON is in longitude and latitude, unless it names another system or its numbers rule that out.
         in_degrees = all(abs(point[0]) <= 180 and abs(point[1]) <= 90 for point in points)
         crs = parse_crs(named_crs, "ignitions") if named_crs else lon_lat_crs() if in_degrees else grid.crs
@@ -726,31 +690,15 @@ def read_ignitions(path, grid):
         if not (max(xs) >= 0 and min(xs) < grid.columns and max(ys) >= 0 and min(ys) < grid.rows):
             (west, north), (east, south) = grid.lon_lat([(0, 0), (grid.columns, grid.rows)])
             extent = f"longitude {west:.4f} to {east:.4f} and latitude {south:.4f} to {north:.4f}"
-            refuse("ignitions", f"{path} has {points[0]} outside the landscape, which spans about {extent}")
+            mend = "write the longitude first, or remove the feature"
+            raise import_ignitions.Refusal(f"{points[0]} is outside the landscape, which spans about {extent}; {mend}")
         return plots
 
+    time_s = float(options["ignitions_time_s"]) if "ignitions_time_s" in options else None
     try:
-        with open(path, encoding="utf-8-sig") as file:
-            document = json.load(file)
-        named_crs = (document.get("crs") or {}).get("properties", {}).get("name")
-        ignitions = []
-        features = document.get("features", [document])
-        empty = []
-        for number, feature in enumerate(features, 1):
-            shapes = shapes_of(feature.get("geometry", feature), place)
-            ignitions += [shape | settings_of(path, feature) for shape in shapes]
-            if not shapes:
-                empty.append(number)
-        if empty:
-            count = f"{len(empty)} of its {len(features)} features"
-            note(f"{path} has no geometry in {count}, which light nothing; the first is number {empty[0]}")
-        return ignitions
-    except OSError as error:
-        refuse("ignitions", f"cannot read {path}; paths are relative to the scenario ({error.strerror})")
-    except (ValueError, LookupError, TypeError, AttributeError, RuntimeError) as error:
-        refuse(
-            "ignitions", f"{path} is not GeoJSON of points, lines or polygons, as ogr2ogr -f GeoJSON makes ({error})"
-        )
+        return import_ignitions.read(options["ignitions"], time_s, place, note)
+    except import_ignitions.Refusal as refusal:
+        refuse("ignitions", str(refusal))
 
 
 def warn_of_barren_ignitions(ignitions, fuel):
@@ -923,10 +871,10 @@ def contents(options):
     if "made_up_plots" in options:
         plots = int(options["made_up_plots"])
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
-        yield from (json.dumps({"ignitions": read_ignitions(options["ignitions"], grid)}).encode(), b"")
+        yield from (json.dumps({"ignitions": read_ignitions(options, grid)}).encode(), b"")
         return
     grid, ground, elevation = read_landscape_twice(options)
-    ignitions = read_ignitions(options["ignitions"], grid) if "ignitions" in options else []
+    ignitions = read_ignitions(options, grid) if "ignitions" in options else []
     warn_of_barren_ignitions(ignitions, ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     facts = facts_of(grid) | overview_facts | {"ignitions": ignitions, "steepest": steepest_of(ground)}

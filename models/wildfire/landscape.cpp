@@ -11,7 +11,13 @@
 namespace tickgrid::models::fire {
 namespace {
 
+/// An import is one text, so it begins by making the module that it needs.
 constexpr std::string_view kImporter =
+    "import sys, types\n"
+    "sys.modules['import_ignitions'] = types.ModuleType('import_ignitions')\n"
+    "exec(r'''"
+#include "wildfire/import_ignitions.py.inc"
+    "''', vars(sys.modules['import_ignitions']))\n"
 #include "wildfire/import_landscape.py.inc"
     ;
 
@@ -26,6 +32,8 @@ Import plan_import(const Settings& wildfire) {
   };
   if (const auto ignitions = wildfire.find("ignitions"); ignitions && ignitions->is_text()) {
     add_file("ignitions", *ignitions);
+    if (const auto time_s = wildfire.find("ignitions_time_s"))
+      import.arguments.push_back("ignitions_time_s=" + std::to_string(time_s->number(0, kNeverMs / 1000.0)));
   }
   if (landscape.is_text()) add_file("file", landscape);
   if (landscape.is_text() || landscape.find("generate")) return import;

@@ -1,0 +1,160 @@
+"""Reads a GeoJSON file as the ignitions of a scenario. import_landscape.py places them, and events.cpp takes them."""
+
+import json
+import math
+import re
+from collections.abc import Callable
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
+
+Table = dict[str, Any]
+Points = list[list[float]]
+
+GEOJSON_MEMBERS = {"type", "id", "bbox", "crs", "geometry", "properties", "coordinates", "geometries"}
+# One word of a name, such as "Date" in "FireDiscoveryDate", or all of "FIREDATE".
+TIME_WORDS = re.compile(
+    r"(?!update|validate|candidate|timezone)(\w*(time|date)|(time|date)\w*)"
+    r"|when|start(ed|s)?|begin|ignited|dtg|year|month|day|doy|hours?|minutes?|seconds|t"
+)
+MONTH = (
+    "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)"
+)
+YEAR = r"(19|20)\d\d"
+# These are dates or times wherever they stand in a text.
+TIME_IN_TEXT = re.compile(
+    rf"(?<![\w.-])({YEAR}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]{YEAR}|[012]?\d:[0-5]\d|\d\d? ?[ap]m\b|\d{{4,6}}z\b"
+    rf"|\d\d?(st|nd|rd|th)?\W*{MONTH}\W*{YEAR}|{MONTH}\W+\d\d?(st|nd|rd|th)?\W+{YEAR})(?!\d)"
+)
+# These only if they are all of it: short dates, those without separators, and seconds or milliseconds since 1970.
+TIME_ALONE = re.compile(
+    rf"\d\d?[-/]\d\d?[-/]\d\d|\d\d\.\d\d\.\d\d|\d\d?\W?{MONTH}(\W?\d\d)?|{MONTH}\W+\d\d?"
+    rf"|{YEAR}[01]\d[0-3]\d([t_ ]?(\d\d){{1,3}}z?)?|1\d{{9}}(\d{{3}})?(\.0)?"
+)
+NUMBER_WORDS = {"id", "objectid", "fid", "phone", "area"}
+
+
+class Refusal(Exception):
+    """Its text is the cause and the mend."""
+
+
+def words_of(name: str) -> list[str]:
+    return [word.lower() for word in re.findall(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+|\d+", name)]
+
+
+def is_empty(value: Any) -> bool:
+    """A table's empty cell is written in each of these ways."""
+    return value is None or value != value or (isinstance(value, str) and not value.strip())
+
+
+def number_of(value: Any, name: str) -> float:
+    """A whole number stays one, since what is imported is part of a run's identity."""
+    try:
+        if not isinstance(value, bool) and math.isfinite(float(value)):
+            return value if isinstance(value, int) else float(value)
+    except (ValueError, TypeError, OverflowError):
+        pass
+    raise Refusal(f"{name} must be a number, not {json.dumps(value):.40}")
+
+
+def shapes_of(geometry: Table | None, place: Callable[[Points], Points]) -> list[Table]:
+    def placed(points: list[list[Any]]) -> Points:
+        if not all(isinstance(point, list) and len(point) >= 2 for point in points):
+            raise Refusal("each position must be [longitude, latitude]")
+        return place([[number_of(value, "a coordinate") for value in point[:2]] for point in points])
+
+    if geometry is None:
+        return []
+    kind = geometry["type"].strip().lower()
+    if kind == "geometrycollection":
+        return [shape for part in geometry["geometries"] for shape in shapes_of(part, place)]
+    if not (coordinates := geometry["coordinates"]):
+        return []
+    if kind.startswith("multi"):
+        return [shape for part in coordinates for shape in shapes_of({"type": kind[5:], "coordinates": part}, place)]
+    if kind == "point":
+        return [dict(zip("xy", placed([coordinates])[0]))]
+    if kind == "linestring":
+        return [{"line": placed(coordinates)}]
+    if kind == "polygon":
+        return [{"perimeter": [placed(ring) for ring in coordinates]}]
+    raise Refusal(f'its geometry must be points, lines or polygons, not "{geometry["type"]:.40}"')
+
+
+def is_a_time(name: str, value: Any) -> bool:
+    text, words = (value if isinstance(value, str) else json.dumps(value)).strip().lower(), words_of(name)
+    if any(map(TIME_WORDS.fullmatch, words)):
+        return bool(re.search(r"\d|noon|night|morning|evening", text))
+    return bool(TIME_IN_TEXT.search(text) or (TIME_ALONE.fullmatch(text) and NUMBER_WORDS.isdisjoint(words)))
+
+
+def time_of(value: Any, date: Any) -> str:
+    """The model reads the text. ArcGIS writes a time as milliseconds since 1970, and others as seconds."""
+    text = str(value)
+    if since_1970 := re.fullmatch(r"(1\d{9})(\.\d+)?|([6-9]\d{8}|[1-3]\d{9})\d{3}(\.0)?", text):
+        return datetime.fromtimestamp(int(since_1970[1] or since_1970[3]), timezone.utc).isoformat()
+    return f"{date} {text}" if date and re.match(r"\s*\d\d?:", text) else text
+
+
+def settings_of(feature: Table, time_s: float | None) -> Table:
+    """The properties that mean something. A feature whose time goes by another name must not be lit at the start."""
+    written = {key: value for key, value in (feature.get("properties") or {}).items() if not is_empty(value)}
+    properties = {"_".join(re.findall(r"[^\W_]+", key.lower())): value for key, value in written.items()}
+    radius = {"radius_m": number_of(properties["radius_m"], "radius_m")} if "radius_m" in properties else {}
+    if time_s is not None:
+        return {"time_s": time_s} | radius
+    times: Table = {"time": time_of(properties["time"], properties.get("date"))} if "time" in properties else {}
+    if not times and properties.keys() >= {"tick", "time_s", "area_ha"}:
+        raise Refusal(
+            "it was exported with no date, and its time_s counts from another run's start; to light it as this run "
+            f"starts, set wildfire.ignitions_time_s = 0, or {properties['time_s']} if both runs start at the same time"
+        )
+    if "time_s" in properties:
+        times["time_s"] = number_of(properties["time_s"], "time_s")
+    members = {key: value for key, value in feature.items() if key not in GEOJSON_MEMBERS}
+    for key, value in (members | written).items():
+        if not times and is_a_time(key, value):
+            raise Refusal(
+                f'"{key}" looks like its time; rename that to "time" among its properties, or set '
+                "wildfire.ignitions_time_s = 0 to light every feature as the run starts"
+            )
+    return times | radius
+
+
+def load(path: str) -> Any:
+    try:
+        return json.loads(Path(path).read_bytes())
+    except OSError as error:
+        raise Refusal(f"cannot read {path}; paths are relative to the scenario ({error.strerror})")
+    except UnicodeDecodeError:
+        raise Refusal(f"{path} is not Unicode text; save it as UTF-8, or convert it with ogr2ogr -f GeoJSON")
+    except (ValueError, RecursionError) as error:
+        raise Refusal(f"{path} is not JSON ({error}); correct it there, or convert it with ogr2ogr -f GeoJSON")
+
+
+def read(
+    path: str, time_s: float | None, place: Callable[[Points, str | None], Points], note: Callable[[str], None]
+) -> list[Table]:
+    """`time_s` replaces every feature's own time. `place` makes plots of points in the CRS that the file names."""
+    document, where = load(path), path
+    ignitions: list[Table] = []
+    empty = []
+    try:
+        crs = (document.get("crs") or {}).get("properties", {}).get("name")
+        features = document.get("features", [document])
+        for number, feature in enumerate(features, 1):
+            where = f"{path}, feature {number}"
+            if shapes := shapes_of(feature.get("geometry", feature), lambda points: place(points, crs)):
+                settings = settings_of(feature, time_s)
+                ignitions += [shape | settings for shape in shapes]
+            else:
+                empty.append(number)
+    except Refusal as refusal:
+        raise Refusal(f"{where}: {refusal}")
+    except (ValueError, LookupError, TypeError, AttributeError, RuntimeError) as error:
+        cause = f"it has no {error}" if isinstance(error, KeyError) else error
+        raise Refusal(f"{where} is not GeoJSON of points, lines or polygons, as ogr2ogr -f GeoJSON makes ({cause})")
+    if empty:
+        count = f"{len(empty)} of its {len(features)} features"
+        note(f"{path} has no geometry in {count}, which light nothing; the first is number {empty[0]}")
+    return ignitions
