@@ -31,7 +31,7 @@ install(DIRECTORY scenarios examples deploy/slurm deploy/prometheus deploy/grafa
         DESTINATION share/tickgrid USE_SOURCE_PERMISSIONS)
 install(DIRECTORY docs/ TYPE DOC)
 foreach(package IN ITEMS etcd-server libboost1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev
-                         liblz4-dev libstb-dev libtomlplusplus-dev libxxhash-dev)
+                         libhowardhinnant-date-dev liblz4-dev libstb-dev libtomlplusplus-dev libxxhash-dev)
   if(EXISTS /usr/share/doc/${package}/copyright)
     file(REAL_PATH /usr/share/doc/${package}/copyright licence)
     install(FILES ${licence} DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences RENAME ${package})

@@ -55,6 +55,8 @@ struct Description {
   std::vector<Layer> layers;  ///< from the bottom up
   std::optional<Backdrop> backdrop;
   std::vector<std::string> inputs;  ///< the values of "kind" that live inputs may have
+  /// The date and time at which the run starts, such as "2024-08-01T21:00:00Z". It has no Z if its zone is not known.
+  std::optional<std::string> start = {};
 };
 
 }  // namespace tickgrid

@@ -45,6 +45,9 @@ class Settings {
 
   /// Throws "FILE: KEY: `mend`".
   [[noreturn]] void refuse(std::string_view mend) const;
+  /// The same, unless a run has accepted this scenario or input already. Use it for each rule that you add once a
+  /// model has users, so that their runs still open.
+  void refuse_if_new(std::string_view mend) const;
 
  private:
   std::shared_ptr<const Node> node_;

@@ -1,34 +1,58 @@
+// A table of text, as people and spreadsheets save one.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace tickgrid::models::fire {
 
-/// A table with a line of headings. Blank lines and those that start with # are skipped.
+/// Its letters and digits, in lower case, with one spelling for each unit: "Wind (km/h)" and "wind_kph" are alike.
+std::string plain_name(std::string_view name);
+
+/// Commas, semicolons or tabs part the values. Empty lines and those that start with # are skipped.
 class Csv {
  public:
-  /// Throws a UserError unless each line has one value for each heading.
-  explicit Csv(std::string_view text);
+  /// The headings are in the line that has most of those `known`, and what is above them is skipped. Throws a UserError
+  /// unless each line below has one value for each heading.
+  Csv(std::string_view text, std::span<const std::string_view> known);
 
-  std::size_t rows() const { return lines_.empty() ? 0 : lines_.size() - 1; }
-  bool has(std::string_view heading) const { return column(heading).has_value(); }
+  /// None if no line has one that is known.
+  const std::vector<std::string>& headings() const { return headings_; }
+  std::size_t rows() const { return lines_.size(); }
+  bool has(std::string_view heading) const;
+  /// The first that is a heading to the letter, or else the first whose plain name is a heading's.
+  std::optional<std::string_view> first_of(std::span<const std::string_view> headings) const;
+  void drop_first_row() { lines_.erase(lines_.begin()); }
+  const std::vector<std::string>& values(std::size_t row) const { return lines_.at(row).values; }
 
   /// These throw a UserError that names the line and the column.
   const std::string& text(std::size_t row, std::string_view heading) const;
-  double number(std::size_t row, std::string_view heading, double least, double most) const;
+  /// It may have a decimal comma, and be followed by `unit`, which is a plain name.
+  double number(std::size_t row, std::string_view heading, std::string_view unit) const;
   [[noreturn]] void refuse(std::size_t row, std::string_view heading, const std::string& mend) const;
+
+  /// Such as "line 3: m1_pct".
+  std::string place(std::size_t row, std::string_view heading) const;
+  /// The value in quotes, cut short if it is long.
+  std::string quoted(std::size_t row, std::string_view heading) const;
 
  private:
   struct Line {
-    int number = 0;
+    std::size_t number = 0;
     std::vector<std::string> values;
   };
 
-  std::optional<std::size_t> column(std::string_view heading) const;
+  /// Returns the index of the line below them.
+  std::size_t find_headings(const std::vector<std::string>& lines, std::span<const std::string_view> known);
+  /// Joins the lines over which a value in quotes runs, and leaves `next` after them.
+  std::string take_record(const std::vector<std::string>& lines, std::size_t& next) const;
 
+  char separator_ = ',';
+  std::vector<std::string> headings_;
+  std::vector<std::string> plain_headings_;
   std::vector<Line> lines_;
 };
 

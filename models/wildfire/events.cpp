@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wildfire/weather.hpp"
+#include "wildfire/positions.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -45,10 +45,43 @@ bool may_miss_every_cell(const std::vector<std::vector<Vector>>& rings) {
   return is_sliver(rings[0]) || std::any_of(rings.begin() + 1, rings.end(), is_sliver_beside);
 }
 
+std::vector<Settings> pair_in(const Settings& point) {
+  std::vector<Settings> pair = point.list();
+  if (pair.size() != 2) point.refuse("must be [x, y]");
+  return pair;
+}
+
+Vector anywhere(const Settings& x, const Settings& y) {
+  constexpr double kFarthest = 1e9;
+  return {x.number(-kFarthest, kFarthest), y.number(-kFarthest, kFarthest)};
+}
+
 }  // namespace
 
-Events::Events(Georeference grid, Milliseconds tick_ms, std::optional<std::int64_t> start_time)
-    : grid_(std::move(grid)), tick_ms_(tick_ms), start_time_(start_time) {}
+Events::Events(Georeference grid, Milliseconds tick_ms, Calendar calendar)
+    : grid_(std::move(grid)), tick_ms_(tick_ms), calendar_(calendar) {}
+
+void Events::require_cells(const Settings& shape, const std::vector<Settings>& chains, double radius) const {
+  std::vector<Vector> points;
+  for (const Settings& chain : chains) {
+    for (const Settings& point : chain.list()) {
+      const std::vector<Settings> pair = pair_in(point);
+      points.push_back(anywhere(pair[0], pair[1]));
+    }
+  }
+  if (const auto doubt = doubt_about_positions(points, radius, grid_)) shape.refuse_if_new(*doubt);
+}
+
+void Events::require_cells(const Settings& ignition) const {
+  const double radius = number_or(ignition, "radius_m", 0, 0, kWidest_m) / grid_.cell_m;
+  if (const auto line = ignition.find("line")) {
+    require_cells(*line, {*line}, radius);
+  } else if (const auto rings = ignition.find("perimeter")) {
+    require_cells(*rings, rings->list(), radius);
+  } else if (const auto doubt = doubt_about_positions(std::array{anywhere(ignition["x"], ignition["y"])}, 0, grid_)) {
+    ignition.refuse_if_new(*doubt);
+  }
+}
 
 /// A line may run off the edge of the landscape, though not absurdly far.
 Vector Events::read_position(const Settings& x, const Settings& y, double cells_per_unit) const {
@@ -59,8 +92,7 @@ Vector Events::read_position(const Settings& x, const Settings& y, double cells_
 std::vector<Vector> Events::read_points(const Settings& points, double cells_per_unit) const {
   std::vector<Vector> corners;
   for (const Settings& point : points.list()) {
-    const std::vector<Settings> pair = point.list();
-    if (pair.size() != 2) point.refuse("must be [x, y]");
+    const std::vector<Settings> pair = pair_in(point);
     corners.push_back(read_position(pair[0], pair[1], cells_per_unit));
   }
   if (corners.size() < 2) points.refuse("must have at least two points");
@@ -93,13 +125,7 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
 Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit) {
   constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
   double at_s = number_or(table, "time_s", 0, 0, kLatest_s);
-  if (const auto time = table.find("time")) {
-    const auto parsed = parse_time(time->text());
-    if (!parsed) time->refuse("must be a date and time such as 2024-08-01T14:00");
-    if (!start_time_) time->refuse("the run has no date; set wildfire.start, or give the weather a time column");
-    if (*parsed < *start_time_) time->refuse("is before the run starts; move it, or set an earlier wildfire.start");
-    at_s = std::min(double(*parsed - *start_time_), kLatest_s);
-  }
+  if (const auto time = table.find("time")) at_s = std::min(calendar_.seconds_until(*time), kLatest_s);
   const auto at_ms = Milliseconds(at_s * 1000);
   Ignition ignition{read_shape(table, cells_per_unit), at_ms, ignitions_added_};
   add_ignition(ignition.shape, at_ms / tick_ms_, at_ms);
@@ -107,6 +133,7 @@ Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit)
 }
 
 IgnitionSite Events::ignite(const Settings& input, Tick tick) {
+  require_cells(input);
   return add_ignition(read_shape(input, 1), tick, Milliseconds(tick) * tick_ms_);
 }
 
@@ -132,6 +159,7 @@ std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
 
 void Events::cut_firebreak(const Settings& input, Tick tick) {
   const double half_width = number_or(input, "width_m", kUsualFirebreak_m, 0, kWidest_m) / grid_.cell_m / 2;
+  require_cells(input["line"], {input["line"]}, half_width);
   firebreaks_.add(Polyline::grouped_by_place(read_points(input["line"], 1)), std::max(half_width, kThinnestHalfWidth),
                   tick);
 }

@@ -3,6 +3,7 @@
 
 #include "tickgrid/description.hpp"
 #include "tickgrid/kernel.hpp"
+#include "wildfire/calendar.hpp"
 #include "wildfire/firebreaks.hpp"
 #include "wildfire/options.hpp"
 #include "wildfire/shape.hpp"
@@ -17,9 +18,10 @@ struct Ignition {
 
 class Events {
  public:
-  /// `start_time` is the weather's.
-  Events(Georeference grid, Milliseconds tick_ms, std::optional<std::int64_t> start_time);
+  Events(Georeference grid, Milliseconds tick_ms, Calendar calendar);
 
+  /// Refuses a new ignition whose positions are not cells of the landscape.
+  void require_cells(const Settings& ignition) const;
   /// One of the scenario's, whose positions are in units of `cells_per_unit` cells.
   Ignition schedule_ignition(const Settings& table, double cells_per_unit);
   IgnitionSite ignite(const Settings& input, Tick tick);
@@ -31,6 +33,7 @@ class Events {
   const Firebreaks& firebreaks() const { return firebreaks_; }
 
  private:
+  void require_cells(const Settings& shape, const std::vector<Settings>& chains, double radius) const;
   Vector read_position(const Settings& x, const Settings& y, double cells_per_unit) const;
   std::vector<Vector> read_points(const Settings& points, double cells_per_unit) const;
   Shape read_shape(const Settings& table, double cells_per_unit) const;
@@ -38,7 +41,7 @@ class Events {
 
   Georeference grid_;
   Milliseconds tick_ms_;
-  std::optional<std::int64_t> start_time_;
+  Calendar calendar_;
   InputIndex<Ignition> ignitions_;
   std::size_t ignitions_added_ = 0;
   Firebreaks firebreaks_;

@@ -2,22 +2,16 @@
 // at the start of one.
 #pragma once
 
-#include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "tickgrid/input_index.hpp"
+#include "wildfire/forecast.hpp"
 #include "wildfire/fuel_models.hpp"
 #include "wildfire/options.hpp"
 #include "wildfire/vector.hpp"
 
 namespace tickgrid::models::fire {
-
-struct Wind {
-  double speed_m_s = 0;
-  double from_deg = 0;  ///< clockwise from true north
-};
 
 /// A stretch of steady weather, which lasts until the next one starts.
 struct Period {
@@ -31,9 +25,6 @@ struct Period {
     return {std::max(start_ms, from_ms), other_m_s, moisture_pct, moisture_ends_ms};
   }
 };
-
-/// Seconds since 1970 of a time such as 2024-08-01T14:00-07:00. One without a zone is taken as UTC.
-std::optional<std::int64_t> parse_time(const std::string& text);
 
 class Weather {
  public:
@@ -58,8 +49,7 @@ class Weather {
   const std::vector<Period>& forecast() const { return *forecast_; }
   /// No wind in the run is stronger.
   double strongest_wind_m_s() const { return strongest_wind_m_s_; }
-  /// The date and time at which the run starts, as parse_time() gives them, if the scenario has dates.
-  std::optional<std::int64_t> start_time() const { return start_time_; }
+  const Calendar& calendar() const { return calendar_; }
 
  private:
   using Forecast = std::vector<Period>;  ///< in order
@@ -67,12 +57,7 @@ class Weather {
     Milliseconds start_ms = 0;
     Vector wind_m_s;
   };
-  struct Row {
-    Wind wind;
-    ByClass moisture_pct;
-  };
 
-  std::map<Milliseconds, Row> read_csv(const Settings& path, const std::string& text);
   Forecast::const_iterator forecast_after(Milliseconds time_ms) const {
     return std::ranges::upper_bound(*forecast_, time_ms, {}, &Period::start_ms);
   }
@@ -80,7 +65,7 @@ class Weather {
 
   double true_north_deg_;
   double strongest_wind_m_s_ = 0;
-  std::optional<std::int64_t> start_time_;
+  Calendar calendar_;
   std::shared_ptr<const Forecast> forecast_;
   InputIndex<LiveWind> live_winds_;  ///< by their starts, in milliseconds rather than ticks
 };

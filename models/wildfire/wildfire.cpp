@@ -92,11 +92,13 @@ class Wildfire {
 
   Description describe() const {
     const Landscape& landscape = behaviour_.landscape();
+    const std::optional<Moment>& start = weather_.calendar().start();
     return {.place = grid_,
             .tick_s = options_.tick_s(),
             .layers = layers(double(ticks_) * options_.tick_s()),
             .backdrop = shaded_relief(landscape.overview(), landscape.place().cell_m, options_.cell_m),
-            .inputs = {"ignite", "firebreak", "wind"}};
+            .inputs = {"ignite", "firebreak", "wind"},
+            .start = start ? std::optional(start->text()) : std::nullopt};
   }
 
   void step(Tile<Wildfire>& tile) {
@@ -129,17 +131,32 @@ class Wildfire {
         options_(setup, site.landscape.place().cell_m),
         grid_(divided_into_cells(site.landscape.place(), options_.cell_m)),
         weather_(setup, site.landscape.true_north_deg()),
-        events_(grid_, options_.tick_ms, weather_.start_time()),
+        events_(grid_, options_.tick_ms, weather_.calendar()),
         behaviour_(site.landscape, options_),
         smoke_(options_, grid_, setup.settings["tick_s"]),
         strongest_live_wind_m_s_(limit_speed(setup, options_, site.landscape, weather_)) {
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
-    const double cells_per_unit = ignitions->is_text() ? site.landscape.place().cell_m / options_.cell_m : 1;
-    for (const Settings& ignition : (ignitions->is_text() ? site.ignitions.value() : *ignitions).list()) {
-      const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit);
-      if (setup.warn) warn_if_idle(scheduled, setup);
+    if (ignitions->is_text()) {
+      schedule_imported(*ignitions, site, setup);
+      return;
     }
+    for (const Settings& ignition : ignitions->list()) {
+      events_.require_cells(ignition);
+      schedule(ignition, 1, setup);
+    }
+  }
+
+  void schedule(const Settings& ignition, double cells_per_unit, const Setup& setup) {
+    const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit);
+    if (setup.warn) warn_if_idle(scheduled, setup);
+  }
+
+  void schedule_imported(const Settings& path, const Site& site, const Setup& setup) try {
+    for (const Settings& ignition : site.ignitions.value().list())
+      schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup);
+  } catch (const UserError& error) {
+    throw UserError(std::string(error.what()) + " (that ignition is in " + path.text() + ")");
   }
 
   void turn_wind(const Settings& input, Tick tick) {

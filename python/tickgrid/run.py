@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 import numpy as np
 
 from .connection import Connection, Patience, Refused, Unavailable
+from .moment import moment_after
 from .place import cell_at_lon_lat
 
 BRIEF_STATUS = "/v1/status?workers=false"
@@ -137,8 +138,8 @@ class Run:
             values[where] = cells[field["name"]]
             variables[field["name"]] = (("y", "x"), values, {"units": field["unit"]} if field["unit"] else {})
         for layer in model["layers"]:
-            if layer.get("at_tick_start") and model["tick_s"]:
-                variables[layer["field"]][2]["time_s"] = tick * model["tick_s"]
+            if layer.get("at_tick_start"):
+                variables[layer["field"]][2].update(moment_after(model, tick))
         return xarray.Dataset(variables, self._coordinates(place, columns, rows), self._attributes(model, tick))
 
     @staticmethod
@@ -154,9 +155,7 @@ class Run:
 
     @staticmethod
     def _attributes(model, tick):
-        attributes = {"model": model["model"], "tick": tick}
-        if model["tick_s"]:
-            attributes["time_s"] = (tick + 1) * model["tick_s"]
+        attributes = {"model": model["model"], "tick": tick} | moment_after(model, tick + 1)
         if model["place"]:
             attributes["crs"] = model["place"]["crs"]
         return attributes

@@ -27,6 +27,7 @@ struct Settings::Node {
   std::shared_ptr<Document::Tree> tree;
   const json::value* value;
   std::string path;
+  Acceptance acceptance = Acceptance::offered;
 };
 
 namespace {
@@ -54,11 +55,12 @@ json::value to_json(const toml::node& node) {
 }
 
 Node member(const Node& table, std::string_view key, const json::value* value) {
-  return {table.tree, value, table.path.empty() ? std::string(key) : fmt::format("{}.{}", table.path, key)};
+  return {table.tree, value, table.path.empty() ? std::string(key) : fmt::format("{}.{}", table.path, key),
+          table.acceptance};
 }
 
 Node element(const Node& list, std::size_t index) {
-  return {list.tree, &list.value->get_array()[index], fmt::format("{}[{}]", list.path, index)};
+  return {list.tree, &list.value->get_array()[index], fmt::format("{}[{}]", list.path, index), list.acceptance};
 }
 
 Settings view(Node node) { return Settings(std::make_shared<Node>(std::move(node))); }
@@ -111,7 +113,7 @@ Document Document::from_json(const std::string& source, std::string_view text, s
   }
 }
 
-Settings Document::root() const { return view({tree_, &tree_->root, ""}); }
+Settings Document::root(Acceptance acceptance) const { return view({tree_, &tree_->root, "", acceptance}); }
 
 void Document::refuse_unread_keys() const { refuse_unread({tree_, &tree_->root, ""}); }
 
@@ -166,5 +168,9 @@ bool Settings::is_table() const { return node_->value->is_object(); }
 void Settings::ignore() const { node_->tree->ignored.insert(node_->value); }
 
 void Settings::refuse(std::string_view mend) const { refuse_at(*node_, mend); }
+
+void Settings::refuse_if_new(std::string_view mend) const {
+  if (node_->acceptance == Acceptance::offered) refuse(mend);
+}
 
 }  // namespace tickgrid

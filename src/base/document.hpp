@@ -8,6 +8,9 @@
 
 namespace tickgrid {
 
+/// Whether a run has taken a scenario or an input already, perhaps under an earlier build's rules.
+enum class Acceptance : std::uint8_t { offered, accepted };
+
 /// A parsed TOML or JSON text, read through Settings. `source` names it in every UserError.
 class Document {
  public:
@@ -15,7 +18,7 @@ class Document {
   /// `wrappers` is for a text that holds another, which may itself nest as deep as any: how many levels it adds.
   static Document from_json(const std::string& source, std::string_view text, std::size_t wrappers = 0);
 
-  Settings root() const;
+  Settings root(Acceptance acceptance = Acceptance::offered) const;
 
   /// Throws a UserError for the first key that nobody has looked up, which is usually a misspelling.
   void refuse_unread_keys() const;

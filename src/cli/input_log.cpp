@@ -8,6 +8,19 @@
 #include "base/strict_json.hpp"
 
 namespace tickgrid {
+namespace {
+
+constexpr std::string_view kHowToReplay =
+    ". To repeat a run that accepted it, name the run's scenario-copy as the scenario";
+
+bool would_replay(const Scenario& scenario, const std::string& line, Tick tick) try {
+  add_input(*scenario.kernel->clone(), text_of_member(line, "input"), tick, Acceptance::accepted);
+  return true;
+} catch (const UserError&) {
+  return false;
+}
+
+}  // namespace
 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log) {
   return model_with_inputs(scenario, log.string(), log.empty() ? "" : read_required_file(log));
@@ -29,9 +42,10 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
     document.refuse_unread_keys();
     // The input is read from its own text, by the function that the workers use.
     try {
-      add_input(*model, text_of_member(line, "input"), tick);
+      add_input(*model, text_of_member(line, "input"), tick, scenario.acceptance);
     } catch (const UserError& error) {
-      throw UserError(fmt::format("{}: {}", place, error.what()));
+      const bool replays = would_replay(scenario, line, tick);
+      throw UserError(fmt::format("{}: {}{}", place, error.what(), replays ? kHowToReplay : ""));
     }
   }
   return model;

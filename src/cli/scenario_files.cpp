@@ -21,14 +21,14 @@ std::string name_in_copy(const std::string& path) {
 
 std::string fingerprint_line(const Scenario& scenario) { return fmt::format("{:016x}\n", scenario.fingerprint); }
 
-Scenario read_original_or_copy(const Path& path, Models models) {
+Scenario read_original_or_copy(const Path& path, Models models, Acceptance acceptance) {
   const auto fingerprint = read_file(path / kFingerprint);
   if (!fingerprint) {
     return read_scenario(
         path, read_required_file(path), models,
         [&](const std::string& named) { return read_file(path.parent_path() / named); },
         [&](const Import& import, const std::string& table) { return run_import(import, path.parent_path(), table); },
-        [&](const std::string& text) { fmt::print(stderr, "{}: {}\n", path.string(), text); });
+        [&](const std::string& text) { fmt::print(stderr, "{}: {}\n", path.string(), text); }, acceptance);
   }
   const auto copied_import = [&](const Import& /*import*/, const std::string& /*table*/) {
     if (auto files = find_import(path / kImported)) return std::move(*files);
@@ -36,7 +36,8 @@ Scenario read_original_or_copy(const Path& path, Models models) {
   };
   Scenario scenario = read_scenario(
       path / kText, read_required_file(path / kText), models,
-      [&](const std::string& named) { return read_file(path / name_in_copy(named)); }, copied_import);
+      [&](const std::string& named) { return read_file(path / name_in_copy(named)); }, copied_import, {},
+      Acceptance::accepted);
   if (fingerprint_line(scenario) != fingerprint) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
@@ -45,13 +46,17 @@ Scenario read_original_or_copy(const Path& path, Models models) {
 
 }  // namespace
 
-Scenario load_scenario(const Path& path, Models models) {
-  Scenario scenario = read_original_or_copy(path, models);
+Scenario load_scenario(const Path& path, Models models, Acceptance acceptance) {
+  Scenario scenario = read_original_or_copy(path, models, acceptance);
   require_unchanged_build();  // The first time, this fixes the build, with what the model's constructor has loaded.
   return scenario;
 }
 
 Path scenario_copy_in(const Path& folder) { return folder / "scenario-copy"; }
+
+Acceptance acceptance_in(const Path& folder) {
+  return read_file(scenario_copy_in(folder) / kFingerprint) ? Acceptance::accepted : Acceptance::offered;
+}
 
 bool holds_scenario(const Path& folder, const Scenario& scenario) {
   const auto fingerprint = read_file(scenario_copy_in(folder) / kFingerprint);

@@ -8,11 +8,14 @@ namespace tickgrid {
 
 using Models = std::span<const ModelEntry>;
 
-/// `path` is a TOML file, or the folder of a copy.
-Scenario load_scenario(const Path& path, Models models);
+/// `path` is a TOML file, or the folder of a copy. A copy always counts as accepted.
+Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = Acceptance::offered);
 
 /// Where a run's folder, or a cluster's, has its copy.
 Path scenario_copy_in(const Path& folder);
+
+/// That of a scenario for the run in `folder`, which holds_scenario() must then find to be the run's own.
+Acceptance acceptance_in(const Path& folder);
 
 /// Whether `folder` has a copy. Throws a UserError if that is of another scenario.
 bool holds_scenario(const Path& folder, const Scenario& scenario);

@@ -170,7 +170,7 @@ class Up {
 
 int run(const UpArguments& up, Models models) {
   raise_descriptor_limit();
-  const Scenario scenario = load_scenario(up.scenario, models);
+  const Scenario scenario = load_scenario(up.scenario, models, acceptance_in(up.dir));
   return Up(up, scenario, ticks_to_run(scenario, up.run.ticks) - 1).run();
 }
 

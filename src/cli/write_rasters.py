@@ -10,6 +10,7 @@ import tempfile
 import time
 import zlib
 from contextlib import suppress
+from datetime import datetime, timedelta
 
 
 def refuse(mend):
@@ -48,7 +49,7 @@ class Export:
         # A pixel is centred on the cell that it samples.
         side, back = place["cell_m"] * step, place["cell_m"] * (step - 1) / 2
         self.geotransform = (place["west_m"] - back, side, 0, place["north_m"] + back, 0, -side)
-        self.tick, self.tick_s = tick, model["tick_s"]
+        self.tick, self.tick_s, self.start = tick, model["tick_s"], model.get("start")
         self.at_tick_start = {layer["field"] for layer in model["layers"] if layer.get("at_tick_start")}
         titles = {layer["field"]: layer["title"] for layer in model["layers"]}
         self.rasters = {name: self.create_raster(field, titles.get(name, name)) for name, field in self.fields.items()}
@@ -58,7 +59,11 @@ class Export:
 
     def moment_of(self, name):
         ticks_run = self.tick + (name not in self.at_tick_start)
-        return {"tick": self.tick} | ({"time_s": ticks_run * self.tick_s} if self.tick_s else {})
+        moment = {"tick": self.tick} | ({"time_s": ticks_run * self.tick_s} if self.tick_s else {})
+        if self.tick_s and self.start:
+            shown = datetime.fromisoformat(self.start.rstrip("Z")) + timedelta(seconds=moment["time_s"])
+            moment |= {"time": shown.isoformat() + "Z" * self.start.endswith("Z"), "start": self.start}
+        return moment
 
     def create_raster(self, field, title):
         number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
@@ -127,8 +132,9 @@ class Export:
         target = ogr.GetDriverByName("GeoJSON").CreateDataSource(IN_MEMORY)
         layer = target.CreateLayer("perimeter", self.crs, ogr.wkbPolygon, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
         moment = self.moment_of(self.outlined["field"])
+        types = {"tick": ogr.OFTInteger64, "time": ogr.OFTString, "start": ogr.OFTString}
         for name in [*moment, "area_ha"]:
-            layer.CreateField(ogr.FieldDefn(name, ogr.OFTInteger64 if name == "tick" else ogr.OFTReal))
+            layer.CreateField(ogr.FieldDefn(name, types.get(name, ogr.OFTReal)))
         for patch in patches:
             feature = ogr.Feature(layer.GetLayerDefn())
             feature.SetGeometry(patch.geometry())

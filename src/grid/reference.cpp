@@ -14,7 +14,7 @@ Reference::Reference(const Kernel& model, JobRunner runner)
 void Reference::add_input(std::string_view json, Tick tick) {
   ensure(tick >= next_tick_, "an input comes after its tick");
   std::shared_ptr<Kernel> model = model_->clone();
-  tickgrid::add_input(*model, json, tick);
+  tickgrid::add_input(*model, json, tick, Acceptance::offered);
   model_ = std::move(model);
 }
 

@@ -30,13 +30,15 @@ u64 fingerprint_of(const Scenario& scenario) {
 }  // namespace
 
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file, const Importer& importer, const Warner& warn) {
+                       const FileReader& read_file, const Importer& importer, const Warner& warn,
+                       Acceptance acceptance) {
   const Document document = Document::from_toml(source, text);
-  const Settings root = document.root();
+  const Settings root = document.root(acceptance);
   const ModelEntry& model = find_model(root["model"], models);
   Scenario scenario{.model = std::string(model.name),
                     .ticks = root["ticks"].integer(1, std::numeric_limits<std::int32_t>::max()),
-                    .text = std::move(text)};
+                    .text = std::move(text),
+                    .acceptance = acceptance};
   const auto read_and_keep = [&](const Settings& path) {
     const auto contents = read_file(path.text());
     if (!contents) path.refuse(fmt::format("cannot read \"{}\"; paths are relative to the scenario", path.text()));
@@ -48,7 +50,8 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
     ensure(importer && !imported, "a model imports twice, or where that is not offered");
     imported = std::make_shared<PagedFile>(importer(import, fmt::format("{}: {}", source, model.name)));
     pages.use(imported, nullptr);
-    return Imported{Document::from_json(source, imported->facts()).root(), std::string(imported->attachment())};
+    return Imported{Document::from_json(source, imported->facts()).root(acceptance),
+                    std::string(imported->attachment())};
   };
   std::unique_ptr<Kernel> kernel = model.create({.seed = u32(root["seed"].integer(0, std::numeric_limits<u32>::max())),
                                                  .ticks = scenario.ticks,
@@ -64,9 +67,9 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
   return scenario;
 }
 
-std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick) {
+std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick, Acceptance acceptance) {
   const Document document = Document::from_json("input", json);
-  const std::optional<IgnitionSite> site = kernel.add_input(document.root(), tick);
+  const std::optional<IgnitionSite> site = kernel.add_input(document.root(acceptance), tick);
   document.refuse_unread_keys();
   return site;
 }

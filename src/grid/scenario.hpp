@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/document.hpp"
 #include "grid/paged_file.hpp"
 #include "tickgrid/kernel.hpp"
 
@@ -23,6 +24,7 @@ struct Scenario {
   u64 fingerprint = 0;
   /// The model with no live input yet. Each user steps a clone.
   std::shared_ptr<const Kernel> kernel;
+  Acceptance acceptance = Acceptance::offered;
 };
 
 /// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.
@@ -36,9 +38,11 @@ using Warner = std::function<void(const std::string& text)>;
 
 /// Throws a UserError that names `source`, the key and the mend.
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file, const Importer& importer = {}, const Warner& warn = {});
+                       const FileReader& read_file, const Importer& importer = {}, const Warner& warn = {},
+                       Acceptance acceptance = Acceptance::offered);
 
 /// Gives a model a live input. After a UserError the model may hold part of it, so try a doubtful input on a clone.
-std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick);
+std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick,
+                                      Acceptance acceptance = Acceptance::accepted);
 
 }  // namespace tickgrid

@@ -19,11 +19,19 @@ export function showState(state, reason) {
   Object.assign(byId("banner"), { textContent: `${state}: ${reason}`, className: state, hidden: !reason });
 }
 
+/** In UTC, or by the scenario's own clock if its times have no zone. */
+function dateAfter(start, seconds) {
+  const moment = new Date(Date.parse(`${start.replace("Z", "")}Z`) + seconds * 1000);
+  return moment.toISOString().slice(0, 16).replace("T", " ") + (start.endsWith("Z") ? " UTC" : "");
+}
+
 function showFigures(model, status) {
   const tick = (number) => (number === null ? "–" : whole(number));
+  const simulated_s = ((status.tick ?? -1) + 1) * model.tick_s;
   const figures = {
     tick: `${tick(status.tick)} of ${tick(status.last_tick)}`,
-    ...(model.tick_s && { simulated: clock(((status.tick ?? -1) + 1) * model.tick_s) }),
+    ...(model.tick_s && { simulated: clock(simulated_s) }),
+    ...(model.start && { date: dateAfter(model.start, simulated_s) }),
     cells: brief(status.cells),
     workers: status.workers.length,
     epoch: whole(status.epoch),

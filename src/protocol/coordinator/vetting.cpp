@@ -65,7 +65,7 @@ class Vetting {
   /// Returns why it is refused, if it is. Throws if the model does.
   std::optional<CommandReply> take(const Input& input) {
     std::unique_ptr<Kernel> trial = model_->clone();
-    const std::optional<IgnitionSite> site = add_input(*trial, input.json, input.tick);
+    const std::optional<IgnitionSite> site = add_input(*trial, input.json, input.tick, Acceptance::offered);
     if (input.tick > last_tick_) return conflict("every tick of the run is sealed already");
     InputRoom left = room_;
     if (auto refusal = take_room_for_input(input, left)) return refusal;

@@ -17,12 +17,12 @@ constexpr double kTolerance = 0.001;
 Csv behave(const std::string& file) {
   std::ostringstream text;
   text << std::ifstream(TICKGRID_SOURCE_DIR "/tests/golden/behave/" + file).rdbuf();
-  return Csv(text.str());
+  return Csv(text.str(), std::array{std::string_view("case")});
 }
 
 void check_case(const Csv& cases, std::size_t row) {
   SCOPED_TRACE("case " + cases.text(row, "case"));
-  const auto given = [&](const char* column) { return cases.has(column) ? cases.number(row, column, 0, 1e9) : 0; };
+  const auto given = [&](const char* column) { return cases.has(column) ? cases.number(row, column, "") : 0; };
   const auto expect = [&](double value, const char* column) {
     EXPECT_NEAR(value, given(column), kTolerance * given(column)) << column;
   };

@@ -589,7 +589,9 @@ TEST(Wildfire, AnIgnitionThatCanStartNoFireIsPointedOut) {
   EXPECT_EQ(warnings("x = 5, y = 5, time_s = 49999"), "");
   EXPECT_EQ(warnings("x = 5, y = 5, radius_m = 9000"), "");
   EXPECT_THAT(warnings("x = 5, y = 5, time_s = 50000"), HasSubstr("is due in tick 5000, but the run ends"));
-  EXPECT_THAT(warnings("line = [[-90, 5], [-10, 5]]"), HasSubstr("ignition 1, around cell (-50, 4), starts no fire"));
+  EXPECT_THAT([&] { warnings("line = [[-90, 5], [-10, 5]]"); }, ThrowsMessage<UserError>(HasSubstr("lies outside")));
+  EXPECT_THAT(warnings("line = [[-110, 30], [10, -20]]"),
+              HasSubstr("ignition 1, around cell (-50, 4), starts no fire"));
   EXPECT_THAT(warnings("x = 1000, y = 1000, radius_m = 20000"), HasSubstr("starts no fire"));
 }
 

@@ -1,0 +1,53 @@
+// Dates and times as people write them, and the one at which a run starts.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid::models::fire {
+
+struct Moment {
+  /// In UTC if it has a zone, and otherwise as it was written.
+  std::chrono::sys_seconds time;
+  bool has_zone = false;
+
+  bool operator==(const Moment&) const = default;
+  /// Such as 2024-08-01T21:00:00Z.
+  std::string text() const;
+};
+
+/// How to read a date such as 8/1/2024.
+enum class DateOrder : std::uint8_t { day_first, month_first };
+
+class Calendar {
+ public:
+  /// Reads `start` and `time_zone`.
+  explicit Calendar(const Settings& wildfire);
+
+  /// Nothing if the scenario has no dates.
+  const std::optional<Moment>& start() const { return start_; }
+  /// Returns the start, which is `moment` unless there was one already.
+  Moment start_by_default(Moment moment) { return start_.emplace(start_.value_or(moment)); }
+
+  std::optional<Moment> read(const std::string& text, DateOrder order) const;
+  /// Refuses a date that can be read in two ways, unless one of them is near the start.
+  Moment read(const Settings& value) const;
+  /// Refuses one that is before the start, or cannot be compared with it.
+  double seconds_until(const Settings& value) const;
+
+  /// A cause and a mend, if only one of this moment and the start has a zone.
+  std::optional<std::string> doubt_about_zone(Moment moment) const;
+
+  static constexpr const char* kNoTime = "must be a date and time such as 2024-08-01T14:00 or 2024-08-01T14:00-07:00";
+  static constexpr const char* kTwoOrders =
+      "may have the day or the month first; write the year first, as in 2024-08-01";
+
+ private:
+  std::optional<std::chrono::minutes> usual_offset_;
+  std::optional<Moment> start_;
+};
+
+}  // namespace tickgrid::models::fire

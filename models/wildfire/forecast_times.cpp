@@ -1,0 +1,170 @@
+#include "wildfire/forecast_times.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace tickgrid::models::fire {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::array kClocks{"time"sv, "hour"sv, "hours_since_start"sv};
+constexpr std::array kOtherClocks{"date_time"sv,  "timestamp"sv, "valid_time"sv,    "local_time"sv,
+                                  "time_local"sv, "time_utc"sv,  "date_time_utc"sv, "date"sv};
+constexpr double kMostHours = 1e5;
+
+bool is_digits(const std::string& text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == std::string::npos;
+}
+
+/// By a heading, or by a value of the first row.
+bool has_dates(const Csv& csv, const Calendar& calendar) {
+  const auto names_a_date = [](const std::string& heading) {
+    const std::string name = plain_name(heading);
+    const auto holds = [&](std::string_view word) { return name.starts_with(word) || name.ends_with(word); };
+    return std::ranges::any_of(std::array{"date", "time", "year", "month", "day", "doy", "minute"}, holds) ||
+           std::ranges::count(std::array{"yyyy"sv, "yr"sv, "mth"sv, "mon"sv, "dd"sv, "dy"sv}, name) > 0;
+  };
+  const auto is_a_date = [&](const std::string& value) {
+    return std::ranges::any_of(std::array{DateOrder::day_first, DateOrder::month_first}, [&](DateOrder order) {
+      return calendar.read(value, order) || calendar.read(value + " 0:00", order);
+    });
+  };
+  return std::ranges::any_of(csv.headings(), names_a_date) || std::ranges::any_of(csv.values(0), is_a_date);
+}
+
+/// Empty unless the date has columns of its own.
+std::string date_beside(const Csv& csv, std::size_t row) {
+  if (csv.has("date")) return csv.text(row, "date");
+  const auto month = csv.first_of(std::array{"month"sv, "mth"sv, "mon"sv});
+  if (!csv.has("year") || !month || !csv.has("day")) return "";
+  return csv.text(row, "year") + " " + csv.text(row, *month) + " " + csv.text(row, "day");
+}
+
+/// Whether the first row's own date shows that its hour counts from the start.
+bool counts_from_start(double hour, const Csv& csv, const Calendar& calendar) try {
+  const auto is_after_start_by = [&](const std::string& text, double hours) {
+    const auto moment = calendar.read(text, DateOrder::day_first);
+    const auto& start = calendar.start();
+    return moment && start && moment->has_zone == start->has_zone &&
+           double((moment->time - start->time).count()) == 3600 * hours;
+  };
+  if (!calendar.start()) return hour == 0;
+  return is_after_start_by(date_beside(csv, 0) + " 0:00", 0) ||
+         std::ranges::any_of(csv.values(0), [&](const std::string& value) { return is_after_start_by(value, hour); });
+} catch (const UserError&) {
+  return false;  // Two columns of dates tell nothing, and need not be read.
+}
+
+/// As 1430 stands for 14:30.
+bool are_hours_and_minutes(const std::vector<double>& hours) {
+  const auto fits = [](double one) { return one >= 0 && one <= 2400 && one == std::floor(one) && int(one) % 100 < 60; };
+  return std::ranges::all_of(hours, fits) && std::ranges::max(hours) >= 100;
+}
+
+/// Whether the column `hour` may be the clock's, and would then mean other times than if it counts from the start.
+bool may_be_the_clocks(const std::vector<double>& hours, const Csv& csv, const Calendar& calendar) {
+  const std::string& first = csv.text(0, "hour");
+  if (are_hours_and_minutes(hours) || (first.size() == 4 && is_digits(first))) return true;
+  return has_dates(csv, calendar) &&
+         !(std::ranges::is_sorted(hours) && counts_from_start(hours.front(), csv, calendar));
+}
+
+std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
+  const std::string mend =
+      "the column hour may be the clock's. If so, rename it to time, beside a column date or columns year, month and "
+      "day; if it counts from the run's start, rename it to hours_since_start";
+  if (clock == "hour" && csv.text(0, clock).find(':') != std::string::npos) throw UserError(mend);
+  std::vector<double> hours;
+  for (std::size_t row = 0; row < csv.rows(); ++row) {
+    hours.push_back(csv.number(row, clock, "h"));
+    if (std::abs(hours.back()) > kMostHours) csv.refuse(row, clock, "must count the hours from the run's start");
+  }
+  if (clock == "hour" && may_be_the_clocks(hours, csv, calendar)) doubt(mend);
+  for (double& time : hours) time *= 3600;
+  return hours;
+}
+
+/// Each row's date and time as one text. Beside a date, a time may be 14:00, 1400 or 14.
+std::vector<std::string> written_times(const Csv& csv, std::string_view clock) {
+  std::vector<std::string> times(csv.rows());
+  for (std::size_t row = 0; row < csv.rows(); ++row) times[row] = csv.text(row, clock);
+  const bool has_minutes = std::ranges::any_of(times, [](auto& time) { return is_digits(time) && time.size() > 2; });
+  for (std::size_t row = 0; row < csv.rows(); ++row) {
+    std::string& time = times[row];
+    if (is_digits(time) && time.size() <= 4) {
+      const std::string minute = has_minutes ? "" : csv.has("minute") ? csv.text(row, "minute") : "00";
+      time.append(minute.size() == 1 ? "0" : "").append(minute);
+      while (time.size() < 4) time.insert(time.begin(), '0');
+      time.insert(time.end() - 2, ':');
+    }
+    if (time.find(':') <= 2) time = date_beside(csv, row).append(" ").append(time);
+    const bool has_zone = time.find_first_of("+-ZzUuGg", time.find(':')) != std::string::npos;
+    if (clock.ends_with("utc") && !has_zone) time += 'Z';
+  }
+  return times;
+}
+
+/// As far as they can be read in that order.
+std::vector<Moment> read_moments(const std::vector<std::string>& times, const Calendar& calendar, DateOrder order) {
+  std::vector<Moment> moments;
+  for (const std::string& time : times) {
+    const auto moment = calendar.read(time, order);
+    if (!moment) break;
+    moments.push_back(*moment);
+  }
+  return moments;
+}
+
+/// The whole file has one order of day and month: the only one that fits every line, or else the only one that puts a
+/// line within a day of the start and leaves no gap of weeks.
+std::vector<Moment> read_moments(const Csv& csv, std::string_view clock, const Calendar& calendar) {
+  using std::chrono::days;
+  const std::vector<std::string> times = written_times(csv, clock);
+  const std::vector<Moment> day_first = read_moments(times, calendar, DateOrder::day_first);
+  const std::vector<Moment> month_first = read_moments(times, calendar, DateOrder::month_first);
+  const std::vector<Moment>& longer = day_first.size() > month_first.size() ? day_first : month_first;
+  if (const std::size_t row = longer.size(); row < times.size())
+    csv.refuse(row, clock, Calendar::kNoTime + (", not " + csv.quoted(row, clock)));
+  if (day_first.size() != month_first.size() || day_first == month_first) return longer;
+
+  const auto fits = [&](const std::vector<Moment>& moments) {
+    const auto& start = calendar.start();
+    const auto is_near = [&](Moment one) { return !start || std::chrono::abs(one.time - start->time) <= days(1); };
+    const auto leaps = [](Moment one, Moment next) { return std::chrono::abs(next.time - one.time) > days(20); };
+    return std::ranges::any_of(moments, is_near) && std::ranges::adjacent_find(moments, leaps) == moments.end();
+  };
+  if (fits(day_first) == fits(month_first)) csv.refuse(0, clock, csv.quoted(0, clock) + " " + Calendar::kTwoOrders);
+  return fits(day_first) ? day_first : month_first;
+}
+
+std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calendar& calendar, const Doubt& doubt) {
+  const std::vector<Moment> moments = read_moments(csv, clock, calendar);
+  const Moment start = calendar.start_by_default(moments.front());
+  std::vector<double> times_s;
+  for (const Moment moment : moments) {
+    if (const auto mend = calendar.doubt_about_zone(moment)) doubt(csv.place(times_s.size(), clock) + " " + *mend);
+    times_s.push_back(double((moment.time - start.time).count()));
+  }
+  return times_s;
+}
+
+}  // namespace
+
+std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt) {
+  auto clock = csv.first_of(kClocks);
+  if (!clock) clock = csv.first_of(kOtherClocks);
+  if (!clock) throw UserError("there is no column time or hours_since_start; add one");
+  std::vector<double> times_s = clock->starts_with("hour") ? read_hours_s(csv, *clock, calendar, doubt)
+                                                           : read_dates_s(csv, *clock, calendar, doubt);
+  const std::string hint = clock == "hour" ? ". An hour of the clock belongs in a column time, with its date" : "";
+  for (std::size_t row = 1; row < times_s.size(); ++row) {
+    if (times_s[row] <= times_s[row - 1])
+      csv.refuse(row, *clock, "must be later than the line before; sort the lines, and keep one for each time" + hint);
+  }
+  if (times_s.front() > 0) csv.refuse(0, *clock, "is after the start of the run; add the weather at the start" + hint);
+  return times_s;
+}
+
+}  // namespace tickgrid::models::fire

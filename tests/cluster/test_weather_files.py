@@ -1,0 +1,142 @@
+"""Weather as people save it gives the fire of a clean file, or is refused with its cause."""
+
+import json
+
+import pytest
+from cluster import tickgrid
+from fires import CALM, write_scenario
+
+KEYS = "wind_mph,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct"
+READINGS = ["10.5,270,4.5,5,7,40,70", "0,0,4.5,5,7,40,70", "12,247.5,3.5,5,7,40,70"]
+
+
+def table(clock, times):
+    return f"{clock},station,{KEYS}\n" + "".join(f"{time},Pine Ridge,{line}\n" for time, line in zip(times, READINGS))
+
+
+def hourly(form, clock="time"):
+    return table(clock, [form.format(hour) for hour in (8, 9, 10)])
+
+
+PLAIN = hourly("2024-08-01 {:02}:00")
+
+
+def run(folder, weather, **more):
+    if not isinstance(weather, dict):
+        (folder / "weather.csv").write_bytes(weather if isinstance(weather, bytes) else weather.encode())
+    settings = dict(
+        landscape=dict(generate="uniform", fuel=102, side_m=3000),
+        weather=weather if isinstance(weather, dict) else "weather.csv",
+        ignitions=[dict(x=10, y=50)],
+        smoke=dict(g_per_kg=0),
+        tick_s=300,
+    )
+    return tickgrid("reference", write_scenario(folder, 30, **settings | more))
+
+
+def fire(folder, weather, **more):
+    result = run(folder, weather, **more)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout.splitlines()[-1])
+
+
+def refusal(folder, weather, **more):
+    result = run(folder, weather, **more)
+    assert result.returncode == 2, result.stdout
+    return result.stderr
+
+
+def below_headings(line):
+    return PLAIN.replace("\n", f"\n{line}\n", 1)
+
+
+FORMS = {
+    "capitals": PLAIN.upper(),
+    "words": PLAIN.replace("_pct", " (%)").replace("wind_mph", "Wind Mph").replace("_from_deg", " from (°)"),
+    "semicolons and decimal commas": PLAIN.replace(",", ";").replace(".", ","),
+    "tabs": PLAIN.replace(",", "\t"),
+    "CR": PLAIN.replace("\n", "\r"),
+    "Latin-1": PLAIN.replace("Pine", "Pïne").replace("270", "270°").encode("latin-1"),
+    "titles": 'sep=,\nThe "ridge\nDate,2024-08-01,Time,14:00\n,,,\n' + PLAIN,
+    "empty rows": below_headings(",,,") + ",,,,,,,,\n",
+    "a row of units": below_headings("UTC,,mph,degrees,%,%,%,-,"),
+    "units in cells": PLAIN.replace("10.5", "10.5\u00a0mph").replace(",70", ",70%"),
+    "a comma after each row": PLAIN.replace("70\n", "70,\n"),
+    "a line break in a remark": PLAIN.replace("Pine Ridge", '"Pine, ""the""\n\n# Ridge"'),
+    "stray quotation marks": PLAIN.replace("_pct\n", "_pct,note\n").replace("70\n", '70,"\n'),
+    "a calm": PLAIN.replace(",0,0,", ",0,,"),
+    "the compass": PLAIN.replace("270", "W").replace("247.5", "WSW").replace(",0,0,", ",Calm,VRB,"),
+    "slashes": hourly("2024/8/1 {}:00"),
+    "a month's name": hourly("1-Aug-2024 {}:00:00", "Timestamp"),
+    "dots": hourly("01.08.2024 {}:00"),
+    "the month first": hourly("8/13/2024 {}:00"),
+    "the day first, over midnight": table("time", ["1/8/2024 23:00", "2/8/2024 0:00", "2/8/2024 1:00"]),
+    "over noon": table("time", ["Aug 1 2024 11:00 AM", "Aug 1 2024 12:00 PM", "Aug 1 2024 1:00 pm"]),
+    "zones": table("time", ["2024-08-01 15:00 UTC", "2024-08-01 9:00 PDT", "2024-08-01 22:30:00 +0530"]),
+    "a column of dates": hourly("20240801,{}:00", "Date,Time"),
+    "hundreds of hours": hourly("2024,8,1,{}00", "Year,Mth,Day,Time"),
+    "whole hours": hourly("2024,8,1,{}", "year,month,day,time"),
+    "hours since the start": table("date,hours_since_start", [f"2024-08-01,{hour}" for hour in range(3)]),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_file_as_people_save_it_gives_the_same_fire(tmp_path, form):
+    assert fire(tmp_path, FORMS[form]) == fire(tmp_path, PLAIN)
+
+
+FAULTS = {
+    "may have the day or the month first": hourly("8/1/2024 {}:00"),
+    "line 2: time must be a date and time": hourly("2024-02-30 {}:00"),
+    "line 3: time must be a date and time": PLAIN.replace("09:00", "09:00 IST"),
+    "line 3: time has a time zone, but": PLAIN.replace("09:00", "09:00Z"),
+    "line 3: time must be later": PLAIN.replace("09:00", "07:00"),
+    'line 4: wind_mph must be a number in that unit, not ""': PLAIN.replace(",12,", ",,"),
+    'line 4: wind_mph must be a number in that unit, not "12 km/h"': PLAIN.replace(",12,", ",12 km/h,"),
+    "line 2: wind_from_deg must be a number": PLAIN.replace("270", ""),
+    'wind_mph has the unit "m/s"': below_headings(",,m/s,,,,,,"),
+    "no column wind_mph, wind_km_h or wind_m_s": PLAIN.replace("wind_mph", "wind"),
+    "close or remove its quotation mark": PLAIN.replace("Pine Ridge", '"'),
+    "not UTF-8": PLAIN.encode("utf-16"),
+    "headings of the fuel moistures": "RAWS_UNITS: English\nYear Mth Day Time Temp RH\n2024 8 1 1400 91 14\n",
+    "mherb_pct is 1%, drier than any living fuel": PLAIN.replace(",40,", ",1.0,"),
+    "mwoody_pct: is 1.2%, drier than any living fuel": CALM | dict(mwoody_pct=1.2),
+    "wetter than any dead fuel": PLAIN.replace(",5,", ",300,"),
+    "stand for a missing reading": PLAIN.replace(",12,", ",99,"),
+    "radians": PLAIN.replace("270", "4.71").replace("247.5", "4.32"),
+}
+
+
+@pytest.mark.parametrize("cause", FAULTS)
+def test_a_refusal_names_its_cause(tmp_path, cause):
+    assert cause in refusal(tmp_path, FAULTS[cause])
+
+
+def test_the_start_tells_the_day_from_the_month(tmp_path):
+    for form in ("8/1/2024 {}:00", "1/8/2024 {}:00"):
+        assert fire(tmp_path, hourly(form), start="2024-08-01T08:00") == fire(tmp_path, PLAIN)
+
+
+@pytest.mark.parametrize(
+    "clock, form",
+    [("year,month,day,hour", "2024,8,1,{}"), ("doy,hour", "214,{}"), ("fecha,hour", "1/8/2024,{}"), ("hour", "{}00")],
+)
+def test_the_clocks_hour_is_not_counted_from_the_start(tmp_path, clock, form):
+    weather = table(clock, map(form.format, range(3)))
+    assert "hour may be the clock's" in refusal(tmp_path, weather, start="2024-08-01T01:00")
+
+
+def test_hours_still_count_from_the_start_where_the_dates_beside_them_agree(tmp_path):
+    weather = table("valid,hour", [f"2024-08-01 {14 + hour}:00,{hour}" for hour in range(3)])
+    assert fire(tmp_path, weather, start="2024-08-01T14:00") == fire(tmp_path, PLAIN)
+
+
+def test_times_without_a_zone_need_one_beside_times_that_have_one(tmp_path):
+    start = "2024-08-01T15:00Z"
+    assert "set wildfire.time_zone" in refusal(tmp_path, PLAIN, start=start)
+    assert fire(tmp_path, PLAIN, start=start, time_zone="-07:00") == fire(tmp_path, PLAIN)
+
+
+def test_a_hurricane_is_taken_if_it_is_expected(tmp_path):
+    assert "strongest_wind_m_s = 50" in refusal(tmp_path, CALM | dict(wind_m_s=50), tick_s=1)
+    assert fire(tmp_path, CALM | dict(wind_m_s=50), tick_s=1, strongest_wind_m_s=50)["totals"]["burnt_cells"] > 1
