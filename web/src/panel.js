@@ -21,12 +21,20 @@ export function showState(state, reason) {
 
 const markOld = (isOld) => byId("figures").classList.toggle("old", isOld);
 
+/** In UTC, or by the scenario's own clock if its times have no zone. */
+function dateAfter(start, seconds) {
+  const moment = new Date(Date.parse(`${start.replace("Z", "")}Z`) + seconds * 1000);
+  return moment.toISOString().slice(0, 16).replace("T", " ") + (start.endsWith("Z") ? " UTC" : "");
+}
+
 function showFigures(model, status) {
   const ifKnown = (value) => (status.tick === null ? "–" : value);
   const tick = (number) => (number === null ? "–" : whole(number));
+  const simulated_s = ((status.tick ?? -1) + 1) * model.tick_s;
   const figures = {
     tick: `${tick(status.tick)} of ${tick(status.last_tick)}`,
-    ...(model.tick_s && { simulated: ifKnown(clock((status.tick + 1) * model.tick_s)) }),
+    ...(model.tick_s && { simulated: ifKnown(clock(simulated_s)) }),
+    ...(model.start && { date: ifKnown(dateAfter(model.start, simulated_s)) }),
     cells: ifKnown(brief(status.cells)),
     workers: status.workers.length,
     epoch: whole(status.epoch),
