@@ -235,7 +235,7 @@ double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms
   if (!burns(ground(at))) return 0;
   const Ellipse& shape = ellipse_at(at, at_ms);
   if (direction == Vector{}) return shape.heat_kj_m2 * shape.head_m_s;
-  return shape.heat_kj_m2 * shape.length_on_slope(direction) * options_.cell_m * 1000 / shape.crossing_ms(direction);
+  return shape.heat_kj_m2 * options_.cell_m * 1000 / shape.front_crossing_ms(direction);
 }
 
 const Ellipse& Behaviour::ellipse(Ground ground, const Period& period) {

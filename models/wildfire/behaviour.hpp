@@ -31,6 +31,13 @@ struct Ellipse {
     return (run + gradient * dot(gradient, run)) * (1 / length_on_slope(run)) - lead;
   }
 
+  /// The time in which the front there moves a cell at right angles to itself, along the slope.
+  double front_crossing_ms(Vector run) const {
+    const Vector normal = normal_at(run);
+    const double uphill = dot(gradient, normal);
+    return pace * std::sqrt(dot(normal, normal) - uphill * uphill / (1 + dot(gradient, gradient)));
+  }
+
   /// How a point of the outline moves, in cells a millisecond.
   struct Motion {
     Vector velocity;
@@ -94,7 +101,8 @@ class Behaviour {
   /// The ground there must be able to burn.
   const Ellipse& ellipse_at(Vector at, Milliseconds at_ms);
 
-  /// Byram's intensity where a fire runs in this direction, or at its head if that is zero. Zero if it cannot burn.
+  /// Byram's intensity, from the front's own speed, where a fire runs in this direction, or at its head if that is
+  /// zero. Zero if it cannot burn.
   double intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms);
 
   /// How many past periods of weather the timing of paths has looked at, which is what it costs.

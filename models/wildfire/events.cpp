@@ -121,6 +121,12 @@ bool Events::ignites(Square square, Tick tick) const {
                            [&](const Ignition& ignition) { return ignition.shape.may_touch(square); });
 }
 
+bool Events::ignites_between(Square square, Milliseconds from_ms, Milliseconds to_ms) const {
+  return ignitions_.any_of({surroundings(square, 0), from_ms / tick_ms_, to_ms / tick_ms_}, [&](const Ignition& one) {
+    return one.at_ms >= from_ms && one.at_ms <= to_ms && one.shape.may_touch(square);
+  });
+}
+
 std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
   std::vector<const Ignition*> found;
   ignitions_.for_each({surroundings(square, 0), tick, tick}, [&](const Ignition& ignition) {

@@ -28,6 +28,8 @@ class Events {
   bool ignites(Square square, Tick tick) const;
   /// Those of the tick that may touch the square, in the order in which they were added.
   std::vector<const Ignition*> ignitions(Square square, Tick tick) const;
+  /// Whether one may touch the square between these times, which are inclusive.
+  bool ignites_between(Square square, Milliseconds from_ms, Milliseconds to_ms) const;
   const Firebreaks& firebreaks() const { return firebreaks_; }
 
  private:

@@ -18,6 +18,11 @@ Vector start_of(const Letter& letter) {
 
 Segment line_of(const Letter& letter) { return {start_of(letter), centre_of(letter.to)}; }
 
+/// To any of eight neighbours.
+std::int64_t steps_between(Point a, Point b) {
+  return std::max(std::abs(std::int64_t{a.x} - b.x), std::abs(std::int64_t{a.y} - b.y));
+}
+
 double degrees_of(std::uint32_t bearing) { return bearing * 360.0 / Path::kBearings; }
 
 std::uint32_t nearest_bearing(double degrees) {
@@ -60,43 +65,78 @@ bool Front::Later::operator()(const Letter& a, const Letter& b) const {
   return order(a) > order(b);
 }
 
-Front::Front(const Options& options, Behaviour& behaviour, const Events& events, const Weather& weather, Tick tick,
-             Point origin, Cells& cells, const Halo& halo)
+Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events,
+             const Weather& weather, Tick tick, Point origin, Cells& cells, const Halo& halo)
     : options_(options),
       behaviour_(behaviour),
+      limit_(limit),
+      events_(events),
       weather_(weather),
+      tick_(tick),
       tick_ends_ms_(options.start_of(tick + 1)),
       origin_(origin),
       cells_(cells),
+      reported_(halo),
       halo_(halo),
-      firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick) {
+      firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
+      firebreak_is_new_(firebreaks_.any_is_new()) {
+  for (Milliseconds at_ms = options.start_of(tick); at_ms < tick_ends_ms_; at_ms = weather.next_line_ms(at_ms)) {
+    least_step_ms_ = std::min(least_step_ms_, limit.step_ms(weather.at(at_ms)));
+  }
   enter_period(options.start_of(tick));
-  conditions_changed_ |= firebreaks_.any_is_new();
+}
+
+std::int64_t Front::steps_to(Point cell) const {
+  const std::int64_t x = std::int32_t(cell.x - origin_.x);
+  const std::int64_t y = std::int32_t(cell.y - origin_.y);
+  return std::max({std::int64_t{0}, -x, -y, x - (kTileSide - 1), y - (kTileSide - 1)});
 }
 
 void Front::enter_period(Milliseconds from_ms) {
+  const Period before = weather_.at(std::max(from_ms, 1U) - 1);
   present_ = weather_.at(from_ms);
-  start_ms_ = from_ms;
+  now_ms_ = start_ms_ = from_ms;
   end_ms_ = std::min(weather_.next_line_ms(from_ms), tick_ends_ms_);
-  progress_ms_ = weather_.at(std::max(from_ms, 1U) - 1).start_ms;
-  conditions_changed_ = present_.start_ms == from_ms;
+  progress_ms_ = before.start_ms;
+  step_before_ms_ = limit_.step_ms(before);
+  step_ms_ = limit_.step_ms(present_);
   behaviour_.begin_period(present_);
 }
 
 void Front::receive(Point cell, Path path) {
-  if (awaits_fire(cell)) take_up({cell, path, !is_mine(cell)});
+  if (awaits_fire(cell) && may_matter(cell, now_ms_)) take_up({cell, path, !is_mine(cell)});
 }
 
 /// A path that has been waiting since before this period, or this tick.
-void Front::take_up(const Letter& letter) {
-  const bool is_ember = letter.path.from_x == 0 && letter.path.from_y == 0;
-  if (is_ember && goes_out(letter.to, letter.path.due_ms)) return;
-  conditions_changed_ && !is_ember ? time_again(letter) : route(letter);
+void Front::take_up(Letter letter) {
+  Path& path = letter.path;
+  const bool weather_is_new = present_.start_ms == now_ms_;
+  if (path.hold() != Hold::none) {
+    if (weather_is_new) {
+      path.due_ms = rounded(now_ms_ + std::ceil(double(path.due_ms - now_ms_) * step_ms_ / step_before_ms_));
+    }
+    return route(letter);
+  }
+  if (path.is_ember()) return land(letter);
+  if (firebreak_is_new_) {
+    if (firebreaks_.block(line_of(letter))) return;
+    // It may lie across a tack.
+    if (path.course == Course::tacking && is_near_new_firebreak(letter.to)) path.course = Course::open;
+  }
+  weather_is_new&& path.due_ms > now_ms_ ? time_again(letter) : route(letter);
 }
 
-/// Whether an ember lands here and now, on fuel that is too wet or on none. All other fire waits for its fuel to dry.
-bool Front::goes_out(Point cell, Milliseconds lands_ms) {
-  return awaits_fire(cell) && lands_ms < end_ms_ && behaviour_.intensity_kw_m(centre_of(cell), {}, lands_ms) == 0;
+/// Every tile that has a path to the cell gives the same answer.
+bool Front::is_near_new_firebreak(Point cell) const {
+  return Firebreaks::Nearby(events_.firebreaks(), {cell.x, cell.y, 1}, kMargin, tick_).any_is_new();
+}
+
+/// An ember goes out on fuel that is too wet when it lands, or on none. All other fire waits for its fuel to dry.
+void Front::land(Letter ember) {
+  const Milliseconds lands_ms = ember.path.left_ms;
+  ember.path = Path{.left_ms = lands_ms, .due_ms = std::max(lands_ms, ember.path.due_ms)};
+  const bool has_landed = is_near(ember.to) && lands_ms < end_ms_;
+  if (!has_landed || behaviour_.intensity_kw_m(centre_of(ember.to), {}, lands_ms) > 0) route(ember);
 }
 
 bool Front::can_ever_burn(Point cell) {
@@ -134,42 +174,64 @@ void Front::advance() {
     std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
     if (end_ms_ == tick_ends_ms_) break;
     enter_period(end_ms_);
+    firebreak_is_new_ = false;
     for (const Letter& letter : std::exchange(letters_, {})) take_up(letter);
   }
   std::erase_if(letters_, [](const Letter& letter) { return letter.is_copy; });
 }
 
+/// The tile's own paths are followed even to cells that have burnt in its halo, where the fire may not be the true one.
 void Front::follow_paths(Milliseconds until_ms) {
   while (!due_.empty() && due_.top().path.due_ms < until_ms) {
     const Letter letter = due_.top();
     due_.pop();
-    const bool arrives = awaits_fire(letter.to) && can_ever_burn(letter.to);
-    if (arrives && letter.path.course == Course::open) {
+    now_ms_ = letter.path.due_ms;
+    if (letter.is_copy ? !awaits_fire(letter.to) : has_burnt(letter.to)) continue;
+    if (letter.path.hold() != Hold::none) {
+      letter.path.is_ember() ? land(letter) : release(letter);
+    } else if (letter.path.course == Course::open) {
       settle(letter);
-      continue;
+    } else if (can_ever_burn(letter.to)) {
+      // The cell's own tile has foreseen this path, unless the run was begun with a tick that is now refused.
+      if (!letter.is_copy && !is_mine(letter.to)) letters_.push_back(letter);
+      if (awaits_fire(letter.to)) catch_fire(letter);
     }
-    // The cell's own tile may not have foreseen this path.
-    if (!letter.is_copy && !is_mine(letter.to)) letters_.push_back(letter);
-    if (arrives) catch_fire(letter);
   }
+}
+
+Milliseconds Front::after_steps(std::int64_t steps) const {
+  return Milliseconds(std::min<std::int64_t>(now_ms_ + steps * step_ms_, kNeverMs));
 }
 
 void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent) {
   const bool is_copy = !is_mine(parent.to);
-  if (is_copy ? !awaits_fire(cell) : has_burnt(cell)) return;
-  const Segment line{from, centre_of(cell)};
-  if (line.from == line.to || firebreaks_.block(line)) return;
-  const Vector steps = (line.from - line.to) * Path::kStepsInCell;
-  Path path{.from_x = std::int32_t(steps.x), .from_y = std::int32_t(steps.y), .left_ms = left_ms};
+  if ((is_copy ? !awaits_fire(cell) : has_burnt(cell)) || from == centre_of(cell)) return;
+  const Vector back = (from - centre_of(cell)) * Path::kStepsInCell;
+  const Path path{.from_x = std::int32_t(back.x),
+                  .from_y = std::int32_t(back.y),
+                  .left_ms = left_ms,
+                  .due_ms = after_steps(steps_between(parent.to, cell)),
+                  .bearing = parent.path.bearing,
+                  .progress = std::uint32_t(parent.path.course == Course::steady ? Hold::plain : Hold::with_bearing)};
+  route({cell, path, is_copy});
+}
+
+/// Times a path whose hold has ended.
+void Front::release(Letter letter) {
+  const Segment line = line_of(letter);
+  if (firebreaks_.block(line)) return;
+  Path& path = letter.path;
+  const auto like = path.hold() == Hold::with_bearing ? std::optional(std::uint32_t{path.bearing}) : std::nullopt;
   std::optional<Timing> timing;
-  if (left_ms >= present_.start_ms) {
-    timing = behaviour_.time_along(line, left_ms);
+  if (path.left_ms >= present_.start_ms) {
+    path.bearing = 0;
+    timing = behaviour_.time_along(line, path.left_ms);
   } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
     path.course = Course::open;
-    path.bearing = guess_bearing(line, left_ms, parent.path);
-    timing = behaviour_.time_front(line, heading(degrees_of(path.bearing)), left_ms);
+    path.bearing = guess_bearing(line, path.left_ms, like);
+    timing = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms);
   }
-  if (timing) route({cell, timed(path, *timing), is_copy});
+  if (timing) route({letter.to, timed(path, *timing), letter.is_copy});
 }
 
 /// Progress is rounded up in some periods and down in others, so that the errors of many small steps do not add up.
@@ -181,29 +243,23 @@ Path Front::timed(Path path, Timing timing) const {
 }
 
 /// Any bearing that leads along the line will do, but a good one puts off the settling of the path for longer.
-std::uint32_t Front::guess_bearing(const Segment& line, Milliseconds left_ms, const Path& like) {
+std::uint32_t Front::guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like) {
   const Vector run = line.to - line.from;
   const auto leads_on = [&](std::uint32_t bearing) { return dot(heading(degrees_of(bearing)), run) > 0; };
-  if (like.course != Course::steady && leads_on(like.bearing)) return like.bearing;
+  if (like && leads_on(*like)) return *like;
   const std::uint32_t straight = nearest_bearing(bearing_of(behaviour_.ellipse_at(line.to, left_ms).normal_at(run)));
   return leads_on(straight) ? straight : nearest_bearing(bearing_of(run));
 }
 
 void Front::time_again(Letter letter) {
   const Segment line = line_of(letter);
-  if (firebreaks_.block(line)) return;
   Path& path = letter.path;
-  // A new firebreak may lie across a tack.
-  if (path.course == Course::tacking) path.course = Course::open;
-  // A path from another tile may have been due before the weather changed.
-  if (present_.start_ms > progress_ms_ && path.due_ms > present_.start_ms) {
-    const bool was_steady = path.course == Course::steady;
-    if (was_steady) path.bearing = guess_bearing(line, path.left_ms, path);
-    path.course = Course::open;
-    const Vector normal = heading(degrees_of(path.bearing));
-    const Milliseconds from_ms = was_steady ? path.left_ms : progress_ms_;
-    path = timed(path, behaviour_.time_front(line, normal, from_ms, path.progress / Path::kWholeWay).value());
-  }
+  const bool was_steady = path.course == Course::steady;
+  if (was_steady) path.bearing = guess_bearing(line, path.left_ms, std::nullopt);
+  path.course = Course::open;
+  const Vector normal = heading(degrees_of(path.bearing));
+  const Milliseconds from_ms = was_steady ? path.left_ms : progress_ms_;
+  path = timed(path, behaviour_.time_front(line, normal, from_ms, path.progress / Path::kWholeWay).value());
   route(letter);
 }
 
@@ -223,10 +279,12 @@ void Front::settle(Letter letter) {
   route({letter.to, timed(path, way.timing), letter.is_copy});
 }
 
-void Front::route(const Letter& letter) {
-  if (awaits_fire(letter.to) && letter.path.due_ms < end_ms_) {
+void Front::route(Letter letter) {
+  letter.path.due_ms = std::max(letter.path.due_ms, now_ms_);
+  if (letter.is_copy && !(awaits_fire(letter.to) && may_matter(letter.to, letter.path.due_ms))) return;
+  if (letter.path.due_ms < end_ms_ && is_near(letter.to)) {
     due_.push(letter);
-  } else if (!letter.is_copy || awaits_fire(letter.to)) {
+  } else {
     letters_.push_back(letter);
   }
 }
@@ -242,19 +300,29 @@ void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity
   cells_.intensity_kw_m[r][c] = std::uint16_t(std::min<double>(intensity_kw_m + 0.5, UINT16_MAX));
 }
 
-void Front::catch_fire(const Letter& letter) {
+double Front::intensity_of(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   Vector run = centre - start_of(letter);
+  if (letter.path.is_ember()) return behaviour_.intensity_kw_m(centre, {}, letter.path.left_ms);
   // A path that is due just as the weather changes has run in the weather before.
-  const Milliseconds burns_ms = run == Vector{} ? letter.path.due_ms : std::max(letter.path.due_ms, 1U) - 1;
+  Milliseconds burns_ms = std::max(now_ms_, 1U) - 1;
+  if (behaviour_.intensity_kw_m(centre, {}, burns_ms) == 0) {
+    // It has been held since before the fuel got wet.
+    const Timing unheld = behaviour_.time_along(line_of(letter), letter.path.left_ms).value();
+    burns_ms = std::min(burns_ms, rounded(unheld.due_ms) - 1);
+  }
   if (letter.path.course == Course::tacking) {
     run = behaviour_.ellipse_at(centre, burns_ms).facing(heading(degrees_of(letter.path.bearing))).velocity;
   }
-  const double intensity_kw_m = behaviour_.intensity_kw_m(centre, run, burns_ms);
+  return behaviour_.intensity_kw_m(centre, run, burns_ms);
+}
+
+void Front::catch_fire(const Letter& letter) {
+  const double intensity_kw_m = intensity_of(letter);
   record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
   if (is_mine(letter.to)) caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);
-  throw_embers(letter.to, letter.path.due_ms, flame_m_of(intensity_kw_m));
+  throw_embers(letter.to, flame_m_of(intensity_kw_m));
 }
 
 std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
@@ -297,7 +365,7 @@ void Front::spread_from(const Letter& letter) {
 }
 
 /// An ember rises in proportion to the flames, and is carried by the wind while it falls.
-void Front::throw_embers(Point cell, Milliseconds at_ms, double flame_m) {
+void Front::throw_embers(Point cell, double flame_m) {
   constexpr double kLoftInFlames = 12;
   constexpr double kFall_m_s = 4;
   constexpr double kScatter = 0.25;
@@ -312,12 +380,25 @@ void Front::throw_embers(Point cell, Milliseconds at_ms, double flame_m) {
     const Vector landing = centre_of(cell) + flight_m * (1 / options_.cell_m);
     const bool lights = random.uniform() < chance_of_ignition(present_.moisture_pct[kDead1h]);
     if (!lights || length(flight_m) > options_.embers.farthest_m || std::min(landing.x, landing.y) < 0) continue;
-    const Milliseconds lands_ms = rounded(at_ms + 1000 * flight_s);
     if (is_mine(cell)) ++caught_.embers;
     const Point target{std::uint32_t(landing.x), std::uint32_t(landing.y)};
-    if (goes_out(target, lands_ms)) continue;
-    route({target, Path{.left_ms = lands_ms, .due_ms = lands_ms}, !is_mine(cell)});
+    const Path ember{.left_ms = rounded(now_ms_ + 1000 * flight_s),
+                     .due_ms = after_steps(steps_of_ember(cell, target)),
+                     .progress = std::uint32_t(Hold::plain)};
+    route({target, ember, !is_mine(cell)});
   }
+}
+
+/// For how many steps of the top speed an ember is held. A halo's width of them lasts at least a tick.
+std::int64_t Front::steps_of_ember(Point from, Point to) const {
+  // In the tick of an ignition, a halo may burn a scar that has not yet reported. Its embers must not land in that
+  // tick.
+  const Milliseconds since_ms = now_ms_ - std::min(now_ms_, Halo::kWidth * step_ms_);
+  const bool is_new_fire =
+      events_.ignites_between(widened({from.x, from.y, 1}, Halo::kWidth), std::max(since_ms, 1U), now_ms_);
+  // One tick takes an ember to any tile, and another brings the reports from around that.
+  return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0,
+                                  std::int64_t{2} * Halo::kWidth);
 }
 
 }  // namespace tickgrid::models::fire

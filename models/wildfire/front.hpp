@@ -9,7 +9,8 @@
 // path could be due, and most paths are beaten before then.
 //
 // Paths are taken in order of time, so the fire may cross many cells in a tick. The tile follows those in its halo too.
-// One that comes from beyond that within a tick is a tick late, but keeps its time, and the fire catches up.
+// No path is ever due before the moment at which it is timed. What becomes of one must not depend on where ticks end,
+// or on which tile has it.
 #pragma once
 
 #include <queue>
@@ -17,10 +18,13 @@
 #include "wildfire/behaviour.hpp"
 #include "wildfire/events.hpp"
 #include "wildfire/halo.hpp"
+#include "wildfire/speed_limit.hpp"
 #include "wildfire/state.hpp"
 #include "wildfire/tacking.hpp"
 
 namespace tickgrid::models::fire {
+
+inline Square widened(Square square, std::int64_t by) { return {square.x - by, square.y - by, square.side + 2 * by}; }
 
 /// What is new in one tick.
 struct Catch {
@@ -36,8 +40,8 @@ class Front {
   /// It reads the ground no further than this from its tile.
   static constexpr int kMargin = int(Halo::kWidth) + kTrail + kLongestLeap + Tacking::kWidestTack + 4;
 
-  Front(const Options& options, Behaviour& behaviour, const Events& events, const Weather& weather, Tick tick,
-        Point origin, Cells& cells, const Halo& halo);
+  Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events, const Weather& weather,
+        Tick tick, Point origin, Cells& cells, const Halo& halo);
 
   void receive(Point cell, Path path);
   /// For as much of the tile at `origin` as this tile and its halo hold. The ignition must be due in this tick.
@@ -60,31 +64,48 @@ class Front {
   };
 
   bool is_mine(Point cell) const { return cell.x - origin_.x < kTileSide && cell.y - origin_.y < kTileSide; }
+  /// For certain, which the halo's own working is not.
   bool has_burnt(Point cell) const {
-    return is_mine(cell) && cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
+    if (is_mine(cell)) return cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
+    return is_near(cell) && !reported_.is_unburnt(cell);
+  }
+  /// From the nearest cell of the tile.
+  std::int64_t steps_to(Point cell) const;
+  /// Whether it is in the tile or its halo.
+  bool is_near(Point cell) const { return steps_to(cell) <= Halo::kWidth; }
+  /// Whether fire that is at the cell at that time may reach the tile in this tick, whatever the weather does first.
+  bool may_matter(Point cell, Milliseconds at_ms) const {
+    return std::min(at_ms, end_ms_) + steps_to(cell) * least_step_ms_ < tick_ends_ms_;
   }
   /// Whether this tile follows the cell's fire, and it has not burnt.
   bool awaits_fire(Point cell) const { return is_mine(cell) ? !has_burnt(cell) : halo_.is_unburnt(cell); }
   void enter_period(Milliseconds from_ms);
-  void take_up(const Letter& letter);
+  void take_up(Letter letter);
   void light(const Ignition& ignition, Point origin);
   void follow_paths(Milliseconds until_ms);
-  bool goes_out(Point cell, Milliseconds lands_ms);
+  bool is_near_new_firebreak(Point cell) const;
+  void land(Letter ember);
   bool can_ever_burn(Point cell);
   void offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent);
+  Milliseconds after_steps(std::int64_t steps) const;
+  void release(Letter letter);
   Path timed(Path path, Timing timing) const;
-  std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, const Path& like);
+  std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like);
   void time_again(Letter letter);
   void settle(Letter letter);
-  void route(const Letter& letter);
+  void route(Letter letter);
   void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
+  double intensity_of(const Letter& letter);
   void catch_fire(const Letter& letter);
   std::optional<Trail> trail_of(const Letter& letter);
   void spread_from(const Letter& letter);
-  void throw_embers(Point cell, Milliseconds at_ms, double flame_m);
+  void throw_embers(Point cell, double flame_m);
+  std::int64_t steps_of_ember(Point from, Point to) const;
 
   const Options& options_;
   Behaviour& behaviour_;
+  SpeedLimit& limit_;
+  const Events& events_;
   const Weather& weather_;
   Period present_;
   /// The part of the tick that is in the present period.
@@ -92,13 +113,20 @@ class Front {
   Milliseconds end_ms_ = 0;
   /// When the period before that part began, which is what the waiting paths have their progress for.
   Milliseconds progress_ms_ = 0;
+  Milliseconds now_ms_ = 0;
+  Tick tick_;
   Milliseconds tick_ends_ms_;
+  /// Of the top speed: in the present period, in the one before, and the least in the tick.
+  Milliseconds step_ms_ = 0;
+  Milliseconds step_before_ms_ = 0;
+  Milliseconds least_step_ms_ = kNeverMs;
   Point origin_;
   Cells& cells_;
+  const Halo& reported_;
   Halo halo_;
 
   Firebreaks::Nearby firebreaks_;
-  bool conditions_changed_ = false;
+  bool firebreak_is_new_;
   std::vector<std::pair<const Ignition*, Point>> ignitions_;
   std::priority_queue<Letter, std::vector<Letter>, Later> due_;
   std::vector<Letter> letters_;

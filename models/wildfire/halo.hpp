@@ -1,9 +1,9 @@
-// The cells within half a tile of a tile. The tile works out their fire too, from copies, so that fire which crosses
-// its border within a tick is not heard of a tick late (journal/bug-arrivals-depend-on-the-tick.md).
+// The cells within half a tile of a tile. The tile works out their fire too, from copies, as far as it can reach the
+// tile within the tick. No fire from further away can (speed_limit.hpp).
 //
 // The copies last for one tick. Each path goes to the three other tiles whose halos hold its cell, and near a fire each
-// tile reports which of its cells are unburnt. Land that has made no report may be a sleeping scar, so the halo does
-// not burn there. Whatever its neighbours have worked out, a tile is still sent every path that is meant for it.
+// tile reports which of its cells are unburnt. Land that has made no report counts as unburnt. A sleeping scar is woken
+// in time to report, except for the tick of an ignition, which Front::steps_of_ember() allows for.
 #pragma once
 
 #include <array>
@@ -32,9 +32,8 @@ class Halo {
             beyond == Beyond::y || beyond == Beyond::both ? across_farthest_border(to.y) : to.y};
   }
 
-  /// In the first two ticks no scar can have gone to sleep, so land that makes no report is unburnt.
-  Halo(Point origin, Tick tick) : corner_{origin.x - kWidth, origin.y - kWidth} {
-    for (auto& row : unburnt_) row.fill(tick < 2 ? UINT32_MAX : 0);
+  explicit Halo(Point origin) : corner_{origin.x - kWidth, origin.y - kWidth} {
+    for (auto& row : unburnt_) row.fill(UINT32_MAX);
   }
 
   void receive(Point first_cell, Report report) {

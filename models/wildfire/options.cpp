@@ -28,7 +28,7 @@ void read_smoke(const Settings& table, Options::Smoke& smoke) {
 Options::Options(const Setup& setup, double ground_m) : seed(setup.seed) {
   const Settings& table = setup.settings;
   cell_m = number_or(table, "cell_m", ground_m, 0.1, ground_m * 1.001);
-  tick_ms = Milliseconds(std::floor(table["tick_s"].number(0.01, 3600) * 1000 + 0.5));
+  tick_ms = Milliseconds(std::floor(table["tick_s"].number(0.01, kLongestTick_s) * 1000 + 0.5));
   if (setup.ticks + 1 >= kNeverMs / tick_ms) {
     table["tick_s"].refuse("a run can simulate 49 days at most; lower tick_s or ticks");
   }

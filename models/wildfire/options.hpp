@@ -17,6 +17,8 @@ inline double number_or(const Settings& table, std::string_view key, double othe
 }
 
 struct Options {
+  static constexpr double kLongestTick_s = 3600;
+
   /// `ground_m` is the side of the landscape's own cells.
   Options(const Setup& setup, double ground_m);
 

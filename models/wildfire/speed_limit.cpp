@@ -4,12 +4,17 @@
 #include <sstream>
 
 #include "wildfire/behaviour.hpp"
+#include "wildfire/halo.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
 
-/// In cells. A fire that runs diagonally crosses borders of both kinds.
-constexpr double kLongestRun = kTileSide / std::numbers::sqrt2;
+/// The top speed, over that of the fastest fire. A narrow fire passes between the centres of its first cells, and
+/// lights them late, so it must be able to catch up.
+constexpr double kCatchUp = 1.5;
+/// No tick needs a lower top speed than this gives, even if nothing can burn.
+constexpr double kLongestStep_ms = Options::kLongestTick_s * 1000 / Halo::kWidth;
+constexpr std::size_t kMostPeriods = 256;
 
 /// Seen from above, with the wind from the worst side. The wind's share of the speed and the slope's add as vectors,
 /// and only what runs uphill looks shorter. So a wind that is strong enough does most across the slope.
@@ -36,36 +41,61 @@ std::map<ByClass, double> strongest_winds(const Weather& weather, Milliseconds e
 
 }  // namespace
 
-double limit_speed(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather) {
-  double live_m_s = weather.strongest_wind_m_s();
+SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather)
+    : options_(options), grounds_(landscape.fastest()), strongest_live_wind_m_s_(weather.strongest_wind_m_s()) {
+  std::erase_if(grounds_, [](Ground ground) { return find_fuel_model(ground.fuel) == nullptr; });
   const Georeference& place = landscape.place();
-  if (double(std::max(place.width, place.height)) * place.cell_m <= kTileSide * options.cell_m) return live_m_s;
+  if (double(std::max(place.width, place.height)) * place.cell_m <= kTileSide * options.cell_m) return;
 
-  const double limit_m_s = kLongestRun * options.cell_m / options.tick_s();
-  double fastest_m_s = 0;
-  Ground fastest;
+  Fastest worst;
+  double& live_m_s = strongest_live_wind_m_s_;
   for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, options.start_of(setup.ticks))) {
-    for (const Ground ground : landscape.fastest()) {
-      const FuelModel* fuel = find_fuel_model(ground.fuel);
-      if (fuel == nullptr) continue;
-      const FuelBed bed(*fuel, moisture_pct);
-      if (const double speed_m_s = head_m_s(options, ground, bed, wind_m_s); speed_m_s > fastest_m_s) {
-        std::tie(fastest_m_s, fastest) = std::pair(speed_m_s, ground);
-      }
-      while (live_m_s > 0 && head_m_s(options, ground, bed, live_m_s) > limit_m_s) {
+    for (const Ground ground : grounds_) {
+      const FuelBed bed(*find_fuel_model(ground.fuel), moisture_pct);
+      worst = std::ranges::max(worst, {ground, head_m_s(options, ground, bed, wind_m_s)}, {}, &Fastest::speed_m_s);
+      while (live_m_s > 0 && longest_tick_ms(head_m_s(options, ground, bed, live_m_s)) < options.tick_ms) {
         live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
       }
     }
   }
-  if (fastest_m_s <= limit_m_s) return live_m_s;
-
-  const double longest_s = kLongestRun * options.cell_m / fastest_m_s;
-  std::ostringstream mend;
-  mend << "in fuel " << int(fastest.fuel) << " on a slope of " << int(fastest.slope_deg) << " degrees this weather can "
-       << "drive a fire " << std::ceil(fastest_m_s * options.tick_s() / options.cell_m) << " cells in a tick, but the "
-       << "model can follow only " << int(kLongestRun) << "; lower tick_s to "
-       << (longest_s >= 10 ? std::floor(longest_s) : std::floor(longest_s * 100) / 100) << " or less, or raise cell_m";
-  setup.settings["tick_s"].refuse(mend.str());
+  if (longest_tick_ms(worst.speed_m_s) < options.tick_ms) refuse_tick(setup.settings["tick_s"], worst);
 }
+
+void SpeedLimit::refuse_tick(const Settings& tick_s, Fastest fire) const {
+  const Milliseconds longest_ms = longest_tick_ms(fire.speed_m_s);
+  std::ostringstream mend;
+  mend << "in fuel " << int(fire.ground.fuel) << " on a slope of " << int(fire.ground.slope_deg)
+       << " degrees this weather can drive a fire " << std::ceil(fire.speed_m_s * options_.tick_s() / options_.cell_m)
+       << " cells in a tick, but the model can follow only " << int(Halo::kWidth / kCatchUp) << "; lower tick_s to "
+       << (longest_ms - longest_ms % (longest_ms >= 10'000 ? 1000 : 10)) / 1000.0 << " or less, or raise cell_m";
+  tick_s.refuse(mend.str());
+}
+
+void SpeedLimit::check_live_wind(const Settings& speed_m_s, const Weather& weather) const {
+  if (speed_m_s.number(0, weather.strongest_wind_m_s()) <= strongest_live_wind_m_s_) return;
+  std::ostringstream mend;
+  mend << "could drive the fire further in a tick than the model can follow; send " << strongest_live_wind_m_s_
+       << " or less, or start a run with a shorter tick_s";
+  speed_m_s.refuse(mend.str());
+}
+
+Milliseconds SpeedLimit::step_ms(const Period& period) {
+  if (steps_ms_.size() > kMostPeriods) forget();
+  Milliseconds& known_ms = steps_ms_[period.start_ms];
+  if (known_ms != 0) return known_ms;
+  double fastest_m_s = 0;
+  for (const Ground ground : grounds_) {
+    const FuelBed bed(*find_fuel_model(ground.fuel), period.moisture_pct);
+    fastest_m_s = std::max(fastest_m_s, head_m_s(options_, ground, bed, length(period.wind_m_s)));
+  }
+  return known_ms = step_ms(fastest_m_s);
+}
+
+Milliseconds SpeedLimit::step_ms(double fastest_m_s) const {
+  const double top_cells_ms = kCatchUp * fastest_m_s / options_.cell_m / 1000;
+  return Milliseconds(top_cells_ms > 0 ? std::clamp(1 / top_cells_ms, 1.0, kLongestStep_ms) : kLongestStep_ms);
+}
+
+Milliseconds SpeedLimit::longest_tick_ms(double fastest_m_s) const { return Halo::kWidth * step_ms(fastest_m_s); }
 
 }  // namespace tickgrid::models::fire

@@ -1,14 +1,43 @@
-// Fire that comes from beyond a tile's halo is heard of there a tick later. It catches up if it crosses no more than
-// one border in a tick, and otherwise may fall further and further behind. So a tick or a wind that could make it do so
-// is refused.
+// No cell's fire affects another sooner than it could get there at the top speed. That speed follows from the landscape
+// and the weather, and never from the tick. A tick is refused if the top speed crosses more than a halo in it. So each
+// tile knows of all that can reach it in a tick, and every tick that is accepted gives the same fire
+// (journal/top-speed.md).
 #pragma once
+
+#include <unordered_map>
 
 #include "wildfire/landscape.hpp"
 #include "wildfire/weather.hpp"
 
 namespace tickgrid::models::fire {
 
-/// Refuses `tick_s` if the forecast could drive a fire too fast for it. Returns the strongest live wind that cannot.
-double limit_speed(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather);
+class SpeedLimit {
+ public:
+  /// Refuses `tick_s` if it is too long for the forecast.
+  SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather);
+
+  /// Refuses a live wind that is too strong for the tick.
+  void check_live_wind(const Settings& speed_m_s, const Weather& weather) const;
+
+  /// How long the top speed takes for a step to any of a cell's eight neighbours.
+  Milliseconds step_ms(const Period& period);
+  /// Must be called when a period is added or changed.
+  void forget() { steps_ms_.clear(); }
+
+ private:
+  struct Fastest {
+    Ground ground;
+    double speed_m_s = 0;
+  };
+
+  Milliseconds step_ms(double fastest_m_s) const;
+  Milliseconds longest_tick_ms(double fastest_m_s) const;
+  void refuse_tick(const Settings& tick_s, Fastest fire) const;
+
+  Options options_;
+  std::vector<Ground> grounds_;
+  double strongest_live_wind_m_s_;
+  std::unordered_map<Milliseconds, Milliseconds> steps_ms_;  ///< by the periods' starts
+};
 
 }  // namespace tickgrid::models::fire

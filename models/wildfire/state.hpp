@@ -33,6 +33,9 @@ enum class Course : std::uint32_t {
   tacking,   ///< Likewise, and it leaves its line to go with each wind.
 };
 
+/// A new path is held until the top speed has come from the cell that offers it (speed_limit.hpp), and is timed then.
+enum class Hold : std::uint32_t { none, plain, with_bearing };
+
 /// Fire that is running to the centre of a cell. It is sent to that cell again in each tick until it is due. One that
 /// starts where it ends is an ember.
 struct Path {
@@ -52,6 +55,10 @@ struct Path {
   /// so that the cost of a change does not grow with the number of earlier ones.
   std::uint32_t bearing : 10 = 0;
   std::uint32_t progress : 19 = 0;
+
+  /// A held path is due when its hold ends. It counts as steady, and keeps the hold in place of its progress.
+  Hold hold() const { return course == Course::steady ? Hold(progress) : Hold::none; }
+  bool is_ember() const { return from_x == 0 && from_y == 0; }
 };
 
 /// Smoke for one node of a tile's air.

@@ -1,6 +1,4 @@
 // A surface fire and its smoke on a real landscape. docs/wildfire.md says what is modelled and what is not.
-#include <sstream>
-
 #include "bundled.hpp"
 #include "tickgrid/model.hpp"
 #include "wildfire/appearance.hpp"
@@ -71,7 +69,8 @@ class Wildfire {
            kTileSide;
   }
 
-  bool ignites(Square square, Tick tick) const { return habitable(square, tick) && events_.ignites(square, tick); }
+  /// An ignition also wakes the scars that its fire may meet in the next tick, so that they report.
+  bool ignites(Square square, Tick tick) const { return ignites_within(std::int64_t{2} * Halo::kWidth, square, tick); }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
 
@@ -104,11 +103,13 @@ class Wildfire {
     behaviour_.begin_step(tile.pages(), weather_, present);
     smoke_.begin(tile.origin());
     const News news = take_in_smoke(tile);
-    const bool fire_arrives = news.paths || ignites(tile.square(), tile.tick());
+    const bool fire_arrives = news.paths || ignites_within(Halo::kWidth, tile.square(), tile.tick());
     const Catch caught = fire_arrives ? spread(tile) : Catch{};
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
-    if (fire_arrives || news.wants_reports) report(tile, fire_arrives);
+    if (may_have_burnt && (fire_arrives || news.wants_reports || ignites(tile.square(), tile.tick()))) {
+      report(tile, fire_arrives);
+    }
     smoke_.blow(weather_.mean_wind_m_s(options_.start_of(tile.tick()), options_.start_of(tile.tick() + 1)));
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
@@ -132,7 +133,7 @@ class Wildfire {
         events_(grid_, options_.tick_ms, weather_.start_time()),
         behaviour_(site.landscape, options_),
         smoke_(options_, grid_, setup.settings["tick_s"]),
-        strongest_live_wind_m_s_(limit_speed(setup, options_, site.landscape, weather_)) {
+        speed_limit_(setup, options_, site.landscape, weather_) {
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     const double cells_per_unit = ignitions->is_text() ? site.landscape.place().cell_m / options_.cell_m : 1;
@@ -142,16 +143,15 @@ class Wildfire {
     }
   }
 
+  bool ignites_within(std::int64_t cells, Square square, Tick tick) const {
+    return habitable(square, tick) && events_.ignites(widened(square, cells), tick);
+  }
+
   void turn_wind(const Settings& input, Tick tick) {
-    const Settings speed = input["speed_m_s"];
-    if (speed.number(0, weather_.strongest_wind_m_s()) > strongest_live_wind_m_s_) {
-      std::ostringstream mend;
-      mend << "could drive the fire further in a tick than the model can follow; send " << strongest_live_wind_m_s_
-           << " or less, or start a run with a shorter tick_s";
-      speed.refuse(mend.str());
-    }
+    speed_limit_.check_live_wind(input["speed_m_s"], weather_);
     weather_.turn_wind(input, options_.start_of(tick));
     behaviour_.forget();
+    speed_limit_.forget();
   }
 
   void warn_if_idle(const Ignition& ignition, const Setup& setup) const {
@@ -225,9 +225,9 @@ class Wildfire {
   }
 
   Catch spread(Tile<Wildfire>& tile) {
-    Halo halo(tile.origin(), tile.tick());
+    Halo halo(tile.origin());
     for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo.receive(cell, heard); });
-    Front front(options_, behaviour_, events_, weather_, tile.tick(), tile.origin(), tile.cells(), halo);
+    Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), tile.origin(), tile.cells(), halo);
     for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) { front.receive(cell, path); });
     for (const int dy : {-kTileSide, 0, kTileSide}) {
       for (const int dx : {-kTileSide, 0, kTileSide}) {
@@ -255,7 +255,9 @@ class Wildfire {
         Report alike{.unburnt = std::uint32_t(unburnt[top] >> left), .rows = 1, .wants_reports = wants_reports};
         while ((top + alike.rows) % kHalf != 0 && std::uint32_t(unburnt[top + alike.rows] >> left) == alike.unburnt)
           ++alike.rows;
-        send_to_halos(tile, {tile.origin().x + left, tile.origin().y + top}, alike);
+        if (wants_reports || alike.unburnt != UINT32_MAX) {
+          send_to_halos(tile, {tile.origin().x + left, tile.origin().y + top}, alike);
+        }
         top += alike.rows;
       }
     }
@@ -308,7 +310,7 @@ class Wildfire {
   Events events_;
   Behaviour behaviour_;
   Smoke smoke_;
-  double strongest_live_wind_m_s_;
+  SpeedLimit speed_limit_;
 };
 
 }  // namespace
