@@ -1,12 +1,15 @@
 #include "wildfire/smoke.hpp"
 
+#include <utility>
+
 namespace tickgrid::models::fire {
 namespace {
 
-constexpr int kTaps = 4;
 /// Three equal shares, which is the most that one tick can spread a node's smoke.
 constexpr double kMostVariance = 2.0 / 3;
-constexpr int kMostStreakPuffs = 8;
+/// The most that sharing with only the four nearest nodes can spread it.
+constexpr double kVarianceOfFour = 0.4;
+constexpr int kMostStreakPuffs = 64;
 /// Plumes have no detail finer than this, so nodes are spaced more widely, up to the usual, until they reach it.
 constexpr double kFinestNode_m = 50;
 constexpr int kUsualSpacing = 16;
@@ -15,47 +18,12 @@ constexpr int kUsualSpacing = 16;
 constexpr double kFaint = 0.1;
 constexpr double kFadingInSecond = 0.01 / 60;
 
-/// How a node's smoke is shared between four in a line, by moving it and then diffusing it.
-class Split {
- public:
-  Split(double shift, double variance) : first_(std::int64_t(std::floor(shift)) - 1) {
-    const double far = shift - std::floor(shift);
-    const double near = 1 - far;
-    // Sharing between two nodes has already spread it somewhat.
-    const double side = std::max(0.0, variance - near * far) / 2;
-    const double stay = 1 - 2 * side;
-    const std::array shares{near * side, near * stay + far * side, near * side + far * stay, far * side};
-    std::ranges::transform(shares, weights_.begin(), [](double share) { return std::uint64_t(share * (1 << kBits)); });
-    largest_ = far < 0.5 ? 1 : 2;
-  }
-
-  /// The offset of the first of the four.
-  std::int64_t first() const { return first_; }
-
-  /// The parts add up to exactly the whole.
-  void share(std::uint64_t mass, auto&& add) const {
-    if (mass == 0) return;
-    std::uint64_t rest = mass;
-    for (int tap = 0; tap < kTaps; ++tap) {
-      const auto part = std::uint64_t(__uint128_t{mass} * weights_[tap] >> kBits);
-      add(tap, part);
-      rest -= part;
-    }
-    add(largest_, rest);
-  }
-
- private:
-  static constexpr int kBits = 24;
-
-  std::int64_t first_;
-  std::array<std::uint64_t, kTaps> weights_;
-  int largest_;
-};
+std::uint64_t part_of(std::uint64_t mass_ug, double share) { return std::uint64_t(double(mass_ug) * share); }
 
 }  // namespace
 
 Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& blamed)
-    : width_(grid.width), height_(grid.height) {
+    : width_(grid.width), height_(grid.height), tick_ms_(options.tick_ms) {
   const double variance_m2 = options.smoke.g_per_kg > 0 ? 2 * options.smoke.diffusivity_m2_s * options.tick_s() : 0;
   const auto node_m = [&] { return spacing_ * options.cell_m; };
   while (node_m() < kFinestNode_m && spacing_ < kUsualSpacing) spacing_ *= 2;
@@ -66,7 +34,13 @@ Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& b
         "cell_m");
   }
   nodes_per_m_s_ = options.tick_s() / node_m();
-  variance_ = variance_m2 / (node_m() * node_m());
+  node_m_ = node_m();
+  is_smooth_ = spacing_ < kUsualSpacing || node_m() > 2 * kFinestNode_m;
+  const double variance = variance_m2 / (node_m() * node_m());
+  corner_share_ = std::max(0.0, variance - kVarianceOfFour) / (kMostVariance - kVarianceOfFour) / 9;
+  // With this share a plume is round even in its fourth moments.
+  if (is_smooth_) corner_share_ = std::max(corner_share_, variance / 12);
+  side_share_ = variance / 2 - 2 * corner_share_;
   settling_ = 1 - maths::pow(0.5, options.tick_s() / options.smoke.half_life_s);
   volume_m3_ = node_m() * node_m() * options.smoke.mixing_height_m;
   least_ug_ = std::uint64_t(options.smoke.threshold_ug_m3 * volume_m3_);
@@ -74,102 +48,156 @@ Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& b
   fading_ug_ = std::uint64_t(std::ceil(double(least_ug_) * kFadingInSecond * options.tick_s()));
 }
 
-void Smoke::begin(Point origin) {
+/// A quadratic B-spline, which is as wide wherever the place lies between the nodes.
+Smoke::Blend Smoke::smooth_blend(double at) {
+  const double nearest = std::floor(at + 0.5);
+  const double past = at - nearest;
+  return {int(nearest) - 1,
+          {float((0.5 - past) * (0.5 - past) / 2), float(0.75 - past * past), float((0.5 + past) * (0.5 + past) / 2)}};
+}
+
+Smoke::Blend Smoke::blend_for_painting(int cell, double offset) const {
+  const double at = double(cell) / spacing_ - offset;
+  if (is_smooth_) return smooth_blend(at);
+  const double before = std::floor(at);
+  return {int(before), {float(1 - (at - before)), float(at - before), 0}};
+}
+
+Smoke::Axis Smoke::axis_between(double start_m, double end_m) const {
+  const double start = start_m / node_m_;
+  const double end = end_m / node_m_;
+  Axis axis{.shift = end - start,
+            .whole_shift = std::int64_t(std::floor(end) - std::floor(start)),
+            .next_offset = end - std::floor(end)};
+  for (int cell = 0; cell < kTileSide; ++cell) axis.blends[cell] = blend_for_painting(cell, start - std::floor(start));
+  const Blend last = blend_for_painting(kTileSide - 1, axis.next_offset);
+  axis.first_wanted = blend_for_painting(0, axis.next_offset).first;
+  axis.last_wanted = last.first + (last.weights[2] > 0 ? 2 : 1);
+  return axis;
+}
+
+void Smoke::expect_wind(Milliseconds from_ms, const Weather& weather) {
+  drift_.metres_by(from_ms, weather);
+  start_ms_ = kNeverMs;
+}
+
+void Smoke::begin(Point origin, Milliseconds start_ms, const Weather& weather) {
+  if (std::exchange(start_ms_, start_ms) != start_ms) {
+    const Vector start_m = drift_.metres_by(start_ms, weather);
+    const Vector end_m = drift_.metres_by(start_ms + tick_ms_, weather);
+    across_ = axis_between(start_m.x, end_m.x);
+    down_ = axis_between(start_m.y, end_m.y);
+  }
   origin_ = origin;
-  for (int row = 0; row < nodes(); ++row) mass_ug_[row] = fresh_ug_[row] = {};
+  for (int row = 0; row < own_nodes() + 2 * kRim; ++row) mass_ug_[row] = next_ug_[row] = {};
+  for (int row = 0; row < own_nodes(); ++row) std::fill_n(sources_[row].begin(), own_nodes(), Source{});
   puffs_.clear();
   account_ = {};
 }
 
-void Smoke::blow(Vector wind_m_s) {
+void Smoke::blow() {
   interpolate_rows();
-  for (int row = 0; row < nodes(); ++row) {
-    for (int column = 0; column < nodes(); ++column) {
-      std::uint64_t& mass_ug = mass_ug_[row][column];
-      const bool is_copy = row == nodes() - 1 || column == nodes() - 1;
-      if (is_copy) mass_ug = 0;
-      const std::uint64_t faded_ug = mass_ug < faint_ug_ ? std::min(mass_ug, fading_ug_) : 0;
-      account_.dropped_ug += faded_ug;
-      mass_ug -= faded_ug;
-      const auto settled_ug = std::uint64_t(double(mass_ug) * settling_);
-      account_.settled_ug += settled_ug;
-      mass_ug -= settled_ug;
+  for (int row = 0; row < own_nodes(); ++row) {
+    for (int column = 0; column < own_nodes(); ++column) {
+      if (const std::uint64_t mass_ug = mass_ug_[kRim + row][kRim + column]) diffuse(column, row, thinned(mass_ug));
+      if (sources_[row][column].mass_ug != 0) lay_streak(sources_[row][column]);
     }
   }
-  const Vector shift = wind_m_s * nodes_per_m_s_;
-  carry(mass_ug_, shift);
-  if (account_.emitted_ug == 0) return;
-
-  // What was given off during the tick lies in a streak downwind.
-  const int parts = std::min(int(length(shift)) + 1, kMostStreakPuffs);
-  for (int left = parts; left > 0; --left) {
-    Nodes part_ug;
-    for (int row = 0; row < nodes(); ++row) {
-      for (int column = 0; column < nodes(); ++column) {
-        part_ug[row][column] = fresh_ug_[row][column] / left;
-        fresh_ug_[row][column] -= part_ug[row][column];
-      }
+  for (int row = -kRim; row < own_nodes() + kRim; ++row) {
+    for (int column = -kRim; column < own_nodes() + kRim; ++column) {
+      if (const std::uint64_t mass_ug = next_ug_[kRim + row][kRim + column]) send(column, row, mass_ug);
     }
-    carry(part_ug, shift * ((left - 0.5) / parts));
   }
 }
 
 void Smoke::interpolate_rows() {
-  const auto concentration = [&](std::uint64_t mass_ug) {
-    return mass_ug < least_ug_ ? 0.0F : float(std::min<double>(double(mass_ug) / volume_m3_, UINT16_MAX));
-  };
-  for (int row = 0; row < nodes(); ++row) {
-    float west = concentration(mass_ug_[row][0]);
-    for (int column = 0; column + 1 < nodes(); ++column) {
-      const float east = concentration(mass_ug_[row][column + 1]);
-      const float rise = (east - west) / float(spacing_);
-      for (int c = 0; c < spacing_; ++c) along_rows_[row][column * spacing_ + c] = west + rise * float(c);
-      west = east;
+  for (int row = kRim + down_.blends.front().first; row <= kRim + down_.blends.back().first + 2; ++row) {
+    std::array<float, kMostNodes> ug_m3;
+    bool any = false;
+    for (int column = 0; column < own_nodes() + 2 * kRim; ++column) {
+      const std::uint64_t mass_ug = mass_ug_[row][column];
+      ug_m3[column] = mass_ug < least_ug_ ? 0.0F : float(std::min<double>(double(mass_ug) / volume_m3_, UINT16_MAX));
+      any |= mass_ug >= least_ug_;
+    }
+    along_rows_[row] = {};
+    for (int c = 0; any && c < kTileSide; ++c) {
+      const auto& [first, weights] = across_.blends[c];
+      const float* nodes = &ug_m3[kRim + first];
+      along_rows_[row][c] = nodes[0] * weights[0] + nodes[1] * weights[1] + nodes[2] * weights[2];
     }
   }
 }
 
-void Smoke::carry(const Nodes& mass_ug, Vector shift) {
-  constexpr int kMostSpread = kMostNodes + kTaps - 1;
-  const Split across(shift.x, variance_);
-  const Split down(shift.y, variance_);
-  const int spread = nodes() + kTaps - 1;
-  std::array<std::array<std::uint64_t, kMostSpread>, kMostSpread> moved;
-  std::fill_n(moved.begin(), spread, std::array<std::uint64_t, kMostSpread>{});
-  for (int row = 0; row < nodes(); ++row) {
-    std::array<std::uint64_t, kMostSpread> line = {};
-    for (int column = 0; column < nodes(); ++column) {
-      across.share(mass_ug[row][column], [&](int tap, std::uint64_t part) { line[column + tap] += part; });
-    }
-    for (int column = 0; column < spread; ++column) {
-      down.share(line[column], [&](int tap, std::uint64_t part) { moved[row + tap][column] += part; });
-    }
+std::uint64_t Smoke::thinned(std::uint64_t mass_ug) {
+  const std::uint64_t faded_ug = mass_ug < faint_ug_ ? std::min(mass_ug, fading_ug_) : 0;
+  const std::uint64_t settled_ug = part_of(mass_ug - faded_ug, settling_);
+  account_.dropped_ug += faded_ug;
+  account_.settled_ug += settled_ug;
+  return mass_ug - faded_ug - settled_ug;
+}
+
+void Smoke::diffuse(int column, int row, std::uint64_t mass_ug) {
+  const std::uint64_t side_ug = part_of(mass_ug, side_share_);
+  const std::uint64_t corner_ug = part_of(mass_ug, corner_share_);
+  const std::array parts_ug{mass_ug - 4 * (side_ug + corner_ug), side_ug, corner_ug};
+  for (int dy = -1; dy <= 1; ++dy) {
+    for (int dx = -1; dx <= 1; ++dx) next_ug_[kRim + row + dy][kRim + column + dx] += parts_ug[dx * dx + dy * dy];
   }
-  const std::int64_t west = origin_.x / spacing_ + across.first();
-  const std::int64_t north = origin_.y / spacing_ + down.first();
-  for (int row = 0; row < spread; ++row) {
-    for (int column = 0; column < spread; ++column) {
-      if (moved[row][column] != 0) send((west + column) * spacing_, (north + row) * spacing_, moved[row][column]);
+}
+
+/// What was given off during the tick lies in a streak downwind.
+void Smoke::lay_streak(const Source& source) {
+  const Vector shift{across_.shift, down_.shift};
+  const Vector newest =
+      source.moment * (1 / (double(source.mass_ug) * spacing_)) -
+      Vector{across_.next_offset + double(across_.whole_shift), down_.next_offset + double(down_.whole_shift)};
+  const int parts = int(std::min<double>(length(shift) + 1, kMostStreakPuffs));
+  std::uint64_t rest_ug = source.mass_ug;
+  for (int left = parts; left > 0; --left) {
+    const Vector at = newest + shift * ((left - 0.5) / parts);
+    const Blend across = smooth_blend(at.x);
+    const Blend down = smooth_blend(at.y);
+    const std::uint64_t puff_ug = rest_ug / left;
+    // The middle comes last, and the last of all takes what rounding has left.
+    for (const int node : {0, 1, 2, 3, 5, 6, 7, 8, 4}) {
+      const std::uint64_t part_ug =
+          left == 1 && node == 4 ? rest_ug : part_of(puff_ug, across.weights[node % 3] * down.weights[node / 3]);
+      add(across.first + node % 3, down.first + node / 3, part_ug);
+      rest_ug -= part_ug;
     }
   }
 }
 
-void Smoke::send(std::int64_t x, std::int64_t y, std::uint64_t mass_ug) {
-  if (x < 0 || y < 0 || x >= width_ || y >= height_) {
+/// Smoke for the nodes around the tile is gathered, so that each gets one puff.
+void Smoke::add(std::int64_t column, std::int64_t row, std::uint64_t mass_ug) {
+  if (std::min(column, row) >= -kRim && std::max(column, row) < own_nodes() + kRim) {
+    next_ug_[kRim + row][kRim + column] += mass_ug;
+  } else if (mass_ug != 0) {
+    send(column, row, mass_ug);
+  }
+}
+
+/// To the tile that the node has drifted to by the next tick, and to each other that will paint from it.
+void Smoke::send(std::int64_t column, std::int64_t row, std::uint64_t mass_ug) {
+  const int to_tile = std::countr_zero(unsigned{kTileSide}) - std::countr_zero(unsigned(spacing_));
+  const std::int64_t x = (std::int64_t{origin_.x / kTileSide} << to_tile) + column + across_.whole_shift;
+  const std::int64_t y = (std::int64_t{origin_.y / kTileSide} << to_tile) + row + down_.whole_shift;
+  if (x < 0 || y < 0 || x * spacing_ >= width_ || y * spacing_ >= height_) {
     account_.dropped_ug += mass_ug;
     return;
   }
   account_.airborne_ug += mass_ug;
-  // A node on a tile's west or north edge is also copied to the tile before.
-  const int to_node = std::countr_zero(unsigned(spacing_));
-  for (int back_y = 0; back_y <= int{y > 0 && y % kTileSide == 0}; ++back_y) {
-    for (int back_x = 0; back_x <= int{x > 0 && x % kTileSide == 0}; ++back_x) {
-      const Point to{std::uint32_t(x - back_x), std::uint32_t(y - back_y)};
-      const auto column = std::uint16_t((to.x % kTileSide + back_x) >> to_node);
-      const auto row = std::uint16_t((to.y % kTileSide + back_y) >> to_node);
+  const auto tiles = [&](std::int64_t node, const Axis& axis) {
+    return std::pair(std::max<std::int64_t>(0, ((node - axis.last_wanted - 1) >> to_tile) + 1),
+                     (node - axis.first_wanted) >> to_tile);
+  };
+  const auto [west, east] = tiles(x, across_);
+  const auto [north, south] = tiles(y, down_);
+  for (std::int64_t tile_y = north; tile_y <= south; ++tile_y) {
+    for (std::int64_t tile_x = west; tile_x <= east; ++tile_x) {
       // Any cell of the tile will do, and mail is sorted fastest when few messages share a row.
-      const auto any_row = std::uint32_t(puffs_.size() % kTileSide);
-      puffs_.push_back({{to.x, to.y - to.y % kTileSide + any_row}, {mass_ug, column, row}});
+      const Point to{std::uint32_t(tile_x * kTileSide), std::uint32_t(tile_y * kTileSide + puffs_.size() % kTileSide)};
+      puffs_.push_back({to, {mass_ug, std::int16_t(x - (tile_x << to_tile)), std::int16_t(y - (tile_y << to_tile))}});
     }
   }
 }

@@ -64,8 +64,8 @@ struct Path {
 /// Smoke for one node of a tile's air.
 struct Puff {
   std::uint64_t mass_ug = 0;
-  std::uint16_t column = 0;
-  std::uint16_t row = 0;
+  std::int16_t column = 0;  ///< from the tile's first own node
+  std::int16_t row = 0;
   Kind kind = Kind::puff;
 };
 

@@ -118,14 +118,4 @@ Milliseconds Weather::next_line_ms(Milliseconds time_ms) const {
   return next != forecast_->end() ? next->start_ms : kNeverMs;
 }
 
-Vector Weather::mean_wind_m_s(Milliseconds start_ms, Milliseconds end_ms) const {
-  Vector mean;
-  for (Milliseconds from_ms = start_ms; from_ms < end_ms;) {
-    const Milliseconds until_ms = std::min(next_line_ms(from_ms), end_ms);
-    mean = mean + at(from_ms).wind_m_s * (double(until_ms - from_ms) / (end_ms - start_ms));
-    from_ms = until_ms;
-  }
-  return mean;
-}
-
 }  // namespace tickgrid::models::fire

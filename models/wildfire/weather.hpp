@@ -47,8 +47,6 @@ class Weather {
   Period at(Milliseconds time_ms) const;
   /// When the forecast's next line after that time starts, if it ever does.
   Milliseconds next_line_ms(Milliseconds time_ms) const;
-  /// Over one tick.
-  Vector mean_wind_m_s(Milliseconds start_ms, Milliseconds end_ms) const;
 
   /// Calls ends_in(period, end_ms) for the period at `from_ms` and each after it, until that returns true or the next
   /// is the one at `now_ms`. Later periods are kept from the fire, as a live input may yet change them.

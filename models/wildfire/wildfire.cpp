@@ -101,7 +101,7 @@ class Wildfire {
   void step(Tile<Wildfire>& tile) {
     const Period present = weather_.at(options_.start_of(tile.tick()));
     behaviour_.begin_step(tile.pages(), weather_, present);
-    smoke_.begin(tile.origin());
+    smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_);
     const News news = take_in_smoke(tile);
     const bool fire_arrives = news.paths || ignites_within(Halo::kWidth, tile.square(), tile.tick());
     const Catch caught = fire_arrives ? spread(tile) : Catch{};
@@ -110,7 +110,7 @@ class Wildfire {
     if (may_have_burnt && (fire_arrives || news.wants_reports || ignites(tile.square(), tile.tick()))) {
       report(tile, fire_arrives);
     }
-    smoke_.blow(weather_.mean_wind_m_s(options_.start_of(tile.tick()), options_.start_of(tile.tick() + 1)));
+    smoke_.blow();
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
     const bool only_scar = show(tile, may_have_burnt);
@@ -149,6 +149,7 @@ class Wildfire {
 
   void turn_wind(const Settings& input, Tick tick) {
     speed_limit_.check_live_wind(input["speed_m_s"], weather_);
+    smoke_.expect_wind(options_.start_of(tick), weather_);
     weather_.turn_wind(input, options_.start_of(tick));
     behaviour_.forget();
     speed_limit_.forget();

@@ -10,6 +10,7 @@
 #include "grid/reference.hpp"
 #include "grid/scenario.hpp"
 #include "grid/shard_stepper.hpp"
+#include "tickgrid/random.hpp"
 #include "wildfire/behaviour.hpp"
 #include "wildfire/rothermel.hpp"
 
@@ -25,6 +26,8 @@ constexpr const char* kCsvHeadings = "hour,wind_m_s,wind_from_deg,m1_pct,m10_pct
 constexpr int kMiddle = 1000;
 constexpr Vector kOrigin{kMiddle, kMiddle};
 constexpr std::uint8_t kChaparral = 4;
+/// The most cells that a fire may run in a tick.
+constexpr double kLongestRun = 32 / 1.5;
 
 /// Cells of 10 m, lit in the middle.
 struct Plan {
@@ -61,11 +64,14 @@ struct Plan {
   double head_cells_s() const { return spread().head_ft_min * kFoot_m / 60 / 10; }
 };
 
+using Place = std::pair<double, double>;
+
 struct Cell {
   Vector at;  ///< from the middle
   u8 fire;
   float arrival_s;
   float flame_m;
+  std::uint16_t intensity_kw_m;
   std::uint16_t pm25;
 };
 
@@ -75,7 +81,8 @@ std::string wind_input(double speed_m_s, double from_deg) {
 
 class Fire {
  public:
-  explicit Fire(const Plan& plan) : scenario_(plan.scenario()), grid_(*scenario_.kernel) {}
+  explicit Fire(Scenario scenario) : scenario_(std::move(scenario)), grid_(*scenario_.kernel) {}
+  explicit Fire(const Plan& plan) : Fire(plan.scenario()) {}
 
   Fire& run(Tick ticks) {
     for (; ticks > 0; --ticks, ++next_) tally_ = grid_.step();
@@ -96,9 +103,18 @@ class Fire {
          row += row_bytes(scenario_.kernel->schema())) {
       const auto point = read_value<Point>(row);
       all.push_back({Vector{double(point.x), double(point.y)} - kOrigin, read_value<u8>(row + 8),
-                     read_value<float>(row + 9), read_value<float>(row + 13), read_value<std::uint16_t>(row + 19)});
+                     read_value<float>(row + 9), read_value<float>(row + 13), read_value<std::uint16_t>(row + 17),
+                     read_value<std::uint16_t>(row + 19)});
     }
     return all;
+  }
+  /// By the places of the cells that have burnt.
+  std::map<Place, float> arrivals_s() const {
+    std::map<Place, float> times;
+    for (const Cell& cell : cells()) {
+      if (cell.fire != 0) times[{cell.at.x, cell.at.y}] = cell.arrival_s;
+    }
+    return times;
   }
   /// How far the fire has gone in a direction, in cells.
   double extent(Vector direction) const {
@@ -153,7 +169,7 @@ TEST(Wildfire, TheFireMayCrossManyCellsInATick) { expect_ellipse({7, 112}, 20); 
 
 TEST(Wildfire, ATickInWhichTheFireWouldFallBehindIsRefused) {
   Plan plan{.wind_m_s = 1, .slope_deg = 60, .aspect_deg = 270};
-  const double longest_s = 64 / std::numbers::sqrt2 / plan.head_cells_s() / maths::cos_degrees(60);
+  const double longest_s = kLongestRun / plan.head_cells_s() / maths::cos_degrees(60);
   plan.tick_s = longest_s + 1;
   plan.ticks = 1000;
   const std::string mend = fmt::format("lower tick_s to {} or less", std::floor(longest_s));
@@ -167,9 +183,9 @@ TEST(Wildfire, TheLongestTickAllowsForAWindAcrossTheSlope) {
   Plan plan{.wind_m_s = 6, .from_deg = 200, .slope_deg = 60, .aspect_deg = 270, .ticks = 100};
   const Vector head = plan.spread().direction * plan.head_cells_s();
   const double cells_s = length({head.x * maths::cos_degrees(60), head.y});
-  plan.tick_s = 46 / cells_s;
+  plan.tick_s = 21.6 / cells_s;
   EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("lower tick_s")));
-  plan.tick_s = 43 / cells_s;
+  plan.tick_s = 20.3 / cells_s;
   EXPECT_NO_THROW(plan.scenario());
 }
 
@@ -183,26 +199,26 @@ TEST(Wildfire, AnImportThatListsNoSlopesIsLimitedByItsFuels) {
 }
 
 TEST(Wildfire, ALiveWindInWhichTheFireWouldFallBehindIsRefused) {
-  Fire fire({.tick_s = 45 / Plan{7}.head_cells_s()});
+  Fire fire({.tick_s = 21.25 / Plan{7}.head_cells_s()});
   fire.input(wind_input(7, 0));
   EXPECT_THAT([&] { fire.input(wind_input(7.1, 0)); }, ThrowsMessage<UserError>(HasSubstr("send 7 or less")));
 }
 
-TEST(Wildfire, AtTheLongestTickTheFireIsNeverMoreThanTwoTicksBehind) {
+TEST(Wildfire, AtTheLongestTickTheFireIsNeverBehind) {
   constexpr Tick kTicks = 20;
   for (const double from_deg : {270, 225, 203}) {
     Plan plan{7, from_deg};
-    plan.tick_s = 45 / plan.head_cells_s();
+    plan.tick_s = 21.25 / plan.head_cells_s();
     Fire fire(plan);
     for (Tick tick = 5; tick <= kTicks; tick += 5) {
-      EXPECT_GT(fire.run(5).extent(heading(from_deg + 180)), 45 * (tick - 2)) << from_deg;
+      EXPECT_NEAR(fire.run(5).extent(heading(from_deg + 180)), 21.25 * double(tick), 2) << from_deg;
     }
   }
 }
 
 /// Twenty minutes of a fire that is lit near the corner of four tiles. Without a forecast, the wind turns after each
 /// five.
-std::map<std::pair<double, double>, float> arrivals_s(Plan plan, int tick_s) {
+std::map<Place, float> arrivals_s(Plan plan, int tick_s) {
   plan.tick_s = tick_s;
   plan.ignition = "x = 1022, y = 1025";
   Fire fire(plan);
@@ -210,8 +226,7 @@ std::map<std::pair<double, double>, float> arrivals_s(Plan plan, int tick_s) {
     fire.run(300 / tick_s);
     if (plan.weather_csv.empty()) fire.input(wind_input(3, from_deg));
   }
-  std::map<std::pair<double, double>, float> times;
-  for (const Cell& cell : fire.run(300 / tick_s).cells()) times[{cell.at.x, cell.at.y}] = cell.arrival_s;
+  auto times = fire.run(300 / tick_s).arrivals_s();
   EXPECT_GT(times.size(), 2000);
   return times;
 }
@@ -236,18 +251,80 @@ TEST(Wildfire, AnIgnitionTakesItsGroundOnlyAtItsOwnTimeWithinATick) {
     Fire fire({.wind_m_s = 3,
                .tick_s = double(tick_s),
                .ignition = "x = 1000, y = 1000 }, { x = 1020, y = 1000, radius_m = 100, time_s = 295"});
-    std::map<std::pair<double, double>, float> times;
-    for (const Cell& cell : fire.run(400 / tick_s).cells()) times[{cell.at.x, cell.at.y}] = cell.arrival_s;
-    return times;
+    return fire.run(400 / tick_s).arrivals_s();
   };
   EXPECT_TRUE(cells(100) == cells(5));
 }
 
+/// Eight minutes in which all is drawn at random: the forecast, late ignitions, and live inputs on each minute. Its
+/// strongest wind is the strongest that ticks of a minute allow.
+std::map<Place, float> arrivals_of_eventful_fire_s(std::uint32_t seed, int tick_s) {
+  Random random(seed, {}, 0);
+  const auto draw = [&](double least, double most) { return least + (most - least) * random.uniform(); };
+  const auto place = [&] { return Vector{draw(950, 1100), draw(950, 1100)}; };
+  const auto wind = [&] { return Wind{std::min(draw(0, 14), 7.4), draw(200, 300)}; };
+  Plan plan{.tick_s = double(tick_s),
+            .more = "smoke.g_per_kg = 0\nembers = { per_hectare = 3, farthest_m = 2000 }",
+            .weather_csv = kCsvHeadings};
+  for (int at_s = 0; at_s < 480; at_s += int(draw(1, seed % 2 == 0 ? 30 : 200))) {
+    const auto [speed_m_s, from_deg] = wind();
+    const char* moisture = draw(0, 1) < 0.1 ? "60,60,60,200,200" : "4,5,6,30,60";
+    plan.weather_csv += fmt::format("{},{},{},{}\n", at_s / 3600.0, speed_m_s, from_deg, moisture);
+  }
+  for (const Vector at : {place(), place()}) {
+    plan.ignition += fmt::format(" }}, {{ x = {}, y = {}, radius_m = 40, time_s = {}", at.x, at.y, draw(0, 400));
+  }
+  Fire fire(plan);
+  for (int minute = 0; minute < 8; ++minute) {
+    const auto [a, b, c] = std::array{place(), place(), place()};
+    const auto [speed_m_s, from_deg] = wind();
+    fire.input(fmt::format(R"({{"kind":"ignite","x":{},"y":{}}})", a.x, a.y));
+    if (draw(0, 1) < 0.4)
+      fire.input(fmt::format(R"({{"kind":"firebreak","line":[[{},{}],[{},{}]]}})", b.x, b.y, c.x, c.y));
+    if (minute > 4 && draw(0, 1) < 0.7) fire.input(wind_input(speed_m_s, from_deg));
+    fire.run(60 / tick_s);
+  }
+  return fire.arrivals_s();
+}
+
+TEST(Wildfire, NoMixtureOfWeatherEmbersAndInputsMakesArrivalsDependOnTheTick) {
+  for (std::uint32_t seed = 0; seed < 8; ++seed) {
+    const auto expected = arrivals_of_eventful_fire_s(seed, 4);
+    EXPECT_GT(expected.size(), 100) << seed;
+    EXPECT_TRUE(arrivals_of_eventful_fire_s(seed, 60) == expected) << seed;
+  }
+}
+
+TEST(Wildfire, EveryArrivalLiesInTheTickThatFirstShowsIt) {
+  Fire fire({.wind_m_s = 9, .from_deg = 247, .tick_s = 2, .more = kNearEmbers, .ignition = "x = 1010, y = 1030"});
+  std::map<Place, float> shown;
+  for (int tick = 0; tick < 120; ++tick) {
+    if (tick % 10 == 9) fire.input(wind_input(3 + tick % 7, 200 + tick * 37 % 100));
+    for (const auto& [place, arrival_s] : fire.run(1).arrivals_s()) {
+      const auto [first, is_new] = shown.emplace(place, arrival_s);
+      ASSERT_NEAR(arrival_s, is_new ? 2.0 * tick + 1 : first->second, is_new ? 1 : 0);
+    }
+  }
+  EXPECT_GT(shown.size(), 500);
+}
+
+TEST(Wildfire, AScarThatIsLitAgainThrowsNoEmbersIntoTheNextTile) {
+  Fire fire({.tick_s = 100, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 100"});
+  fire.input(R"({"kind":"firebreak","width_m":0,"line":[[970,990],[1020,990],[1020,1010],[970,1010],[970,990]]})");
+  EXPECT_EQ(fire.run(200).tally().sent.count, 0);
+  const u64 scar = fire.total("burnt_cells");
+  fire.input(wind_input(5, 270));
+  for (const int x : {1015, 990, 975}) {
+    fire.input(fmt::format(R"({{"kind":"ignite","x":{},"y":1000,"radius_m":30}})", x));
+    EXPECT_EQ(fire.run(8).total("burnt_cells"), scar) << x;
+  }
+}
+
 TEST(Wildfire, ASleepingScarDoesNotBurnAgainInTheHaloOfTheNextTile) {
   const auto digest = [](bool lit_again) {
-    Fire fire({.tick_s = 120, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 100"});
+    Fire fire({.tick_s = 100, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 100"});
     fire.input(R"({"kind":"firebreak","width_m":0,"line":[[995,990],[1020,990],[1020,1010],[995,1010],[995,990]]})");
-    EXPECT_EQ(fire.run(150).tally().sent.count, 0);
+    EXPECT_EQ(fire.run(180).tally().sent.count, 0);
     fire.input(wind_input(5, 270));
     fire.input(R"({"kind":"ignite","x":1085,"y":965})");
     if (lit_again) fire.input(R"({"kind":"ignite","x":1012,"y":1000,"radius_m":50})");
@@ -271,6 +348,64 @@ TEST(Wildfire, FlamesAtTheHeadAreByrams) {
     ++checked;
   }
   EXPECT_GT(checked, 50);
+}
+
+/// The front's speed is measured from the arrival times around each cell.
+TEST(Wildfire, IntensityFollowsTheSpeedOfTheFrontAllRoundAFire) {
+  Plan turning{3, 270};
+  turning.weather_csv = kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.2,3,200,4,5,6,30,60\n");
+  for (const Plan& plan : {Plan{5, 270}, Plan{5, 203}, Plan{2, 140, 10, 35, 200}, turning}) {
+    const FuelBed bed(*find_fuel_model(kChaparral), kMoisture);
+    const double heat_kj_m2 = bed.fireline_btu_ft_s(60 / kFoot_m) * 3.461469;
+    const Vector uphill = heading(plan.aspect_deg + 180);
+    Fire fire(plan);
+    const auto times = fire.run(150).arrivals_s();
+    int measured = 0;
+    int right = 0;
+    for (const Cell& cell : fire.cells()) {
+      const auto time_s = [&](int dx, int dy) {
+        const auto found = times.find({cell.at.x + dx, cell.at.y + dy});
+        return found == times.end() ? NAN : found->second;
+      };
+      const Vector pace_s_m = Vector{time_s(1, 0) - time_s(-1, 0), time_s(0, 1) - time_s(0, -1)} * (1.0 / 20);
+      const double speed_m_s =
+          1 / length({dot(pace_s_m, uphill) * maths::cos_degrees(plan.slope_deg), cross(pace_s_m, uphill)});
+      measured += std::isnan(speed_m_s) ? 0 : 1;
+      right += std::abs(cell.intensity_kw_m / (heat_kj_m2 * speed_m_s) - 1) < 0.1 ? 1 : 0;
+    }
+    EXPECT_GT(measured, 2000);
+    EXPECT_GT(right, 0.9 * measured) << plan.from_deg << ", " << plan.wind_m_s;
+  }
+}
+
+/// The thickest smoke `away_m` downwind of a small patch of slash, in a wind of 5 m/s.
+double peak_of_plume(double cell_m, double tick_s, double from_deg, double away_m) {
+  const std::string text = fmt::format(
+      "model = 'wildfire'\nseed = 1\nticks = 9999\n[wildfire]\ncell_m = {}\ntick_s = {}\nembers.per_hectare = 0\n"
+      "smoke.mixing_height_m = 100\nignitions = [{{ x = 1000, y = 1000 }}]\n"
+      "landscape = {{ generate = 'uniform', fuel = 13, side_m = 60000 }}\n"
+      "weather = {{ wind_m_s = 5, wind_from_deg = {}, {} }}",
+      cell_m, tick_s, from_deg, kMoistureKeys);
+  Fire fire(read_scenario("fire.toml", text, bundled(), {}));
+  fire.input(R"({"kind":"firebreak","width_m":0,"line":[[999,999],[1002,999],[1002,1002],[999,1002],[999,999]]})");
+  double peak = 0;
+  for (const Cell& cell : fire.run(std::lround((away_m / 5 + 360) / tick_s)).cells()) {
+    if (std::abs(length(cell.at) - away_m / cell_m) < 1) peak = std::max<double>(peak, cell.pm25);
+  }
+  return peak;
+}
+
+TEST(Wildfire, SmokeDoesNotDependOnTheWindsAngleToTheGrid) {
+  for (const auto& [cell_m, tick_s] : {std::pair{30., 2.}, {30., 10.}, {30., 60.}, {30., 120.}, {12., 3.}, {5., 10.}}) {
+    for (const double away_m : {600, 3000}) {
+      const double along_grid = peak_of_plume(cell_m, tick_s, 270, away_m);
+      EXPECT_GT(along_grid, 10);
+      for (const double from_deg : {225, 160, 11}) {
+        EXPECT_NEAR(peak_of_plume(cell_m, tick_s, from_deg, away_m), along_grid, 1 + 0.05 * along_grid)
+            << cell_m << " m, " << tick_s << " s, from " << from_deg << ", at " << away_m;
+      }
+    }
+  }
 }
 
 TEST(Wildfire, EveryMicrogramOfSmokeIsAccountedFor) {
@@ -662,7 +797,7 @@ TEST(Wildfire, MistakesAreNamed) {
   expect_refusal({.ignition = "x = 3000, y = 5"}, "wildfire.ignitions[0].x: must be a number from 0 to 2001");
   expect_refusal({.ignition = "x = 3, y = 5, time = 2024-08-01T14:00:00"}, "the run has no date");
   expect_refusal({.tick_s = 100, .more = "smoke.diffusivity_m2_s = 9000"}, "wildfire.tick_s: smoke would spread");
-  EXPECT_THAT([] { Fire({}).input(R"({"kind":"wind","speed_m_s":40,"from_deg":0})"); },
+  EXPECT_THAT([] { Fire(Plan{}).input(R"({"kind":"wind","speed_m_s":40,"from_deg":0})"); },
               ThrowsMessage<UserError>(HasSubstr("speed_m_s: must be a number from 0 to 30")));
 }
 
