@@ -110,9 +110,9 @@ void Front::receive(Point cell, Path path) {
 /// A path that has been waiting since before this period, or this tick.
 void Front::take_up(Letter letter) {
   Path& path = letter.path;
-  const bool weather_is_new = present_.start_ms == now_ms_;
+  const bool meets_new_weather = present_.start_ms == now_ms_ && path.due_ms > now_ms_;
   if (path.hold() != Hold::none) {
-    if (weather_is_new) {
+    if (meets_new_weather) {
       path.due_ms = rounded(now_ms_ + std::ceil(double(path.due_ms - now_ms_) * step_ms_ / step_before_ms_));
     }
     return route(letter);
@@ -123,7 +123,7 @@ void Front::take_up(Letter letter) {
     // It may lie across a tack.
     if (path.course == Course::tacking && is_near_new_firebreak(letter.to)) path.course = Course::open;
   }
-  weather_is_new&& path.due_ms > now_ms_ ? time_again(letter) : route(letter);
+  meets_new_weather ? time_again(letter) : route(letter);
 }
 
 /// Every tile that has a path to the cell gives the same answer.
@@ -396,9 +396,7 @@ std::int64_t Front::steps_of_ember(Point from, Point to) const {
   const Milliseconds since_ms = now_ms_ - std::min(now_ms_, Halo::kWidth * step_ms_);
   const bool is_new_fire =
       events_.ignites_between(widened({from.x, from.y, 1}, Halo::kWidth), std::max(since_ms, 1U), now_ms_);
-  // One tick takes an ember to any tile, and another brings the reports from around that.
-  return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0,
-                                  std::int64_t{2} * Halo::kWidth);
+  return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0, SpeedLimit::kMostSteps);
 }
 
 }  // namespace tickgrid::models::fire

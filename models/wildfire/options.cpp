@@ -1,6 +1,7 @@
 #include "wildfire/options.hpp"
 
 #include <cmath>
+#include <sstream>
 
 namespace tickgrid::models::fire {
 namespace {
@@ -9,10 +10,13 @@ void read_if_present(const Settings& table, std::string_view key, double& value,
   value = number_or(table, key, value, least, most);
 }
 
-void read_embers(const Settings& table, Options::Embers& embers) {
+void read_embers(const Settings& table, double tick_s, Options::Embers& embers) {
   read_if_present(table, "per_hectare", embers.per_hectare, 0, 1000);
   read_if_present(table, "least_flame_m", embers.least_flame_m, 0, 100);
   read_if_present(table, "farthest_m", embers.farthest_m, 0, 10'000);
+  read_if_present(table, "longest_delay_s", embers.longest_delay_s, 1, 7200);
+  if (embers.longest_delay_s < 2 * tick_s)
+    table["longest_delay_s"].refuse("must be at least twice tick_s; raise it, or lower tick_s");
 }
 
 void read_smoke(const Settings& table, Options::Smoke& smoke) {
@@ -25,10 +29,17 @@ void read_smoke(const Settings& table, Options::Smoke& smoke) {
 
 }  // namespace
 
+std::string lower_tick_to(double longest_ms) {
+  const double unit_ms = longest_ms >= 10'000 ? 1000 : 10;
+  std::ostringstream mend;
+  mend << "lower tick_s to " << std::floor(longest_ms / unit_ms) * unit_ms / 1000 << " or less";
+  return mend.str();
+}
+
 Options::Options(const Setup& setup, double ground_m) : seed(setup.seed) {
   const Settings& table = setup.settings;
   cell_m = number_or(table, "cell_m", ground_m, 0.1, ground_m * 1.001);
-  tick_ms = Milliseconds(std::floor(table["tick_s"].number(0.01, kLongestTick_s) * 1000 + 0.5));
+  tick_ms = Milliseconds(std::floor(table["tick_s"].number(0.01, 3600) * 1000 + 0.5));
   if (setup.ticks + 1 >= kNeverMs / tick_ms) {
     table["tick_s"].refuse("a run can simulate 49 days at most; lower tick_s or ticks");
   }
@@ -40,7 +51,7 @@ Options::Options(const Setup& setup, double ground_m) : seed(setup.seed) {
     }
   }
   if (const auto limit = table.find("wind_limit")) wind_limit = limit->flag();
-  if (const auto found = table.find("embers")) read_embers(*found, embers);
+  if (const auto found = table.find("embers")) read_embers(*found, tick_s(), embers);
   if (const auto found = table.find("smoke")) read_smoke(*found, smoke);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "tickgrid/settings.hpp"
 
@@ -16,9 +17,10 @@ inline double number_or(const Settings& table, std::string_view key, double othe
   return value ? value->number(least, most) : otherwise;
 }
 
-struct Options {
-  static constexpr double kLongestTick_s = 3600;
+/// "lower tick_s to 12 or less", rounded down.
+std::string lower_tick_to(double longest_ms);
 
+struct Options {
   /// `ground_m` is the side of the landscape's own cells.
   Options(const Setup& setup, double ground_m);
 
@@ -40,6 +42,9 @@ struct Options {
     double per_hectare = 0.5;
     double least_flame_m = 2;
     double farthest_m = 500;
+    /// A lower one raises the top speed, so that spot fires start sooner. This one allows every tick. Lower it, to as
+    /// little as two ticks, for a fire that embers drive on coarse cells (journal/top-speed.md).
+    double longest_delay_s = 7200;
   } embers;
 
   struct Smoke {

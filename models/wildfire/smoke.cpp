@@ -22,16 +22,21 @@ std::uint64_t part_of(std::uint64_t mass_ug, double share) { return std::uint64_
 
 }  // namespace
 
+double Smoke::longest_tick_ms(const Options& options) {
+  if (options.smoke.g_per_kg == 0 || options.smoke.diffusivity_m2_s == 0) return HUGE_VAL;
+  const double tile_m = kTileSide * options.cell_m;
+  return 1000 * kMostVariance * tile_m * tile_m / (2 * options.smoke.diffusivity_m2_s);
+}
+
 Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& blamed)
     : width_(grid.width), height_(grid.height), tick_ms_(options.tick_ms) {
   const double variance_m2 = options.smoke.g_per_kg > 0 ? 2 * options.smoke.diffusivity_m2_s * options.tick_s() : 0;
   const auto node_m = [&] { return spacing_ * options.cell_m; };
   while (node_m() < kFinestNode_m && spacing_ < kUsualSpacing) spacing_ *= 2;
-  while (variance_m2 > kMostVariance * node_m() * node_m()) spacing_ *= 2;
-  if (spacing_ > kTileSide) {
-    blamed.refuse(
-        "smoke would spread over more than a tile in one tick; lower tick_s or smoke.diffusivity_m2_s, or raise "
-        "cell_m");
+  while (variance_m2 > kMostVariance * node_m() * node_m() && spacing_ < kTileSide) spacing_ *= 2;
+  if (options.tick_ms > longest_tick_ms(options)) {
+    blamed.refuse("smoke would spread over more than a tile in one tick; " + lower_tick_to(longest_tick_ms(options)) +
+                  ", or lower smoke.diffusivity_m2_s, or raise cell_m");
   }
   nodes_per_m_s_ = options.tick_s() / node_m();
   node_m_ = node_m();

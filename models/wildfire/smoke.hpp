@@ -36,7 +36,10 @@ class Smoke {
     Puff puff;
   };
 
-  /// `blamed` is refused if smoke would spread too far in one tick.
+  /// In a longer tick, smoke would spread over more than a tile.
+  static double longest_tick_ms(const Options& options);
+
+  /// `blamed` is refused if the tick is longer than that.
   Smoke(const Options& options, const Georeference& grid, const Settings& blamed);
 
   /// How many cells a puff may fly.

@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "wildfire/behaviour.hpp"
-#include "wildfire/halo.hpp"
+#include "wildfire/smoke.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -12,8 +12,6 @@ namespace {
 /// The top speed, over that of the fastest fire. A narrow fire passes between the centres of its first cells, and
 /// lights them late, so it must be able to catch up.
 constexpr double kCatchUp = 1.5;
-/// No tick needs a lower top speed than this gives, even if nothing can burn.
-constexpr double kLongestStep_ms = Options::kLongestTick_s * 1000 / Halo::kWidth;
 constexpr std::size_t kMostPeriods = 256;
 
 /// Seen from above, with the wind from the worst side. The wind's share of the speed and the slope's add as vectors,
@@ -62,12 +60,12 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
 }
 
 void SpeedLimit::refuse_tick(const Settings& tick_s, Fastest fire) const {
-  const Milliseconds longest_ms = longest_tick_ms(fire.speed_m_s);
+  const auto longest_ms = std::min<double>(longest_tick_ms(fire.speed_m_s), Smoke::longest_tick_ms(options_));
   std::ostringstream mend;
   mend << "in fuel " << int(fire.ground.fuel) << " on a slope of " << int(fire.ground.slope_deg)
        << " degrees this weather can drive a fire " << std::ceil(fire.speed_m_s * options_.tick_s() / options_.cell_m)
-       << " cells in a tick, but the model can follow only " << int(Halo::kWidth / kCatchUp) << "; lower tick_s to "
-       << (longest_ms - longest_ms % (longest_ms >= 10'000 ? 1000 : 10)) / 1000.0 << " or less, or raise cell_m";
+       << " cells in a tick, but the model can follow only " << int(Halo::kWidth / kCatchUp) << "; "
+       << lower_tick_to(longest_ms) << ", or raise cell_m";
   tick_s.refuse(mend.str());
 }
 
@@ -93,7 +91,8 @@ Milliseconds SpeedLimit::step_ms(const Period& period) {
 
 Milliseconds SpeedLimit::step_ms(double fastest_m_s) const {
   const double top_cells_ms = kCatchUp * fastest_m_s / options_.cell_m / 1000;
-  return Milliseconds(top_cells_ms > 0 ? std::clamp(1 / top_cells_ms, 1.0, kLongestStep_ms) : kLongestStep_ms);
+  const double longest_ms = std::ceil(options_.embers.longest_delay_s * 1000 / kMostSteps);
+  return Milliseconds(top_cells_ms > 0 ? std::clamp(1 / top_cells_ms, 1.0, longest_ms) : longest_ms);
 }
 
 Milliseconds SpeedLimit::longest_tick_ms(double fastest_m_s) const { return Halo::kWidth * step_ms(fastest_m_s); }

@@ -6,6 +6,7 @@
 
 #include <unordered_map>
 
+#include "wildfire/halo.hpp"
 #include "wildfire/landscape.hpp"
 #include "wildfire/weather.hpp"
 
@@ -13,6 +14,10 @@ namespace tickgrid::models::fire {
 
 class SpeedLimit {
  public:
+  /// Nothing is held for more. They last two ticks: one takes an ember to any tile, and one brings the reports from
+  /// around that.
+  static constexpr std::int64_t kMostSteps = std::int64_t{2} * Halo::kWidth;
+
   /// Refuses `tick_s` if it is too long for the forecast.
   SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather);
 

@@ -132,8 +132,8 @@ class Wildfire {
         weather_(setup, site.landscape.true_north_deg()),
         events_(grid_, options_.tick_ms, weather_.start_time()),
         behaviour_(site.landscape, options_),
-        smoke_(options_, grid_, setup.settings["tick_s"]),
-        speed_limit_(setup, options_, site.landscape, weather_) {
+        speed_limit_(setup, options_, site.landscape, weather_),
+        smoke_(options_, grid_, setup.settings["tick_s"]) {
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     const double cells_per_unit = ignitions->is_text() ? site.landscape.place().cell_m / options_.cell_m : 1;
@@ -310,8 +310,8 @@ class Wildfire {
   Weather weather_;
   Events events_;
   Behaviour behaviour_;
+  SpeedLimit speed_limit_;  ///< before the smoke, as the tick that its refusal names suits both
   Smoke smoke_;
-  SpeedLimit speed_limit_;
 };
 
 }  // namespace

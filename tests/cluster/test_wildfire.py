@@ -194,7 +194,8 @@ def test_a_wind_that_swings_quickly_burns_no_less_than_a_steady_one(tmp_path):
     assert burnt_cells(15) >= 0.97 * burnt_cells(0)
 
 
-def test_arrival_times_do_not_depend_on_the_tick(tmp_path):
+@pytest.mark.parametrize("wind_m_s, embers_per_hectare, short_s", [(4, 0, 1), (8, 0.5, 10)])
+def test_arrival_times_do_not_depend_on_the_tick(tmp_path, wind_m_s, embers_per_hectare, short_s):
     def arrivals(tick_s):
         scenario = write_scenario(
             tmp_path,
@@ -202,13 +203,12 @@ def test_arrival_times_do_not_depend_on_the_tick(tmp_path):
             tick_s=tick_s,
             cell_m=5,
             landscape=dict(generate="uniform", fuel=4, side_m=4000, slope_deg=20, aspect_deg=200),
-            weather=CALM | dict(wind_m_s=4, wind_from_deg=250),
+            weather=CALM | dict(wind_m_s=wind_m_s, wind_from_deg=250),
             ignitions=[dict(x=200, y=400)],
-            embers=dict(per_hectare=0),
+            embers=dict(per_hectare=embers_per_hectare),
             smoke=dict(g_per_kg=0),
         )
         return exported(tmp_path, "--scenario", scenario)["arrival_s"].ReadAsArray()
 
-    short, long = arrivals(1), arrivals(60)
-    both = (short > 0) & (long > 0)
-    assert np.abs(long - short)[both].max() < 0.01
+    short, long = arrivals(short_s), arrivals(60)
+    assert np.count_nonzero(short) > 10_000 and np.array_equal(short, long)

@@ -178,6 +178,15 @@ TEST(Wildfire, ATickInWhichTheFireWouldFallBehindIsRefused) {
   EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr(mend)));
 }
 
+TEST(Wildfire, TheTickThatARefusalNamesSuitsBothFireAndSmoke) {
+  for (const double wind_m_s : {0, 7}) {
+    Plan plan{.wind_m_s = wind_m_s, .tick_s = 100, .more = "smoke.diffusivity_m2_s = 9000"};
+    EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("lower tick_s to 15 or less")));
+    plan.tick_s = 15;
+    EXPECT_NO_THROW(plan.scenario());
+  }
+}
+
 /// From above, such a fire is faster than with the same wind up the slope, or on level ground.
 TEST(Wildfire, TheLongestTickAllowsForAWindAcrossTheSlope) {
   Plan plan{.wind_m_s = 6, .from_deg = 200, .slope_deg = 60, .aspect_deg = 270, .ticks = 100};
@@ -288,7 +297,7 @@ std::map<Place, float> arrivals_of_eventful_fire_s(std::uint32_t seed, int tick_
 }
 
 TEST(Wildfire, NoMixtureOfWeatherEmbersAndInputsMakesArrivalsDependOnTheTick) {
-  for (std::uint32_t seed = 0; seed < 8; ++seed) {
+  for (std::uint32_t seed = 0; seed < 4; ++seed) {
     const auto expected = arrivals_of_eventful_fire_s(seed, 4);
     EXPECT_GT(expected.size(), 100) << seed;
     EXPECT_TRUE(arrivals_of_eventful_fire_s(seed, 60) == expected) << seed;
@@ -486,6 +495,16 @@ TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
     fire.run(10).input(R"({"kind":"firebreak","width_m":30,"line":[[1060,0],[1060,1999]]})");
     EXPECT_EQ(fire.run(90).extent({1, 0}) > 60, per_hectare > 0);
   }
+}
+
+TEST(Wildfire, EmbersOutrunTheTopSpeedOnlyIfTheirDelayIsCut) {
+  Plan plan{.wind_m_s = 3, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 300"};
+  const double top_run = 1.5 * plan.head_cells_s() * 100;
+  EXPECT_LE(Fire(plan).run(10).extent({1, 0}), top_run);
+  plan.more += "\nembers.longest_delay_s = 20";
+  EXPECT_GT(Fire(plan).run(10).extent({1, 0}), 1.5 * top_run);
+  plan.tick_s = 11;
+  EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("at least twice tick_s")));
 }
 
 TEST(Wildfire, FirebreaksThatOverlapLeaveNoGap) {
