@@ -31,6 +31,8 @@ struct Axis {
 
 bool burns(Ground ground) { return find_fuel_model(ground.fuel) != nullptr; }
 
+double heat_kj_m2(const FuelBed& bed) { return bed.reaction_btu_ft2_min() * bed.residence_min() * kKjM2InOneBtuFt2; }
+
 /// One coordinate of a ray, in plots.
 struct RayAxis {
   double until_border_ms(double speed) const {
@@ -238,6 +240,15 @@ double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms
   return shape.heat_kj_m2 * options_.cell_m * 1000 / shape.front_crossing_ms(direction);
 }
 
+double Behaviour::front_m_s(std::uint8_t fuel, double intensity_kw_m, Milliseconds at_ms) {
+  Heat& heat = heats_[fuel];
+  if (at_ms < heat.from_ms || at_ms >= heat.until_ms) {
+    const Period period = weather_->at(at_ms);
+    heat = {period.start_ms, period.moisture_ends_ms, heat_kj_m2(fuel_bed(fuel, period))};
+  }
+  return heat.kj_m2 > 0 ? intensity_kw_m / heat.kj_m2 : 0;
+}
+
 const Ellipse& Behaviour::ellipse(Ground ground, const Period& period) {
   std::uint64_t key = 0;
   std::memcpy(&key, &ground, sizeof ground);
@@ -248,12 +259,14 @@ const Ellipse& Behaviour::ellipse(Ground ground, const Period& period) {
   return known.ellipse;
 }
 
-Ellipse Behaviour::work_out(Ground ground, const Period& period) {
-  const FuelModel& fuel = *find_fuel_model(ground.fuel);
+const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, const Period& period) {
   if (fuel_beds_.size() > kMostFuelBeds) fuel_beds_.clear();
-  const std::uint64_t bed_key = std::uint64_t{period.moisture_ends_ms} << 8 | ground.fuel;
-  const FuelBed& bed = fuel_beds_.try_emplace(bed_key, fuel, period.moisture_pct).first->second;
+  const std::uint64_t key = std::uint64_t{period.moisture_ends_ms} << 8 | fuel;
+  return fuel_beds_.try_emplace(key, *find_fuel_model(fuel), period.moisture_pct).first->second;
+}
 
+Ellipse Behaviour::work_out(Ground ground, const Period& period) {
+  const FuelBed& bed = fuel_bed(ground.fuel, period);
   const Vector wind_ft_min = period.wind_m_s * midflame_ft_min(options_, ground);
   const Vector uphill = heading(ground.aspect_deg + 180);
   const Vector sideways{-uphill.y, uphill.x};
@@ -268,7 +281,7 @@ Ellipse Behaviour::work_out(Ground ground, const Period& period) {
           .lead = (uphill * (spread.direction.x * stretch) + sideways * spread.direction.y) * eccentricity,
           .pace = head_m_s > 0 ? 1000 * options_.cell_m / (head_m_s * (1 - eccentricity)) : HUGE_VAL,
           .head_m_s = head_m_s,
-          .heat_kj_m2 = bed.reaction_btu_ft2_min() * bed.residence_min() * kKjM2InOneBtuFt2};
+          .heat_kj_m2 = heat_kj_m2(bed)};
 }
 
 }  // namespace tickgrid::models::fire

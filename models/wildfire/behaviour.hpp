@@ -105,6 +105,9 @@ class Behaviour {
   /// zero. Zero if it cannot burn.
   double intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms);
 
+  /// The speed of the front that had this intensity at that time. The fuel must be able to burn.
+  double front_m_s(std::uint8_t fuel, double intensity_kw_m, Milliseconds at_ms);
+
   /// How many past periods of weather the timing of paths has looked at, which is what it costs.
   std::uint64_t periods_read() const { return periods_read_; }
 
@@ -115,12 +118,20 @@ class Behaviour {
     Ellipse ellipse;
   };
 
+  /// What a fuel's front gives off while the moisture holds.
+  struct Heat {
+    Milliseconds from_ms = 0;
+    Milliseconds until_ms = 0;
+    double kj_m2 = 0;
+  };
+
   /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
   double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
   std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(in_plots(cells))); }
   std::optional<Timing> walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms);
   Timing cross(Ground ground, Vector run, double left_ms, const auto& crossing_ms);
   const Ellipse& ellipse(Ground ground, const Period& period);
+  const FuelBed& fuel_bed(std::uint8_t fuel, const Period& period);
   Ellipse work_out(Ground ground, const Period& period);
 
   Landscape landscape_;
@@ -131,6 +142,7 @@ class Behaviour {
   std::uint64_t periods_read_ = 0;
   std::vector<Known> ellipses_;  ///< each in the one place that its hash picks
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
+  std::array<Heat, UINT8_MAX + 1> heats_;  ///< the last that was needed for each fuel
 };
 
 }  // namespace tickgrid::models::fire

@@ -273,10 +273,12 @@ class Wildfire {
     for (int r = 0; r < kTileSide; ++r) {
       for_each_column(at_least<std::uint8_t>(cells.phase[r], kSmouldering), [&](int c) {
         const Ground ground = behaviour_.ground(centre_of({tile.origin().x + c, tile.origin().y + r}));
-        const Burning cell(*find_fuel_model(ground.fuel), cells.intensity_kw_m[r][c], options_);
+        const auto arrival_ms = Milliseconds(std::min<double>(cells.arrival_s[r][c], now_s) * 1000);
+        const double front_m_s = behaviour_.front_m_s(ground.fuel, cells.intensity_kw_m[r][c], arrival_ms);
+        const Burning cell(*find_fuel_model(ground.fuel), front_m_s, options_);
         const bool is_new = (caught[r] >> c & 1) != 0;
         const double age_s = now_s - cells.arrival_s[r][c];
-        smoke_.emit(r, c, cell.emitted_ug(age_s) - (is_new ? 0 : cell.emitted_ug(before_s - cells.arrival_s[r][c])));
+        smoke_.emit(r, c, cell.emitted_ug(is_new ? 0 : before_s - cells.arrival_s[r][c], age_s));
         if (!is_new) cells.phase[r][c] = cell.phase(age_s);
         burning += cells.phase[r][c] != kBurnt ? 1 : 0;
       });

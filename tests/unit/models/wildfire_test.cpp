@@ -417,6 +417,14 @@ TEST(Wildfire, SmokeDoesNotDependOnTheWindsAngleToTheGrid) {
   }
 }
 
+/// Such a front lights a whole row at once, about every twenty minutes.
+TEST(Wildfire, AFrontThatLiesAlongTheGridSmokesSteadily) {
+  Fire fire(
+      {.tick_s = 60, .more = "embers.per_hectare = 0", .ignition = "line = [[700, 1000], [1300, 1000]]", .fuel = 13});
+  const auto first_ug = double(fire.run(30).total("smoke_emitted_ug"));
+  for (int tick = 0; tick < 40; ++tick) ASSERT_NEAR(double(fire.run(1).total("smoke_emitted_ug")) / first_ug, 1, 0.05);
+}
+
 TEST(Wildfire, EveryMicrogramOfSmokeIsAccountedFor) {
   Fire fire({.wind_m_s = 9, .from_deg = 140, .more = "", .ignition = "x = 300, y = 300"});
   u64 airborne = 0;
