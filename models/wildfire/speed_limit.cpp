@@ -66,7 +66,7 @@ void SpeedLimit::refuse_tick(const Settings& tick_s, Fastest fire) const {
        << " degrees this weather can drive a fire " << std::ceil(fire.speed_m_s * options_.tick_s() / options_.cell_m)
        << " cells in a tick, but the model can follow only " << int(Halo::kWidth / kCatchUp) << "; "
        << lower_tick_to(longest_ms) << ", or raise cell_m";
-  tick_s.refuse(mend.str());
+  tick_s.refuse_if_new(mend.str());
 }
 
 void SpeedLimit::check_live_wind(const Settings& speed_m_s, const Weather& weather) const {
@@ -74,7 +74,7 @@ void SpeedLimit::check_live_wind(const Settings& speed_m_s, const Weather& weath
   std::ostringstream mend;
   mend << "could drive the fire further in a tick than the model can follow; send " << strongest_live_wind_m_s_
        << " or less, or start a run with a shorter tick_s";
-  speed_m_s.refuse(mend.str());
+  speed_m_s.refuse_if_new(mend.str());
 }
 
 Milliseconds SpeedLimit::step_ms(const Period& period) {

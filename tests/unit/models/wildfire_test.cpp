@@ -41,6 +41,7 @@ struct Plan {
   std::string ignition = "x = 1000, y = 1000";
   Tick ticks = 5000;
   int fuel = kChaparral;
+  Acceptance acceptance = Acceptance::offered;
 
   Scenario scenario(const Warner& warn = {}) const {
     const std::string weather = weather_csv.empty() ? fmt::format("{{ wind_m_s = {}, wind_from_deg = {}, {} }}",
@@ -52,7 +53,7 @@ struct Plan {
         "weather = {}\nignitions = [{{ {} }}]\n{}",
         ticks, tick_s, fuel, slope_deg, aspect_deg, weather, ignition, more);
     return read_scenario(
-        "fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; }, {}, warn);
+        "fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; }, {}, warn, acceptance);
   }
 
   Spread spread() const {
@@ -223,6 +224,13 @@ TEST(Wildfire, AtTheLongestTickTheFireIsNeverBehind) {
       EXPECT_NEAR(fire.run(5).extent(heading(from_deg + 180)), 21.25 * double(tick), 2) << from_deg;
     }
   }
+}
+
+TEST(Wildfire, ARunThatWasBegunWithALongerTickGoesOn) {
+  Plan plan{.wind_m_s = 7, .acceptance = Acceptance::accepted};
+  plan.tick_s = 45 / plan.head_cells_s();
+  EXPECT_NO_THROW(add_input(*plan.scenario().kernel->clone(), wind_input(7, 0), 1, Acceptance::accepted));
+  EXPECT_GT(Fire(plan).run(10).extent({1, 0}), 45 * 8);
 }
 
 /// Twenty minutes of a fire that is lit near the corner of four tiles. Without a forecast, the wind turns after each
