@@ -1,6 +1,4 @@
 // A surface fire and its smoke on a real landscape. docs/wildfire.md says what is modelled and what is not.
-#include <sstream>
-
 #include "bundled.hpp"
 #include "tickgrid/model.hpp"
 #include "wildfire/appearance.hpp"
@@ -71,7 +69,8 @@ class Wildfire {
            kTileSide;
   }
 
-  bool ignites(Square square, Tick tick) const { return habitable(square, tick) && events_.ignites(square, tick); }
+  /// An ignition also wakes the scars that its fire may meet in the next tick, so that they report.
+  bool ignites(Square square, Tick tick) const { return ignites_within(std::int64_t{2} * Halo::kWidth, square, tick); }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
 
@@ -105,14 +104,16 @@ class Wildfire {
   void step(Tile<Wildfire>& tile) {
     const Period present = weather_.at(options_.start_of(tile.tick()));
     behaviour_.begin_step(tile.pages(), weather_, present);
-    smoke_.begin(tile.origin());
+    smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_);
     const News news = take_in_smoke(tile);
-    const bool fire_arrives = news.paths || ignites(tile.square(), tile.tick());
+    const bool fire_arrives = news.paths || ignites_within(Halo::kWidth, tile.square(), tile.tick());
     const Catch caught = fire_arrives ? spread(tile) : Catch{};
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
-    if (fire_arrives || news.wants_reports) report(tile, fire_arrives);
-    smoke_.blow(weather_.mean_wind_m_s(options_.start_of(tile.tick()), options_.start_of(tile.tick() + 1)));
+    if (may_have_burnt && (fire_arrives || news.wants_reports || ignites(tile.square(), tile.tick()))) {
+      report(tile, fire_arrives);
+    }
+    smoke_.blow();
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
     const bool only_scar = show(tile, may_have_burnt);
@@ -134,8 +135,8 @@ class Wildfire {
         weather_(setup, site.landscape.true_north_deg()),
         events_(grid_, options_.tick_ms, weather_.calendar()),
         behaviour_(site.landscape, options_),
-        smoke_(options_, grid_, setup.settings["tick_s"]),
-        strongest_live_wind_m_s_(limit_speed(setup, options_, site.landscape, weather_)) {
+        speed_limit_(setup, options_, site.landscape, weather_),
+        smoke_(options_, grid_, setup.settings["tick_s"]) {
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     if (ignitions->is_text()) {
@@ -160,16 +161,16 @@ class Wildfire {
     throw UserError(std::string(error.what()) + " (that ignition is in " + path.text() + ")");
   }
 
+  bool ignites_within(std::int64_t cells, Square square, Tick tick) const {
+    return habitable(square, tick) && events_.ignites(widened(square, cells), tick);
+  }
+
   void turn_wind(const Settings& input, Tick tick) {
-    const Settings speed = input["speed_m_s"];
-    if (speed.number(0, weather_.strongest_wind_m_s()) > strongest_live_wind_m_s_) {
-      std::ostringstream mend;
-      mend << "could drive the fire further in a tick than the model can follow; send " << strongest_live_wind_m_s_
-           << " or less, or start a run with a shorter tick_s";
-      speed.refuse(mend.str());
-    }
+    speed_limit_.check_live_wind(input["speed_m_s"], weather_);
+    smoke_.expect_wind(options_.start_of(tick), weather_);
     weather_.turn_wind(input, options_.start_of(tick));
     behaviour_.forget();
+    speed_limit_.forget();
   }
 
   void warn_if_idle(const Ignition& ignition, const Setup& setup) const {
@@ -243,9 +244,9 @@ class Wildfire {
   }
 
   Catch spread(Tile<Wildfire>& tile) {
-    Halo halo(tile.origin(), tile.tick());
+    Halo halo(tile.origin());
     for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo.receive(cell, heard); });
-    Front front(options_, behaviour_, events_, weather_, tile.tick(), tile.origin(), tile.cells(), halo);
+    Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), tile.origin(), tile.cells(), halo);
     for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) { front.receive(cell, path); });
     for (const int dy : {-kTileSide, 0, kTileSide}) {
       for (const int dx : {-kTileSide, 0, kTileSide}) {
@@ -273,7 +274,9 @@ class Wildfire {
         Report alike{.unburnt = std::uint32_t(unburnt[top] >> left), .rows = 1, .wants_reports = wants_reports};
         while ((top + alike.rows) % kHalf != 0 && std::uint32_t(unburnt[top + alike.rows] >> left) == alike.unburnt)
           ++alike.rows;
-        send_to_halos(tile, {tile.origin().x + left, tile.origin().y + top}, alike);
+        if (wants_reports || alike.unburnt != UINT32_MAX) {
+          send_to_halos(tile, {tile.origin().x + left, tile.origin().y + top}, alike);
+        }
         top += alike.rows;
       }
     }
@@ -288,10 +291,12 @@ class Wildfire {
     for (int r = 0; r < kTileSide; ++r) {
       for_each_column(at_least<std::uint8_t>(cells.phase[r], kSmouldering), [&](int c) {
         const Ground ground = behaviour_.ground(centre_of({tile.origin().x + c, tile.origin().y + r}));
-        const Burning cell(*find_fuel_model(ground.fuel), cells.intensity_kw_m[r][c], options_);
+        const auto arrival_ms = Milliseconds(std::min<double>(cells.arrival_s[r][c], now_s) * 1000);
+        const double front_m_s = behaviour_.front_m_s(ground.fuel, cells.intensity_kw_m[r][c], arrival_ms);
+        const Burning cell(*find_fuel_model(ground.fuel), front_m_s, options_);
         const bool is_new = (caught[r] >> c & 1) != 0;
         const double age_s = now_s - cells.arrival_s[r][c];
-        smoke_.emit(r, c, cell.emitted_ug(age_s) - (is_new ? 0 : cell.emitted_ug(before_s - cells.arrival_s[r][c])));
+        smoke_.emit(r, c, cell.emitted_ug(is_new ? 0 : before_s - cells.arrival_s[r][c], age_s));
         if (!is_new) cells.phase[r][c] = cell.phase(age_s);
         burning += cells.phase[r][c] != kBurnt ? 1 : 0;
       });
@@ -325,8 +330,8 @@ class Wildfire {
   Weather weather_;
   Events events_;
   Behaviour behaviour_;
+  SpeedLimit speed_limit_;  ///< before the smoke, as the tick that its refusal names suits both
   Smoke smoke_;
-  double strongest_live_wind_m_s_;
 };
 
 }  // namespace
