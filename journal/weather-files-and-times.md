@@ -34,6 +34,9 @@ and was a dependency already. Dates are read by Howard Hinnant's library. Zones 
 | 57 of ignitions | 43 | 49 | not JSON, or a radius that is no number; a null or NaN radius makes a point |
 | 35 of a scenario | 20 | 23 | not TOML, a wrong value, or a `start` that may have the day or the month first |
 
+Both builds then read 2,000 files with one or two random slips each. Taking every carriage return for a line's end had made the new one refuse files
+that the old one read, so it ends lines only where line feeds do not. Of the 221 that 897f3e2 reads, 218 now give the same fire, and 3 are refused for live wood of 7%.
+
 A run of one tick with 70,000 lines of weather takes 0.5 s of processor time, where it took 0.2 s.
 
 ## What cannot be told

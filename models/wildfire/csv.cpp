@@ -24,13 +24,14 @@ bool is_skipped(const std::string& line) {
 std::vector<std::string> lines_of(std::string_view bytes) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   if (bytes.starts_with(kByteOrderMark)) bytes.remove_prefix(kByteOrderMark.size());
-  if (bytes.substr(0, 16).find('\0') != std::string_view::npos)
+  if (std::ranges::count(bytes.substr(0, 16), '\0') > 1)
     throw UserError("is not UTF-8 text, but perhaps UTF-16, a workbook or a raster; save a table as CSV in UTF-8");
   std::string text(bytes);
-  boost::replace_all(text, "\r\n", "\n");
   boost::replace_all(text, "\u00a0", " ");
   std::vector<std::string> lines;
-  boost::split(lines, text, [](char letter) { return letter == '\n' || letter == '\r'; });
+  // Where line feeds end the lines, a carriage return is only a space. Adding a column to Windows' lines leaves one.
+  const char end = text.find('\n') < text.find_last_not_of("\r\n") ? '\n' : '\r';
+  boost::split(lines, text, [end](char letter) { return letter == end; });
   return lines;
 }
 

@@ -56,6 +56,7 @@ FORMS = {
     "semicolons and decimal commas": PLAIN.replace(",", ";").replace(".", ","),
     "tabs": PLAIN.replace(",", "\t"),
     "CR": PLAIN.replace("\n", "\r"),
+    "a column added to Windows' lines": PLAIN.replace("\n", "\r,note\n"),
     "Latin-1": PLAIN.replace("Pine", "Pïne").replace("270", "270°").encode("latin-1"),
     "titles": 'sep=,\nThe "ridge\nDate,2024-08-01,Time,14:00\n,,,\n' + PLAIN,
     "empty rows": below_headings(",,,") + ",,,,,,,,\n",
