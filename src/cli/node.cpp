@@ -7,6 +7,7 @@
 #include "cli/machine_roles.hpp"
 #include "io/process.hpp"
 #include "io/process/signals.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid {
 namespace {
@@ -79,7 +80,10 @@ class Node {
 
   void note_that_run_has_begun() {
     if (std::exchange(has_begun_, true)) return;
-    for (const Path& mark : roles_.begun_marks()) refuse_mark_of_other_run(mark, status_.run);
+    // A store that still has another run's data is left out, and the status says so.
+    if (store_was_empty_) {
+      for (const Path& mark : roles_.begun_marks()) refuse_mark_of_other_run(mark, status_.run);
+    }
     for (const Path& mark : roles_.begun_marks())
       write_begun_mark(mark, status_.run, [this](const std::string& text) { display_.notify(text); });
   }
@@ -248,6 +252,7 @@ class Node {
   MachineRoles roles_;
   const u64 obeyed_stop_ = std::strtoull(read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
   const Instant may_lift_at_ = when_all_have_obeyed(roles_.data().obeyed_stop());
+  const bool store_was_empty_ = !read_file(roles_.data().store() / kWitnessFile);
   RunStatus status_;
   std::optional<Tick> tick_to_save_;
   bool said_it_cannot_lift_ = false;

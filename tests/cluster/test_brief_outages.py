@@ -35,6 +35,7 @@ def test_a_cluster_that_begins_anew_is_another_run(machines, endless):
     cluster.forget_disks()
     for number in range(3):
         shutil.rmtree(cluster.data(number))
+    (cluster.cluster / "begun").unlink(missing_ok=True)
     cluster.start(0, 1, 2)
     assert cluster.await_tick(5)["run"] not in (None, first)
 

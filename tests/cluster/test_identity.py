@@ -91,6 +91,7 @@ def test_a_machine_that_was_not_wiped_is_left_out_of_the_next_run(machines, endl
     cluster.crash()
     for number in range(3):
         shutil.rmtree(cluster.data(number))
+    (cluster.cluster / "begun").unlink(missing_ok=True)
     cluster.forget_disks()
     before = {path: held for path, held in contents(store).items() if not path.name.startswith(".partial")}
 
