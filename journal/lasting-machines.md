@@ -50,3 +50,9 @@ The few bytes in `/dev/shm` are not used: they show that etcd has run, not that 
 
 - A lasting machine can no longer be replaced by one of a new name without an edit of the cluster file.
 - A cluster that grew by joining sends two thirds of its checkpoints' bytes to the listed machines. That was not measured at scale.
+
+## A test that the new bytes tipped over
+
+`FreeLinks.KeepTheTicksOnTimeThoughACheckpointIsOverdue` began to fail, with a gap of 401 ms, though its four stores have the same copysets as before. With its cap raised by 0 to 900 bytes a second,
+the release before fails 4 times of 10, and this one 5. Each failure has one more move than each pass, and with balancing off none of 10 fails. The likely cause is that the links are capped from
+220 to 5 MB/s in mid-run, and the next move is still sized for the old speed.

@@ -68,6 +68,20 @@ TEST(FullLinks, DoNotStarveTheSavingWhileTilesMove) {
   EXPECT_THAT(run.named, IsEmpty());
 }
 
+TEST(FullLinks, OfTheLastingMachinesAreSaidToBeTooFew) {
+  Plan plan = steady_plan(9, 100, 50);
+  plan.spot_stores = 6;
+  plan.run.checkpoint_every = 1s;
+  CappedRun run(plan);
+  for (NodeId node = 0; node < 3; ++node) run.cap(node, 1e6);
+  const auto says_so = [gateway = run.cluster().posts_of(Role::gateway).front()->gateway] {
+    return gateway->overview().status.reason.starts_with("the saving is late; the lasting machines are too few");
+  };
+  EXPECT_FALSE(says_so());
+  for (int tick = 0; tick < 300 && !says_so(); ++tick) run.run_ticks(1);
+  EXPECT_TRUE(says_so());
+}
+
 TEST(FullLinks, OfTheStoresAreNotBlamedOnTheWorkers) {
   Plan plan = steady_plan(4, 40);
   plan.stores = 3;
