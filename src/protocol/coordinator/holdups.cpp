@@ -168,7 +168,8 @@ std::optional<Holdups::Verdict> Holdups::judge(Instant now) {
   }
   if (culprits_.empty()) {
     culprits_ = find_culprits();
-    blamed_at_ = now;
+    // However late they are found, their time to hand over begins no later than the saving's deadline.
+    blamed_at_ = now - std::max(checkpoints_.arrears(now) - kSavingDeadline, Duration{});
   }
   Verdict verdict{.is_out_of_time = is_out_of_time(now)};
   for (const auto& heard : context_.roll.workers() | std::views::values) {
