@@ -24,12 +24,13 @@ supervisors, and passes it on only if a majority answers and the log has not for
 `test_the_newest_log_outlasts_an_old_quorum_that_it_meets_after_a_pause` fails without this, and `test_a_member_that_is_far_behind_is_given_the_leaders_database` shows that an honest one still arrives.
 It costs such a member a second for each machine that is down, and it cannot catch up in this way while most `node`s do not answer it.
 
-**What is left.**
+**Without TLS.** There etcd listened on its own port, so nothing of ours could hold the request back. We tried to win the race by comparing the logs five
+times a second, and still lost the log in one run of three. Now the proxy that TLS clusters use stands there too. We first ran it in the `node`, which took five lines, but then
+such a member no longer worked while its `node` was frozen, as it always had. So it is a process of its own, `etcd-guard`.
+`test_the_newest_log_of_an_insecure_cluster_outlasts_an_old_quorum_that_it_meets_after_a_pause` tests it.
 
-- In an `--insecure` cluster etcd listens on its own port, so nothing of ours can hold the request back. The log is lost after a pause that the clock did not count, if the old quorum writes
-  over 5,000 entries within the first minute of an absence, or while only the `node` is frozen. `tests/known_issues/test_newest_log.py` shows it. We tried to win the race by
-  comparing the logs five times a second, and that test still lost the log in one run of three. A proxy in front of that port would mend it, but changes how all the members of such a cluster
-  meet, and we judged that the greater risk.
+**What is left.** The run then halts, but [the stores keep its inputs and its saved tick](essentials.md).
+
 - An etcd of your own has no supervisor of ours, so no fix is possible there.
 - The comparison needs the old quorum's logs to reach back to the fork. They may not once they have been through 64 terms, or have been restarted after some 128 MB of writes.
   We know this only from reading the code. The evidence is then gone, and the newest member looks like any that is far behind.
