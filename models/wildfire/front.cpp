@@ -74,15 +74,13 @@ Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, co
       weather_(weather),
       tick_(tick),
       tick_ends_ms_(options.start_of(tick + 1)),
+      least_step_ms_(limit.least_step_ms(weather, tick)),
       origin_(origin),
       cells_(cells),
       reported_(halo),
       halo_(halo),
       firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
       firebreak_is_new_(firebreaks_.any_is_new()) {
-  for (Milliseconds at_ms = options.start_of(tick); at_ms < tick_ends_ms_; at_ms = weather.next_line_ms(at_ms)) {
-    least_step_ms_ = std::min(least_step_ms_, limit.step_ms(weather.at(at_ms)));
-  }
   enter_period(options.start_of(tick));
 }
 
@@ -391,12 +389,12 @@ void Front::throw_embers(Point cell, double flame_m) {
 
 /// For how many steps of the top speed an ember is held. A halo's width of them lasts at least a tick.
 std::int64_t Front::steps_of_ember(Point from, Point to) const {
-  // In the tick of an ignition, a halo may burn a scar that has not yet reported. Its embers must not land in that
-  // tick.
-  const Milliseconds since_ms = now_ms_ - std::min(now_ms_, Halo::kWidth * step_ms_);
-  const bool is_new_fire =
-      events_.ignites_between(widened({from.x, from.y, 1}, Halo::kWidth), std::max(since_ms, 1U), now_ms_);
-  return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0, SpeedLimit::kMostSteps);
+  constexpr std::int64_t kMost = SpeedLimit::kMostSteps;
+  // In a fire's first two ticks a halo may burn a scar that has not yet reported, whose embers must not land at once.
+  // When the run begins there are no scars.
+  const auto since_ms = Milliseconds(std::max<std::int64_t>(1, now_ms_ - kMost * step_ms_));
+  const bool is_new_fire = events_.ignites_between(widened({from.x, from.y, 1}, kMost), since_ms, now_ms_);
+  return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0, kMost);
 }
 
 }  // namespace tickgrid::models::fire

@@ -119,7 +119,7 @@ class Front {
   /// Of the top speed: in the present period, in the one before, and the least in the tick.
   Milliseconds step_ms_ = 0;
   Milliseconds step_before_ms_ = 0;
-  Milliseconds least_step_ms_ = kNeverMs;
+  Milliseconds least_step_ms_;
   Point origin_;
   Cells& cells_;
   const Halo& reported_;

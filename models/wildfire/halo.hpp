@@ -3,7 +3,7 @@
 //
 // The copies last for one tick. Each path goes to the three other tiles whose halos hold its cell, and near a fire each
 // tile reports which of its cells are unburnt. Land that has made no report counts as unburnt. A sleeping scar is woken
-// in time to report, except for the tick of an ignition, which Front::steps_of_ember() allows for.
+// in time to report, except in a fire's first two ticks, which Front::steps_of_ember() allows for.
 #pragma once
 
 #include <array>

@@ -89,6 +89,15 @@ Milliseconds SpeedLimit::step_ms(const Period& period) {
   return known_ms = step_ms(fastest_m_s);
 }
 
+Milliseconds SpeedLimit::least_step_ms(const Weather& weather, Tick tick) {
+  const Milliseconds end_ms = options_.start_of(tick + 1);
+  Milliseconds least_ms = kNeverMs;
+  for (Milliseconds at_ms = options_.start_of(tick); at_ms < end_ms; at_ms = weather.next_line_ms(at_ms)) {
+    least_ms = std::min(least_ms, step_ms(weather.at(at_ms)));
+  }
+  return least_ms;
+}
+
 Milliseconds SpeedLimit::step_ms(double fastest_m_s) const {
   const double top_cells_ms = kCatchUp * fastest_m_s / options_.cell_m / 1000;
   const double longest_ms = std::ceil(options_.embers.longest_delay_s * 1000 / kMostSteps);

@@ -26,6 +26,7 @@ class SpeedLimit {
 
   /// How long the top speed takes for a step to any of a cell's eight neighbours.
   Milliseconds step_ms(const Period& period);
+  Milliseconds least_step_ms(const Weather& weather, Tick tick);
   /// Must be called when a period is added or changed.
   void forget() { steps_ms_.clear(); }
 

@@ -69,8 +69,11 @@ class Wildfire {
            kTileSide;
   }
 
-  /// An ignition also wakes the scars that its fire may meet in the next tick, so that they report.
-  bool ignites(Square square, Tick tick) const { return ignites_within(std::int64_t{2} * Halo::kWidth, square, tick); }
+  /// Also wherever the new fire can get within the tick.
+  bool ignites(Square square, Tick tick) {
+    if (!habitable(square, tick) || !events_.ignites(widened(square, Halo::kWidth), tick)) return false;
+    return events_.ignites(widened(square, options_.tick_ms / speed_limit_.least_step_ms(weather_, tick)), tick);
+  }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
 
@@ -105,13 +108,11 @@ class Wildfire {
     behaviour_.begin_step(tile.pages(), weather_, present);
     smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_);
     const News news = take_in_smoke(tile);
-    const bool fire_arrives = news.paths || ignites_within(Halo::kWidth, tile.square(), tile.tick());
+    const bool fire_arrives = news.paths || ignites(tile.square(), tile.tick());
     const Catch caught = fire_arrives ? spread(tile) : Catch{};
     const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
     const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
-    if (may_have_burnt && (fire_arrives || news.wants_reports || ignites(tile.square(), tile.tick()))) {
-      report(tile, fire_arrives);
-    }
+    if (fire_arrives || (news.wants_reports && may_have_burnt)) report(tile, fire_arrives);
     smoke_.blow();
 
     for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
@@ -158,10 +159,6 @@ class Wildfire {
       schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup);
   } catch (const UserError& error) {
     throw UserError(std::string(error.what()) + " (that ignition is in " + path.text() + ")");
-  }
-
-  bool ignites_within(std::int64_t cells, Square square, Tick tick) const {
-    return habitable(square, tick) && events_.ignites(widened(square, cells), tick);
   }
 
   void turn_wind(const Settings& input, Tick tick) {

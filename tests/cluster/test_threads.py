@@ -16,7 +16,7 @@ from test_memory import assert_within, await_end, disc
 FAULTY = str(Path(TICKGRID).with_name("faulty_model"))
 # The digest of each model's tick 149, from the single-threaded `reference` of commit 063af41; for wildfire, from that of
 # the last change to its rules.
-DIGESTS = {"hotspot": "3e1c05832f52314d", "life": "f45cba3c9e5e6cb1", "wildfire": "d769c76e11f23b94"}
+DIGESTS = {"hotspot": "3e1c05832f52314d", "life": "f45cba3c9e5e6cb1", "wildfire": "bd46ad266ae90802"}
 
 
 def scenario_of(model, folder):
