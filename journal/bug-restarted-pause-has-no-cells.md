@@ -11,5 +11,6 @@
 **Each worker's figures** stayed 0 until the next tick. Saying null instead would have broken every client that adds them up. Putting them in the leader's status would have sent every gateway
 all of them whenever one worker's memory changed. So they are in the workers' heartbeats, and a gateway that has not seen the current tick computed asks for them in its own. That also covers a
 restarted gateway, and the new generation after a paused drain. `test_workers_figures.py` has all three.
+That was not enough: the status said `at_rest` before the workers had loaded the tick. A paused run is now at rest only once the gateway has the figures of all.
 
 **Cost.** Four numbers in each worker's heartbeat.

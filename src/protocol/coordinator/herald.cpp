@@ -219,7 +219,8 @@ void Herald::feed(const Status& status) {
     }
     if (!reader.status && context_.roll.gateways().at(gateway).beat.lacks_figures) {
       for (const auto& [id, heard] : context_.roll.workers()) {
-        if (heard.beat.whole_tick) feed.figures.push_back(heard.beat.figures);
+        if (heard.beat.whole_tick && context_.current_beat(heard.beat.member) != nullptr)
+          feed.figures.push_back(heard.beat.figures);
       }
     }
     context_.effects.send(gateway, Lane::control, std::move(feed));

@@ -17,6 +17,13 @@ constexpr Duration kOverdue = 4s;
 /// Replies that were meant for an earlier process at this address must match no request of this one.
 u64 first_number(Incarnation incarnation) { return hash_pair(raw(incarnation), 1) >> 1; }
 
+/// A worker has none until it has loaded its ranges.
+bool has_every_figure(const Overview& run) {
+  if (!run.roster || !run.figures) return false;
+  const auto is_member = [&](const WorkerFigures& one) { return find_member(*run.roster, one.worker) != nullptr; };
+  return std::ranges::count_if(*run.figures, is_member) == std::ssize(*run.roster);
+}
+
 }  // namespace
 
 Gateway::Gateway(const Schema& schema, GatewayOptions options)
@@ -63,6 +70,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
   if (feed.status.credit != LogCredit::confirmed) return note_doubt(now, feed);
 
   const Tick before = ticks_.current();
+  const Generation generation = state_.schedule().generation();
   if (feed.image && feed.image->position.index > state_.position().index) adopt(*std::move(feed.image));
   for (const Entry& entry : feed.entries) {
     if (entry.index != successor(state_.position().index)) continue;
@@ -70,6 +78,7 @@ void Gateway::receive(Instant now, const Address& from, Feed& feed) {
     apply(entry);
   }
   if (ticks_.current() > before) queries_.note_progress(now);
+  if (ticks_.current() != before || state_.schedule().generation() != generation) figures_.reset();
 
   if (feed.position == state_.position()) {
     leader_ = feed.leader;
@@ -300,6 +309,8 @@ Overview Gateway::overview() const {
                     .waiting_queries = queries_.waiting(),
                     .rebound_queries = queries_.rebound()};
   overview.status.tick = std::max(status_.tick, ticks_.current());
+  if (overview.intent == Intent::pause && lacks_figures() && !has_every_figure(overview))
+    overview.status.at_rest = false;
   if (!alarm_.empty() || (out_of_touch_ && (leader_ || obstacle_))) overview.status.phase = RunPhase::halted;
   if (out_of_touch_ && obstacle_) overview.status.damaged_etcd_members = obstacle_->first.damaged_etcd_members;
   if (!trouble().empty()) overview.status.reason = trouble();

@@ -316,6 +316,7 @@ void TickLoop::limit_received(u64 sent_bytes) {
 
 void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
   finished_at_ = now;
+  if (outcome.overflowed) outcome.tally = last_outcome_.tally;
   last_outcome_ = std::move(outcome);
   budget_.set_aside(last_outcome_.index_bytes);
   if (last_outcome_.overflowed) return overflow({});
