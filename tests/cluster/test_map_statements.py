@@ -13,8 +13,8 @@ FORECAST = """time,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoo
 """
 
 
-def plain(folder, fuel=GRASS, **more):
-    landscape = dict(generate="uniform", fuel=fuel, side_m=30_000)
+def plain(folder, **more):
+    landscape = dict(generate="uniform", fuel=GRASS, side_m=30_000)
     return write_scenario(folder, ENDLESS, landscape=landscape, weather=CALM, tick_s=1, **more)
 
 
@@ -30,9 +30,15 @@ def test_the_wind_in_force_is_shown(up, tmp_path, own_cache):
     visit(cluster, "statements.cjs", "wind")
 
 
-@pytest.mark.parametrize("case, fuel", [("lake", WATER), ("burnt_ground", GRASS)])
-def test_an_ignition_that_lights_nothing_is_reported(up, tmp_path, case, fuel):
-    visit(up(plain(tmp_path, fuel), 1), "statements.cjs", case)
+def test_an_ignition_in_a_lake_is_reported(up, tmp_path, own_cache):
+    land = Landscape(tmp_path)
+    land.values["fuel"][10:-10, 10:-10] = WATER
+    scenario = write_scenario(tmp_path, ENDLESS, landscape=land.layers(), weather=CALM, tick_s=1)
+    visit(up(scenario, 1), "statements.cjs", "lake")
+
+
+def test_an_ignition_on_burnt_ground_is_reported(up, tmp_path):
+    visit(up(plain(tmp_path), 1), "statements.cjs", "burnt_ground")
 
 
 @pytest.mark.parametrize("case", ["cut_network", "empty_field"])
