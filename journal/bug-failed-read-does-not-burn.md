@@ -12,8 +12,9 @@ At first that refused a sound `.img` whose `.ige` holds only overviews, as a tes
 **Tests.** `test_a_read_that_fails_is_not_taken_for_ground_that_does_not_burn`, `test_an_erdas_raster_whose_file_of_pixels_was_cut_short_is_refused`
 and `test_an_erdas_raster_may_keep_only_its_overviews_in_a_file_of_pixels`.
 
-**What is left.** Only 2 GiB of files are read to their ends, the smallest first, since a landscape may need little of a national raster. A lasting fault in the rest can still go unnoticed, as
-`tests/known_issues/test_huge_raster.py` shows.
+**Huge files.** At first only 2 GiB of files were read to their ends, since a landscape may need little of a national raster, and a lasting fault in the rest went unnoticed.
+Now that limit spares only overviews, and formats whose failed reads GDAL was seen to report: GeoTIFF, which LANDFIRE's national rasters are, and `.bil`. A huge `.img`, ENVI file or GeoPackage
+is read to its end once, and then the import is cached. Reading only the bytes that GDAL read would need a hook that its Python bindings lack. `test_a_bad_sector_in_a_huge_raster_is_noticed` has both sorts.
 
 **Cost.** An import does its reading twice. Importing the Santa Ana landscape and computing one tick took 2.7 s of processor time against 1.9 s, the medians of three runs on a busy machine.
 A cached one costs nothing more.

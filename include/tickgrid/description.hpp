@@ -61,10 +61,13 @@ struct Description {
   std::optional<double> tick_s;
   std::vector<Layer> layers;  ///< from the bottom up
   std::optional<Backdrop> backdrop;
-  std::vector<std::string> inputs;  ///< the values of "kind" that live inputs may have
+  std::vector<std::string> inputs;       ///< the values of "kind" that live inputs may have
   std::vector<ForecastWind> winds = {};  ///< in order
   /// The date and time at which the run starts, such as "2024-08-01T21:00:00Z". It has no Z if its zone is not known.
   std::optional<std::string> start = {};
+  /// Boxes of cells, as x, y, width and height, beyond which the model has no data. An export says whether the outlined
+  /// layer has reached one, and when, so that layer's field must be the time in seconds at which a cell was reached.
+  std::vector<std::array<std::int64_t, 4>> edge = {};
 };
 
 }  // namespace tickgrid

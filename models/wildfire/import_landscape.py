@@ -4,6 +4,7 @@ The arguments are KEY=VALUE, with the keys of the scenario's [wildfire.landscape
 """
 
 import functools
+import itertools
 import json
 import math
 import os
@@ -24,6 +25,10 @@ def refuse(key, mend):
 
 
 try:
+    import import_bands
+    import import_fuels
+    import import_margins
+    import import_values
     import numpy as np
     from osgeo import gdal, osr
 except ImportError:
@@ -35,20 +40,6 @@ CONTROL_POINTS = 17
 MOST_PLOTS_IN_A_PIXEL = 100
 EARTH_RADIUS_M = 6_371_000
 GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
-FUEL_CODES = [
-    code
-    for first, last in [(0, 13), (90, 99), (101, 109), (121, 124), (141, 149), (161, 165), (181, 189), (201, 204)]
-    for code in range(first, last + 1)
-]
-# In the order of a FARSITE landscape's bands, with the names that LANDFIRE and GDAL give them.
-BAND_NAMES = {
-    "elevation": "elev|dem",
-    "slope": "slp|slope",
-    "aspect": "asp",
-    "fuel": "fbfm|f40|f13|fuel",
-    "canopy_cover": "(?<![a-z])cc(?![a-z])|cover",
-    "canopy_height": "(?<![a-z])ch(?![a-z])|canopy.?height",
-}
 METRES = {"m": 1, "dm": 0.1, "cm": 0.01, "ft": 0.3048, "ft/10": 0.03048}
 # A US survey foot is two millionths longer than a foot.
 UNIT_NAMES = {
@@ -62,8 +53,11 @@ UNIT_NAMES = {
 }
 # Of these formats it is known which files they read. An import of any other is not cached.
 CACHED_FORMATS = {"GTiff", "LCP", "VRT", "AAIGrid", "AIG", "EHdr", "ENVI", "GPKG", "HFA", "netCDF", "PNG", "Zarr"}
-# How much of its files an import reads, beyond what it needs, to learn whether they can be read.
+# GDAL reports a read of these that fails. Files of any other format are read to their ends to learn that.
+REPORTING_FORMATS = {"GTiff", "EHdr", "VRT"}
+# How much of the rest of its files an import reads all the same.
 MOST_BYTES_TO_TRY = 2 << 30
+OVERVIEW_FILES = (".ovr", ".rrd", ".rde")
 NO_FILE = "/dev/null/unknown"
 
 
@@ -144,8 +138,8 @@ class Grid:
 class Layer:
     """One band of a raster."""
 
-    def __init__(self, key, path, dataset, band, alpha_band):
-        self.key, self.path = f"landscape.{key}", path
+    def __init__(self, key, path, dataset, band, has_alpha):
+        self.key, self.path, self.band = f"landscape.{key}", path, band
         if band > dataset.RasterCount:
             self.refuse(f"has no band {band}, only {dataset.RasterCount}")
         if dataset.GetGeoTransform(can_return_null=True) is None:
@@ -157,10 +151,12 @@ class Layer:
         self.scale, self.offset = values.GetScale() or 1, values.GetOffset() or 0
         self.unbelievable = (-9999, 32767)  # These values, and those beyond them, mean no data.
         self.name = f"{os.path.basename(path)} {values.GetDescription()}".lower()
+        # A stack's own name says nothing of one band.
+        self.units_in_name = import_bands.units_in(values.GetDescription() if dataset.RasterCount > 2 else self.name)
         self.source = dataset  # The views read through it.
         self.view = gdal.Translate("", dataset, format="VRT", bandList=[band])
         self.view.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
-        self.alpha = gdal.Translate("", dataset, format="VRT", bandList=[alpha_band]) if alpha_band else None
+        self.alpha = gdal.Translate("", dataset, format="VRT", bandList=[dataset.RasterCount]) if has_alpha else None
         self.vertical_unit = ""
         if (crs := dataset.GetSpatialRef()) and crs.IsCompound():
             # Left in place, it would have some versions of GDAL convert the values of any layer as heights.
@@ -221,7 +217,11 @@ class Layer:
         stated = self.metadata.get(header, self.unit).strip().lower()
         if not stated and self.key == "landscape.elevation":
             stated = self.vertical_unit.lower()
-        return next((unit for unit, names in UNIT_NAMES.items() if re.fullmatch(names, stated)), stated)
+        return unit_named(stated)
+
+
+def unit_named(name):
+    return next((unit for unit, names in UNIT_NAMES.items() if re.fullmatch(names, name.lower())), name)
 
 
 def warp(view, grid, resampling):
@@ -287,6 +287,9 @@ def open_raster(key, path):
         dataset = gdal.Open(path)
     except RuntimeError as error:
         refuse(f"landscape.{key}", f"cannot read {path} as a raster; paths are relative to the scenario ({error})")
+    if dataset.RasterCount == 0:
+        names = " or ".join(name for name, _ in dataset.GetSubDatasets()[:3])
+        refuse(f"landscape.{key}", f"{path} has no band of its own; name one of the rasters in it: {names}")
     for name in overviews_read_by(dataset):
         refuse(
             f"landscape.{key}",
@@ -296,45 +299,47 @@ def open_raster(key, path):
     return dataset
 
 
-def guess_bands(dataset, numbered, has_fuel):
-    """The bands of the layers that the scenario has not numbered. `has_fuel` says that it has given the fuel somehow."""
-    names = [dataset.GetRasterBand(n + 1).GetDescription().lower() for n in range(dataset.RasterCount)]
-    bands = {}
-    for key, pattern in BAND_NAMES.items():
-        matching = [
-            n + 1 for n, name in enumerate(names) if re.search(pattern, name) and n + 1 not in numbered.values()
-        ]
-        if matching and key not in numbered:
-            bands[key] = matching[0]
-    count = dataset.RasterCount - bool(alpha_band_of(dataset))
-    in_order = dict(zip(BAND_NAMES, range(1, count + 1)))
-    is_named = "fuel" in bands or (has_fuel and bands)
-    if not is_named and count >= 5 and ("fuel" not in numbered or numbered.items() <= in_order.items()):
-        note("the bands are not named, so they are taken in FARSITE's order: " + ", ".join(BAND_NAMES))
-        return in_order
-    if count == 1 and not has_fuel:
-        return {"fuel": 1}
-    if bands:
-        note("by their names, the bands are: " + ", ".join(f"{key} = {band}" for key, band in bands.items()))
-    return bands
+def band_names(dataset, numbered=()):
+    """A band that is called alpha, but has a name of its own, holds a layer."""
+    names = [dataset.GetRasterBand(n + 1).GetDescription() for n in range(dataset.RasterCount)]
+    is_alpha = alpha_band_of(dataset, numbered) and re.fullmatch(r"alpha|mask|(band.?\d+)?", names[-1].lower())
+    return names[:-1] if is_alpha else names
+
+
+def refusal_of(key, path):
+    return lambda mend: refuse(f"landscape.{key}", f"{path} {mend}")
+
+
+def open_stack(options, numbered):
+    dataset = open_raster("file", path := options["file"])
+    names, unused = band_names(dataset, numbered.values()), list(map(int, options.get("unused_bands", "").split()))
+    bands = import_bands.bands_of_stack(names, numbered, options, unused, refusal_of("file", path), note)
+    return {key: Layer(key, path, dataset, band, len(names) < dataset.RasterCount) for key, band in bands.items()}
+
+
+def open_layer(key, path):
+    names = band_names(dataset := open_raster(key, path))
+    band = import_bands.band_of_layer(key, names, refusal_of(key, path))
+    if key.startswith("canopy") and len(names) == 1:
+        import_bands.check_canopy_name(key, Path(path).stem, names[0], refusal_of(key, path))
+    return Layer(key, path, dataset, band, len(names) < dataset.RasterCount)
 
 
 def open_layers(options):
-    layers = {}
-    numbered = {key: int(options[f"{key}_band"]) for key in BAND_NAMES if f"{key}_band" in options}
-    if "file" in options:
-        dataset = open_raster("file", options["file"])
-        bands = guess_bands(dataset, numbered, "fuel" in numbered or "fuel" in options) | numbered
-        for key, band in bands.items():
-            layers[key] = Layer(key, options["file"], dataset, band, alpha_band_of(dataset, bands.values()))
-    elif numbered:
+    numbered = {key: int(options[f"{key}_band"]) for key in import_bands.LAYERS if f"{key}_band" in options}
+    if numbered and "file" not in options:
         refuse("landscape.file", "is missing; a layer that is given as a number is a band of that file")
-    for key in BAND_NAMES:
-        if key in options:
-            dataset = open_raster(key, options[key])
-            layers[key] = Layer(key, options[key], dataset, 1, alpha_band_of(dataset))
+    layers = open_stack(options, numbered) if "file" in options else {}
+    layers |= {key: open_layer(key, options[key]) for key in import_bands.LAYERS if key in options}
     if "fuel" not in layers:
         refuse("landscape.fuel", "is missing; name a raster of fuel models, or give the number of its band")
+    if "canopy_height" in layers and "canopy_cover" not in layers:
+        refuse(
+            "landscape.canopy_cover", "is missing; name it, or leave the height out, by unused_bands if it is a band"
+        )
+    for one, other in itertools.combinations(layers.values(), 2):
+        if (one.path, one.band) == (other.path, other.band) and np.nanmax(one.read_own_pixels(), initial=0) > 0:
+            other.refuse(f"gives {one.key} too, from the same band; give each layer its own")
     return layers
 
 
@@ -393,7 +398,7 @@ def join_barriers(fuel, layer, grid):
     """
     width, height = layer.view.RasterXSize, layer.view.RasterYSize
     codes = np.nan_to_num(layer.read_own_pixels()).round()
-    is_open = burnable(codes) & np.isin(codes, FUEL_CODES)
+    is_open = burnable(codes) & np.isin(codes, import_fuels.KNOWN)
     for east in (0, 1):
         upper, lower = np.s_[:-1, east : width - 1 + east], np.s_[1:height, 1 - east : width - east]
         beside_upper, beside_lower = np.s_[:-1, lower[1]], np.s_[1:, upper[1]]
@@ -403,7 +408,7 @@ def join_barriers(fuel, layer, grid):
         start = layer.corners_on(grid, zip(columns + east + 0.5, rows + 0.5))
         end = layer.corners_on(grid, zip(columns + 1.5 - east, rows + 1.5))
         road = codes[upper][rows, columns]
-        road[~np.isin(road, FUEL_CODES)] = 0
+        road[~np.isin(road, import_fuels.KNOWN)] = 0
         steps = np.ceil(np.abs(end - start).max(axis=1, keepdims=True))
         for step in range(int(steps.max()) + 1):
             x, y = np.floor(start + (end - start) * np.minimum(step / steps, 1)).astype(int).T
@@ -411,28 +416,42 @@ def join_barriers(fuel, layer, grid):
             fuel[y, x] = np.where(burnable(fuel[y, x]), road, fuel[y, x])
 
 
+def require_american_codes(layer, codes, grid):
+    present = {int(code) for code in np.unique(codes)}
+    [middle] = grid.lon_lat([(grid.columns / 2, grid.rows / 2)])
+    if doubt := import_fuels.doubt_about(present, layer.name, *middle):
+        layer.refuse(
+            f"has codes ({', '.join(map(str, sorted(present)[:12]))}) that may not be Anderson's or Scott and Burgan's, "
+            f'as {doubt}; reclassify them to those, or set fuel_codes = "us" if that is what they are'
+        )
+
+
 def read_fuel(layer, grid, options):
+    """The codes, and as boxes the plots of margins with no data that touch fuel."""
     values = np.nan_to_num(layer.read(grid))
     codes = np.rint(values)
     if np.abs(values - codes).max() > 0.01:
         layer.refuse("has codes between whole numbers, as smooth resampling leaves them; use nearest neighbour")
-    unknown = ~np.isin(codes, FUEL_CODES)
+    unknown = ~np.isin(codes, import_fuels.KNOWN)
     lenient = choice(options, "unknown_fuel", ["refuse", "unburnable"], "refuse") == "unburnable"
     if np.isin([*range(110, 121), *range(125, 141)], codes).all() and not lenient:
         layer.refuse("has every code between the real ones; if it is a fuel map, resample it by nearest neighbour")
+    if not choice(options, "fuel_codes", ["us"], ""):
+        require_american_codes(layer, codes, grid)
     if unknown.any() and not lenient:
         listed = ", ".join(str(int(code)) for code in np.unique(codes[unknown])[:8])
         layer.refuse(
             f"has {unknown.sum()} cells with codes that are not Anderson's or Scott and Burgan's ({listed}); "
             'reclassify them, or set unknown_fuel = "unburnable"'
         )
+    margins = import_margins.margins_of(codes == 0)
     codes[unknown] = 0
     if not burnable(codes).any():
         layer.refuse("has no fuel that burns")
     fuel = codes.astype("u1")
     if not layer.has_the_plots_of(grid):
         join_barriers(fuel, layer, grid)
-    return fuel
+    return fuel, import_margins.boxes_of(margins & grown(burnable(fuel), 1))
 
 
 def burnable(fuel):
@@ -442,7 +461,8 @@ def burnable(fuel):
 def check_cover(layer, values, needed):
     """`needed` is true of the plots in which the layer should have a value."""
     missing = np.isnan(values[needed]).mean() if needed.any() else 0
-    if missing > 0.05 and "canopy" not in layer.key:
+    # Some maps of the canopy have no data wherever there are no trees.
+    if missing > {"landscape.canopy_cover": 1, "landscape.canopy_height": 0.5}.get(layer.key, 0.05) or missing == 1:
         layer.refuse(f"has no values under {missing:.0%} of the fuel; check its extent and its coordinate system")
     if missing > 0.001:
         note(f"{layer.path} has no values under {missing:.1%} of the fuel, which is taken as level or open there")
@@ -506,6 +526,9 @@ def read_elevation(layer, grid, fuel, options):
         layer.unbelievable = (-1000 / metres, 9000 / metres)
     heights = layer.read(grid)
     check_cover(layer, heights, fuel)
+    import_values.check_range(
+        heights[fuel], -500 / metres, 9000 / metres, "land", layer.refuse, "set elevation_unit or "
+    )
     if layer.has_the_plots_of(grid):
         southwards, eastwards = np.gradient(heights * metres, grid.plot_m)
     else:
@@ -534,17 +557,31 @@ def unit_that_fits(slopes_deg, measured_deg):
     percent_over_feet = arctan2_deg(slopes_deg["degrees"], 100 * METRES["ft"])
     if error(slopes_deg["degrees"]) < min(0.3, error(percent_over_feet)):
         return "degrees"
-    return "percent" if error(slopes_deg["percent"]) < 0.15 else None
+    return "percent" if min(error(slopes_deg["percent"]), error(percent_over_feet)) < 0.15 else None
+
+
+def check_stated_slope_unit(layer, unit, signs, slopes_deg, measured_deg):
+    """Tools write a unit into a header without looking at the values."""
+    fitting = unit_that_fits(slopes_deg, measured_deg)
+    ratio = import_values.steepness_ratio(slopes_deg[unit], measured_deg)
+    if signs - {unit} or fitting not in (unit, None) or not 0.7 < ratio < 1.5:
+        layer.refuse(
+            f"says that its slopes are in {unit}, but {'its name says' if signs - {unit} else 'the elevations say'} "
+            'otherwise; set slope_unit = "degrees" or "percent", and elevation_unit if that is what is wrong'
+        )
 
 
 def slope_in_degrees(layer, values, measured_deg, options):
-    """Unless told its unit, this believes the file's header. Its name, its values and the elevations must agree."""
+    """Unless the scenario gives its unit, the file's header, its name, its values and the elevations must agree."""
     slopes_deg = {"degrees": values, "percent": arctan2_deg(values, 100)}
     stated = layer.stated_unit("SLOPE_UNIT_NAME")
     # A stack that has a vertical coordinate system gives its unit to every band.
     unit = choice(options, "slope_unit", slopes_deg, "" if stated in METRES else stated)
+    signs = {unit for unit, name in [("percent", "slpp"), ("degrees", "slpd")] if name in layer.name}
+    signs |= layer.units_in_name & slopes_deg.keys()
+    if unit in slopes_deg and "slope_unit" not in options:
+        check_stated_slope_unit(layer, unit, signs, slopes_deg, measured_deg)
     if not unit:
-        signs = {unit for unit, name in [("percent", "slpp"), ("degrees", "slpd")] if name in layer.name}
         signs |= {"percent"} if np.nanmax(values) > 90 else set()
         fitting = unit_that_fits(slopes_deg, measured_deg)
         # Degrees over elevations that are 45% too flat fit just as percent does, so that alone proves nothing.
@@ -587,6 +624,12 @@ def unit_of_heights(layer, options, header):
     unit = choice(options, setting, METRES, layer.stated_unit(header))
     if unit and unit not in METRES:
         layer.refuse(f'has heights in "{unit}", which is not known; set {setting} to one of: ' + ", ".join(METRES))
+    signs = layer.units_in_name & METRES.keys()
+    if layer.key == "landscape.elevation" and layer.vertical_unit:
+        signs.add(unit_named(layer.vertical_unit))
+    usual = "m" if layer.key == "landscape.elevation" else "dm"
+    if setting not in options and (others := signs - {unit or usual}):
+        layer.refuse(f'would be read in "{unit or usual}", but its name or its CRS says "{min(others)}"; set {setting}')
     return unit
 
 
@@ -595,17 +638,17 @@ def unit_of_trees(layer, values, options):
     unit, tallest = unit_of_heights(layer, options, "CANOPY_HT_UNIT_NAME"), np.nanmax(values, initial=0)
     if "canopy_height_unit" in options or tallest <= 0:
         return unit or "dm"
-    if not unit and tallest <= 60:
-        layer.refuse('is too low for LANDFIRE\'s metres x 10; set canopy_height_unit = "m", or "dm" if it is so')
     if layer.scale != 1 and unit in ("", "dm", "ft/10"):
         layer.refuse(f"has a scale of {layer.scale:g}; set canopy_height_unit to the unit that its heights then have")
     # GDAL gives the unit of a vertical coordinate system to every band.
     if layer.vertical_unit and unit in ("m", "ft") and tallest > 60:
         layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
+    import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
     return unit or "dm"
 
 
 def whole(values, most):
+    """Values beyond the range have been refused, or noted, wherever the fuel burns."""
     return np.clip(np.floor(np.nan_to_num(values) + 0.5), 0, most)
 
 
@@ -615,14 +658,21 @@ def lay_terrain(ground, layers, values, measured, grid, options):
     fuel = burnable(ground["fuel"])
     if "slope" in layers:
         check_cover(layers["slope"], values["slope"], fuel & ~(slope < 1))
+        import_values.check_range(values["slope"][fuel], -1, 5000, "slope", layers["slope"].refuse)
+        import_values.check_for_marks(values["slope"][fuel], layers["slope"].refuse)
         given = slope_in_degrees(layers["slope"], values["slope"], slope, options)
+        import_values.check_slopes(given[fuel], slope[fuel], layers["slope"].refuse)
         slope = np.where(np.isnan(given), slope, given)
     elif "elevation" not in layers:
         return note("there is no slope or elevation, so the land is level")
+    elif "elevation_unit" not in options:
+        import_values.check_relief(slope[fuel], layers["elevation"].refuse)
+    import_values.check_steepness(slope[fuel], (layers.get("slope") or layers["elevation"]).refuse, note)
     if "aspect" in layers:
         # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.
         check_cover(layers["aspect"], values["aspect"], fuel & (slope > 3))
         given = aspect_on_grid(layers["aspect"], values["aspect"], *measured, grid)
+        import_values.check_aspects(values["aspect"][fuel], layers["aspect"].refuse)
         aspect = np.where((values["aspect"] >= 0) | np.isnan(aspect), given, aspect)
     elif "elevation" not in layers:
         refuse("landscape.aspect", "is missing; a slope needs an aspect, or an elevation to work that out from")
@@ -631,19 +681,35 @@ def lay_terrain(ground, layers, values, measured, grid, options):
     ground["aspect"] = whole(aspect, 360) % 360
 
 
+def read_cover(layer, values, fuel, options):
+    check_cover(layer, values, fuel)
+    stated = {"0": "classes", "1": "percent"}.get(layer.metadata.get("CANOPY_COV_UNIT"), layer.stated_unit(""))
+    import_values.check_range(values[fuel], 0, 100.5, "cover", layer.refuse)
+    unit = choice(options, "canopy_cover_unit", import_values.COVER_UNITS, "")
+    if not unit:
+        unit = import_values.cover_unit(
+            values[fuel], stated if stated in import_values.COVER_UNITS else "", layer.refuse
+        )
+        if unit == "fraction":
+            note(f"{layer.path} is never above 1, so it is taken as a fraction")
+    if most := {"fraction": 1.005, "classes": 4}.get(unit):
+        import_values.check_range(values[fuel], 0, most, "such cover", layer.refuse, "correct canopy_cover_unit or ")
+    return whole(import_values.cover_in_percent(np.nan_to_num(values), unit), 100)
+
+
 def lay_canopy(ground, layers, values, options):
     if "canopy_cover" not in layers:
         return
-    cover = np.nan_to_num(values["canopy_cover"])
-    check_cover(layers["canopy_cover"], values["canopy_cover"], burnable(ground["fuel"]))
-    if layers["canopy_cover"].metadata.get("CANOPY_COV_UNIT") == "0":
-        cover = np.array([0, 10, 35, 65, 90])[whole(cover, 4).astype(int)]
-    elif 0 < cover.max() <= 1:
-        note(f"{layers['canopy_cover'].path} is never above 1, so it is taken as a fraction")
-        cover *= 100
-    ground["cover"] = whole(cover, 100)
+    fuel = burnable(ground["fuel"])
+    ground["cover"] = read_cover(layers["canopy_cover"], values["canopy_cover"], fuel, options)
     if "canopy_height" in layers:
-        metres = METRES[unit_of_trees(layers["canopy_height"], values["canopy_height"], options)]
+        layer, heights = layers["canopy_height"], values["canopy_height"][fuel]
+        check_cover(layer, values["canopy_height"], fuel & (ground["cover"] > 0))
+        import_values.check_for_marks(heights, layer.refuse)
+        metres = METRES[unit_of_trees(layer, heights, options)]
+        # Heights from lidar dip a little below the ground.
+        least, most = -2 / metres, import_values.TALLEST_M / metres
+        import_values.check_range(heights, least, most, "tree", layer.refuse, "set canopy_height_unit or ")
         ground["height"] = whole(values["canopy_height"] * metres, 150)
     else:
         note("there is no canopy height, so trees are taken to be 15 m tall")
@@ -655,21 +721,21 @@ def read_landscape(options):
     supply_missing_crs(layers, options)
     grid = choose_grid(layers["fuel"])
     ground = np.zeros((grid.rows, grid.columns), GROUND)
-    ground["fuel"] = read_fuel(layers["fuel"], grid, options)
+    ground["fuel"], margin = read_fuel(layers["fuel"], grid, options)
     values = {key: layer.read(grid) for key, layer in layers.items() if key not in ("fuel", "elevation")}
     elevation, measured = np.zeros(ground.shape), np.full((2, *ground.shape), math.nan, "f4")
     if "elevation" in layers:
         elevation, measured = read_elevation(layers["elevation"], grid, burnable(ground["fuel"]), options)
     lay_terrain(ground, layers, values, measured, grid, options)
     lay_canopy(ground, layers, values, options)
-    return grid, ground, elevation
+    return grid, ground, elevation, margin
 
 
 def read_landscape_twice(options):
     """Several of GDAL's drivers give an empty block for a read that fails, and say nothing."""
 
-    def checksums(grid, ground, elevation):
-        return facts_of(grid), zlib.crc32(ground), zlib.crc32(np.ascontiguousarray(elevation))
+    def checksums(grid, ground, elevation, margin):
+        return facts_of(grid), margin, zlib.crc32(ground), zlib.crc32(np.ascontiguousarray(elevation))
 
     first = checksums(*read_landscape(options))
     landscape = read_landscape(options)
@@ -811,8 +877,11 @@ def require_whole(dataset):
 
 
 def files_of_rasters(names):
-    """With their sidecars, and the rasters under mosaics. A name that is no file's prevents caching."""
-    seen, sidecars, pending = set(), set(), list(names)
+    """With their sidecars, and the rasters under mosaics. A name that is no file's prevents caching.
+
+    The second set is of those whose failed reads GDAL may not report.
+    """
+    seen, sidecars, unreported, pending = set(), set(), set(), list(names)
     while pending:
         if (name := pending.pop()) in seen:
             continue
@@ -825,17 +894,19 @@ def files_of_rasters(names):
                 require_whole(dataset)
             if dataset.GetDriver().ShortName != "VRT":
                 sidecars.update((dataset.GetFileList() or [])[1:])
+            if dataset.GetDriver().ShortName not in REPORTING_FORMATS:
+                unreported.update(file for file in dataset.GetFileList() or [] if not file.endswith(OVERVIEW_FILES))
             pending += parts_of(dataset)
-    return set(map(file_on_disk, seen))
+    return set(map(file_on_disk, seen)), set(map(file_on_disk, unreported))
 
 
 def sources_of(options):
-    files = files_of_rasters(options[key] for key in ("file", *BAND_NAMES) if key in options)
+    files, unreported = files_of_rasters(options[key] for key in ("file", *import_bands.LAYERS) if key in options)
     if "ignitions" in options:
         files.add(options["ignitions"])
     if os.path.isfile(options.get("crs", "")):
         files.add(options["crs"])
-    return sorted(files)
+    return sorted(files), unreported
 
 
 def versions_of(sources):
@@ -843,12 +914,12 @@ def versions_of(sources):
     return {file: (os.stat(file).st_ino, os.stat(file).st_mtime_ns) for file in files if os.path.isfile(file)}
 
 
-def require_readable(files):
-    """A fault that lasts makes two readings agree. The largest files may be spared, as little of them may be needed."""
+def require_readable(files, unreported):
+    """A fault that lasts makes two readings agree. A huge file is spared only if GDAL would have reported the fault."""
     bytes_left = MOST_BYTES_TO_TRY
     for name in sorted(files, key=os.path.getsize):
-        if (bytes_left := bytes_left - os.path.getsize(name)) < 0:
-            return
+        if (bytes_left := bytes_left - os.path.getsize(name)) < 0 and name not in unreported:
+            continue
         try:
             with open(name, "rb") as file:
                 while file.read(1 << 24):
@@ -858,13 +929,13 @@ def require_readable(files):
 
 
 def records(options):
-    sources = sources_of(options)
+    sources, unreported = sources_of(options)
     versions = versions_of(sources)
     yield b"".join(os.fsencode(path) + b"\0" for path in sources)
     yield from contents(options)
     if versions_of(sources) != versions:
         refuse("landscape", "its files changed while they were being read; try again")
-    require_readable(versions)
+    require_readable(versions, versions_of(unreported))
 
 
 def contents(options):
@@ -873,11 +944,12 @@ def contents(options):
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
         yield from (json.dumps({"ignitions": read_ignitions(options, grid)}).encode(), b"")
         return
-    grid, ground, elevation = read_landscape_twice(options)
+    grid, ground, elevation, margin = read_landscape_twice(options)
     ignitions = read_ignitions(options, grid) if "ignitions" in options else []
     warn_of_barren_ignitions(ignitions, ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     facts = facts_of(grid) | overview_facts | {"ignitions": ignitions, "steepest": steepest_of(ground)}
+    facts |= {"margin": margin} if margin else {}
     yield from (json.dumps(facts).encode(), overview)
     yield from pages_of(ground)
 

@@ -11,13 +11,28 @@
 namespace tickgrid::models::fire {
 namespace {
 
-/// An import is one text, so it begins by making the module that it needs.
-constexpr std::string_view kImporter =
-    "import sys, types\n"
-    "sys.modules['import_ignitions'] = types.ModuleType('import_ignitions')\n"
-    "exec(r'''"
+/// An import is one text, so it begins by making the modules that it needs. Its last part says if GDAL is missing.
+constexpr const char* kImporter =
+    "import contextlib, sys, types\n"
+    "def add_module(name, text):\n"
+    "    with contextlib.suppress(ImportError):\n"
+    "        exec(text, vars(module := types.ModuleType(name)))\n"
+    "        sys.modules[name] = module\n"
+    "add_module('import_bands', r'''"
+#include "wildfire/import_bands.py.inc"
+    "''')\n"
+    "add_module('import_fuels', r'''"
+#include "wildfire/import_fuels.py.inc"
+    "''')\n"
+    "add_module('import_ignitions', r'''"
 #include "wildfire/import_ignitions.py.inc"
-    "''', vars(sys.modules['import_ignitions']))\n"
+    "''')\n"
+    "add_module('import_margins', r'''"
+#include "wildfire/import_margins.py.inc"
+    "''')\n"
+    "add_module('import_values', r'''"
+#include "wildfire/import_values.py.inc"
+    "''')\n"
 #include "wildfire/import_landscape.py.inc"
     ;
 
@@ -44,8 +59,13 @@ Import plan_import(const Settings& wildfire) {
     if (layer && layer->is_text()) add_file(key, *layer);
     if (layer && !layer->is_text()) import.arguments.push_back(key + "_band=" + std::to_string(layer->integer(1, 999)));
   }
-  for (const std::string key : {"crs", "slope_unit", "elevation_unit", "canopy_height_unit", "unknown_fuel"}) {
+  for (const std::string key : {"crs", "slope_unit", "elevation_unit", "canopy_cover_unit", "canopy_height_unit",
+                                "fuel_codes", "unknown_fuel"}) {
     if (const auto value = landscape.find(key)) import.arguments.push_back(key + "=" + value->text());
+  }
+  if (const auto unused = landscape.find("unused_bands")) {
+    std::string& bands = import.arguments.emplace_back("unused_bands=");
+    for (const Settings& band : unused->list()) bands += std::to_string(band.integer(1, 999)) + " ";
   }
   return import;
 }
@@ -79,6 +99,16 @@ std::vector<Ground> read_steepest(const Settings& facts, const Overview& overvie
     for (const std::uint8_t fuel : std::set(overview.fuel.begin(), overview.fuel.end())) grounds.push_back({fuel});
   }
   return grounds;
+}
+
+Landscape::Boxes read_boxes(const Settings& listed) {
+  Landscape::Boxes boxes;
+  for (const Settings& box : listed.list()) {
+    const std::vector<Settings> numbers = box.list();
+    const auto at = [&](std::size_t n) { return std::int64_t(numbers.at(n).integer(0, INT32_MAX)); };
+    boxes.push_back({at(0), at(1), at(2), at(3)});
+  }
+  return boxes;
 }
 
 /// A made-up place is put in the sea south-east of 0 N 0 E, where web Mercator's metres are true ones.
@@ -142,6 +172,7 @@ Landscape::Landscape(const Imported& imported) {
   std::memcpy(overview.elevation_m.data(), imported.attachment.data(), 2 * pixels);
   overview.fuel.assign(imported.attachment.end() - std::ptrdiff_t(pixels), imported.attachment.end());
   fastest_ = read_steepest(facts, overview);
+  if (const auto margin = facts.find("margin")) margin_ = std::make_shared<const Boxes>(read_boxes(*margin));
   source_ = std::make_shared<const Overview>(std::move(overview));
 }
 
@@ -162,6 +193,28 @@ Overview Landscape::overview() const {
     }
   }
   return overview;
+}
+
+Landscape::Boxes Landscape::edge(const Georeference& grid) const {
+  Boxes boxes{{0, -1, place_.width, 1},
+              {0, place_.height, place_.width, 1},
+              {-1, 0, 1, place_.height},
+              {place_.width, 0, 1, place_.height}};
+  boxes.insert(boxes.end(), margin_->begin(), margin_->end());
+  // A cell has the ground that is at its centre. One that is centred on a plot's side may have that of either plot.
+  constexpr double kRounding = 1e-6;
+  const auto first_cell = [&](std::int64_t plot, double nudge) {
+    return std::int64_t(std::ceil(double(plot) * place_.cell_m / grid.cell_m - 0.5 + nudge));
+  };
+  for (auto& [x, y, width, height] : boxes) {
+    const std::int64_t east = std::min(first_cell(x + width, kRounding) + 1, grid.width);
+    const std::int64_t south = std::min(first_cell(y + height, kRounding) + 1, grid.height);
+    x = std::max<std::int64_t>(first_cell(x, -kRounding) - 1, 0);
+    y = std::max<std::int64_t>(first_cell(y, -kRounding) - 1, 0);
+    width = east - x;
+    height = south - y;
+  }
+  return boxes;
 }
 
 std::vector<PageNumber> Landscape::pages(std::int64_t west, std::int64_t north, std::int64_t east,

@@ -15,6 +15,9 @@ namespace tickgrid::models::fire {
 
 class Landscape {
  public:
+  /// Each is x, y, width and height.
+  using Boxes = std::vector<std::array<std::int64_t, 4>>;
+
   /// A generated one.
   Landscape(const Settings& table, std::uint32_t seed);
   explicit Landscape(const Imported& imported);
@@ -26,6 +29,8 @@ class Landscape {
   Overview overview() const;
   /// For each fuel, ground on which it burns as fast as anywhere in the landscape.
   const std::vector<Ground>& fastest() const { return fastest_; }
+  /// The cells of `grid` that touch the landscape's sides, or a margin that has no data.
+  Boxes edge(const Georeference& grid) const;
 
   /// The imported pages that hold these plots. The bounds are inclusive, and may lie outside the landscape.
   std::vector<PageNumber> pages(std::int64_t west, std::int64_t north, std::int64_t east, std::int64_t south) const;
@@ -64,6 +69,7 @@ class Landscape {
   Georeference place_;
   double true_north_deg_ = 0;
   std::vector<Ground> fastest_;
+  std::shared_ptr<const Boxes> margin_ = std::make_shared<const Boxes>();  ///< its plots that touch fuel
   std::shared_ptr<SharedPages> shared_ = std::make_shared<SharedPages>();
 
   const Pages* pages_ = nullptr;

@@ -98,7 +98,8 @@ class Wildfire {
             .backdrop = shaded_relief(landscape.overview(), landscape.place().cell_m, options_.cell_m),
             .inputs = {"ignite", "firebreak", "wind"},
             .winds = weather_.describe_winds(),
-            .start = start ? std::optional(start->text()) : std::nullopt};
+            .start = start ? std::optional(start->text()) : std::nullopt,
+            .edge = landscape.edge(grid_)};
   }
 
   void step(Tile<Wildfire>& tile) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <map>
 
 #include "cli/hold.hpp"
 #include "cli/input_log.hpp"
@@ -45,6 +46,34 @@ std::vector<Window> pieces_of(const Window& window, i64 samples) {
   return pieces;
 }
 
+/// A few windows that hold every cell of the model's edge. An export that is not sampled has those cells already.
+std::vector<Window> edge_windows(std::string_view model, i64 step) {
+  constexpr i64 kSide = 512;
+  using Numbers = std::array<i64, 4>;
+  const json::value described = json::parse(model);
+  const json::value* edge = described.as_object().if_contains("edge");
+  if (step == 1 || edge == nullptr) return {};
+  std::map<std::pair<i64, i64>, Numbers> bounds_in_squares;
+  for (const auto& [x, y, width, height] : json::value_to<std::vector<Numbers>>(*edge)) {
+    for (i64 top = y / kSide * kSide; top < y + height; top += kSide) {
+      for (i64 left = x / kSide * kSide; left < x + width; left += kSide) {
+        const Numbers none{left + kSide, top + kSide, left, top};
+        auto& [west, north, east, south] = bounds_in_squares.try_emplace({top, left}, none).first->second;
+        west = std::clamp(x, left, west);
+        north = std::clamp(y, top, north);
+        east = std::clamp(x + width, east, left + kSide);
+        south = std::clamp(y + height, south, top + kSide);
+      }
+    }
+  }
+  std::vector<Window> windows;
+  for (const auto& [square, bounds] : bounds_in_squares) {
+    const auto& [west, north, east, south] = bounds;
+    windows.push_back({{west, north, east - west, south - north}, 1});
+  }
+  return windows;
+}
+
 std::string model_of(const Scenario& scenario) {
   return http::model_json(scenario, scenario.kernel->describe(), {.last_tick = scenario.ticks - 1});
 }
@@ -58,6 +87,7 @@ Tick export_scenario(const ExportArguments& arguments, Models models) {
   Reference grid(*model_with_inputs(scenario, arguments.inputs));
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
+  for (const Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());
   writer.finish();
   return last;
 }
@@ -96,10 +126,12 @@ Tick export_saved(const ExportArguments& arguments, Models models) {
   const Audit files(log, storage.folders());
   const auto kernel = storage.scenario().kernel->clone();
   RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
+  const std::vector<Window> edge = edge_windows(model, arguments.step);
   for (const CheckpointChunk& chunk : log.books().saved->chunks) {
     if (chunk.ref.size == 0) continue;
     const auto shard = load_range(kernel->schema(), files.read(chunk.ref), chunk.range);
     writer.add(capture(shard->tiles(), kernel->schema(), whole).text());
+    for (const Window& piece : edge) writer.add_edge(capture(shard->tiles(), kernel->schema(), piece).text());
   }
   writer.finish();
   return log.saved_tick();
@@ -155,6 +187,18 @@ void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, H
   }
 }
 
+/// The run need not wait for this, as a cell keeps the time at which it was reached.
+void copy_edge(GatewayClient& gateway, const std::vector<Window>& windows, Tick tick, RasterWriter& writer) {
+  for (const Window& window : windows) {
+    if (const std::optional<Cells> cells = ask_cells(gateway, window, tick)) {
+      writer.add_edge(cells->rows);
+    } else {
+      ensure(std::max(window.box.width, window.box.height) > kTileSide, "the gateway refuses even a small window");
+      copy_edge(gateway, pieces_of(window, kTileSide), tick, writer);
+    }
+  }
+}
+
 Tick export_live(const ExportArguments& arguments) {
   const std::vector<HttpServer> servers = gateways_of(arguments.where);
   GatewayClient gateway(servers);
@@ -162,9 +206,11 @@ Tick export_live(const ExportArguments& arguments) {
   const HttpAnswer model = insist(gateway, [&] { return gateway.get("/v1/model", kPatience); });
   require_success(gateway, model);
   const Window whole = whole_grid(model.body, arguments.step);
+  const std::vector<Window> edge = edge_windows(model.body, arguments.step);
   if (const std::optional<Cells> cells = ask_cells(gateway, whole, 0)) {
     RasterWriter writer(model.body, cells->tick, arguments.step, arguments.out);
     writer.add(cells->rows);
+    copy_edge(gateway, edge, cells->tick, writer);
     writer.finish();
     return cells->tick;
   }
@@ -173,6 +219,7 @@ Tick export_live(const ExportArguments& arguments) {
   RasterWriter writer(model.body, tick, arguments.step, arguments.out);
   copy_in_pieces(gateway, whole, kPieceSide, *hold, writer);
   hold.reset();
+  copy_edge(gateway, edge, tick, writer);
   writer.finish();
   return tick;
 }

@@ -29,6 +29,12 @@ void RasterWriter::add(std::string_view rows) {
   if (!rows.empty()) send(rows);
 }
 
+void RasterWriter::add_edge(std::string_view rows) {
+  if (rows.empty()) return;
+  send("edge");
+  send(rows);
+}
+
 void RasterWriter::finish() {
   send("");
   python_->finish("");

@@ -14,6 +14,8 @@ class RasterWriter {
 
   /// Rows as in grid/window.hpp, in any order.
   void add(std::string_view rows);
+  /// Cells along the model's edge, which sampling would miss. They are not written, and may be of a later tick.
+  void add_edge(std::string_view rows);
   void finish();
 
  private:

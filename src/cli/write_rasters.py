@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import math
 import os
 import re
 import struct
@@ -26,6 +27,7 @@ except ImportError:
 
 BLOCK = 256
 TURN_PATIENCE_S = 30
+EDGE_FOLLOWS = b"edge"  # It is shorter than any row.
 IN_MEMORY = "/vsimem/perimeter.geojson"
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER"]
 
@@ -35,6 +37,24 @@ def read_record(channel):
     if len(length) < 4:
         sys.exit(1)
     return channel.read(struct.unpack("<I", length)[0])
+
+
+class Edge:
+    """The cells beyond which the model has no data, and the first time at which one of them was reached."""
+
+    def __init__(self, boxes: list[list[int]]) -> None:
+        x, y, width, height = np.array(boxes, "i8").T
+        self.bounds = np.array([x, y, x + width, y + height])
+        self.reached_s = math.inf
+
+    def look_at(self, x: np.ndarray, y: np.ndarray, reached_s: np.ndarray) -> None:
+        if len(x) == 0:
+            return
+        west, north, east, south = self.bounds
+        near = (west <= x.max()) & (east > x.min()) & (north <= y.max()) & (south > y.min())
+        for west, north, east, south in self.bounds.T[near]:
+            inside = (x >= west) & (x < east) & (y >= north) & (y < south)
+            self.reached_s = float(reached_s[inside].min(initial=self.reached_s))
 
 
 class Export:
@@ -55,15 +75,33 @@ class Export:
         self.rasters = {name: self.create_raster(field, titles.get(name, name)) for name, field in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
+        self.edge = Edge(model["edge"]) if model.get("edge") and self.outlined and self.tick_s else None
         self.checksums = {name: {} for name in self.fields}
 
     def moment_of(self, name):
         ticks_run = self.tick + (name not in self.at_tick_start)
         moment = {"tick": self.tick} | ({"time_s": ticks_run * self.tick_s} if self.tick_s else {})
         if self.tick_s and self.start:
-            shown = datetime.fromisoformat(self.start.rstrip("Z")) + timedelta(seconds=moment["time_s"])
-            moment |= {"time": shown.isoformat() + "Z" * self.start.endswith("Z"), "start": self.start}
+            moment |= {"time": self.date_at(moment["time_s"]), "start": self.start}
         return moment
+
+    def date_at(self, time_s):
+        date = datetime.fromisoformat(self.start.rstrip("Z")) + timedelta(seconds=time_s)
+        return date.isoformat() + "Z" * self.start.endswith("Z")
+
+    def add_edge(self, rows):
+        """They may be of a later tick."""
+        reached_s = rows[self.outlined["field"]]
+        by_now = self.drawn(reached_s) & (reached_s <= self.moment_of(self.outlined["field"])["time_s"])
+        self.edge.look_at(rows["x"][by_now], rows["y"][by_now], reached_s[by_now].astype("f8"))
+
+    def edge_facts(self):
+        if not self.edge:
+            return {}
+        if self.edge.reached_s == math.inf:
+            return {"cut_off": "no"}
+        facts = {"cut_off": "yes", "reached_edge_s": round(self.edge.reached_s, 3)}
+        return facts | ({"reached_edge_at": self.date_at(round(self.edge.reached_s))} if self.start else {})
 
     def create_raster(self, field, title):
         number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
@@ -98,6 +136,8 @@ class Export:
                 self.checksums[name][west, north] = zlib.crc32(block)
         if self.outlined and self.drawn(rows[self.outlined["field"]]).any():
             self.outlined_blocks.add((west, north))
+            if self.edge:
+                self.add_edge(rows)
 
     def read_block(self, raster, west, north):
         return raster.ReadAsArray(west, north, min(BLOCK, self.width - west), min(BLOCK, self.height - north))
@@ -131,14 +171,14 @@ class Export:
         # The driver ignores a write that fails, so it is given memory to write to.
         target = ogr.GetDriverByName("GeoJSON").CreateDataSource(IN_MEMORY)
         layer = target.CreateLayer("perimeter", self.crs, ogr.wkbPolygon, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
-        moment = self.moment_of(self.outlined["field"])
-        types = {"tick": ogr.OFTInteger64, "time": ogr.OFTString, "start": ogr.OFTString}
-        for name in [*moment, "area_ha"]:
+        facts = self.moment_of(self.outlined["field"]) | self.edge_facts()
+        types = {"tick": ogr.OFTInteger64} | {name: ogr.OFTString for name in facts if isinstance(facts[name], str)}
+        for name in [*facts, "area_ha"]:
             layer.CreateField(ogr.FieldDefn(name, types.get(name, ogr.OFTReal)))
         for patch in patches:
             feature = ogr.Feature(layer.GetLayerDefn())
             feature.SetGeometry(patch.geometry())
-            for name, value in (moment | {"area_ha": patch.geometry().Area() / 1e4}).items():
+            for name, value in (facts | {"area_ha": patch.geometry().Area() / 1e4}).items():
                 feature.SetField(name, value)
             layer.CreateFeature(feature)
         del layer, target
@@ -148,6 +188,8 @@ class Export:
     def finish(self):
         # A raster is written to its end only when its last reference goes, so no variable may keep one.
         for name in self.fields:
+            for key, value in self.edge_facts().items():
+                self.rasters[name].SetMetadataItem(key, str(value))
             self.rasters[name].FlushCache()
         if self.outlined:
             self.write_perimeter()
@@ -198,7 +240,10 @@ def main(tick, step):
     with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as drafts:
         export = Export(json.loads(read_record(channel)), int(tick), int(step), drafts)
         while record := read_record(channel):
-            export.add(record)
+            if record != EDGE_FOLLOWS:
+                export.add(record)
+            elif (rows := read_record(channel)) and export.edge:
+                export.add_edge(np.frombuffer(rows, export.row_type))
         export.finish()
         await_turn()
         for name in os.listdir(drafts):
@@ -207,6 +252,12 @@ def main(tick, step):
     # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
     with suppress(OSError):
         sync(".")
+    if "reached_edge_s" in (facts := export.edge_facts()):
+        date = f" ({facts['reached_edge_at']})" if "reached_edge_at" in facts else ""
+        print(
+            f"the perimeter is cut off: it reached the edge of the data {facts['reached_edge_s']:.0f} s after the "
+            f"start{date}, and nothing beyond that edge is computed; run it again on wider data"
+        )
 
 
 if __name__ == "__main__":

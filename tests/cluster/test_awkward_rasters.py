@@ -46,10 +46,10 @@ size_t fread(void* to, size_t size, size_t count, FILE* file) {
 """
 
 
-def is_refused_with_a_bad_sector(land, failures, padding_bytes=0):
+def is_refused_with_a_bad_sector(land, failures, padding_bytes=0, driver="ENVI"):
     """So many reads of the middle of the fuel's pixels fail."""
-    raster = land.folder / "fuel.dat"
-    gdal.Translate(str(raster), str(land.folder / land.layers()["fuel"]), format="ENVI")
+    raster = land.folder / {"EHdr": "fuel.bil", "HFA": "fuel.img"}.get(driver, "fuel.dat")
+    gdal.Translate(str(raster), str(land.folder / land.layers()["fuel"]), format=driver)
     middle = raster.stat().st_size // 2
     os.truncate(raster, raster.stat().st_size + padding_bytes)
     command = ["sh", "-c", '"$@" 3>/dev/null', "sh", sys.executable, IMPORTER, f"fuel={raster}"]
@@ -295,7 +295,8 @@ def test_a_folder_that_is_switched_during_an_import_leaves_nothing_stale(land, s
 
 
 @pytest.mark.parametrize("name, part", [("fuel.tif", ""), ("fuel.zarr", "codes/0.0")])
-def test_files_that_change_as_they_are_read_are_refused(land, capsys, name, part):
+def test_files_that_change_as_they_are_read_are_refused(land, capsys, monkeypatch, name, part):
+    monkeypatch.syspath_prepend(IMPORTER.parent)
     tiff = str(land.folder / land.write("fuel.tif", all_grass(land), crs=None))
     gdal.Translate(str(land.folder / "fuel.zarr"), tiff, format="Zarr", creationOptions=["ARRAY_NAME=codes"])
     importer = runpy.run_path(str(IMPORTER))
@@ -431,6 +432,11 @@ def test_an_erdas_raster_may_keep_only_its_overviews_in_a_file_of_pixels(land):
 @pytest.mark.parametrize("failures", [1, 1000], ids=["once", "for good"])
 def test_a_read_that_fails_is_not_taken_for_ground_that_does_not_burn(land, failures):
     assert is_refused_with_a_bad_sector(land, failures)
+
+
+@pytest.mark.parametrize("driver", ["ENVI", "HFA", "GTiff", "EHdr"])
+def test_a_bad_sector_in_a_huge_raster_is_noticed(land, driver):
+    assert is_refused_with_a_bad_sector(land, failures=1000, padding_bytes=3 << 30, driver=driver)
 
 
 def test_a_sidecar_is_not_taken_for_an_envi_raster_that_was_cut_short(land):

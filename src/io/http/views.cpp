@@ -188,6 +188,7 @@ std::string model_json(const Scenario& scenario, const Description& description,
                     {"place", description.place ? place_of(*description.place) : json::value()},
                     {"backdrop", description.backdrop ? backdrop_of(*description.backdrop) : json::value()},
                     {"layers", array_of(description.layers, layer_of)},
+                    {"edge", json::value_from(description.edge)},
                     {"winds", array_of(description.winds, wind_of)},
                     {"inputs", json::array(description.inputs.begin(), description.inputs.end())}});
 }

@@ -1,0 +1,168 @@
+"""A raster that could be misread is refused with its cause, and the mend gives the right ground."""
+
+import importlib
+
+import numpy as np
+import pytest
+from fires import Landscape
+from harness.local import ROOT
+from osgeo import gdal
+from test_awkward_rasters import with_unit
+from test_landscapes import last_record, refusal
+
+pytestmark = pytest.mark.usefixtures("own_cache")
+
+TERRAIN = ["elevation", "slope", "aspect"]
+
+
+class Imports(Landscape):
+    """Runs the importer in this process, which is many times quicker."""
+
+    def ground(self, options):
+        return importlib.import_module("import_landscape").read_landscape(options)[1]
+
+    def refusal(self, options):
+        with pytest.raises(SystemExit, match="2"):
+            self.ground(options)
+        return self.capsys.readouterr().err.splitlines()[-1]
+
+    def is_right(self, options):
+        return (self.ground(options) == self.ground(self.layers())).all()
+
+    def named(self, names, *more):
+        return {"file": self.write("stack.tif", [*self.values.values(), *more], descriptions=names)}
+
+    def but(self, **values):
+        return self.layers() | {key: self.write(f"odd{n}.tif", one) for n, (key, one) in enumerate(values.items())}
+
+    def lcp(self, *header, **values):
+        self.write("eight.tif", np.rint([*(self.values | values).values(), *np.zeros((2, 130, 150))]).astype("i2"))
+        gdal.Translate("land.lcp", "eight.tif", format="LCP", creationOptions=["LINEAR_UNIT=METER", *header])
+        return {"file": "land.lcp"}
+
+
+@pytest.fixture
+def land(tmp_path, monkeypatch, capsys):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("sys.dont_write_bytecode", True)
+    monkeypatch.syspath_prepend(ROOT / "models/wildfire")
+    land = Imports(tmp_path)
+    land.capsys = capsys
+    return land
+
+
+def test_bands_go_by_their_usual_names(land):
+    assert land.is_right(land.named([*TERRAIN, "fuel", "tcc", "chm"]))
+    assert land.is_right(land.named([f"tubbs_{key}" for key in land.values]))
+    assert land.is_right(land.named([f"Band {n}" for n in range(6)]))
+    assert land.is_right(land.layers() | {"canopy_cover": land.named(list(land.values))["file"]})
+
+
+@pytest.mark.parametrize("name", ["canopy_height_base", "land cover", "fuel moisture", "aspen", "US_220CBH"])
+def test_a_band_is_not_taken_for_a_layer_whose_name_is_part_of_its_own(land, name):
+    bands = [np.full((130, 150), 9), *land.values.values()]
+    assert land.is_right({"file": land.write("stack.tif", bands, descriptions=[name, *land.values])})
+
+
+def test_a_band_that_may_be_a_missing_layer_is_not_dropped(land):
+    stack = land.named([*TERRAIN, "fuel", "canopy", "height"])
+    assert "canopy_cover = 5, or set unused_bands = [5, 6]" in refusal(land.scenario(stack))
+    assert land.is_right(stack | {"canopy_cover_band": "5", "canopy_height_band": "6"})
+    bare = {key: land.layers()[key] for key in [*TERRAIN, "fuel"]}
+    unused = stack | {"unused_bands": [5, 6], "fuel_codes": "us", "canopy_cover_unit": "percent"}
+    assert last_record(land.scenario(unused, ticks=20)) == last_record(land.scenario(bare, ticks=20))
+
+
+def test_bands_that_cannot_be_told_apart_are_refused(land):
+    twice = land.named([*TERRAIN, "US_FBFM40", "cc", "ch", "US_FBFM13"], np.full((130, 150), 9))
+    assert "choose one, as in fuel = 4" in land.refusal(twice)
+    assert land.is_right(twice | {"fuel_band": "4"})
+    assert "names are not known" in land.refusal(land.named((), land.values["slope"]))
+    no_fuel = land.stack("five.tif", [key for key in land.values if key != "fuel"])
+    assert "names are not known" in land.refusal({"file": no_fuel, "fuel": land.layers()["fuel"]})
+    assert "has 5 bands" in land.refusal(land.layers() | {"canopy_cover": no_fuel})
+    others = {key: name for key, name in land.layers().items() if key != "canopy_cover"}
+    assert land.is_right(others | {"file": no_fuel, "canopy_cover_band": "4"})
+    assert "canopy_cover: is missing" in land.refusal(others)
+
+
+def test_a_header_that_the_values_contradict_is_refused(land):
+    percent, trees = np.tan(np.radians(land.values["slope"])) * 100, land.values["canopy_height"]
+    for header, values, setting, unit in [
+        ("SLOPE_UNIT=DEGREES", dict(slope=percent), "slope_unit", "percent"),
+        ("SLOPE_UNIT=PERCENT", {}, "slope_unit", "degrees"),
+        ("ELEVATION_UNIT=FEET", {}, "elevation_unit", "m"),
+        ("ELEVATION_UNIT=METERS", dict(elevation=land.values["elevation"] / 0.3048), "elevation_unit", "ft"),
+        ("CANOPY_COV_UNIT=CATEGORIES", {}, "canopy_cover_unit", "percent"),
+        ("CANOPY_HT_UNIT=METERS_X_10", dict(canopy_height=trees / 10), "canopy_height_unit", "m"),
+        ("CANOPY_HT_UNIT=METERS", {}, "canopy_height_unit", "dm"),
+    ]:
+        assert setting in land.refusal(land.lcp(header, **values)), header
+        assert land.is_right(land.lcp(header, **values) | {setting: unit}), header
+
+
+def test_classes_of_cover_are_not_taken_for_percent(land):
+    classes = land.values["canopy_cover"] / 20
+    for form in (land.lcp(canopy_cover=classes), land.but(canopy_cover=classes)):
+        assert "canopy_cover_unit" in land.refusal(form)
+        assert land.ground(form | {"canopy_cover_unit": "classes"})["cover"].max() == 35
+    assert land.ground(land.lcp("CANOPY_COV_UNIT=CATEGORIES", canopy_cover=classes))["cover"].max() == 35
+
+
+def test_a_name_that_says_otherwise_is_heeded(land):
+    feet = land.layers() | {"canopy_height": land.write("trees_ft.tif", land.values["canopy_height"] / 1.524)}
+    assert "set canopy_height_unit" in land.refusal(feet)
+    assert land.ground(feet | {"canopy_height_unit": "ft"})["height"].max() == 30
+    base = land.write("LC22_CBH_230.tif", land.values["canopy_height"] / 2)
+    assert "canopy base height" in land.refusal(land.layers() | {"canopy_height": base})
+    assert land.is_right(land.layers() | {"canopy_height": land.write("ch_30m.tif", land.values["canopy_height"])})
+
+
+@pytest.mark.parametrize(
+    "key, mark",
+    [("canopy_cover", 254), ("canopy_cover", -99), ("canopy_height", 9999), ("canopy_height", 255)]
+    + [("slope", -99), ("aspect", 999), ("elevation", -999)],
+)
+def test_a_mark_for_no_data_is_not_taken_for_a_value(land, key, mark):
+    marked = land.values[key].copy()
+    marked[5:9, 5:9] = mark
+    assert f"gdal_edit.py -a_nodata {mark}" in land.refusal(land.but(**{key: marked}))
+    declared = land.ground(land.layers() | {key: land.write("declared.tif", marked, nodata=mark)})
+    assert (declared == land.ground(land.but(**{key: np.where(marked == mark, np.nan, marked)}))).all()
+
+
+def test_no_two_layers_can_be_swapped(land):
+    layers = land.layers()
+    for one in layers:
+        for other in layers.keys() - {one}:
+            assert land.refusal(layers | {one: layers[other], "slope_unit": "degrees"})
+            swapped = land.but(**{one: land.values[other], other: land.values[one]})
+            assert land.refusal(swapped | {"slope_unit": "degrees"})
+
+
+def test_terrain_in_other_units_is_refused(land):
+    for key in ("slope", "aspect"):
+        layers = land.but(**{key: np.radians(land.values[key])}) | {"slope_unit": "degrees"}
+        del layers["elevation"]
+        assert "radians" in land.refusal(layers)
+    steep = {"fuel": "fuel.tif", "elevation": land.write("steep.tif", land.values["elevation"] * 10)}
+    assert "set elevation_unit" in land.refusal(steep)
+    assert land.ground(steep | {"elevation_unit": "dm"})["slope"].max() < 20
+
+
+@pytest.mark.parametrize(
+    "codes, north",
+    [([2, 101, 102], 4e6), ([2, 3, 98, 101], 4e6), ([2, 3, 31], 4e6), ([102, 108, 118], 4e6)]
+    + [([2, 3, 11], 6e6), ([101, 102, 108], 6e6), ([11, 21, 41, 42, 52, 90], 4e6)],
+)
+def test_the_codes_of_another_kind_of_map_are_refused(land, codes, north):
+    land.NORTH = north
+    fuel = {"fuel": land.write("map.tif", np.resize(codes, (20, 20))), "unknown_fuel": "unburnable"}
+    assert 'fuel_codes = "us"' in land.refusal(fuel)
+    assert land.ground(fuel | {"fuel_codes": "us"})["fuel"][0, 0] == codes[0]
+
+
+@pytest.mark.parametrize("codes, north", [([2, 3, 11], 4e6), ([101, 102], 4e6), ([2, 8, 98], 6e6), ([102, 165], 6e6)])
+def test_american_codes_are_taken_as_they_are(land, codes, north):
+    land.NORTH = north
+    assert set(land.ground({"fuel": land.write("map.tif", np.resize(codes, (20, 20)))})["fuel"].flat) == set(codes)
