@@ -25,7 +25,11 @@ class Csv {
   bool has(std::string_view heading) const;
   /// The first that is a heading to the letter, or else the first whose plain name is a heading's.
   std::optional<std::string_view> first_of(std::span<const std::string_view> headings) const;
-  void drop_first_row() { lines_.erase(lines_.begin()); }
+  void take_first_row_as_units() {
+    units_ = values(0);
+    lines_.erase(lines_.begin());
+  }
+  const std::vector<std::string>& units() const { return units_; }
   const std::vector<std::string>& values(std::size_t row) const { return lines_.at(row).values; }
 
   /// These throw a UserError that names the line and the column.
@@ -53,6 +57,7 @@ class Csv {
   char separator_ = ',';
   std::vector<std::string> headings_;
   std::vector<std::string> plain_headings_;
+  std::vector<std::string> units_;
   std::vector<Line> lines_;
 };
 

@@ -119,7 +119,7 @@ void drop_row_of_units(Csv& csv, const std::vector<std::string_view>& keys) {
     if (const std::string unit = plain_name(csv.text(0, key)); !unit.empty() && unit != unit_of(key))
       csv.refuse(0, key, "has the unit " + csv.quoted(0, key) + " below it; make the heading and the unit agree");
   }
-  csv.drop_first_row();
+  csv.take_first_row_as_units();
 }
 
 bool may_be_radians(const std::vector<double>& directions) {
@@ -131,6 +131,11 @@ constexpr const char* kRadians = "seems to be in radians; write degrees, and rou
 std::map<Milliseconds, Reading> read_file(const std::string& text, Calendar& calendar, double expected_m_s,
                                           const Doubt& doubt) {
   if (text.empty()) throw UserError("is empty; save it again");
+  // Such a line would pass for a comment.
+  for (const char* error : {"#N/A", "#VALUE!", "#REF!", "#NUM!", "#NAME?", "#DIV/0!"}) {
+    if (text.find(sentence('\n', error)) != std::string::npos)
+      doubt(sentence("a line begins with a spreadsheet's error, ", error, "; correct it, or remove the line"));
+  }
   Csv csv(text, keys_with(kSpeedKeys));
   const std::string_view speed_key = find_speed_key(csv);
   drop_row_of_units(csv, keys_with(std::array{speed_key}));

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/trim.hpp>
 #include <cmath>
+#include <set>
 
 namespace tickgrid::models::fire {
 namespace {
@@ -12,7 +14,10 @@ using namespace std::string_view_literals;
 constexpr std::array kClocks{"time"sv, "hour"sv, "hours_since_start"sv};
 constexpr std::array kOtherClocks{"date_time"sv,  "timestamp"sv, "valid_time"sv,    "local_time"sv,
                                   "time_local"sv, "time_utc"sv,  "date_time_utc"sv, "date"sv};
+constexpr std::array kZones{"tz"sv, "zone"sv, "timezone"sv, "utcoffset"sv};
 constexpr double kMostHours = 1e5;
+
+bool is_bracket(char letter) { return "()[]"sv.find(letter) != std::string_view::npos; }
 
 bool is_digits(const std::string& text) {
   return !text.empty() && text.find_first_not_of("0123456789") == std::string::npos;
@@ -91,14 +96,16 @@ std::vector<std::string> written_times(const Csv& csv, std::string_view clock) {
   std::vector<std::string> times(csv.rows());
   for (std::size_t row = 0; row < csv.rows(); ++row) times[row] = csv.text(row, clock);
   const bool has_minutes = std::ranges::any_of(times, [](auto& time) { return is_digits(time) && time.size() > 2; });
+  const auto minutes = csv.first_of(std::array{"minute"sv, "minutes"sv, "min"sv});
   for (std::size_t row = 0; row < csv.rows(); ++row) {
     std::string& time = times[row];
     if (is_digits(time) && time.size() <= 4) {
-      const std::string minute = has_minutes ? "" : csv.has("minute") ? csv.text(row, "minute") : "00";
+      const std::string minute = has_minutes ? "" : minutes ? csv.text(row, *minutes) : "00";
       time.append(minute.size() == 1 ? "0" : "").append(minute);
       while (time.size() < 4) time.insert(time.begin(), '0');
       time.insert(time.end() - 2, ':');
     }
+    if (csv.has("am_pm") && time.find_first_not_of("0123456789:") == std::string::npos) time += csv.text(row, "am_pm");
     if (time.find(':') <= 2) time = date_beside(csv, row).append(" ").append(time);
     const bool has_zone = time.find_first_of("+-ZzUuGg", time.find(':')) != std::string::npos;
     if (clock.ends_with("utc") && !has_zone) time += 'Z';
@@ -139,8 +146,39 @@ std::vector<Moment> read_moments(const Csv& csv, std::string_view clock, const C
   return fits(day_first) ? day_first : month_first;
 }
 
+void check_zone(const std::string& time, const std::string& zone, const Calendar& calendar, const Doubt& doubt) {
+  const std::string with_zone = time + (is_digits(zone) ? " +" : " ") + zone;
+  for (const DateOrder order : {DateOrder::day_first, DateOrder::month_first}) {
+    if (const auto meant = calendar.read(with_zone, order); meant && meant != calendar.read(time, order))
+      doubt("the zone " + zone + " stands apart from its time; write it in each time, or set wildfire.time_zone to it");
+  }
+}
+
+/// A zone in a column of its own, or in the row of units, must be the one in which the time was read.
+void check_zones_beside(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
+  const std::vector<std::string> times = written_times(csv, clock);
+  for (std::size_t column = 0; column < csv.headings().size(); ++column) {
+    if (!csv.units().empty() && plain_name(csv.headings()[column]) == plain_name(clock))
+      check_zone(times.front(), boost::trim_copy_if(csv.units()[column], is_bracket), calendar, doubt);
+    if (std::ranges::count(kZones, plain_name(csv.headings()[column])) == 0) continue;
+    for (std::size_t row = 0; row < csv.rows(); ++row) check_zone(times[row], csv.values(row)[column], calendar, doubt);
+  }
+}
+
+/// A period such as 08:00-09:00 reads as a time and its zone, but no place has more than two zones.
+bool are_periods(const std::vector<std::string>& times) {
+  std::set<std::string> ends;
+  for (const std::string& time : times) {
+    if (const auto dash = time.find('-', time.find(':')); dash != std::string::npos) ends.insert(time.substr(dash, 3));
+  }
+  return ends.size() > 2;
+}
+
 std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calendar& calendar, const Doubt& doubt) {
+  if (are_periods(written_times(csv, clock)))
+    doubt("the times seem to be periods, such as 08:00-09:00; write only when each begins, and all in one zone");
   const std::vector<Moment> moments = read_moments(csv, clock, calendar);
+  check_zones_beside(csv, clock, calendar, doubt);
   const Moment start = calendar.start_by_default(moments.front());
   std::vector<double> times_s;
   for (const Moment moment : moments) {

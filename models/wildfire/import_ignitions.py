@@ -31,6 +31,7 @@ TIME_ALONE = re.compile(
     rf"\d\d?[-/]\d\d?[-/]\d\d|\d\d\.\d\d\.\d\d|\d\d?\W?{MONTH}(\W?\d\d)?|{MONTH}\W+\d\d?"
     rf"|{YEAR}[01]\d[0-3]\d([t_ ]?(\d\d){{1,3}}z?)?|1\d{{9}}(\d{{3}})?(\.0)?"
 )
+ZONE_NAMES = {"tz", "timezone", "time_zone", "utc_offset"}
 NUMBER_WORDS = {"id", "objectid", "fid", "phone", "area"}
 
 
@@ -101,10 +102,18 @@ def settings_of(feature: Table, time_s: float | None) -> Table:
     written = {key: value for key, value in (feature.get("properties") or {}).items() if not is_empty(value)}
     properties = {"_".join(re.findall(r"[^\W_]+", key.lower())): value for key, value in written.items()}
     radius = {"radius_m": number_of(properties["radius_m"], "radius_m")} if "radius_m" in properties else {}
+    for key in properties:
+        if not radius and key.startswith("radius"):
+            raise Refusal(f'"{key}" looks like its radius; give that in metres as "radius_m", or remove it')
     if time_s is not None:
         return {"time_s": time_s} | radius
     times: Table = {"time": time_of(properties["time"], properties.get("date"))} if "time" in properties else {}
-    if not times and properties.keys() >= {"tick", "time_s", "area_ha"}:
+    for key in sorted(ZONE_NAMES & properties.keys()):
+        if times and re.search(r"[ T]\d\d?:[\d:.]+ *([AP]M)?$", times["time"].strip().upper()):
+            raise Refusal(
+                f'"{key}" stands apart from its time; write the zone in the time, as in 2024-08-01T14:00-07:00'
+            )
+    if not times and properties.keys() >= {"tick", "time_s"}:
         raise Refusal(
             "it was exported with no date, and its time_s counts from another run's start; to light it as this run "
             f"starts, set wildfire.ignitions_time_s = 0, or {properties['time_s']} if both runs start at the same time"

@@ -131,3 +131,17 @@ def test_a_live_run_refuses_degrees_and_takes_the_same_cell_in_whole_numbers(up,
     with pytest.raises(client.Refused, match="longitude and latitude"):
         run.ignite(2.99, 42.1)
     assert run.ignite(2, 42) >= 0
+
+
+@pytest.mark.parametrize(
+    "properties, cause",
+    [
+        ({"Radius (ft)": 500}, "looks like its radius"),
+        ({"time": "2024-08-01 12:05", "timezone": "PDT"}, "stands apart from its time"),
+        ({"tick": 9, "time_s": 600}, "exported with no date"),
+    ],
+)
+def test_a_property_that_changes_the_fire_is_not_ignored(tmp_path, properties, cause):
+    feature = dict(type="Feature", geometry=dict(type="Point", coordinates=[0.005, -0.01]), properties=properties)
+    (tmp_path / "lit.geojson").write_text(json.dumps(feature))
+    assert cause in refusal(scenario(tmp_path, ignitions="lit.geojson", start=NOON, time_zone="UTC"))

@@ -141,3 +141,32 @@ def test_times_without_a_zone_need_one_beside_times_that_have_one(tmp_path):
 def test_a_hurricane_is_taken_if_it_is_expected(tmp_path):
     assert "strongest_wind_m_s = 50" in refusal(tmp_path, CALM | dict(wind_m_s=50), tick_s=1)
     assert fire(tmp_path, CALM | dict(wind_m_s=50), tick_s=1, strongest_wind_m_s=50)["totals"]["burnt_cells"] > 1
+
+
+@pytest.mark.parametrize(
+    "weather",
+    [hourly("2024-08-01 {:02}:00,UTC", "time,Time zone"), below_headings("(UTC),,mph,deg,%,%,%,%,%")],
+    ids=["column", "row of units"],
+)
+def test_a_zone_that_stands_apart_is_not_ignored(tmp_path, weather):
+    start = "2024-08-01T09:00Z"
+    assert "stands apart" in refusal(tmp_path, weather, start=start, time_zone="+02:00")
+    right = fire(tmp_path, hourly("2024-08-01 {:02}:00Z"), start=start)
+    assert fire(tmp_path, weather, start=start, time_zone="UTC") == right
+
+
+def test_each_column_of_a_time_counts(tmp_path):
+    start = "2024-08-01T21:30"
+    right = fire(tmp_path, table("time", [f"2024-08-01 {hour}:30" for hour in (20, 21, 22)]), start=start)
+    assert fire(tmp_path, hourly("2024-08-01,{}:30,PM", "date,time,AM/PM"), start=start) == right
+    assert fire(tmp_path, table("date,time,min", [f"2024-08-01,{n},30" for n in (20, 21, 22)]), start=start) == right
+
+
+def test_a_period_is_not_taken_for_a_time_and_its_zone(tmp_path):
+    assert "seem to be periods" in refusal(
+        tmp_path, table("time", [f"2024-08-01 0{n}:00-0{n + 1}:00" for n in (6, 7, 8)])
+    )
+
+
+def test_a_spreadsheets_error_is_not_taken_for_a_comment(tmp_path):
+    assert "#VALUE!" in refusal(tmp_path, PLAIN.replace("2024-08-01 09:00", "#VALUE!"))
