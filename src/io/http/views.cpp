@@ -178,6 +178,7 @@ std::string model_json(const Scenario& scenario, const Description& description,
   const auto total_of = [](const Total& total) {
     return json::object{{"name", total.name}, {"format", total.format == Total::Format::hex ? "hex" : "decimal"}};
   };
+  const auto box_of = [](const auto& box) { return json::array(box.begin(), box.end()); };
   return json_text({{"model", scenario.model},
                     {"fields", array_of(schema.fields, field_of)},
                     {"totals", array_of(schema.totals, total_of)},
@@ -188,7 +189,7 @@ std::string model_json(const Scenario& scenario, const Description& description,
                     {"place", description.place ? place_of(*description.place) : json::value()},
                     {"backdrop", description.backdrop ? backdrop_of(*description.backdrop) : json::value()},
                     {"layers", array_of(description.layers, layer_of)},
-                    {"edge", json::value_from(description.edge)},
+                    {"edge", array_of(description.edge, box_of)},
                     {"winds", array_of(description.winds, wind_of)},
                     {"inputs", json::array(description.inputs.begin(), description.inputs.end())}});
 }
