@@ -11,7 +11,8 @@
 namespace tickgrid::models::fire {
 namespace {
 
-/// An import is one text, so it begins by making the modules that it needs. Its last part says if GDAL is missing.
+/// An import is one text, so it begins by making its modules, each after those that it needs. Its last part says if
+/// GDAL is missing.
 constexpr const char* kImporter =
     "import contextlib, sys, types\n"
     "def add_module(name, text):\n"
@@ -32,6 +33,21 @@ constexpr const char* kImporter =
     "''')\n"
     "add_module('import_values', r'''"
 #include "wildfire/import_values.py.inc"
+    "''')\n"
+    "add_module('import_messages', r'''"
+#include "wildfire/import_messages.py.inc"
+    "''')\n"
+    "add_module('import_sources', r'''"
+#include "wildfire/import_sources.py.inc"
+    "''')\n"
+    "add_module('import_layers', r'''"
+#include "wildfire/import_layers.py.inc"
+    "''')\n"
+    "add_module('import_terrain', r'''"
+#include "wildfire/import_terrain.py.inc"
+    "''')\n"
+    "add_module('import_canopy', r'''"
+#include "wildfire/import_canopy.py.inc"
     "''')\n"
 #include "wildfire/import_landscape.py.inc"
     ;
