@@ -3,387 +3,40 @@
 The arguments are KEY=VALUE, with the keys of the scenario's [wildfire.landscape] table.
 """
 
-import functools
 import json
 import math
 import os
-import re
 import struct
 import sys
 import zlib
-from contextlib import suppress
-from dataclasses import dataclass, replace
-from pathlib import Path
-from xml.etree import ElementTree
 
-
-def refuse(key, mend):
-    # Only the last line is shown, and some of GDAL's errors have several.
-    print(f"{key}:", *mend.splitlines(), file=sys.stderr)
-    sys.exit(2)
-
+from import_messages import choice, note, refuse
 
 try:
+    import import_fuels
+    import import_margins
     import numpy as np
+    from import_canopy import lay_canopy
+    from import_layers import (
+        CONTROL_POINTS,
+        Grid,
+        burnable,
+        choose_grid,
+        grown,
+        lon_lat_crs,
+        open_layers,
+        parse_crs,
+        supply_missing_crs,
+    )
+    from import_sources import require_readable, sources_of, versions_of
+    from import_terrain import lay_terrain, read_elevation
     from osgeo import gdal, osr
 except ImportError:
     refuse("landscape", "reading rasters and GeoJSON needs GDAL; install it with: apt install python3-gdal")
 
 PAGE_SIDE = 64
 OVERVIEW_SIDE = 800
-CONTROL_POINTS = 17
-MOST_PLOTS_IN_A_PIXEL = 100
-EARTH_RADIUS_M = 6_371_000
 GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
-FUEL_CODES = [
-    code
-    for first, last in [(0, 13), (90, 99), (101, 109), (121, 124), (141, 149), (161, 165), (181, 189), (201, 204)]
-    for code in range(first, last + 1)
-]
-# In the order of a FARSITE landscape's bands, with the names that LANDFIRE and GDAL give them.
-BAND_NAMES = {
-    "elevation": "elev|dem",
-    "slope": "slp|slope",
-    "aspect": "asp",
-    "fuel": "fbfm|f40|f13|fuel",
-    "canopy_cover": "(?<![a-z])cc(?![a-z])|cover",
-    "canopy_height": "(?<![a-z])ch(?![a-z])|canopy.?height",
-}
-METRES = {"m": 1, "dm": 0.1, "cm": 0.01, "ft": 0.3048, "ft/10": 0.03048}
-# A US survey foot is two millionths longer than a foot.
-UNIT_NAMES = {
-    "m": "m|met(er|re)s?",
-    "dm": "dm|decimet(er|re)s?|met(er|re)s ?[x*] ?10",
-    "cm": "cm|centimet(er|re)s?",
-    "ft": r"(us[ _-]?(survey )?|international )?(ft|foot|feet)(_?us)?",
-    "ft/10": "ft/10|feet ?[x*] ?10",
-    "degrees": "deg(rees?)?|°",
-    "percent": "per ?cent|pct|%",
-}
-# Of these formats it is known which files they read. An import of any other is not cached.
-CACHED_FORMATS = {"GTiff", "LCP", "VRT", "AAIGrid", "AIG", "EHdr", "ENVI", "GPKG", "HFA", "netCDF", "PNG", "Zarr"}
-# How much of its files an import reads, beyond what it needs, to learn whether they can be read.
-MOST_BYTES_TO_TRY = 2 << 30
-NO_FILE = "/dev/null/unknown"
-
-
-@functools.cache
-def note(text):
-    """Said once, though the landscape is read twice."""
-    print(f"landscape: {text}", file=sys.stderr)
-
-
-def choice(options, key, allowed, otherwise):
-    if key in options and options[key] not in allowed:
-        refuse(f"landscape.{key}", "must be one of: " + ", ".join(allowed))
-    return options.get(key, otherwise)
-
-
-def parse_crs(text, key):
-    crs = osr.SpatialReference()
-    try:
-        crs.SetFromUserInput(text)
-    except RuntimeError:
-        refuse(key, f'"{text}" is not a coordinate system; write one such as "EPSG:5070"')
-    crs.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
-    return crs
-
-
-def lon_lat_crs():
-    return parse_crs("EPSG:4326", "landscape")
-
-
-@dataclass
-class Grid:
-    """Square plots, in metres, with north up."""
-
-    crs: osr.SpatialReference
-    west: float
-    north: float
-    plot_m: float
-    columns: int
-    rows: int
-
-    def geotransform(self):
-        return (self.west, self.plot_m, 0, self.north, 0, -self.plot_m)
-
-    def lon_lat(self, plots):
-        points = [(self.west + x * self.plot_m, self.north - y * self.plot_m) for x, y in plots]
-        return [point[:2] for point in osr.CoordinateTransformation(self.crs, lon_lat_crs()).TransformPoints(points)]
-
-    def plots(self, points, crs):
-        placed = osr.CoordinateTransformation(crs, self.crs).TransformPoints([point[:2] for point in points])
-        plots = [[(x - self.west) / self.plot_m, (self.north - y) / self.plot_m] for x, y, _ in placed]
-        # The last bits of a projection depend on the processor.
-        return plots if crs.IsSame(self.crs) else np.round(plots, 5).tolist()
-
-    def is_true_to_scale(self):
-        """Whether a plot in the middle is as wide, as high and as square on the ground as it says, and not mirrored."""
-        x, y = self.columns / 2, self.rows / 2
-        corners = np.array(self.lon_lat([(x, y), (x + 1, y), (x, y + 1)]))
-        sides = np.radians((corners[1:] - corners[0] + 180) % 360 - 180)
-        sides *= np.array([math.cos(math.radians(corners[0, 1])), 1]) * EARTH_RADIUS_M / self.plot_m
-        return np.allclose(np.linalg.svd(sides, compute_uv=False), 1, atol=0.03) and np.linalg.det(sides) < 0
-
-    def widened(self, plots):
-        west, north = self.west - plots * self.plot_m, self.north + plots * self.plot_m
-        return replace(self, west=west, north=north, columns=self.columns + 2 * plots, rows=self.rows + 2 * plots)
-
-    def raster(self, number_type):
-        raster = gdal.GetDriverByName("MEM").Create("", self.columns, self.rows, 1, number_type)
-        raster.SetSpatialRef(self.crs)
-        raster.SetGeoTransform(self.geotransform())
-        return raster
-
-    def true_north_deg(self):
-        [(lon, lat)] = self.lon_lat([(self.columns / 2, self.rows / 2)])
-        (x, y), (north_x, north_y) = self.plots([(lon, lat), (lon, lat + 0.001)], lon_lat_crs())
-        return round(math.degrees(math.atan2(north_x - x, y - north_y)), 3)
-
-
-class Layer:
-    """One band of a raster."""
-
-    def __init__(self, key, path, dataset, band, alpha_band):
-        self.key, self.path = f"landscape.{key}", path
-        if band > dataset.RasterCount:
-            self.refuse(f"has no band {band}, only {dataset.RasterCount}")
-        if dataset.GetGeoTransform(can_return_null=True) is None:
-            self.refuse("does not say where it lies or how large its cells are; georeference it")
-        if min(dataset.RasterXSize, dataset.RasterYSize) < 2:
-            self.refuse("must be at least two cells wide and high")
-        values = dataset.GetRasterBand(band)
-        self.metadata, self.unit = values.GetMetadata(), values.GetUnitType() or values.GetMetadataItem("units") or ""
-        self.scale, self.offset = values.GetScale() or 1, values.GetOffset() or 0
-        self.unbelievable = (-9999, 32767)  # These values, and those beyond them, mean no data.
-        self.name = f"{os.path.basename(path)} {values.GetDescription()}".lower()
-        self.source = dataset  # The views read through it.
-        self.view = gdal.Translate("", dataset, format="VRT", bandList=[band])
-        self.view.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
-        self.alpha = gdal.Translate("", dataset, format="VRT", bandList=[alpha_band]) if alpha_band else None
-        self.vertical_unit = ""
-        if (crs := dataset.GetSpatialRef()) and crs.IsCompound():
-            # Left in place, it would have some versions of GDAL convert the values of any layer as heights.
-            self.vertical_unit, crs = crs.GetAttrValue("VERT_CS|UNIT") or "", crs.Clone()
-            crs.StripVertical()
-            self.view.SetSpatialRef(crs)
-
-    def refuse(self, mend):
-        refuse(self.key, f"{self.path} {mend}")
-
-    def shares_grid_with(self, other):
-        sizes = [(layer.view.RasterXSize, layer.view.RasterYSize) for layer in (self, other)]
-        return sizes[0] == sizes[1] and np.allclose(self.view.GetGeoTransform(), other.view.GetGeoTransform(), 1e-9)
-
-    def corners_on(self, grid, pixels):
-        """Where corners of its pixels lie, in the grid's plots."""
-        points = [gdal.ApplyGeoTransform(self.view.GetGeoTransform(), float(x), float(y)) for x, y in pixels]
-        return np.array(grid.plots(points, parse_crs(self.view.GetProjection(), self.key)))
-
-    def pixel_on(self, grid):
-        """A corner, and the two sides from it, of its pixel in the middle of the grid."""
-        x, y = grid.west + grid.columns / 2 * grid.plot_m, grid.north - grid.rows / 2 * grid.plot_m
-        to_own = osr.CoordinateTransformation(grid.crs, parse_crs(self.view.GetProjection(), self.key))
-        to_pixels = gdal.InvGeoTransform(self.view.GetGeoTransform())
-        x, y = np.floor(gdal.ApplyGeoTransform(to_pixels, *to_own.TransformPoint(x, y)[:2]))
-        corners = self.corners_on(grid, [(x, y), (x + 1, y), (x, y + 1)])
-        return corners[0], corners[1:] - corners[0]
-
-    def has_the_plots_of(self, grid):
-        corner, sides = self.pixel_on(grid)
-        return np.allclose(corner, np.rint(corner), 0, 0.01) and np.allclose(np.abs(sides), np.eye(2), 0, 1e-5)
-
-    def read(self, grid, resampling="near"):
-        """Its value at each plot, and NaN where it has none."""
-        values = warp(self.view, grid, resampling)
-        if self.alpha:
-            self.alpha.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
-            self.alpha.SetProjection(self.view.GetProjection())
-            values[warp(self.alpha, grid, "min" if resampling == "min" else "near") == 0] = math.nan
-        return self.unpack(values)
-
-    def read_own_pixels(self):
-        values = self.view.ReadAsArray(buf_type=gdal.GDT_Float32)
-        values[self.view.GetRasterBand(1).GetMaskBand().ReadAsArray() == 0] = math.nan
-        if self.alpha:
-            values[self.alpha.ReadAsArray() == 0] = math.nan
-        return self.unpack(values)
-
-    def unpack(self, stored):
-        values = stored * np.float32(self.scale) + np.float32(self.offset)
-        # These mean no data even where the file forgets to say so.
-        low, high = self.unbelievable
-        values[np.isin(stored, [-32768, -9999, 32767, 65535]) | (values <= low) | (values >= high)] = math.nan
-        return values
-
-    def stated_unit(self, header):
-        """As UNIT_NAMES has it, or else as the file does. Empty if the file says nothing."""
-        stated = self.metadata.get(header, self.unit).strip().lower()
-        if not stated and self.key == "landscape.elevation":
-            stated = self.vertical_unit.lower()
-        return next((unit for unit, names in UNIT_NAMES.items() if re.fullmatch(names, stated)), stated)
-
-
-def warp(view, grid, resampling):
-    target = grid.raster(gdal.GDT_Float32)
-    target.GetRasterBand(1).Fill(math.nan)
-    # Overviews may be out of date, and may have averaged aspects and fuel codes.
-    gdal.Warp(target, view, resampleAlg=resampling, errorThreshold=0, overviewLevel="NONE")
-    return target.ReadAsArray()
-
-
-def alpha_band_of(dataset, bands_in_use=()):
-    """A GeoTIFF of four bands calls the last an alpha band, whatever it holds."""
-    last = dataset.RasterCount
-    is_alpha = last > 1 and dataset.GetRasterBand(last).GetColorInterpretation() == gdal.GCI_AlphaBand
-    return last if is_alpha and last not in bands_in_use else None
-
-
-def source_name(dataset, file):
-    """A relative one is beside the .vrt itself, and not beside a link to it. A driver's name may come before it."""
-    own = dataset.GetDescription()
-    # A vrt:// is in no folder, so GDAL has rewritten the names of its sources to start from the working one.
-    if file.get("relativeToVRT") != "1" or own.lower().startswith("vrt://"):
-        return file.text
-    folder = os.path.dirname(os.path.realpath(own) if os.path.islink(own) else own)
-    if os.path.exists(plain := os.path.join(folder, file.text)):
-        return plain
-    driver, path = re.fullmatch(r'([A-Z0-9]+:"?|)(.*)', file.text, re.DOTALL).groups()
-    return driver + os.path.join(folder, path)
-
-
-def vrt_sources(dataset):
-    """The name of each, the overview that it is opened at, and how many of its pixels go to one along a side."""
-    for source in ElementTree.fromstring(dataset.GetMetadata("xml:VRT")[0]).iter():
-        for file in source.findall("SourceFilename") + source.findall("SourceDataset"):
-            level = source.findtext("OpenOptions/OOI[@key='OVERVIEW_LEVEL']", "").upper()
-            given, made, shrinking = source.find("SrcRect"), source.find("DstRect"), 1
-            if given is not None and made is not None:
-                shrinking = max(float(given.get(side)) / float(made.get(side)) for side in ("xSize", "ySize"))
-            yield source_name(dataset, file), level, shrinking
-
-
-def has_overview_for(dataset, shrinking):
-    """GDAL will take one that is a fifth coarser than it needs."""
-    bands = [dataset.GetRasterBand(n + 1) for n in range(dataset.RasterCount)]
-    widths = [band.GetOverview(n).XSize for band in bands for n in range(band.GetOverviewCount())]
-    return shrinking > 1 and max(widths, default=0) * shrinking * 1.25 >= dataset.RasterXSize
-
-
-def overviews_read_by(dataset, shrinking=1, within=()):
-    """The rasters under a .vrt whose overviews it would give in place of their pixels, however it is read itself."""
-    if dataset.GetDriver().ShortName != "VRT" or (path := os.path.realpath(dataset.GetDescription())) in within:
-        return
-    for name, level, own_shrinking in vrt_sources(dataset):
-        with suppress(RuntimeError):  # A part that is missing is refused when it is read.
-            source, in_all = gdal.Open(name), shrinking * own_shrinking
-            if level not in ("NONE", "-1") and (level or has_overview_for(source, in_all)):
-                yield name
-            yield from overviews_read_by(source, in_all, (*within, path))
-
-
-def open_raster(key, path):
-    try:
-        dataset = gdal.Open(path)
-    except RuntimeError as error:
-        refuse(f"landscape.{key}", f"cannot read {path} as a raster; paths are relative to the scenario ({error})")
-    for name in overviews_read_by(dataset):
-        refuse(
-            f"landscape.{key}",
-            f"{path} would be read from the overviews of {name}, which may be averaged or out of date; name that raster "
-            "itself, or make each .vrt with -oo OVERVIEW_LEVEL=NONE, or with gdalwarp's -ovr NONE",
-        )
-    return dataset
-
-
-def guess_bands(dataset, numbered, has_fuel):
-    """The bands of the layers that the scenario has not numbered. `has_fuel` says that it has given the fuel somehow."""
-    names = [dataset.GetRasterBand(n + 1).GetDescription().lower() for n in range(dataset.RasterCount)]
-    bands = {}
-    for key, pattern in BAND_NAMES.items():
-        matching = [
-            n + 1 for n, name in enumerate(names) if re.search(pattern, name) and n + 1 not in numbered.values()
-        ]
-        if matching and key not in numbered:
-            bands[key] = matching[0]
-    count = dataset.RasterCount - bool(alpha_band_of(dataset))
-    in_order = dict(zip(BAND_NAMES, range(1, count + 1)))
-    is_named = "fuel" in bands or (has_fuel and bands)
-    if not is_named and count >= 5 and ("fuel" not in numbered or numbered.items() <= in_order.items()):
-        note("the bands are not named, so they are taken in FARSITE's order: " + ", ".join(BAND_NAMES))
-        return in_order
-    if count == 1 and not has_fuel:
-        return {"fuel": 1}
-    if bands:
-        note("by their names, the bands are: " + ", ".join(f"{key} = {band}" for key, band in bands.items()))
-    return bands
-
-
-def open_layers(options):
-    layers = {}
-    numbered = {key: int(options[f"{key}_band"]) for key in BAND_NAMES if f"{key}_band" in options}
-    if "file" in options:
-        dataset = open_raster("file", options["file"])
-        bands = guess_bands(dataset, numbered, "fuel" in numbered or "fuel" in options) | numbered
-        for key, band in bands.items():
-            layers[key] = Layer(key, options["file"], dataset, band, alpha_band_of(dataset, bands.values()))
-    elif numbered:
-        refuse("landscape.file", "is missing; a layer that is given as a number is a band of that file")
-    for key in BAND_NAMES:
-        if key in options:
-            dataset = open_raster(key, options[key])
-            layers[key] = Layer(key, options[key], dataset, 1, alpha_band_of(dataset))
-    if "fuel" not in layers:
-        refuse("landscape.fuel", "is missing; name a raster of fuel models, or give the number of its band")
-    return layers
-
-
-def supply_missing_crs(layers, options):
-    for layer in layers.values():
-        if layer.view.GetProjection():
-            continue
-        twins = [other for other in layers.values() if other.view.GetProjection() and other.shares_grid_with(layer)]
-        if "crs" in options:
-            layer.view.SetSpatialRef(parse_crs(options["crs"], "landscape.crs"))
-        elif twins:
-            layer.view.SetProjection(twins[0].view.GetProjection())
-        else:
-            key = "file" if layer.path == options.get("file") else layer.key.removeprefix("landscape.")
-            table = f'{{ {key} = {json.dumps(layer.path, ensure_ascii=False)}, crs = "EPSG:5070" }}'
-            layer.refuse(f"has no coordinate system; add one to the landscape's table, as in landscape = {table}")
-
-
-def choose_grid(fuel):
-    """The fuel's own grid if distances on it are true metres, and otherwise a finer one in the local UTM zone."""
-    view, crs = fuel.view, parse_crs(fuel.view.GetProjection(), fuel.key)
-    if not crs.IsProjected() and not crs.IsGeographic():
-        fuel.refuse("is not tied to the Earth; assign it a coordinate system with gdal_edit.py -a_srs")
-    west, across, skew_x, north, skew_y, down = view.GetGeoTransform()
-    columns, rows = view.RasterXSize, view.RasterYSize
-    own = Grid(crs, min(west, west + across * columns), max(north, north + down * rows), abs(across), columns, rows)
-    if skew_x == skew_y == 0 and math.isclose(abs(across), abs(down), rel_tol=1e-6) and own.is_true_to_scale():
-        return own
-    middle = gdal.ApplyGeoTransform(view.GetGeoTransform(), view.RasterXSize / 2, view.RasterYSize / 2)
-    lon, lat, _ = osr.CoordinateTransformation(crs, lon_lat_crs()).TransformPoint(*middle)
-    if not abs(lat) <= 90:
-        fuel.refuse(f"would lie at latitude {lat:.0f}, so its coordinate system is wrong")
-    zone = f"EPSG:{(32600 if lat >= 0 else 32700) + int((lon + 180) // 6) % 60 + 1}"
-    in_metres = Grid(parse_crs(zone, fuel.key), 0, 0, 1, 0, 0)
-    shares = np.linspace(0, 1, CONTROL_POINTS)
-    points = fuel.corners_on(in_metres, [(x * columns, y * rows) for y in shares for x in shares])
-    (west, top), (east, bottom) = np.floor(points.min(axis=0)), np.ceil(points.max(axis=0))
-    # Plots half as wide as the fuel's narrowest leave none of those out, and keep those that share a side joined.
-    mesh = points.reshape(CONTROL_POINTS, CONTROL_POINTS, 2) * (CONTROL_POINTS - 1)
-    along, downwards = np.diff(mesh, axis=1)[1:] / columns, np.diff(mesh, axis=0)[:, 1:] / rows
-    areas = np.abs(along[..., 0] * downwards[..., 1] - along[..., 1] * downwards[..., 0])
-    narrowest_m = (areas / np.maximum(np.linalg.norm(along, axis=2), np.linalg.norm(downwards, axis=2))).min()
-    plot_m = float(f"{narrowest_m / 2:.3g}")
-    if not (plot_m > 0 and (east - west) * (bottom - top) < 2**31 * plot_m**2):
-        fuel.refuse(f"is too large to be laid on {zone}; cut out the part that the fire can reach")
-    note(f"{fuel.path} does not have square cells in true metres, so it is laid on {zone} at {plot_m} m")
-    return Grid(
-        in_metres.crs, west, -top, plot_m, math.ceil((east - west) / plot_m), math.ceil((bottom - top) / plot_m)
-    )
 
 
 def join_barriers(fuel, layer, grid):
@@ -393,7 +46,7 @@ def join_barriers(fuel, layer, grid):
     """
     width, height = layer.view.RasterXSize, layer.view.RasterYSize
     codes = np.nan_to_num(layer.read_own_pixels()).round()
-    is_open = burnable(codes) & np.isin(codes, FUEL_CODES)
+    is_open = burnable(codes) & np.isin(codes, import_fuels.KNOWN)
     for east in (0, 1):
         upper, lower = np.s_[:-1, east : width - 1 + east], np.s_[1:height, 1 - east : width - east]
         beside_upper, beside_lower = np.s_[:-1, lower[1]], np.s_[1:, upper[1]]
@@ -403,7 +56,7 @@ def join_barriers(fuel, layer, grid):
         start = layer.corners_on(grid, zip(columns + east + 0.5, rows + 0.5))
         end = layer.corners_on(grid, zip(columns + 1.5 - east, rows + 1.5))
         road = codes[upper][rows, columns]
-        road[~np.isin(road, FUEL_CODES)] = 0
+        road[~np.isin(road, import_fuels.KNOWN)] = 0
         steps = np.ceil(np.abs(end - start).max(axis=1, keepdims=True))
         for step in range(int(steps.max()) + 1):
             x, y = np.floor(start + (end - start) * np.minimum(step / steps, 1)).astype(int).T
@@ -411,243 +64,42 @@ def join_barriers(fuel, layer, grid):
             fuel[y, x] = np.where(burnable(fuel[y, x]), road, fuel[y, x])
 
 
+def require_american_codes(layer, codes, grid):
+    present = {int(code) for code in np.unique(codes)}
+    [middle] = grid.lon_lat([(grid.columns / 2, grid.rows / 2)])
+    if doubt := import_fuels.doubt_about(present, layer.name, *middle):
+        layer.refuse(
+            f"has codes ({', '.join(map(str, sorted(present)[:12]))}) that may not be Anderson's or Scott and Burgan's, "
+            f'as {doubt}; reclassify them to those, or set fuel_codes = "us" if that is what they are'
+        )
+
+
 def read_fuel(layer, grid, options):
+    """The codes, and as boxes the plots of margins with no data that touch fuel."""
     values = np.nan_to_num(layer.read(grid))
     codes = np.rint(values)
     if np.abs(values - codes).max() > 0.01:
         layer.refuse("has codes between whole numbers, as smooth resampling leaves them; use nearest neighbour")
-    unknown = ~np.isin(codes, FUEL_CODES)
+    unknown = ~np.isin(codes, import_fuels.KNOWN)
     lenient = choice(options, "unknown_fuel", ["refuse", "unburnable"], "refuse") == "unburnable"
     if np.isin([*range(110, 121), *range(125, 141)], codes).all() and not lenient:
         layer.refuse("has every code between the real ones; if it is a fuel map, resample it by nearest neighbour")
+    if not choice(options, "fuel_codes", ["us"], ""):
+        require_american_codes(layer, codes, grid)
     if unknown.any() and not lenient:
         listed = ", ".join(str(int(code)) for code in np.unique(codes[unknown])[:8])
         layer.refuse(
             f"has {unknown.sum()} cells with codes that are not Anderson's or Scott and Burgan's ({listed}); "
             'reclassify them, or set unknown_fuel = "unburnable"'
         )
+    margins = import_margins.margins_of(codes == 0)
     codes[unknown] = 0
     if not burnable(codes).any():
         layer.refuse("has no fuel that burns")
     fuel = codes.astype("u1")
     if not layer.has_the_plots_of(grid):
         join_barriers(fuel, layer, grid)
-    return fuel
-
-
-def burnable(fuel):
-    return (fuel > 0) & ((fuel < 90) | (fuel > 99))
-
-
-def check_cover(layer, values, needed):
-    """`needed` is true of the plots in which the layer should have a value."""
-    missing = np.isnan(values[needed]).mean() if needed.any() else 0
-    if missing > 0.05 and "canopy" not in layer.key:
-        layer.refuse(f"has no values under {missing:.0%} of the fuel; check its extent and its coordinate system")
-    if missing > 0.001:
-        note(f"{layer.path} has no values under {missing:.1%} of the fuel, which is taken as level or open there")
-
-
-def arctan2_deg(y, x):
-    """By arithmetic and square roots alone, which unlike numpy's own give the same bits on every processor."""
-    larger = np.maximum(np.abs(y), np.abs(x))
-    tangent = np.minimum(np.abs(y), np.abs(x)) / np.where(larger == 0, 1, larger)
-    for _ in range(2):  # Each halves the angle.
-        tangent = tangent / (1 + np.sqrt(1 + tangent * tangent))
-    series = 0
-    for odd in range(11, 0, -2):
-        series = 1 / odd - tangent * tangent * series
-    angle = 720 / math.pi * tangent * series
-    angle = np.where(np.abs(y) > np.abs(x), 90 - angle, angle)
-    return np.copysign(np.where(x < 0, 180 - angle, angle), y)
-
-
-def grown(mask, plots):
-    """True within so many plots of where it was true, along both axes."""
-    for _ in range(2):
-        padded = np.pad(mask, [(plots, plots), (0, 0)])
-        mask = functools.reduce(np.logical_or, (padded[by : by + len(mask)] for by in range(2 * plots + 1))).T
-    return mask
-
-
-def filled(values, grid, plots):
-    """Gaps take their values from as far away as so many plots."""
-    raster = grid.raster(gdal.GDT_Float32)
-    band = raster.GetRasterBand(1)
-    band.SetNoDataValue(math.nan)
-    band.WriteArray(values)
-    gdal.FillNodata(band, None, plots, 0, options=["TEMP_FILE_DRIVER=MEM"])
-    return band.ReadAsArray()
-
-
-def rises_on_another_grid(layer, grid):
-    """Of interpolated heights, across a pixel of their own to either side. The nearest would make a staircase."""
-    reach = max(1, round(np.linalg.norm(layer.pixel_on(grid)[1], axis=1).max()))
-    if reach > MOST_PLOTS_IN_A_PIXEL:
-        layer.refuse(f"has cells as wide as {reach} of the fuel's; use a finer one, or interpolate it with gdalwarp")
-    margin = 2 * reach + 1
-    wide = grid.widened(margin)
-    heights = layer.read(wide, "bilinear")
-    # Next to an edge or a gap there is nothing to interpolate between.
-    gaps = np.isnan(sum(layer.read(wide, resampling) for resampling in ("near", "min", "max")))
-    heights[grown(gaps, reach)] = math.nan
-    padded, step = np.pad(heights, reach, constant_values=math.nan), 2 * reach
-    southwards = padded[step:, reach:-reach] - padded[:-step, reach:-reach]
-    eastwards = padded[reach:-reach, step:] - padded[reach:-reach, :-step]
-    for rise in (southwards, eastwards):
-        yield filled(rise / (step * grid.plot_m), wide, 2 * margin)[margin:-margin, margin:-margin]
-
-
-def read_elevation(layer, grid, fuel, options):
-    """The heights in metres, and the slope and the aspect that they make."""
-    metres = METRES[unit_of_heights(layer, options, "ELEVATION_UNIT_NAME") or "m"]
-    if metres < METRES["ft"]:
-        # A hill passes 32,767 cm.
-        layer.unbelievable = (-1000 / metres, 9000 / metres)
-    heights = layer.read(grid)
-    check_cover(layer, heights, fuel)
-    if layer.has_the_plots_of(grid):
-        southwards, eastwards = np.gradient(heights * metres, grid.plot_m)
-    else:
-        southwards, eastwards = (rise * metres for rise in rises_on_another_grid(layer, grid))
-        if np.isnan(southwards + eastwards)[fuel & ~np.isnan(heights)].mean() > 0.05:
-            layer.refuse("has too few cells to give slopes; use a wider or a finer one")
-    slope = arctan2_deg(np.sqrt(eastwards * eastwards + southwards * southwards), 1)
-    return heights * metres, (slope, arctan2_deg(-eastwards, southwards) % 360)
-
-
-def unit_that_fits(slopes_deg, measured_deg):
-    """Of the slopes as read in each unit, the one that agrees with the elevations, if any.
-
-    Smooth elevations are less steep on the whole, much as degrees are when read as percent. So they must also agree
-    plot by plot, and most closely for percent.
-    """
-    known = ~np.isnan(measured_deg + slopes_deg["degrees"])
-    if not known.any() or (mean_deg := measured_deg[known].mean(dtype="f8")) < 1:
-        return None
-
-    def error(reading_deg):
-        misses = (reading_deg - measured_deg)[known] / mean_deg
-        return np.abs(misses).mean(dtype="f8") if -0.2 < misses.mean(dtype="f8") < 0.25 else math.inf
-
-    # Steep slopes in percent look much like degrees if the elevations are in feet and do not say so.
-    percent_over_feet = arctan2_deg(slopes_deg["degrees"], 100 * METRES["ft"])
-    if error(slopes_deg["degrees"]) < min(0.3, error(percent_over_feet)):
-        return "degrees"
-    return "percent" if error(slopes_deg["percent"]) < 0.15 else None
-
-
-def slope_in_degrees(layer, values, measured_deg, options):
-    """Unless told its unit, this believes the file's header. Its name, its values and the elevations must agree."""
-    slopes_deg = {"degrees": values, "percent": arctan2_deg(values, 100)}
-    stated = layer.stated_unit("SLOPE_UNIT_NAME")
-    # A stack that has a vertical coordinate system gives its unit to every band.
-    unit = choice(options, "slope_unit", slopes_deg, "" if stated in METRES else stated)
-    if not unit:
-        signs = {unit for unit, name in [("percent", "slpp"), ("degrees", "slpd")] if name in layer.name}
-        signs |= {"percent"} if np.nanmax(values) > 90 else set()
-        fitting = unit_that_fits(slopes_deg, measured_deg)
-        # Degrees over elevations that are 45% too flat fit just as percent does, so that alone proves nothing.
-        if fitting == "degrees" or (fitting and signs):
-            signs.add(fitting)
-        if len(signs) != 1 and np.nanmax(values) > 0:
-            layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent"')
-        unit = min(signs, default="degrees")
-        if fitting:
-            note(f"{layer.path} has slopes in {unit}, to judge by the elevations")
-    if unit not in slopes_deg:
-        layer.refuse(f'has slopes in "{unit}"; convert them, and set slope_unit = "degrees" or "percent"')
-    if unit == "degrees" and np.nanmax(values) > 90:
-        layer.refuse(f'has slopes of {np.nanmax(values):.0f}, which cannot be degrees; set slope_unit = "percent"')
-    return slopes_deg[unit]
-
-
-def aspect_on_grid(layer, values, measured_slope, measured_aspect, grid):
-    """A file's north may be the true one, its grid's, or that of a grid that it once had. The elevations tell."""
-    if layer.metadata.get("ASPECT_UNIT", "2") != "2":
-        layer.refuse("has GRASS's aspects; write them as degrees clockwise from north")
-    if layer.stated_unit("").startswith("rad"):
-        layer.refuse("has aspects in radians; write them as degrees clockwise from north")
-    steep = (measured_slope > 3) & (values >= 0)
-    if steep.sum() < 100:
-        turn, reason = round(grid.true_north_deg()), "taking them to be from true north"
-    else:
-        agreement = np.exp(1j * np.radians(measured_aspect[steep] - values[steep])).mean()
-        turn, reason = round(np.angle(agreement, deg=True)), "to agree with the elevations"
-        if abs(agreement) < 0.4 or abs(turn) > 60:
-            layer.refuse("does not agree with the elevations; write degrees clockwise from north, or leave it out")
-    if turn:
-        note(f"the aspects of {layer.path} are turned by {turn} degrees, {reason}")
-    return (values + turn) % 360
-
-
-def unit_of_heights(layer, options, header):
-    """Empty if neither the scenario nor the file says."""
-    setting = layer.key.removeprefix("landscape.") + "_unit"
-    unit = choice(options, setting, METRES, layer.stated_unit(header))
-    if unit and unit not in METRES:
-        layer.refuse(f'has heights in "{unit}", which is not known; set {setting} to one of: ' + ", ".join(METRES))
-    return unit
-
-
-def unit_of_trees(layer, values, options):
-    """LANDFIRE's, unless something else is said. Where the signs leave a doubt, the user must say."""
-    unit, tallest = unit_of_heights(layer, options, "CANOPY_HT_UNIT_NAME"), np.nanmax(values, initial=0)
-    if "canopy_height_unit" in options or tallest <= 0:
-        return unit or "dm"
-    if not unit and tallest <= 60:
-        layer.refuse('is too low for LANDFIRE\'s metres x 10; set canopy_height_unit = "m", or "dm" if it is so')
-    if layer.scale != 1 and unit in ("", "dm", "ft/10"):
-        layer.refuse(f"has a scale of {layer.scale:g}; set canopy_height_unit to the unit that its heights then have")
-    # GDAL gives the unit of a vertical coordinate system to every band.
-    if layer.vertical_unit and unit in ("m", "ft") and tallest > 60:
-        layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
-    return unit or "dm"
-
-
-def whole(values, most):
-    return np.clip(np.floor(np.nan_to_num(values) + 0.5), 0, most)
-
-
-def lay_terrain(ground, layers, values, measured, grid, options):
-    """The elevations stand in wherever the slope or the aspect is missing."""
-    slope, aspect = measured
-    fuel = burnable(ground["fuel"])
-    if "slope" in layers:
-        check_cover(layers["slope"], values["slope"], fuel & ~(slope < 1))
-        given = slope_in_degrees(layers["slope"], values["slope"], slope, options)
-        slope = np.where(np.isnan(given), slope, given)
-    elif "elevation" not in layers:
-        return note("there is no slope or elevation, so the land is level")
-    if "aspect" in layers:
-        # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.
-        check_cover(layers["aspect"], values["aspect"], fuel & (slope > 3))
-        given = aspect_on_grid(layers["aspect"], values["aspect"], *measured, grid)
-        aspect = np.where((values["aspect"] >= 0) | np.isnan(aspect), given, aspect)
-    elif "elevation" not in layers:
-        refuse("landscape.aspect", "is missing; a slope needs an aspect, or an elevation to work that out from")
-    # Whole degrees, as in FlamMap.
-    ground["slope"] = whole(np.where(np.isnan(aspect), 0, slope), 80)
-    ground["aspect"] = whole(aspect, 360) % 360
-
-
-def lay_canopy(ground, layers, values, options):
-    if "canopy_cover" not in layers:
-        return
-    cover = np.nan_to_num(values["canopy_cover"])
-    check_cover(layers["canopy_cover"], values["canopy_cover"], burnable(ground["fuel"]))
-    if layers["canopy_cover"].metadata.get("CANOPY_COV_UNIT") == "0":
-        cover = np.array([0, 10, 35, 65, 90])[whole(cover, 4).astype(int)]
-    elif 0 < cover.max() <= 1:
-        note(f"{layers['canopy_cover'].path} is never above 1, so it is taken as a fraction")
-        cover *= 100
-    ground["cover"] = whole(cover, 100)
-    if "canopy_height" in layers:
-        metres = METRES[unit_of_trees(layers["canopy_height"], values["canopy_height"], options)]
-        ground["height"] = whole(values["canopy_height"] * metres, 150)
-    else:
-        note("there is no canopy height, so trees are taken to be 15 m tall")
-        ground["height"] = 15
+    return fuel, import_margins.boxes_of(margins & grown(burnable(fuel), 1))
 
 
 def read_landscape(options):
@@ -655,21 +107,21 @@ def read_landscape(options):
     supply_missing_crs(layers, options)
     grid = choose_grid(layers["fuel"])
     ground = np.zeros((grid.rows, grid.columns), GROUND)
-    ground["fuel"] = read_fuel(layers["fuel"], grid, options)
+    ground["fuel"], margin = read_fuel(layers["fuel"], grid, options)
     values = {key: layer.read(grid) for key, layer in layers.items() if key not in ("fuel", "elevation")}
     elevation, measured = np.zeros(ground.shape), np.full((2, *ground.shape), math.nan, "f4")
     if "elevation" in layers:
         elevation, measured = read_elevation(layers["elevation"], grid, burnable(ground["fuel"]), options)
     lay_terrain(ground, layers, values, measured, grid, options)
     lay_canopy(ground, layers, values, options)
-    return grid, ground, elevation
+    return grid, ground, elevation, margin
 
 
 def read_landscape_twice(options):
     """Several of GDAL's drivers give an empty block for a read that fails, and say nothing."""
 
-    def checksums(grid, ground, elevation):
-        return facts_of(grid), zlib.crc32(ground), zlib.crc32(np.ascontiguousarray(elevation))
+    def checksums(grid, ground, elevation, margin):
+        return facts_of(grid), margin, zlib.crc32(ground), zlib.crc32(np.ascontiguousarray(elevation))
 
     first = checksums(*read_landscape(options))
     landscape = read_landscape(options)
@@ -747,124 +199,14 @@ def pages_of(ground):
             yield page.tobytes()
 
 
-def file_on_disk(name):
-    """The archive that holds a raster such as /vsizip/land.zip/fuel.tif. Any other name is left as it is."""
-    inner, archived = re.subn(r"^(/vsi(zip|tar|gzip)/)+", "", name)
-    holders = [path for path in (Path(inner), *Path(inner).parents) if archived and path.is_file()]
-    return str(holders[0]) if holders else name
-
-
-def parts_of(dataset):
-    """GDAL's own list leaves out each source of a .vrt whose name is not a plain path, such as GPKG:file:table."""
-    parts, driver = dataset.GetFileList() or [], dataset.GetDriver().ShortName
-    if driver not in CACHED_FORMATS or (driver == "Zarr" and not os.path.isdir(dataset.GetDescription())):
-        return [NO_FILE]
-    if driver == "VRT":
-        for element in ElementTree.fromstring(dataset.GetMetadata("xml:VRT")[0]).iter():
-            if element.tag in ("SourceFilename", "SourceDataset"):
-                folder = os.path.dirname(dataset.GetDescription()) if element.get("relativeToVRT") == "1" else ""
-                parts.append(os.path.join(folder, element.text))
-            elif element.tag in ("GeoLocTransformer", "RPCTransformer"):
-                parts.append(NO_FILE)
-    return parts
-
-
-def bytes_at(name, offset, count):
-    """Fewer if the file ends first."""
-    if not (file := gdal.VSIFOpenL(name, "rb")):
-        return b""
-    try:
-        gdal.VSIFSeekL(file, offset, os.SEEK_SET)
-        return gdal.VSIFReadL(1, count, file) or b""
-    except RuntimeError:
-        return b""
-    finally:
-        gdal.VSIFCloseL(file)
-
-
-def holds_only_overviews(ige, dataset):
-    """Its header gives the sides of the first raster that it holds."""
-    sides = bytes_at(ige, 31, 8)
-    return len(sides) == 8 and 0 < math.prod(struct.unpack("<II", sides)) < dataset.RasterXSize * dataset.RasterYSize
-
-
-def require_whole(dataset):
-    """ENVI, classic netCDF and the .ige of an .img read as zeros beyond the end of the file, which must at least have
-    room for the pixels."""
-    driver, files, start = dataset.GetDriver().ShortName, dataset.GetFileList() or [""], 0
-    name, sides = files[0], (dataset.RasterXSize, dataset.RasterYSize)
-    spilt = [file for file in files if file.lower().endswith(".ige")]
-    if driver == "ENVI":
-        header = dataset.GetMetadata("ENVI")
-        start = int(re.match(r"\d*", header.get("header_offset", ""))[0] or 0)
-        name = f"/vsigzip/{name}" if header.get("file_compression") == "1" else name
-    elif driver == "HFA" and spilt and not holds_only_overviews(spilt[0], dataset):
-        blocks = dataset.GetRasterBand(1).GetBlockSize()
-        name, sides = spilt[0], [-(-side // block) * block for side, block in zip(sides, blocks)]
-    elif driver != "netCDF" or not dataset.RasterCount or bytes_at(name, 0, 3) != b"CDF":
-        return
-    band = dataset.GetRasterBand(1)
-    bits = int(band.GetMetadataItem("NBITS", "IMAGE_STRUCTURE") or gdal.GetDataTypeSize(band.DataType))
-    needed = start + math.prod(sides) * dataset.RasterCount * bits // 8
-    if not bytes_at(name, needed - 1, 1):
-        refuse("landscape", f"{name} is cut short of the {needed} bytes that its header describes; copy it again")
-
-
-def files_of_rasters(names):
-    """With their sidecars, and the rasters under mosaics. A name that is no file's prevents caching."""
-    seen, sidecars, pending = set(), set(), list(names)
-    while pending:
-        if (name := pending.pop()) in seen:
-            continue
-        seen.add(name)
-        # It may be a sidecar, or a part of a mosaic that is missing.
-        with suppress(RuntimeError):
-            dataset = gdal.Open(name)
-            # GDAL opens any file as ENVI if a header of its name lies beside it.
-            if name not in sidecars:
-                require_whole(dataset)
-            if dataset.GetDriver().ShortName != "VRT":
-                sidecars.update((dataset.GetFileList() or [])[1:])
-            pending += parts_of(dataset)
-    return set(map(file_on_disk, seen))
-
-
-def sources_of(options):
-    files = files_of_rasters(options[key] for key in ("file", *BAND_NAMES) if key in options)
-    if "ignitions" in options:
-        files.add(options["ignitions"])
-    if os.path.isfile(options.get("crs", "")):
-        files.add(options["crs"])
-    return sorted(files)
-
-
-def versions_of(sources):
-    files = [*sources, *(file for source in sources if os.path.isdir(source) for file in Path(source).rglob("*"))]
-    return {file: (os.stat(file).st_ino, os.stat(file).st_mtime_ns) for file in files if os.path.isfile(file)}
-
-
-def require_readable(files):
-    """A fault that lasts makes two readings agree. The largest files may be spared, as little of them may be needed."""
-    bytes_left = MOST_BYTES_TO_TRY
-    for name in sorted(files, key=os.path.getsize):
-        if (bytes_left := bytes_left - os.path.getsize(name)) < 0:
-            return
-        try:
-            with open(name, "rb") as file:
-                while file.read(1 << 24):
-                    pass
-        except OSError as error:
-            refuse("landscape", f"cannot read {name}: {error.strerror}")
-
-
 def records(options):
-    sources = sources_of(options)
+    sources, unreported = sources_of(options)
     versions = versions_of(sources)
     yield b"".join(os.fsencode(path) + b"\0" for path in sources)
     yield from contents(options)
     if versions_of(sources) != versions:
         refuse("landscape", "its files changed while they were being read; try again")
-    require_readable(versions)
+    require_readable(versions, versions_of(unreported))
 
 
 def contents(options):
@@ -873,11 +215,12 @@ def contents(options):
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
         yield from (json.dumps({"ignitions": read_ignitions(options, grid)}).encode(), b"")
         return
-    grid, ground, elevation = read_landscape_twice(options)
+    grid, ground, elevation, margin = read_landscape_twice(options)
     ignitions = read_ignitions(options, grid) if "ignitions" in options else []
     warn_of_barren_ignitions(ignitions, ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     facts = facts_of(grid) | overview_facts | {"ignitions": ignitions, "steepest": steepest_of(ground)}
+    facts |= {"margin": margin} if margin else {}
     yield from (json.dumps(facts).encode(), overview)
     yield from pages_of(ground)
 
