@@ -27,7 +27,7 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
-.PHONY: build package demo test test-build test-unit test-spec test-cluster test-faults-defaults test-known-issues test-planted test-slurm asan tsan fuzz format format-check lint bench-packages clean
+.PHONY: build package demo test test-build test-unit test-spec test-cluster test-known-issues test-planted test-slurm asan tsan fuzz format format-check lint bench-packages clean
 .NOTPARALLEL:
 
 build:
@@ -66,12 +66,14 @@ test-slurm: test-build
 test-cluster: test-build
 	$(PYTHON) -m pytest tests --ignore tests/spec --ignore tests/known_issues -n $(CLUSTERS)
 
-test-faults-defaults: test-build
-	TICKGRID_FAULT_DEFAULTS=1 $(PYTHON) -m pytest tests/faults -n $(IDLE_CLUSTERS)
-
 # Each of these shows a bug that is still open, and is expected to fail.
 test-known-issues: test-build
 	$(PYTHON) -m pytest tests/known_issues -n $(IDLE_CLUSTERS)
+
+# The fault tests in one of the configurations of tests/faults/README.md. `make test` runs only `restless`.
+test-faults-defaults: CLUSTERS = $(IDLE_CLUSTERS)
+test-faults-%: test-build
+	TICKGRID_FAULT_CONFIGURATION=$* $(PYTHON) -m pytest tests/faults -n $(CLUSTERS)
 
 tsan: export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
 asan tsan:

@@ -16,7 +16,7 @@ from pathlib import Path
 from statistics import median
 
 import measure
-from harness import figures
+from harness import figures, golden
 
 LIMITS = ["ceiling", "peer"]
 
@@ -30,7 +30,7 @@ def run_yardstick(command, period_ms, options):
         sys.exit(f"{command} exited with {process.returncode} after {len(ticks)} ticks")
     return {
         **figures.timing(ticks, period_ms),
-        "totals": measure.check_totals(ticks, *measure.expected_totals(options)),
+        "totals": golden.check(ticks, *measure.expected_totals(options)),
     }
 
 

@@ -1,11 +1,14 @@
 #!/usr/bin/python3
-"""Plots tick time and balance over runs that measure.py wrote with --out. `make bench-packages` installs its needs.
+"""Plots tick time and balance over runs. `make bench-packages` installs its needs.
+
+A run is a file that measure.py wrote with --out, or the .json.gz that the timing client of a series wrote.
 
 The plotted points are kept beside the picture, as a .csv. Give that in place of the runs to draw them again.
 """
 
 import argparse
 import csv
+import gzip
 import json
 from collections import defaultdict
 from pathlib import Path
@@ -30,13 +33,23 @@ def values_of(tick):
     return tick["totals"]["cells"] / 1e6, tick["gap_ms"], busy_ms["max"], busy_ms["max"] / busy_ms["mean"]
 
 
+def ticks_in(path):
+    """All but the first, each with the gap before it."""
+    with (gzip.open if path.endswith(".gz") else open)(path) as file:
+        ticks = json.load(file)["ticks"]
+    if "gap_ms" in ticks[-1]:
+        return ticks[1:]
+    return [{**tick, "gap_ms": 1000 * (tick["at_s"] - before["at_s"])} for before, tick in zip(ticks, ticks[1:])]
+
+
 def points_of(run, worst_of):
     label, _, path = run.rpartition("=")
     if path.endswith(".csv"):
         yield from csv.DictReader(Path(path).read_text().splitlines())
         return
-    ticks = json.loads(Path(path).read_text())["ticks"][1:]
-    ticks = [tick for tick in ticks if tick["tick"] > LAST_STARTUP_TICK and tick.get("busy_ms", {}).get("mean")]
+    ticks = [
+        tick for tick in ticks_in(path) if tick["tick"] > LAST_STARTUP_TICK and tick.get("busy_ms", {}).get("mean")
+    ]
     for first in range(0, len(ticks), worst_of):
         group = ticks[first : first + worst_of]
         worst = (round(max(values), 2) for values in zip(*map(values_of, group)))

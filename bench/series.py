@@ -43,8 +43,8 @@ def parse(words):
     # machine or the cause of a late tick. They have no journal entry.
     add("--each-machine", action="store_true", help="add a table of every run's machines")
     add("--late", action="store_true", help="explain every gap over 200 ms")
-    add("--notes", nargs="+", default=[], metavar="EVENT", help="add the sums of these counters of all processes")
-    add("--fault-at", type=float, nargs="+", default=[], metavar="UNIX_TIME", help="when faults were imposed")
+    add("--log-events", nargs="+", default=[], metavar="EVENT", help="add the sums of these counters of all processes")
+    add("--fault-at", type=float, nargs="+", default=[], metavar="UNIX_TIME", help="when faults came from outside")
     add("--json", type=Path, metavar="FILE", help="also write all the figures here")
     return parser.parse_args(words)
 

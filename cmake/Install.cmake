@@ -11,7 +11,8 @@ endif()
 # The runtime comes with the libraries that it was built against, so a model's author needs only a compiler.
 set(runtime lib/tickgrid)
 install(DIRECTORY include/tickgrid TYPE INCLUDE)
-install(TARGETS tickgrid_base tickgrid_grid tickgrid_partition tickgrid_protocol tickgrid_runtime tickgrid_io tickgrid_cli
+install(TARGETS tickgrid_base tickgrid_grid tickgrid_partition tickgrid_protocol tickgrid_runtime
+  tickgrid_supervisor tickgrid_etcd tickgrid_host tickgrid_http tickgrid_cli
         ARCHIVE DESTINATION ${runtime})
 install(FILES $<TARGET_FILE:Boost::json> $<TARGET_FILE:Boost::url> $<TARGET_FILE:Boost::container>
               $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${LZ4} ${MSGPUCK}
@@ -30,13 +31,7 @@ install(FILES deploy/debian/sysusers.conf DESTINATION lib/sysusers.d RENAME tick
 install(DIRECTORY scenarios examples deploy/slurm deploy/prometheus deploy/grafana
         DESTINATION share/tickgrid USE_SOURCE_PERMISSIONS)
 install(DIRECTORY docs/ TYPE DOC)
-foreach(package IN ITEMS etcd-server libboost1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev
-                         libhowardhinnant-date-dev liblz4-dev libstb-dev libtomlplusplus-dev libxxhash-dev)
-  if(EXISTS /usr/share/doc/${package}/copyright)
-    file(REAL_PATH /usr/share/doc/${package}/copyright licence)
-    install(FILES ${licence} DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences RENAME ${package})
-  endif()
-endforeach()
+include(${CMAKE_CURRENT_LIST_DIR}/Licences.cmake)
 
 set(CPACK_GENERATOR DEB TGZ)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)

@@ -61,3 +61,21 @@ Two things that break no promise:
   fit or to spread the grid. It asked for one more worker, and then for another.
 - Raising the wire version to 2 had silently weakened `test_garbage_at_every_port`, whose false hellos said 1. It now also uses the version
   that the listener gives.
+
+## The whole suite with default options
+
+Spares became the default above eight workers, but the trials of etcd, stores, intruders, memory and processes had two to six workers
+and `--use-all-workers`. The suite now has named configurations, and [docs/audit.md](../docs/audit.md#default-options) has the results.
+
+| choice | options | why |
+| --- | --- | --- |
+| Where the further workers go | on further machines; or on the same machines | The same machines. A machine that comes back is a spare, so with further machines a trial's second fault at one machine would often hit nothing that matters. Nine workers on three machines leave one spare, so each machine has at least two in use |
+| How tiles come to move | only by the balancer; by a client that keeps asking; or by a request before each fault | A request before each fault. Short trials saw as few as one move in all, so the balancer alone is not enough. A client that keeps asking could revive a run that is stuck, and hide the defect |
+| How the configuration is chosen | a parameter of every test; or an environment variable | The variable, as for the seeds. Each fault waits for a checkpoint or two, which now come every 5 s, so the run takes 19 minutes with `-n 5`. That does not fit in `make test`, and `.ci/run` has a stage for it |
+| How the memory trials stay short of memory | a lower limit; or a larger fire | A larger fire, so that the limit is the same. It has three times the area, which is as much as one answer can hold. Ten workers were then told that 12 were needed, and nine that 11 were |
+
+We had guessed that the eight workers in use would be those with the lowest ids, which would have left whole machines idle. They are
+spread over the machines.
+
+The same change closed two gaps in the trials with spares. The slow machine's trial now demands that the cap and the takeover cost no
+rollback. The two trials of cut paths still kill the leader and let it start again, and now also keep it down until the standby leads.

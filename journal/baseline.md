@@ -2,7 +2,7 @@
 
 Commit **3d33922** is the first version that did the main job from start to finish on a cluster of processes. Its default
 cutover is `pause`. It is no straw man: the balancer and TLS were already there, so the gains below leave out what balancing
-itself is worth (`--balance off` shows that, in [docs/performance.md](../docs/performance.md)).
+itself is worth (`--balance off` shows that, in [earlier-runs.md](earlier-runs.md)).
 
 It was measured afterwards, with 24 workers on 32 AMD EPYC cores, checkpoints on and every tick right. **One run each.**
 

@@ -21,4 +21,5 @@ So the import lists the margins' plots that touch fuel (713 boxes in Worcester, 
 as well. It need not pause a live run, since arrival times show which had burnt by its tick.
 
 **What is left.** Codes 1 to 13 of another country than Canada cannot be told from Anderson's. Nor can gentle hills in feet, with no slopes beside them, from steeper ones in metres,
-nor trees in feet from short ones in decimetres. A run that was imported before margins were listed knows only the landscape's sides.
+nor trees in feet from short ones in decimetres. A run that was imported before margins were listed at first said `cut_off=no` at a margin. It now takes
+its margins from the backdrop, so it may say that it reached one a few plots early, and knows no gap that is hidden from the sides.

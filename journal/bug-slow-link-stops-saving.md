@@ -37,3 +37,4 @@ Two machines with links of 30 kB/s or less [still took turns](bug-hopeless-links
 **Culprits that are found late.** They were given 10 s to hand over even if the saving's deadline had long passed. `FarTooSlowLink.IsDroppedBesideAnother` showed it,
 with 61 s against its 60, once the stores' new messages had changed its seed's story. Over 60 seeds, 8 took over 60 s at 897f3e2 (at worst 96 s), and 7 with those messages (76 s).
 The 10 s now begin no later than the deadline, and 2 seeds are left, at 65 s. We have not traced those.
+We measured that with the rule applied to every rollback. That undid the growing patience for a fault that follows the tiles (four rollbacks where three are allowed), so it applies only to the first.

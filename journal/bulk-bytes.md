@@ -41,20 +41,77 @@ the others. After a stall of one second, the last column took 2.3 s: the stall, 
 
 ## When uploads may go
 
+**The problem.** Uploads got the time between ticks, and any time once they were overdue, but always within the window. Ticks that fill a link keep its queue long, so
+the window stayed at its least size. With `storm-120m` on 24 workers behind 200 Mbit/s links, nothing was saved after tick 380 of 900. Unpaced runs had a rule of their own
+that kept the windows open. And on 80 real machines, whose links had room, the saved tick was 17 to 21 s old, all of which a rollback replays.
 Three rules used to decide this: a share of each period, an override that opened the windows while the run was behind, and the withdrawal of a
 checkpoint while a slow machine was emptied. The override turned one delay into growing lag. One rule is left (`TickLoop::may_upload`). Uploads get the time
 between ticks. Once a checkpoint is overdue they may go at any time, except while their machine is emptied for a slow link. The window always applies in a paced run, but
 [it opens as the checkpoint grows later](bug-full-links-starve-the-saving.md).
 
-`storm-120m` on 24 workers behind 200 Mbit/s links, to tick 450, had 44 to 62 late gaps at c836766. With this rule and the new relays it had 0 and 1. We did not need
-a cost for link time in the balancer, which had been the other candidate, and which we suspected of doing harm on real machines.
+| option | result |
+| --- | --- |
+| open the windows while a run is behind, as c836766 did | One delay became growing lag: 44 to 62 late gaps to tick 450, and 11 s behind. |
+| a queueing target of 20 ms, a least window of 1 MB, or an earlier deadline | On the 80 machines the saved tick was 23, 21 and 25 s old, so none of them helped. |
+| upload at once in a paced run | A save at the peak of `valleys-120m` took 2 to 2.8 s instead of 4. But it about doubles the bytes in each tick on real machines, where the network's tunnel uses the workers' cores, and it seemed to break a simulated test of a capped link. |
+| give the quorum to whichever stores are quickest | It needs a rank for every copy at every moment, and two remote stores can take a chunk that a local store should have had. |
+| **one throttle: the quorum first, and a deadline** | See below. |
 
-On 80 real machines at 2 billion cells the saved tick still grows 21 to 26 s old, where we want 20. Neither a queueing target of 20 ms (23 s), nor a least window of 1 MB
-(21 s), nor an earlier deadline (25 s) changed that much. The fullest worker has about 340 MB, and sends two copies beside 100 MB/s of frames, so we think that its link is the limit.
-Sending one remote copy first, and leaving the other to repair, is the next thing to try.
+`UploadThrottle` has three rules, for paced and unpaced runs alike.
+
+1. The two copies that make a quorum are spread over the first half of the upload's time, and the third copies over the second half. A copy on the worker's own machine is always among
+   the first two, so the network carries one copy in each half, at the same rate as before, and the tick is saved in half the time. The two other stores take turns to be last.
+2. Uploads fill their windows between ticks. A chunk that has no quorum when the time is up may use the steps too, since the busiest worker has little idle time.
+3. Each store is guaranteed the steady rate that would complete the quorum by a deadline, whatever its window. In a paced run the deadline is 25 s after the quorum's last turn, and in an unpaced run it is that turn itself.
+   A worker that is being drained drops its deadline, because the hand-over needs its link and the checkpoint is ordered again once it has left.
+
+The price of the first rule is that a saved tick has only two copies for some seconds. The checkpoint before it is kept until the third copies exist. A store whose copies are late
+fetches them itself, but not while uploads of that checkpoint are still arriving.
+
+**What went wrong.**
+
+- Third copies could use the steps too at first. A machine whose link had just been capped then sent them with the windows of its fast link. That lengthened the ticks, and made its link
+  look three times slower than it was, so its tiles left in slices that were too small. In the simulator the last late tick came 15.1 s after the cap, against a limit of 15 s. It now comes after about 12.5 s.
+- The copies that this machine could not send were repaired, and half of those repairs read from its own store. The leader now tells the stores which of them are in quarantine. That gained 0.6 s.
+- We had written that the balancer needed no cost for link time. With the throttle alone, none of three runs of `storm-120m` behind 200 Mbit/s links finished its 90 s within 150 s, and none of three without
+  the throttle finished within 120 s. We kept no logs of them, and did not find the cause. With three more changes all six runs finished within 120 s. We did not time those changes apart.
+  A shipment that waits behind messages no longer halves its link's budget.
+  The part of the median round trip that the steps do not explain is added to the tiles' costs. And a link is called slow only if it takes three times as long as the median for each byte, where it was twice.
+
+[performance.md](../docs/performance.md#one-machine) has the result: saving goes on, but the late gaps and the lag miss their targets. On 300 one-core machines the throttle made the saved tick younger, 10.2 s against 12.8, in one run of each.
 
 A window of a single part used to shrink on every slow round trip, so jitter alone kept it at its least size, and a repair in the simulator missed its deadline. It now shrinks
 only if the last eight trips were all slow.
+
+## Repairs have a least rate
+
+In seed 1924 the last checkpoint's missing copies took over a minute. Answers to queries, which have no window, kept 1 to 2 s of queue on two links of 100 Mbit/s.
+A window shrinks whoever has filled the queue, so each repair moved 16 KiB in a round trip, which is about 10 KB a second. The stores also took each other for silent, and one
+repaired the older checkpoint first. We suspected those two, but they were symptoms.
+
+| change, on that seed at f9dfb13 | from the last save until all copies exist |
+| --- | --- |
+| none | it fails |
+| a timeout of 10 s, so that no fetch changes its source | it fails, with either order of the checkpoints |
+| the newest checkpoint first | 29 s |
+| a window of at least 128, 256, 512 or 1,024 KB for each second of waiting, for each source | 44, 75, 56 and 17 s. The last would overfill a link of 1 MB/s |
+| **a request for at least 64 KiB every 100 ms, for all sources together** | 12 s |
+
+Each change makes the seed run differently, so these figures are rough. `repair_rate_test.cpp` isolates the effect: behind a queue of 0.2 or 1.5 s, 4 MB took 49 and 99 s,
+and now takes 6 and 10 s. On an idle link nothing changes. One such part takes 5 ms at 100 Mbit/s, which is within the window's target.
+
+## How much code there is
+
+We wanted the code that decides who may use a link and who gets load to be shorter than at c836766, and it is longer. An earlier count gave 2,931 lines for c836766 and about 3,100 for 038d566, but did
+not record its files. This one counts the sources and headers in `src/protocol` for relays, resend requests, warm links, the link meter, probe and budgets, the health monitor, quarantine, spares, the bulk
+window, upload timing, the throttle, the uploader and the checkpoint writer.
+
+| | c836766 | 038d566 | with the throttle |
+| --- | --- | --- | --- |
+| those files | 1,764 | 1,955 | 2,188 |
+| `src/partition`, which now has forwarding too | 3,028 | 3,268 | 3,452 |
+
+The newest figure leaves out about 60 lines of timeouts that have moved to `timing.hpp`. The throttle replaced three special cases, but it also does what they did not, and we found nothing else that could go.
 
 ## Not measured here
 

@@ -23,7 +23,7 @@ memory. And "start again whatever dies" does exactly that.
 
 ## What is done
 
-Before each start (`src/io/process/etcd_job.cpp`):
+Before each start (`src/etcd/member_service.cpp`):
 
 | | then |
 | --- | --- |
@@ -41,12 +41,12 @@ own. The data is set aside by one rename, and only after its vote is gone.
 says anything else is not the disk that the member was running on. `node` remembers it in shared memory, which outlives
 the process but not a reboot, and is in no backup. A snapshot may hold it, so [the members remember each other](bug-restored-machine-halts.md) too.
 
-**Comparing** (`etcd_standing.cpp`). Each supervisor tells the others, at a port of its own, the term and index of the last
+**Comparing** (`standing.cpp`). Each supervisor tells the others, at a port of its own, the term and index of the last
 entry in its member's log. It reads them from etcd's files, since a member without a quorum answers nothing. Those with the
 longest log start. Of those behind, one starts (two of five), counting any that is running already. So every quorum has a
 longest log in it, and Raft elects that. Whoever is left follows once they have a quorum. No clock is involved.
 
-**Damaged logs** (`etcd_wal.cpp`). At first we read the log without its checksums. One flipped bit in a term made that log seem the
+**Damaged logs** (`wal.cpp`). At first we read the log without its checksums. One flipped bit in a term made that log seem the
 longest. Its etcd could not start, a sound member stayed out because it was behind, and the run never resumed.
 
 | option | leaves |

@@ -57,7 +57,7 @@ against 20.0 and 20.5, and about half the packets for each tick.
 
 ## What it did not mend
 
-Every size got faster, so the share that remains at 400 hardly moved ([performance.md](../docs/performance.md)). The mean worker is busy
+Every size got faster, so the share that remains at 400 hardly moved ([earlier-runs.md](earlier-runs.md)). The mean worker is busy
 18 ms at every size. The busiest is busy 29 ms of 40 workers, and 38 of 400: it is the worst of ten times as many
 draws. Its time changes from tick to tick, so no balancer can answer it. Workers of one machine that took tiles from each
 other within a tick could.

@@ -88,3 +88,14 @@ foresees, or a saved tick that does not fit, still asks for only a tenth more th
 
 **A wrong guess.** We took the second round of overflows to come from the inbox's index, which is set aside on each worker and does not
 move with the ranges. Weighing it as load changed neither the advice nor the overflows, so we took that out again.
+
+## Saving what has run before halting
+
+After an overflow the leader replays up to the tick before it, saves that, and only then asks for workers. The fault trial of a full cluster twice
+halted without that replay, with two and three published ticks unsaved. Both times the leader estimated that the saved tick no longer fitted.
+
+We first blamed the count of failed attempts, which lowers the capacities and had counted a replay that overflowed at an earlier tick. That was a
+bug, but the next run failed with a count of zero. A worker that overflows learns that its tiles send more messages, and offers less capacity, although
+the earlier ticks sent fewer. Now the replay starts whatever the estimate says, if the workers that have just run those ticks are all still there.
+That alone saved tick 22 of 32 in transcript 25, because the forecast then halted the replay. So no forecast halts such a replay either.
+The worst that can happen is an overflow at an earlier tick, which moves the target back.

@@ -1,7 +1,7 @@
 # Flat out on one machine
 
 **The problem.** Unpaced on 24 workers, we took 1.56, 1.49 and 1.84 times the limit on valleys-120m, flash-100m and light-120m,
-and the MPI peer finished first even when it saved. [docs/performance.md](../docs/performance.md) has the figures after all that follows.
+and the MPI peer finished first even when it saved. [earlier-runs.md](earlier-runs.md) has the figures after all that follows.
 
 **How we looked.** Each worker logged when it began and finished each tick, and we followed the one that finished last. The
 machines are 32 virtual AMD cores, on which `ceiling` itself takes from 12.8 to 16.6 s over valleys-120m from one minute to the next.

@@ -51,4 +51,4 @@ limit. The leader now [finds such a machine and relieves it](slow-machines.md).
 
 On those 50 machines, 40 workers each with 108 neighbours made 87 ticks in two minutes, and we stopped the run. The tunnels
 were full of frames and pleas, and the leader used half a core. That measured the network, not the control plane, so the run in
-[performance.md](../docs/performance.md) has embers that fly less far.
+[earlier-runs.md](earlier-runs.md) has embers that fly less far.

@@ -1,5 +1,52 @@
 # Starting a new generation
 
+## Where a rollback's time goes
+
+**The problem.** A worker that was killed at the peak of `valleys-120m` stopped new ticks for 3.6 s, and we want 2 s. The logs of a run on 24 workers gave these parts.
+
+| part | time | why |
+| --- | --- | --- |
+| noticing the death | 0.03 s | The supervisor starts a successor, whose first heartbeat proves that its predecessor is dead. A destroyed machine takes 2.5 s of silence. |
+| waiting for the workers, and cutting the table | 0.13 to 0.27 s | The leader waited 100 ms after any arrival, and for each worker's next periodic heartbeat. |
+| loading 1 GB | 0.45 to 0.5 s | The disk. Reading as many files with no runtime took 0.46 to 0.48 s, and 0.13 to 0.25 s from the page cache. |
+| the replay | 40 to 90 ticks, of 20 to 45 ms each, depending on the machine | The saved tick is as old as the time that its save took, plus up to one interval. A save took 3.9 s because it was spread over that time. |
+| a checkpoint in the middle of the replay | 0.35 s in one trace | One was ordered 2.5 s after every restart. |
+
+So the number of ticks to replay matters most. A replayed tick takes about 1 ms more than its busiest worker's step, which leaves nothing to gain in sealing or publishing.
+
+**What we changed.**
+
+- [The copies that make a quorum leave first](bulk-bytes.md#when-uploads-may-go), so a save takes 2.0 s at the peak instead of 3.9 s. We have not measured this on separate machines.
+- No periodic checkpoint begins during the first attempt at a replay. If that attempt loses a worker too, the next one saves on its way, so faults that recur cannot keep the run from saving.
+  The count of failed attempts is in the log already, so this needs no new state and outlives a leader.
+- The leader asks for heartbeats when a generation ends, and does not wait for further arrivals once each dead worker has a successor. This saves up to 0.25 s where heartbeats are out of phase.
+  Under `up` they are nearly in phase, and the benchmark shows no gain from it.
+- A load order names the stores that the leader does not hear. A destroyed machine takes its store with it, and every worker that chose that store for a chunk waited a second for it.
+- A worker keeps its imported pages. After a rollback all workers used to fetch the whole burning landscape again from the coordinators.
+
+The last two do not show on one machine with `hotspot`. They have tests, but no figures.
+
+**The result** is in [performance.md](../docs/performance.md#a-rollback-with-one-replica). With 4 workers of 6 threads, the median gap just before a save fell from 3.77 to 2.89 s, and midway
+between two saves from 2.94 to 2.09 s. Nearly all of that is due to the quicker save. **The target is missed.** On that machine the 50 ticks of one interval take 1.7 to 2.4 s
+to step, so no rollback of the whole grid can meet it at the worst moment. Another machine of the same size stepped them in 1.0 s.
+
+| option that we did not take | gain | judgement |
+| --- | --- | --- |
+| take a closed connection for a death | 0.03 s | Connections also break between living processes, and that must cause no rollback. |
+| a worker keeps the chunks of its last checkpoint until the next snapshot | about 0.35 s, estimated | It gains nothing while a save is under way, which includes the worst moment and nearly all moments at full size. That memory is also what lets a fire grow suddenly without touching new pages. |
+| it keeps them until the next save is complete | the same, at all moments | That is a third copy of the state, and workers should stay within 2.5 times the state. |
+| stores read with `O_DIRECT` | none | It took 0.5 to 0.64 s. |
+| dial a successor at once, rather than up to 100 ms after the last refusal | up to 0.07 s | It is too little for a new rule in the links. |
+| skip the digests of replayed ticks | not measured | They are what proves that a replay equals its original. |
+| upload a whole checkpoint at once | none: 2.84 s just before a save, and 2.46 s midway | The three copies take this disk 2 to 2.8 s, and the burst would delay frames on real machines. |
+| replay only the lost ranges, from the senders' logs, on all workers | most of the replay | This is the only way that we see to well under 2 s. It needs the most new protocol, and two replicas already serve those who cannot wait. |
+
+**Wrong guesses.** We expected the first touch of memory to slow the load, but survivors reuse the pages of the tiles that they drop. We also expected the lookahead to be replayed before
+new ticks count. The stream sends a tick as soon as it is higher than any that it has sent, and only queries wait for the old horizon.
+
+**A start from cold, checked on real processes.** Five nodes ran `valleys-8m` paced, all were killed, and four were started again. The first replayed tick came after 2.7 s, which is the time that it takes
+to know that the fifth worker is dead, and 164 ticks were then replayed in 0.6 s. When all workers return, as under `up`, the first tick comes after 0.6 to 1.2 s with 400 MB to load.
+
 ## A replay is never paced
 
 **The problem.** Only the processes remember when ticks are due. After all of them had crashed, the new leader began a new

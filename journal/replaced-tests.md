@@ -34,7 +34,7 @@ that publishes nothing and leaves the stores' chunks alone.
 | Once etcd has gone back, no store's disk is harmed, and stores may remove what the shortened log lists. | Sound. The witnesses are then the only evidence, and the removals were ordered by the true log. |
 | No more than a minority of the stores is destroyed. | Sound: the brief asks for a halt without a quorum, and the simulator demanded progress. |
 | A store and a whole checkpoint are never both destroyed. | Sound. Waiting for a store that may have the last copy is right. |
-| A folder is synced when a store starts. | Sound: `src/io/disk/folder.cpp` does so. |
+| A folder is synced when a store starts. | Sound: `src/runtime/disk/folder.cpp` does so. |
 | An archive's last copy is spared only among the stores that the log names. | Sound. The checker had the mirror of that mistake, counting copies on any store towards a quorum; it now counts the named ones. |
 | Scarce memory went from 0.4-4 MiB to 0.3-1.5, grids grew, clocks may be suspended, and a worker may be stopped before the first tick. | All stricter. |
 
@@ -244,6 +244,101 @@ The reader wrote none of these changes. The verdicts come from reading the tests
 | The trial that destroys every copy of a chunk. | Restored. It waives only `saved_ticks_are_never_lost`, and the new check has a test that shows it failing. |
 | `AWorkerThatNeverWaits...` | Restored. It asserts that the worker has no time to spare, that it never calls its stores silent, and that a tick is saved. |
 | The one-thread worker's share. | **Still narrower**, as the previous section says. |
+
+## A second reader, on the changes that came with the replicas
+
+The reader wrote none of the changes from b246a04 to f9dfb13, nor 996ffc8. The restored checks were run; the fault suite and the planted bugs were only read.
+
+| the simulator | verdict |
+| --- | --- |
+| `on-time` excuses a new generation in which the workers are paired anew. | **The gap is documented, but the excuse lasted for the rest of the run**, on the leader's word alone. It now covers one gap, and only if a shard was unprotected. It cannot be tied to a drain: in seed 66 a worker that joins causes a gap of 210 ms. |
+| `progress` counts repairs after the last tick, since a seed failed. | **The original was wrong**, because a link of 1 MB/s with 10% loss cannot copy a large checkpoint in 60 s. But any repair extended the time for anything that was owed. Repairs now count only while a link is impaired and nothing but a copy is owed. |
+| `late-worker` allows frames out of order, notices of finished ticks, and requests for frames. | **Needed for two replicas, but looser than need be.** One replica has the original rules again. A frame over 32 ticks old could be repeated without limit, and requests could come twice as often as was stated. Neither can now. |
+| `takeover_test.cpp` times the start of a step, and not the first frame. | **The original was wrong only for two replicas**, whose first frames are up to 143 ms apart even if the leader only stalls briefly. The bound of 125 ms on frames is back for one replica, and two get 200 ms. The bound on steps stays. |
+| `LargeCluster.OneStalledLinkDoesNotChangeTheLeader` gave way to a test that stalls an aggregator's link. | **Deleted without need, and restored.** Workers still have paths to the leader. |
+| An answer may be of a tick that only a gateway has published. | Sound, since gateways now publish. Their records get the leader's checks too. `on-time` still times only the leader's. |
+| Half of the seeds have two replicas. A barred worker cannot reach its aggregator either. | Sound. But each mode now gets about 1,000 seeds, where one had 2,000. |
+| The planted `hasty-death`, `doubled-frame`, `no-resend` and others are moved. | Sound. Each is the same mistake in the new code, and names the same checker. |
+| `DoNotDelayTheNoticeOfADeath` may roll back. | Sound. It freezes the only replica of a shard, and still demands that this death alone ends a generation. No seed gets the excuse. |
+
+| other tests | verdict |
+| --- | --- |
+| The tree may be three deep from 601 shards, not from 2,001. | The fan-out of 24 requires it. But the bound was computed from the constant under test, and the sizes missed the new boundaries. **Both are now literal.** |
+| The gateway's `Stage` commits the restart and the first seal separately. | Sound. A gateway that starts among sealed ticks must now wait for them, which the planted `new-gateway-answers-early` covers. |
+| Transcript 05 | Stricter. The tick must be published without a leader, and must not be repeated by the next. |
+| Transcripts 13, 16, 17 and 18; 01, 02, 04, 08, 11 and 19 | Sound. The longer lookahead moves some ticks, and gateways get reports and publish sooner. No command or expectation changed. |
+| `visit.cjs` and `failover.cjs` | The originals were wrong on a busy machine, and the checks of toasts are stricter. But nothing showed any more that the banner ever hides, or that a cell's card can be clicked. **Both are restored** in `visit.cjs`. |
+| The fault suite's configurations | As strict in `restless`, where every scaled limit has its old value. Two trials of cut paths and one of a slow machine are stricter. `defaults` runs every trial with spares, and demands that there are some. Its only recorded run is of b246a04, before the replicas. |
+| The renamings, `etcd_damage_test.cpp`, the spin tests, the series' faults and the count of Prometheus's targets | They follow new names, interfaces and defaults, with the same bounds. |
+
+**Seed 1924 failed `progress` at f9dfb13**, with or without these changes. No machine is slow in it. The last checkpoint takes 23 s to save, and its missing
+copies take another 59 s: stores call each other silent and change sources, and the lagging one fetches the previous checkpoint first.
+The cause was a starved window, which [is fixed](bulk-bytes.md#repairs-have-a-least-rate).
+
+
+## The memory trial, and the trial of bad memory
+
+Both were judged from the documents and from runs of 3a091cd, without the code.
+
+**`test_a_full_cluster_saves_halts_and_goes_on_when_workers_join` was wrong in `defaults`.** It demanded a halt, but its 3.99 million cells are about what ten
+workers of 64 MiB can hold. Of three runs, two spread the grid and went on, and one halted at the fire's full size. No answer was wrong. In the run where it was read, the
+largest `VmHWM` was 45.4 MiB. Nothing promises a halt for a grid that fits.
+
+The fire cannot grow, since the whole map must fit in one answer, and every cell already throws an ember. A limit of 44 MiB is refused by `init`. So the replacement
+gives each worker 48 MiB, which halves its room beside the fixed 32. It may ask for twice as many workers, which is the same room in all. The other assertions are unchanged.
+Exactly as many workers join as the halt asks for, because a surplus would not show that this number is enough.
+
+| configuration | the fire, in million cells | first halt at | workers at first | at the end | the most that it may ask for | slices | pause |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `restless` | 1.34 | 0.52 | 2 | 11 and 13 | 24 | passed | passed |
+| `defaults` | 3.99 | 2.42 | 10 | 25 and 21 | 72 | passed | passed |
+| `replicas` | 3.99 | 0.93 and 1.01 | 4 | 24 | 72 | **failed** | passed |
+
+The failure is the system's, and the run was not repeated: the halted run never saved its last two ticks. It is R5 in [the audit](../docs/audit.md#findings).
+
+The reader of `test_fault_bad_memory.py` had not written it.
+
+| `test_fault_bad_memory.py` | verdict |
+| --- | --- |
+| It excuses windows of the tick before the alarm's first. | Sound. promises.md allows that, and the trial excuses only those that came after the flip and were asked for before the restart. The alarm's range, which had no bound, must now end at or below `runnable_tick`. |
+| It excuses the alarm within the old generation. | **Wider than need be.** It dropped the whole status, in any state, so a run that went on under its alarm would have passed that check. Now only the alarm is excused: in the halt, or after the restart while the run is `starting` and has no tick. No document mentions the latter. |
+| It compared `recorded_tick` with the saved tick. | The status has lost that field, so the trial could not pass. It now demands that, after the restart, the last record that the gateways give from the old generation is that of the saved tick. The reader made this change, and another checked it (below). |
+
+## Changed with the upload throttle
+
+The next section has the second reader's verdicts.
+
+| test | change |
+| --- | --- |
+| `KeepsAWindowOpenOnlyForAStoreThatAnswers` | The windows are now held open by a deadline that has passed, since the call that opened them is gone. A silent store still gets a single part. |
+| `WarmLinks.*`, after one of them had failed | The first tick's frames were always allowed to wait for a dial, and the fixture took those to be the frames before the first publication. Three markers of tick 0 left after it, which forwarding allows. They are now known by their tick. |
+| `DoNotDelayTheNoticeOfADeath`, after it had failed | It freezes a worker for good, and now tells the checker that a rollback is expected. It had passed only because it ended before the rollback was logged. |
+| `late-worker` | **Stricter**, as the reader above asked. It allows one ping in ten seconds, and a stalled link excuses only the reports through the tick in which it stalled. |
+| Copies of a report | A new test demands that they become rarer, as those of frames do. They still do not stop after three, because a path can stay cut. |
+| The wait of a slow link | **Restored** by `TheWaitDoublesForASlowLinkToo`. |
+| The two tests of silent paths in `links_test.cpp` | **Stricter.** They skip only if the kernel answers `EPERM`. |
+
+## A second reader, on c1b1061 and all that changed from bbd8b7d to d63772e
+
+The reader wrote none of these changes. The restored checks were run; the fault trials and the planted bugs were only read.
+
+| the simulator and the unit tests | verdict |
+| --- | --- |
+| Checkers and transcripts test a halt's kind, and not its text. | Sound, and mostly stricter: any reason that mentioned memory or a store used to do. An alarm must still be about the lost log, and transcripts 15 and 17 still demand the count of five. |
+| `late-worker` allows a notice for each hop. | **Needed, but wider than need be.** It allowed the second notice in runs that cannot forward. Those have the original rule again. |
+| `WarmLinks` knows the first tick's frames by their tick. | Sound. The stated exemption was always the first tick, and every later marker is checked as before. It does grow by the second hop of tick 0, which can now wait for a dial after the pace has started. |
+| `KeepsAWindowOpenOnlyForAStoreThatAnswers` uses a deadline, and then a broken link in place of silence. | The original demanded a resend that is now wrong. But **strictness was lost, and is restored**: nothing showed any more that a silent store gets no further overdue bytes. `SendsNoMoreOverdueBytesToASilentStoreUntilItAnswers` does. |
+| `APartIsNotStoredOnTheMachinesOfBothReplicas` gave way to `AreNeverTheQuorumOfAnyChunk...`. | Stricter: it covers every pair and every chunk, at six sizes. Like the original, it now also demands that something was uploaded. Neither looked at zones, which hid [a defect](replicas.md). |
+| *Narrow four allowances* | Stricter. A stall excuses the report of the tick being stepped as well, which queues on the same link, but no longer an arbitrarily later one. |
+| `DoNotDelayTheNoticeOfADeath` | Sound, as found above. |
+| `LinkBudgetsTest` gives a busy time and a round trip, the uploader's tests name a phase, and a planted edit follows `cover`. | They follow new interfaces, with the same expectations. |
+
+| the fault trials and the cluster tests | verdict |
+| --- | --- |
+| The full cluster's workers have 48 MiB, and it may ask for twice as many. | Sound. Nothing promises a halt for a grid that fits. The room beside the fixed 32 MiB is halved, so the bound on all the room is the same, and the peak is held to the lower limit. |
+| The trial of bad memory reads the history back, in place of `recorded_tick`. | Sound. The field is gone. Every gateway's stream is read from tick 0 after the restart, and no record read then is excused, so a tick in doubt that had been logged would show. |
+| The trials gain a configuration with two replicas. | With one replica, the faults and the excuses are the same. `kill_shard` keeps the rollbacks that a trial needs. Only with two may a capped machine be blamed for lag, or a hung replica be dropped without being named. |
+| The refusal of `--ticks` says "may already have published". | It follows the new bound, which a new test checks from both sides. |
 
 ## The tests that the fixes of answers and stalls changed
 

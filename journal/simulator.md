@@ -132,3 +132,28 @@ With those mended, the same seeds all passed at 5f3a34d. How many of them reache
 | `fetch_redirected` | 11,757 | `frames_resent` | 47,231 | `leading` | 100,000 |
 | `log_in_doubt` | 13,100 | `slow_tick` | 52,956 |  |  |
 | `out_of_touch` | 14,073 | `loaded` | 54,393 |  |  |
+
+## The last save behind a capped link
+
+Seeds 320439 and 326545 failed `progress` at f0c058d. In both, workers had a link of 1 MB/s for good, on which a part of 256 KiB took about 2 s.
+
+- **The uploader resent parts that were only queued.** After 1.5 s without an answer it rewound, and the duplicates delayed the next answer in turn. A link
+  loses nothing unless it breaks, so the uploader now only asks again, with an empty part. The event `upload_resent` became `upload_probed`.
+- **A store discarded a chunk that its sender had interrupted** for another with an earlier turn. It now keeps the chunk while any part of that
+  worker's checkpoint arrives.
+
+Seed 326545 passes with these two changes.
+
+### Open defects
+
+- **Third copies compete with the quorum on a full link, and seed 320439 still fails.** All its workers are on the capped machine, with one store, so each checkpoint must
+  send 22 MB out. A periodic checkpoint takes 38 s, and the last one begins only after it. Each store has its own queue, which goes on to third copies while other
+  queues still hold copies for the quorum. So 28 MB have been sent, beside 5 MB of answers to queries, and there is no quorum yet when 60 s have passed since the last tick.
+  A fix would hold back third copies across a machine's workers, or let the last checkpoint replace one that is under way.
+- **One refusal restarts an upload several times.** When a store has discarded a partial chunk, it refuses each part that is still in flight, and each refusal
+  makes the uploader start again. In seed 326545 that sent 22 MB for a worker's 6 MB. A refusal would have to say which attempt it answers.
+- **A replica's machine is evicted for lag that its senders' link has caused.** Seed 322015 fails `healthy` at 11e7838, and passes by chance at f0c058d. Four workers are on a
+  machine with a capped link. A fifth, on a healthy machine, joins as the partner of one of them. Its frames and tiles all cross the capped link, which also carries
+  answers to queries, while its partner gets the same frames without leaving the machine. So it falls behind, and is rightly dropped. But `ReplicaMonitor` also evicts the
+  machine of any laggard that is running, and cannot tell whose end of the link is slow. Forwarding plays no part. The eviction lasts until the machine has passed
+  its probes. A fix would probe both ends before it blames one.

@@ -5,7 +5,7 @@
 times as long as the mean, because a core's speed jumps faster than any balancer can follow ([one-machine.md](one-machine.md)).
 And the thread that ran the model also sent the heartbeats, so one slow tile looked like a dead worker.
 
-[docs/performance.md](../docs/performance.md) has the results. Figures on this page are from single runs on a busy 32-core machine
+[earlier-runs.md](earlier-runs.md) has the results. Figures on this page are from single runs on a busy 32-core machine
 unless it says otherwise, so believe only the large differences.
 
 ## Jobs keep the protocol pure

@@ -37,6 +37,10 @@ On 80 five-core machines the mechanism makes no difference that we can measure. 
 - **"Half a second of lookahead is enough to dial."** It is for a handshake, but not for these machines' first packet.
 - **"A new worker can join at once."** In the simulator, 340 markers then waited for its links.
 
-## What is left
+## Their memory
 
-A TLS connection takes about 34 KB, so 1,000 machines would cost each worker about 68 MB. The memory budget does not count that yet.
+A TLS connection took about 34 KB on the real machines, and about 21 KB on loopback. Most of that is OpenSSL's own state, since an idle link keeps no buffers.
+A plain one takes about 2 KB. The memory budget allows 38 and 6 KiB, which includes the kernel's socket, for two connections to each peer that the worker keeps warm.
+The headroom covers 4 MiB of that, and the rest comes out of the room for tiles. [control-plane.md](control-plane.md#a-workers-connections) has the totals.
+
+A worker learns of the other machines from the schedule, so a run's first table is cut before this is set aside.

@@ -30,7 +30,7 @@ have mended it.
 
 ## What we do
 
-The run relies only on what a majority of the stores has witnessed (`src/protocol/coordinator/notary.cpp`). The leader
+The run relies only on what a majority of the stores has witnessed (`src/protocol/coordinator/log_loss_guard.cpp`). The leader
 writes that to the log, as `Witnessed`, so gateways and the next leader learn it with no message of their own.
 
 | a lost entry might have | so |

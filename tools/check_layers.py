@@ -1,11 +1,11 @@
-"""Fails if an #include goes against the layers that CONTRIBUTING.md describes."""
+"""Fails if an #include or a namespace goes against the layers that CONTRIBUTING.md describes."""
 
 import re
 import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-LAYERS = ["base", "grid", "partition", "protocol", "runtime", "io", "cli"]
+LAYERS = ["base", "grid", "partition", "protocol", "runtime", "supervisor", "etcd", "host", "http", "cli"]
 PURE_LAYERS = ["partition", "protocol"]
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]')
@@ -32,7 +32,10 @@ def include_problem(place, header):
 
 
 def problems(place, path):
-    for number, line in enumerate(path.read_text().splitlines(), 1):
+    text = path.read_text()
+    if place in LAYERS and place != "base" and not re.search(rf"^namespace tickgrid::{place}\b", text, re.MULTILINE):
+        yield f"{path.relative_to(ROOT)}: its code belongs in namespace tickgrid::{place}"
+    for number, line in enumerate(text.splitlines(), 1):
         code = line.split("//")[0]
         if include := INCLUDE.match(code):
             if problem := include_problem(place, include[1]):

@@ -50,7 +50,7 @@ Spot::Key shape_at(const Spot& spot, Tick tick) {
 /// rings[first ..] are those that touch the node's parent.
 void paint(Range node, std::vector<Ring>& rings, std::size_t first, u64 tile_bytes, std::vector<RangeLoad>& tiles) {
   const std::size_t end = rings.size();
-  const Square square = square_of(node);
+  const Square square = grid::square_of(node);
   double rounds = 0;
   for (std::size_t i = first; i < end; ++i) {
     if (!rings[i].touches(square)) continue;
@@ -73,16 +73,16 @@ std::vector<RangeLoad> Fire::tiles_at(Tick tick) const {
   std::vector<Ring> rings;
   for (const Spot& spot : spots) rings.push_back({shape_at(spot, tick), spot.rounds});
   std::vector<RangeLoad> tiles;
-  paint(kAllKeys, rings, 0, tile_bytes, tiles);
+  paint(grid::kAllKeys, rings, 0, tile_bytes, tiles);
   for (RangeLoad& tile : tiles) tile.cost_ns = static_cast<u64>(static_cast<double>(tile.cost_ns) * cost_factor);
   return tiles;
 }
 
-std::vector<RangeLoad> Fire::ignitions_at(Tick tick) const {
+std::vector<RangeLoad> Fire::activations_at(Tick tick) const {
   Fire starting = *this;
   std::erase_if(starting.spots, [&](const Spot& spot) {
     const Tick age = tick - spot.keys.front().tick;
-    return (spot.ignites_every > 0 ? age % spot.ignites_every : age) != 0;
+    return (spot.activates_every > 0 ? age % spot.activates_every : age) != 0;
   });
   std::vector<RangeLoad> tiles = starting.tiles_at(tick);
   for (RangeLoad& tile : tiles) tile.cost_ns = 0;
@@ -134,7 +134,7 @@ Fire with_steady_source(double tiles) {
 
 Fire with_pulsing_source(double tiles) {
   Fire fire = with_steady_source(tiles);
-  fire.spots.back().ignites_every = 2;
+  fire.spots.back().activates_every = 2;
   return fire;
 }
 

@@ -9,6 +9,8 @@
 
 namespace tickgrid::balancing {
 
+using namespace partition;
+
 struct Spot {
   struct Key {
     Tick tick = 0;
@@ -21,8 +23,8 @@ struct Spot {
   /// As in the hotspot model. Tiles with 0 are asleep.
   u32 rounds = 1;
   std::vector<Key> keys;
-  /// If not 0, the model says that the spot ignites every so many ticks, and not only in its first.
-  Tick ignites_every = 0;
+  /// If not 0, the model says that the spot activates every so many ticks, and not only in its first.
+  Tick activates_every = 0;
 };
 
 struct Fire {
@@ -35,8 +37,8 @@ struct Fire {
 
   /// One piece for each tile, at its cost on a worker of speed 1.
   std::vector<RangeLoad> tiles_at(Tick tick) const;
-  /// The tiles of the spots that ignite in `tick`, at no known cost.
-  std::vector<RangeLoad> ignitions_at(Tick tick) const;
+  /// The tiles of the spots that activate in `tick`, at no known cost.
+  std::vector<RangeLoad> activations_at(Tick tick) const;
 };
 
 /// From a scenario of the hotspot model.
@@ -54,7 +56,7 @@ Fire with_scar(double tiles);
 Fire sudden(double tiles);
 Fire with_steady_source(double tiles);
 Fire with_pulsing_source(double tiles);
-/// Two fires that grow to 16 times their size in 20 seconds, with a costly rim, beside one that does not grow.
+/// Two fires that grow to 16 times their size in 20 seconds, with a costly edge, beside one that does not grow.
 Fire explosive(double tiles);
 Fire steady(double tiles);
 

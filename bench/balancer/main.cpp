@@ -40,7 +40,7 @@ std::vector<Case> cases() {
       {"valleys-age-64", valleys, {.slice_bytes = 4 * MiB, .budget_ns = 0, .sample_age = 64}},
       {"valleys-thin-link", valleys, {.slice_bytes = 128 * KiB}},
       {"valleys-uneven", valleys, {.speed_spread = 2}},
-      {"valleys-quiet", valleys, {.spell_speed = 1}},
+      {"valleys-quiet", valleys, {.uncontended_speed = 1}},
       {"valleys-off", valleys, {.balance = false}},
       {"valleys-recut", valleys, {.budget_ns = 0, .recut_every = 10}},
       {"valleys-tight", valleys, {.capacity_bytes = 45 * MiB}},
@@ -110,7 +110,7 @@ void apply(const std::string& setting, Case& trial) {
       {"repartition_every", &conditions.repartition_every},
       {"ticks", &trial.fire.ticks},
       {"speed_spread", &conditions.speed_spread},
-      {"spell_speed", &conditions.spell_speed}};
+      {"uncontended_speed", &conditions.uncontended_speed}};
   std::visit([&]<class Number>(Number* target) { *target = static_cast<Number>(value); }, settings.at(name));
 }
 

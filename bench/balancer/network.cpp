@@ -12,9 +12,9 @@ Duration from_ms(double ms) { return Duration(static_cast<i64>(ms * 1e6)); }
 double Network::carry(Tick tick, std::span<const Shipment> shipments, std::span<const double> busy_ms) {
   const double contention = conditions_.contention;
   const double mean_ms = std::reduce(busy_ms.begin(), busy_ms.end()) / static_cast<double>(busy_ms.size());
-  std::vector<WorkerTick> reports;
+  std::vector<protocol::WorkerTick> reports;
   for (const double ms : busy_ms) {
-    const WorkerId id{static_cast<u32>(reports.size())};
+    const protocol::WorkerId id{static_cast<u32>(reports.size())};
     reports.push_back({.worker = id, .busy = from_ms(ms * contention), .finished = from_ms(ms * contention)});
   }
 
@@ -30,7 +30,8 @@ double Network::carry(Tick tick, std::span<const Shipment> shipments, std::span<
     const double stepping_ms = std::min(so_far.work_ns / 1e6 / conditions_.threads, busy_ms[raw(source)]) * contention;
     // Where workers share cores, the receipt also waits for its turn on one.
     const double took_ms = std::max(link_ms, stepping_ms) + (contention - 1) * mean_ms * dice_.uniform();
-    reports[raw(source)].deliveries.push_back({tick, target, static_cast<u64>(bytes), from_ms(took_ms)});
+    reports[raw(source)].deliveries.push_back(
+        {tick, protocol::WorkerId{raw(target)}, static_cast<u64>(bytes), from_ms(took_ms)});
     slowest_ms = std::max(slowest_ms, took_ms);
   }
 

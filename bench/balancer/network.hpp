@@ -11,8 +11,8 @@ namespace tickgrid::balancing {
 
 /// The tiles that one worker sends another in one tick.
 struct Shipment {
-  WorkerId source{};
-  WorkerId target{};
+  ShardId source{};
+  ShardId target{};
   double bytes = 0;
   double work_ns = 0;  ///< the source steps them before it sends them
 };
@@ -23,13 +23,14 @@ class Network {
 
   /// Carries a tick's shipments, and returns how long the slowest took. `busy_ms` is each worker's working time, by id.
   double carry(Tick tick, std::span<const Shipment> shipments, std::span<const double> busy_ms);
-  const LinkBudgets& budgets() const { return budgets_; }
+  const protocol::LinkBudgets& budgets() const { return budgets_; }
 
  private:
   const Conditions& conditions_;
   Dice dice_;
-  LinkBudgets budgets_;
-  std::deque<std::vector<WorkerTick>> unheard_;  ///< reports that have yet to reach the tick that is being planned
+  protocol::LinkBudgets budgets_;
+  std::deque<std::vector<protocol::WorkerTick>>
+      unheard_;  ///< reports that have yet to reach the tick that is being planned
 };
 
 }  // namespace tickgrid::balancing

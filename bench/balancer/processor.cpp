@@ -8,7 +8,7 @@ namespace {
 
 constexpr double kIdleNs = 100'000;
 constexpr double kDigestNs = 1000;
-constexpr double kSpellNs = 90e6;
+constexpr double kContentionChangesEveryNs = 90e6;
 constexpr double kPreemptionNs = 4e6;
 constexpr double kNsBetweenPreemptions = 8e9;
 
@@ -17,10 +17,10 @@ constexpr double kNsBetweenPreemptions = 8e9;
 double Processor::spend(double work_ns, Dice& dice) {
   const double usual_ns = work_ns * slowness_;
   const double chance = dice.uniform();
-  if (chance < usual_ns / kSpellNs) {
+  if (chance < usual_ns / kContentionChangesEveryNs) {
     const double kind = dice.uniform();
-    speed_now_ = kind < 0.6 ? 1 : kind < 0.8 ? (1 + spell_speed_) / 2 : spell_speed_;
-    digest_speed_now_ = std::pow(speed_now_, 1.15) * (1 + (spell_speed_ - 1) / 10 * dice.wobble());
+    speed_now_ = kind < 0.6 ? 1 : kind < 0.8 ? (1 + uncontended_speed_) / 2 : uncontended_speed_;
+    digest_speed_now_ = std::pow(speed_now_, 1.15) * (1 + (uncontended_speed_ - 1) / 10 * dice.wobble());
   }
   const double stolen_ns = 1 - chance < usual_ns / kNsBetweenPreemptions ? kPreemptionNs : 0;
   const double ns = usual_ns / speed_now_ * (0.83 + 0.34 * dice.uniform()) + stolen_ns;
@@ -40,7 +40,7 @@ Processor::Busy Processor::end_tick(Dice& dice) {
   return std::exchange(busy_, {});
 }
 
-Profile Processor::profile(WorkerId worker, std::vector<RangeLoad> pieces) const {
+Profile Processor::profile(ShardId worker, std::vector<RangeLoad> pieces) const {
   auto busy_ns = static_cast<u64>(timer_.overhead_ns());
   for (const RangeLoad& piece : pieces) busy_ns += piece.cost_ns;
   return {worker, timer_.speed(), busy_ns, std::move(pieces)};

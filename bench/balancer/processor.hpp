@@ -8,6 +8,8 @@
 
 namespace tickgrid::balancing {
 
+using namespace partition;
+
 /// Gives the same numbers with every standard library.
 class Dice {
  public:
@@ -28,34 +30,34 @@ struct TileTimes {
 
 class Processor {
  public:
-  /// In a fast spell, while it has its core to itself, it is `spell_speed` times as fast as usual.
-  Processor(double slowness, double spell_speed, Dice& dice)
-      : slowness_(slowness), spell_speed_(spell_speed), digest_bias_(1 + 0.1 * dice.wobble()) {}
+  /// While the core's other hardware thread is idle, it is `uncontended_speed` times as fast as usual.
+  Processor(double slowness, double uncontended_speed, Dice& dice)
+      : slowness_(slowness), uncontended_speed_(uncontended_speed), digest_bias_(1 + 0.1 * dice.wobble()) {}
 
   void step(double work_ns, TileTimes& times, Dice& dice);
   void handle_messages(double work_ns) { messages_ns_ += work_ns; }
 
   struct Busy {
     double ns = 0;
-    double usual_ns = 0;  ///< what it would have been with no spells and no noise
+    double usual_ns = 0;  ///< what it would have been under steady SMT contention, and with no noise
   };
   Busy end_tick(Dice& dice);
 
-  Profile profile(WorkerId worker, std::vector<RangeLoad> pieces) const;
+  Profile profile(ShardId worker, std::vector<RangeLoad> pieces) const;
 
  private:
   double spend(double work_ns, Dice& dice);
 
   double slowness_;
-  double spell_speed_;
+  double uncontended_speed_;
   double digest_bias_;  ///< a digest tells only roughly how fast it steps
   double speed_now_ = 1;
   double digest_speed_now_ = 1;
   double messages_ns_ = 0;
   Busy busy_;
-  TileTimer timer_;
-  TileTimer::PerThread core_;
-  TileTimer::Sums times_;
+  grid::TileTimer timer_;
+  grid::TileTimer::PerThread core_;
+  grid::TileTimer::Sums times_;
 };
 
 }  // namespace tickgrid::balancing

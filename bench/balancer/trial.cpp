@@ -9,6 +9,7 @@
 #include "network.hpp"
 #include "partition/neighbours.hpp"
 #include "processor.hpp"
+#include "protocol/memory/margins.hpp"
 
 namespace tickgrid::balancing {
 namespace {
@@ -40,9 +41,9 @@ class Trial {
         network_(conditions) {
     scale(conditions.workers);
     std::vector<OwnedLoad> pieces;
-    for (const RangeLoad& piece : fire.ignitions_at(0)) pieces.push_back({piece});
+    for (const RangeLoad& piece : fire.activations_at(0)) pieces.push_back({piece});
     table_ = cut(pieces, capacities_);
-    balancer_.assume(fire.ignitions_at(0));
+    balancer_.assume(fire.activations_at(0));
   }
 
   Outcome run() && {
@@ -70,17 +71,17 @@ class Trial {
     while (workers_.size() < workers) {
       const auto id = static_cast<u32>(workers_.size());
       const double slowness = std::pow(conditions_.speed_spread, dice_.uniform() - 0.5);
-      workers_.push_back({Processor(slowness, conditions_.spell_speed, dice_)});
+      workers_.push_back({Processor(slowness, conditions_.uncontended_speed, dice_)});
       capacities_.push_back(
-          {WorkerId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes, false, conditions_.threads});
+          {ShardId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes, false, conditions_.threads});
     }
     for (WorkerCapacity& capacity : capacities_) capacity.leaving = raw(capacity.id) >= workers;
   }
 
-  /// As in a leader, one plan is made at a time, and a tick with ignitions waits for a plan of its own.
-  void replan(const Situation& situation, std::span<const RangeLoad> ignitions) {
+  /// As in a leader, one plan is made at a time, and a tick with activations waits for a plan of its own.
+  void replan(const Situation& situation, std::span<const RangeLoad> activations) {
     const Tick tick = situation.tick;
-    if (next_plan_ && (tick >= next_plan_->ready_at || !ignitions.empty())) {
+    if (next_plan_ && (tick >= next_plan_->ready_at || !activations.empty())) {
       plan_ = std::move(next_plan_->plan);
       plan_.catch_up(tick, table_, next_plan_->moves_since);
       next_plan_.reset();
@@ -90,9 +91,9 @@ class Trial {
     for (; !samples_.empty() && samples_.front().tick + conditions_.sample_age <= tick; samples_.pop_front())
       sample = std::move(samples_.front());
     if (sample) balancer_.observe(*sample);
-    balancer_.ignite(tick, ignitions);
+    balancer_.activate(tick, activations);
     MovePlan plan = balancer_.plan(situation, plan_);
-    if (sample && ignitions.empty() && conditions_.planning_ticks > 0) {
+    if (sample && activations.empty() && conditions_.planning_ticks > 0) {
       next_plan_ = {std::move(plan), tick + conditions_.planning_ticks};
     } else {
       plan_ = std::move(plan);
@@ -100,9 +101,11 @@ class Trial {
   }
 
   void seal(Tick tick, TickOutcome& outcome) {
-    const std::vector<RangeLoad> ignitions = fire_.ignitions_at(tick);
+    const std::vector<RangeLoad> activations = fire_.activations_at(tick);
     if (conditions_.link_mbit_s > 0) {
-      for (WorkerCapacity& worker : capacities_) worker.slice_bytes = network_.budgets().of(worker);
+      for (WorkerCapacity& worker : capacities_)
+        worker.slice_bytes =
+            network_.budgets().of({.id = protocol::WorkerId{raw(worker.id)}, .threads = worker.threads});
     }
     const Situation situation{tick,
                               table_,
@@ -111,15 +114,15 @@ class Trial {
                                static_cast<u64>(network_.budgets().shipping_time().count())}};
     const double start_ms = processor_ms();
     if (conditions_.repartition_every > 0 && tick % conditions_.repartition_every == 0) balancer_.request_repartition();
-    replan(situation, ignitions);
-    outcome.workers_needed = plan_.memory_fit(tick, capacities_).workers_needed();
+    replan(situation, activations);
+    outcome.workers_needed = plan_.memory_fit(tick, capacities_).workers_needed(protocol::kAdvisedFullness);
     if (outcome.workers_needed > 0) return;
     const std::vector<Move> moves = plan_.take_moves(situation);
     outcome.planning_ms = processor_ms() - start_ms;
     if (next_plan_) next_plan_->moves_since.insert(next_plan_->moves_since.end(), moves.begin(), moves.end());
 
     outcome.moves = moves.size();
-    std::map<std::pair<WorkerId, Side>, double> links;
+    std::map<std::pair<ShardId, Side>, double> links;
     for (const Move& move : moves) {
       const auto place = [&](TileKey key) {
         return std::ranges::lower_bound(tiles_, Range{key, 0}, {}, &RangeLoad::range);
@@ -157,8 +160,8 @@ class Trial {
     const auto fly = [&](u32 from) {
       return static_cast<u32>(from + kTileSide * dice_.uniform() + fire_.reach * (2 * dice_.uniform() - 1));
     };
-    const Point origin = origin_of(key);
-    Worker& receiver = workers_[raw(table_.owner_of(key_of({fly(origin.x), fly(origin.y)})))];
+    const Point origin = grid::origin_of(key);
+    Worker& receiver = workers_[raw(table_.owner_of(grid::key_of({fly(origin.x), fly(origin.y)})))];
     receiver.processor.handle_messages(kMessageNs * fire_.embers_per_tile * kEmberSampling);
     outcome_.cross_worker_share += &receiver != &sender;
     embers_ += 1;
@@ -285,7 +288,7 @@ double Outcome::moved_bytes(MoveReason reason) const {
 
 double Outcome::unforced_bytes() const {
   using enum MoveReason;
-  return moved_bytes(join) + moved_bytes(time) + moved_bytes(memory) + moved_bytes(ignition) + moved_bytes(merge);
+  return moved_bytes(join) + moved_bytes(time) + moved_bytes(memory) + moved_bytes(activation) + moved_bytes(merge);
 }
 
 Outcome run_trial(const Fire& fire, const Conditions& conditions) { return Trial(fire, conditions).run(); }

@@ -28,12 +28,12 @@ struct Conditions {
   /// How many more ticks are sealed with the previous plan while the plan for a sample is being made.
   Tick planning_ticks = 0;
   Tick repartition_every = 0;
-  /// If not 0, the balancer is replaced by its rival: stop this often, and cut one range each from the latest costs.
+  /// If not 0, the balancer is replaced by a baseline: stop this often, and cut one range each from the latest costs.
   Tick recut_every = 0;
   /// The slowest worker takes this many times as long as the fastest.
   double speed_spread = 1.3;
-  /// How much faster a worker is in a fast spell, which 2 ticks in 5 are. 1.6 is as measured on cloud machines.
-  double spell_speed = 1.6;
+  /// How much faster a worker is without SMT contention, as in 2 ticks out of 5. 1.6 was measured on cloud machines.
+  double uncontended_speed = 1.6;
   /// From each of these ticks on, the workers with a lower id take part, and the others leave.
   std::map<Tick, u32> scaling;
   u32 seed = 1;
@@ -43,7 +43,7 @@ struct Conditions {
 struct TickOutcome {
   double noisy_busiest_ms = 0;
   double noisy_mean_ms = 0;
-  /// At each worker's usual speed, which is all that a balancer can answer for.
+  /// At each worker's usual speed, since a balancer cannot respond to faster changes.
   double busiest_ms = 0;
   double mean_ms = 0;
   double median_ms = 0;

@@ -19,6 +19,8 @@ class CappedCluster:
         self.gateway = Gateway(f"http://{services[0].address}:8700")
 
         init = [program, "init", scenario, "--dir", self._folder / "cluster", "--insecure", "--workers-per-machine", 1]
+        if not any(str(word).startswith("--replicas") for word in options):
+            init += ["--replicas", 1]  # It stands in for `up`, whose default this is.
         for option, machines in {
             "--machines": services + working,
             "--no-workers": services,

@@ -98,9 +98,8 @@ def timing(ticks, period_ms):
     }
 
 
-def of_cluster(ticks, period_ms, cell_bytes, events, inputs):
+def of_cluster(ticks, period_ms, cell_bytes, events):
     figures = timing(ticks, period_ms)
-    arrivals = {tick["tick"]: tick["at_s"] for tick in ticks}
     peak_cells = max(tick["totals"].get("cells", 0) for tick in ticks)
     moved_bytes = sum(tick["moved_bytes"] for tick in ticks)
     return {
@@ -116,5 +115,4 @@ def of_cluster(ticks, period_ms, cell_bytes, events, inputs):
         "checkpoints": len({tick["saved_tick"] for tick in ticks} - {None}),
         "oldest_saved_s": max(tick.get("saved_age_s", 0) for tick in ticks),
         "events": [aftermath(event, ticks[1:]) for event in events],
-        "input_delay_ms": spread([(arrivals[tick] - sent_s) * 1000 for sent_s, tick in inputs if tick in arrivals]),
     }

@@ -5,10 +5,12 @@ import os
 import signal
 import socket
 import subprocess
-from contextlib import suppress
+import threading
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from .gateway import Gateway
+from .faults import Site
+from .gateway import Gateway, leads_etcd
 
 ROOT = Path(__file__).resolve().parents[2]
 TICKGRID = os.environ.get("TICKGRID", str(ROOT / "build/bin/tickgrid"))
@@ -32,14 +34,27 @@ def listed_processes(folder, role=None):
     return [process for process in listed if role in (None, process["role"])]
 
 
+def send_signal(pids, number):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+@contextmanager
+def frozen(pids):
+    send_signal(pids, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(pids, signal.SIGCONT)
+
+
 def kill_with_children(supervisor, folder):
     """Kills `up` or `node` and all that it started, giving none of them the chance to react."""
     if supervisor.poll() is not None:
         return
     supervisor.send_signal(signal.SIGSTOP)
-    for process in listed_processes(folder):
-        with suppress(ProcessLookupError):
-            os.kill(process["pid"], signal.SIGKILL)
+    send_signal([process["pid"] for process in listed_processes(folder)], signal.SIGKILL)
     supervisor.kill()
     supervisor.wait()
 
@@ -77,7 +92,7 @@ class LocalCluster:
 
     def scale(self, workers):
         command = [self.program, "scale", "--dir", self.run_dir, "--workers", str(workers)]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=self.gateway.patience_s)
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=self.gateway.timeout_s)
 
     def crash(self):
         kill_with_children(self.up, self.run_dir)
@@ -89,6 +104,49 @@ class LocalCluster:
         except subprocess.TimeoutExpired:
             self.crash()
             raise
+
+
+class LocalSite(Site):
+    """Each process counts as a machine, with a name such as worker-3. What is frozen thaws in close() at the latest."""
+
+    KINDS = ("kill", "freeze")
+    RULES = ("worker", "pair", "leader", "etcd_leader", "gateway")
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._thaws = []
+
+    @property
+    def gateways(self):
+        return list(self._named("gateway"))
+
+    def machine_of(self, worker):
+        return f"worker-{worker['id']}"
+
+    def coordinator(self, number):
+        return f"coordinator-{number}"
+
+    def etcd_leader(self, struck):
+        members = self._named("etcd").items()
+        return next((name for name, member in members if name not in struck and leads_etcd(member["metrics"])), None)
+
+    def inject(self, fault, machines):
+        pids = [process["pid"] for name, process in self._named().items() if name in machines]
+        if fault.kind == "kill":
+            return send_signal(pids, signal.SIGKILL)
+        self._thaws.append(ExitStack())
+        self._thaws[-1].enter_context(frozen(pids))
+        if fault.for_s:
+            timer = threading.Timer(fault.for_s, self._thaws[-1].close)
+            timer.daemon = True
+            timer.start()
+
+    def close(self):
+        for thaw in self._thaws:
+            thaw.close()
+
+    def _named(self, role=None):
+        return {f"{process['role']}-{process['id']}": process for process in self._cluster.processes(role)}
 
 
 def victim(cluster, role):

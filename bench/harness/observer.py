@@ -5,15 +5,12 @@ import signal
 import sys
 import threading
 import time
-import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from .figures import LAST_STARTUP_TICK
+from .faults import FaultInjector
 from .local import victim
+from .monitors import InputSender, ProtectionMonitor
 from .usage import Usage
-
-# A hotspot input that covers nothing, so that the golden totals still hold.
-INERT_INPUT = {"spot": {"rounds": 1, "keys": [[0, 1 << 20, 1 << 20, 0, 0]]}}
 
 
 class RemoteCluster:
@@ -33,29 +30,33 @@ class RemoteCluster:
 
 
 class Observer:
-    def __init__(self, cluster, events, input_every_s):
+    def __init__(self, cluster, gateways, last_tick, events, input_every_s, faults, site):
         """An event is {"action": "kill", "scale" or "drain", "subject", "tick"}."""
         self.cluster = cluster
         self.ticks = []
         self.events = []
-        self.inputs = []
+        self.sender = InputSender(gateways, self.ticks, last_tick, input_every_s)
+        self.injector = FaultInjector(faults, site, gateways, self.ticks)
+        self.protection = ProtectionMonitor(gateways)
         self.usage = Usage()
         self.joined_at_tick = -1
         self._planned = events
-        self._input_every_s = input_every_s
+        self._gateways, self._last_tick = gateways, last_tick
         self._over = threading.Event()
 
-    def follow(self, last_tick):
+    def follow(self):
         sys.setswitchinterval(0.0002)
-        with ThreadPoolExecutor(3 + len(self._planned)) as pool:
-            chores = [pool.submit(self._sample), pool.submit(self._send_inputs, last_tick)]
+        unix_offset_s = time.time() - time.monotonic()
+        with ThreadPoolExecutor(5 + len(self._planned)) as pool:
+            chores = [pool.submit(each.run, self._over) for each in (self.sender, self.injector, self.protection)]
+            chores.append(pool.submit(self._sample))
             try:
-                for at_s, record in self.cluster.gateway.ticks(check=self.cluster.check):
+                for at_s, record in self._gateways.ticks(check=self.cluster.check):
                     if not self.ticks:
                         chores.append(pool.submit(self._note_joining))
-                    self.ticks.append({**record, "at_s": at_s})
+                    self.ticks.append({**record, "at_s": at_s, "unix_s": at_s + unix_offset_s})
                     chores += [pool.submit(self._act, each) for each in self._planned if each["tick"] == record["tick"]]
-                    if record["tick"] >= last_tick:
+                    if record["tick"] >= self._last_tick:
                         break
             finally:
                 self._over.set()
@@ -73,13 +74,6 @@ class Observer:
     def _sample(self):
         while not self._over.wait(0.5):
             self.usage.sample(self.cluster.processes())
-
-    def _send_inputs(self, last_tick):
-        while self._input_every_s and not self._over.wait(self._input_every_s):
-            # Near the end every tick is sealed already, and an input would be refused.
-            if self.ticks and LAST_STARTUP_TICK < self.ticks[-1]["tick"] < last_tick - 100:
-                sent_s = time.monotonic()
-                self.inputs.append((sent_s, self.cluster.gateway.add_input(INERT_INPUT, uuid.uuid4().hex)))
 
     def _act(self, event):
         action, subject = event["action"], event["subject"]

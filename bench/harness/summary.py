@@ -1,5 +1,6 @@
 """A run's figures, for people."""
 
+from .aftermath import SOON_S, describe_gap, describe_protection
 from .figures import BUSY_ENOUGH_MS, LATE_GAP_MS, WELL_BALANCED
 from .usage import MIB
 
@@ -53,6 +54,22 @@ def work_rows(figures):
         yield role, f"{used['cpu_s']:.1f} CPU s; peak {used['peak_mib_one']:.0f} MiB, {used['peak_mib_all']:.0f} in all"
 
 
+def fault_rows(figures):
+    for fault in figures["faults"]:
+        delay = f"; inputs took up to {fault['worst_input_delay_ms']:.0f} ms" if fault["worst_input_delay_ms"] else ""
+        yield "fault", (
+            f"{fault['what']} ({' '.join(fault['victims'])}) at tick {fault['tick']}:"
+            f" worst gap in {SOON_S} s {fault['worst_gap_soon_ms']:.0f} ms; {fault['rollbacks']} rollbacks;"
+            f" protection {fault['protection']}{delay}"
+        )
+    for what in figures["faults_missed"]:
+        yield "fault", f"{what}: NEVER STRUCK"
+    if any(change["unprotected_shards"] for change in figures["protection"]):
+        yield "unprotected", describe_protection(figures["protection"])
+    for gap in figures["long_gaps"] if figures["faults"] else ():
+        yield "long gap", describe_gap(gap)
+
+
 def client_rows(figures):
     for slow in sorted(figures["slow_ticks"], key=lambda slow: -slow["gap_ms"])[:3]:
         yield "slow tick", f"{slow['tick']}, {slow['gap_ms']:.0f} ms: {slow['why']}"
@@ -65,6 +82,8 @@ def client_rows(figures):
             yield event["action"], f"{what}: longest gap {event['gap_ms']:.0f} ms{recovery}"
     if figures["input_delay_ms"]:
         yield "input delay", f"{percentiles(figures['input_delay_ms'])} of {figures['input_delay_ms']['count']}"
+    if figures["inputs_unseen"]:
+        yield "inputs", f"{figures['inputs_unseen']} NEVER SHOWED"
     if queries := figures["queries"]:
         latency = percentiles(queries["latency_ms"]) if queries["latency_ms"] else "none answered"
         yield "queries", (
@@ -78,5 +97,6 @@ def client_rows(figures):
 
 
 def summary(title, figures):
-    rows = [*timing_rows(figures), *work_rows(figures), *client_rows(figures), ("totals", verdict(figures["totals"]))]
+    rows = [*timing_rows(figures), *work_rows(figures), *client_rows(figures), *fault_rows(figures)]
+    rows.append(("totals", verdict(figures["totals"])))
     return "\n".join([title, *(f"  {name:<16}{text}" for name, text in rows)])

@@ -9,6 +9,20 @@ groups:
         annotations:
           summary: No gateway answers.
 
+      - alert: TickgridGatewayDown
+        expr: up{job="tickgrid"} == 0 and on () max(up{job="tickgrid"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The gateway at {{ $labels.instance }} does not answer, so clients depend on the others.
+
+      - alert: TickgridUnprotected
+        expr: min(tickgrid_run_unprotected_shards) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards with only one replica: {{ $value }}. Losing such a replica means a rollback."
+
       - alert: TickgridHalted
         expr: min(tickgrid_run_state{state="halted"}) == 1
         for: 30s

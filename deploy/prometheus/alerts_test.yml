@@ -43,3 +43,30 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: The tick has not risen for minutes. `tickgrid status` says why.}
       - {eval_time: 13m, alertname: TickgridStanding}
+
+  - name: protection that comes back by itself is no alert, but protection that stays away is
+    interval: 10s
+    input_series:
+      - {series: 'tickgrid_run_unprotected_shards{instance="a"}', values: 0 1x3 0x9 2x20}
+      - {series: 'tickgrid_run_unprotected_shards{instance="cut off"}', values: 0 1x13 3x20}
+    alert_rule_test:
+      - {eval_time: 40s, alertname: TickgridUnprotected}
+      - {eval_time: 2m, alertname: TickgridUnprotected}
+      - eval_time: 4m
+        alertname: TickgridUnprotected
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Shards with only one replica: 2. Losing such a replica means a rollback."}
+
+  - name: one gateway of two that is down, until the other is too
+    interval: 10s
+    input_series:
+      - {series: 'up{job="tickgrid",instance="a"}', values: 0x30}
+      - {series: 'up{job="tickgrid",instance="b"}', values: 1x14 0x15}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TickgridGatewayDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tickgrid, instance: a}
+            exp_annotations: {summary: "The gateway at a does not answer, so clients depend on the others."}
+      - {eval_time: 4m, alertname: TickgridGatewayDown}

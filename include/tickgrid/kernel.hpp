@@ -36,8 +36,8 @@ struct Schema {
   std::vector<Total> totals;
   std::size_t cells_bytes = 0;
   Neighbourhood neighbourhood = Neighbourhood::four;
-  std::size_t far_words = 0;  ///< 32-bit words in a far message; 0 if the model has none
-  std::uint32_t reach = 0;    ///< how far one flies, in cells along each axis
+  std::size_t message_words = 0;  ///< 32-bit words in a far message; 0 if the model has none
+  std::uint32_t reach = 0;        ///< how far one flies, in cells along each axis
   /// The optional functions that the model does not have.
   std::vector<std::string_view> absent_hooks = {};
 };
@@ -47,8 +47,8 @@ enum class Direction : std::uint8_t { west, east, north, south, north_west, sout
 inline constexpr std::size_t kDirections = 8;
 
 /// The near messages from one neighbouring tile: 64 along a side, or one from a corner.
-struct Strip {
-  std::uint64_t senders = 0;
+struct HaloStrip {
+  std::uint64_t active = 0;
   /// For each near field in turn, its values. Never null: zeros where nothing was sent.
   const std::byte* values = nullptr;
 };
@@ -62,12 +62,12 @@ struct TileStep {
   Point origin;
   Mask* active = nullptr;
   std::byte* cells = nullptr;
-  std::array<Strip, kDirections> strips;
+  std::array<HaloStrip, kDirections> strips;
   /// For each far message: a word with its cell in the low 12 bits, then its payload.
-  std::span<const std::uint32_t> far_received;
-  /// For each far message: x, y, then its payload. The first `far_sent_words` are in use.
-  std::vector<std::uint32_t> far_sent;
-  std::size_t far_sent_words = 0;
+  std::span<const std::uint32_t> received_messages;
+  /// For each far message: x, y, then its payload. The first `sent_words` are in use.
+  std::vector<std::uint32_t> sent_messages;
+  std::size_t sent_words = 0;
   std::array<std::uint64_t, kMaxTotals> totals = {};
   bool sleeps = false;
   /// So many bytes at the end of the model's Cells are known to be zero: before the step, and after it.
@@ -92,7 +92,9 @@ struct IgnitionSite {
 /// How much of a worker's memory is set aside for the model's form of a live input, once for all the model's copies.
 constexpr std::size_t model_bytes_for_input(std::size_t json_bytes) { return 768 + 6 * json_bytes; }
 
+namespace grid {
 class PagedFile;
+}  // namespace grid
 
 /// One thread uses a kernel at a time, except that any number may call its const functions at once. Its clones are
 /// independent of it and of each other.
@@ -110,7 +112,7 @@ class Kernel {
   virtual void step(TileStep& step) = 0;
 
   /// What the model imported, if anything. Clones share it.
-  std::shared_ptr<const PagedFile> imported;
+  std::shared_ptr<const grid::PagedFile> imported;
 };
 
 /// A model that a program offers, under the name that scenarios use.

@@ -80,7 +80,7 @@ Schema schema_of(const M& model) {
       .absent_hooks = absent_hooks<M>(),
   };
   if constexpr (HasFar<M>) {
-    schema.far_words = sizeof(typename M::Far) / 4;
+    schema.message_words = sizeof(typename M::Far) / 4;
     schema.reach = model.reach();
   }
   return schema;

@@ -34,7 +34,7 @@ class Before {
   Before(const Plane<T>& plane, const TileStep& step, Neighbourhood neighbourhood, std::size_t bytes_before) {
     if (step.beyond_rim != BeyondRim::anything) [[unlikely]]
       fill(step);
-    const std::array<Strip, kDirections>& strips = step.strips;
+    const std::array<HaloStrip, kDirections>& strips = step.strips;
     const auto side = [&](Direction from) { return strips[std::size_t(from)].values + bytes_before * kTileSide; };
     const auto corner = [&](Direction from) { return strips[std::size_t(from)].values + bytes_before; };
     const auto copy = [&](int r, int c, const void* from, int n) {
@@ -114,7 +114,7 @@ class Tile {
 
   /// The cells with a neighbour that sent a near message. Take it before changing active().
   Mask reached() const {
-    const auto from = [&](Direction direction) { return step_.strips[std::size_t(direction)].senders; };
+    const auto from = [&](Direction direction) { return step_.strips[std::size_t(direction)].active; };
     const auto row = [&](int r) {
       return r < 0 ? from(Direction::north) : r == kTileSide ? from(Direction::south) : (*step_.active)[r];
     };
@@ -137,7 +137,7 @@ class Tile {
   /// bytes read as one unsigned little-endian integer.
   auto arrivals() const {
     using Item = Arrival<typename Model::Far>;
-    const std::span words = step_.far_received;
+    const std::span words = step_.received_messages;
     return std::span(reinterpret_cast<const Item*>(words.data()), words.size_bytes() / sizeof(Item));
   }
 
@@ -147,13 +147,13 @@ class Tile {
     requires std::is_same_v<Far, typename Model::Far>
   void send(Point to, const Far& message) {
     constexpr std::size_t kWords = 2 + sizeof(Far) / 4;
-    if (step_.far_sent_words + kWords > step_.far_sent.size()) [[unlikely]]
+    if (step_.sent_words + kWords > step_.sent_messages.size()) [[unlikely]]
       grow();
-    std::uint32_t* words = step_.far_sent.data() + step_.far_sent_words;
+    std::uint32_t* words = step_.sent_messages.data() + step_.sent_words;
     words[0] = to.x;
     words[1] = to.y;
     std::memcpy(words + 2, &message, sizeof message);
-    step_.far_sent_words += kWords;
+    step_.sent_words += kWords;
   }
 
   /// Adds to the total at this index of the model's `totals`.
@@ -186,7 +186,7 @@ class Tile {
   }
 
  private:
-  [[gnu::noinline]] void grow() { step_.far_sent.resize(2 * step_.far_sent.size() + 1024); }
+  [[gnu::noinline]] void grow() { step_.sent_messages.resize(2 * step_.sent_messages.size() + 1024); }
 
   template <class T>
   std::size_t bytes_from(Plane<T> Cells::*plane) {

@@ -149,7 +149,10 @@ std::vector<Moment> read_moments(const Csv& csv, std::string_view clock, const C
 void check_zone(const std::string& time, const std::string& zone, const Calendar& calendar, const Doubt& doubt) {
   const std::string with_zone = time + (is_digits(zone) ? " +" : " ") + zone;
   for (const DateOrder order : {DateOrder::day_first, DateOrder::month_first}) {
-    if (const auto meant = calendar.read(with_zone, order); meant && meant != calendar.read(time, order))
+    const auto meant = calendar.read(with_zone, order);
+    const auto taken = calendar.read(time, order);
+    // With neither a start nor a zone in the scenario, the run goes by the weather's own clock.
+    if (meant && taken && meant != taken && (taken->has_zone || calendar.start()))
       doubt("the zone " + zone + " stands apart from its time; write it in each time, or set wildfire.time_zone to it");
   }
 }

@@ -220,7 +220,8 @@ def contents(options):
     warn_of_barren_ignitions(ignitions, ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     facts = facts_of(grid) | overview_facts | {"ignitions": ignitions, "steepest": steepest_of(ground)}
-    facts |= {"margin": margin} if margin else {}
+    # The facts are part of a run's identity, which a landscape that is all mapped keeps from earlier releases.
+    facts |= {} if ground["fuel"].all() else {"margin": margin}
     yield from (json.dumps(facts).encode(), overview)
     yield from pages_of(ground)
 

@@ -93,7 +93,9 @@ def unit_that_fits(slopes_deg: dict[str, Array], measured_deg: Array) -> str | N
     percent_over_feet = arctan2_deg(slopes_deg["degrees"], 100 * METRES["ft"])
     if error(slopes_deg["degrees"]) < min(0.3, error(percent_over_feet)):
         return "degrees"
-    return "percent" if min(error(slopes_deg["percent"]), error(percent_over_feet)) < 0.15 else None
+    if error(slopes_deg["percent"]) < 0.15:
+        return "percent"
+    return "percent over feet" if error(percent_over_feet) < 0.15 else None
 
 
 def check_stated_slope_unit(
@@ -126,7 +128,7 @@ def slope_in_degrees(layer: Layer, values: Array, measured_deg: Array, options: 
         if fitting == "degrees" or (fitting and signs):
             signs.add(fitting)
         if len(signs) != 1 and np.nanmax(values) > 0:
-            layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent"')
+            layer.refuse('could be in either unit; set slope_unit = "degrees" or "percent", and check elevation_unit')
         unit = min(signs, default="degrees")
         if fitting:
             note(f"{layer.path} has slopes in {unit}, to judge by the elevations")

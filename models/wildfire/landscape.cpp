@@ -127,6 +127,33 @@ Landscape::Boxes read_boxes(const Settings& listed) {
   return boxes;
 }
 
+/// An earlier build's import lists no margins. They are then the unmapped ends of the overview's rows and columns, with
+/// the plots that lie between its samples.
+Landscape::Boxes margins_of(const Overview& overview) {
+  Landscape::Boxes boxes;
+  const std::int64_t step = overview.plots_per_pixel;
+  const auto is_unmapped = [&](int x, int y) {
+    return x >= 0 && y >= 0 && x < overview.width && y < overview.height && overview.fuel[y * overview.width + x] == 0;
+  };
+  const auto walk_in = [&](int x, int y, int dx, int dy) {
+    if (!is_unmapped(x, y)) return;
+    int more = 0;
+    while (is_unmapped(x + (more + 1) * dx, y + (more + 1) * dy)) ++more;
+    const auto first = [&](int at, int by) { return (std::min(at, at + more * by) - 1) * step + step / 2 + 1; };
+    const auto plots = [&](int by) { return (more * std::abs(by) + 2) * step - 1; };
+    boxes.push_back({first(x, dx), first(y, dy), plots(dx), plots(dy)});
+  };
+  for (int y = 0; y < overview.height; ++y) {
+    walk_in(0, y, 1, 0);
+    walk_in(overview.width - 1, y, -1, 0);
+  }
+  for (int x = 0; x < overview.width; ++x) {
+    walk_in(x, 0, 0, 1);
+    walk_in(x, overview.height - 1, 0, -1);
+  }
+  return boxes;
+}
+
 /// A made-up place is put in the sea south-east of 0 N 0 E, where web Mercator's metres are true ones.
 Georeference made_up_place(std::int64_t plots) {
   constexpr double kEarthRadius_m = 6378137;
@@ -188,7 +215,8 @@ Landscape::Landscape(const Imported& imported) {
   std::memcpy(overview.elevation_m.data(), imported.attachment.data(), 2 * pixels);
   overview.fuel.assign(imported.attachment.end() - std::ptrdiff_t(pixels), imported.attachment.end());
   fastest_ = read_steepest(facts, overview);
-  if (const auto margin = facts.find("margin")) margin_ = std::make_shared<const Boxes>(read_boxes(*margin));
+  const auto margin = facts.find("margin");
+  margin_ = std::make_shared<const Boxes>(margin ? read_boxes(*margin) : margins_of(overview));
   source_ = std::make_shared<const Overview>(std::move(overview));
 }
 

@@ -2,8 +2,10 @@
 
 import http.client
 import json
+import queue
 import re
 import ssl
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -12,6 +14,9 @@ BROKEN = (OSError, http.client.HTTPException)
 # A gateway holds a query for at most two minutes, and sends something on a quiet stream far more often.
 SILENCE_S = 130
 LEAST_TRY_S = 1
+BRIEF_STATUS = "/v1/status?workers=false"
+# Both the time between probes of a gateway and the time that each may take.
+PROBE_INTERVAL_S = 0.2
 # These refuse the request itself. The others, such as 401, are the word of one gateway alone.
 VERDICTS = (400, 409, 413)
 
@@ -72,7 +77,11 @@ def checked_url(url):
 
 class Connection:
     def __init__(self, urls, token, authority, patience_s):
-        self.urls = [checked_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        self._discovers = isinstance(urls, str)
+        # The gateway that answered last is first.
+        self.urls = [checked_url(url) for url in ([urls] if self._discovers else urls)]
+        if not self.urls:
+            raise ValueError("give the URL of a gateway, such as http://127.0.0.1:8700, or a list of them")
         self.patience_s = patience_s
         self._token = checked_token(token or "")
         # Names the first run that answers, so that one which takes its address refuses what is meant for this.
@@ -81,35 +90,62 @@ class Connection:
         self._opener = urllib.request.build_opener(tls, NoRedirects)
 
     def request(self, path, body=None, headers=None, patience=None):
-        """The headers and the body of the answer. It is a POST if there is a `body`."""
+        """The headers and the body of the answer. It is a POST if there is a `body`, and must be safe to repeat.
+
+        An answer may rightly take minutes, so no timeout can tell a slow request from a dead gateway. While a request
+        waits, its gateway is therefore probed with a cheap one. If a probe goes unanswered, the next gateway gets the
+        request as well, and the first answer counts.
+        """
         patience = patience or Patience(self.patience_s)
-        may_have_acted = False
+        if self._discovers and not path.startswith("/v1/status"):
+            self.learn_gateways(self.glance(BRIEF_STATUS, patience))
+        outcomes, pending, may_have_acted = queue.SimpleQueue(), set(), False
         while True:
+            if (url := self.urls[0]) not in pending and outcomes.empty():
+                pending.add(url)
+                attempt = outcomes, url, path, body, headers, max(patience.left_s(), LEAST_TRY_S)
+                threading.Thread(target=self._attempt, args=attempt, daemon=True).start()
             try:
-                with self._open(path, body, headers, max(patience.left_s(), LEAST_TRY_S)) as answer:
-                    return answer.headers, answer.read()
-            except BROKEN as error:
-                obstacle = self._obstacle_in(error, may_have_acted)
-                if body and not isinstance(getattr(error, "reason", None), ConnectionRefusedError):
-                    may_have_acted = True
+                url, outcome = outcomes.get(timeout=PROBE_INTERVAL_S)
+            except queue.Empty:
+                if set(self.urls) - pending and not self._answers_probe(url):
+                    self.turn_to_next()
+                continue
+            pending.remove(url)
+            urls = self.urls
+            self.urls = urls[urls.index(url) :] + urls[: urls.index(url)]
+            if not isinstance(outcome, Exception):
+                return outcome
+            obstacle = self._obstacle_in(outcome, may_have_acted or bool(body and pending))
+            if body and not isinstance(getattr(outcome, "reason", None), ConnectionRefusedError):
+                may_have_acted = True
             self.turn_to_next(patience, f"{path}: {obstacle}")
 
-    def glance(self, path, patience=None):
-        """The JSON with which the present gateway answers one attempt, or None."""
+    def learn_gateways(self, status):
+        """Adds those that the first status names, unless the user has given a list."""
+        if self._discovers and status:
+            # A token that was meant for HTTPS never goes out in the clear.
+            scheme = self.urls[0].lower().split(":")[0] + ":"
+            others = [url for url in status.get("other_gateways", []) if url.startswith(scheme)]
+            self.urls, self._discovers = list(dict.fromkeys(self.urls + others)), False
+
+    def glance(self, path, patience=None, url=None):
+        """The JSON with which a gateway, by default the present one, answers one attempt, or None."""
+        most_s = max(patience.left_s(), LEAST_TRY_S) if patience else SILENCE_S
         try:
-            with self._open(path, most_s=max(patience.left_s(), LEAST_TRY_S) if patience else SILENCE_S) as answer:
+            with self._open(url or self.urls[0], path, most_s=most_s) as answer:
                 return json.load(answer)
         except BROKEN:
             return None
 
-    def events(self, path):
-        """Yields the data of each of the present gateway's events, and None whenever it says that it has none.
+    def events(self, url, path):
+        """Yields the data of each of a gateway's events, and None whenever it says that it has none.
 
         Ends when the stream does, or breaks, or cannot be had.
         """
         try:
             # If it is silent, there must be time left to ask why.
-            with self._open(path, most_s=self.patience_s / 2) as stream:
+            with self._open(url, path, most_s=self.patience_s / 2) as stream:
                 for line in stream:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         yield json.loads(line[5:])
@@ -125,9 +161,23 @@ class Connection:
         if patience:
             patience.pause(left + obstacle)
 
-    def _open(self, path, body=None, headers=None, most_s=SILENCE_S):
+    def _attempt(self, outcomes, url, *request):
+        try:
+            with self._open(url, *request) as answer:
+                outcomes.put((url, (answer.headers, answer.read())))
+        except Exception as error:
+            outcomes.put((url, error))
+
+    def _answers_probe(self, url):
+        try:
+            with self._open(url, BRIEF_STATUS, most_s=PROBE_INTERVAL_S):
+                return True
+        except BROKEN:
+            return False
+
+    def _open(self, url, path, body=None, headers=None, most_s=SILENCE_S):
         credentials = {"Authorization": f"Bearer {self._token}"} if self._token else {}
-        request = urllib.request.Request(self.urls[0] + path, body, credentials | self._meant_for | (headers or {}))
+        request = urllib.request.Request(url + path, body, credentials | self._meant_for | (headers or {}))
         try:
             answer = self._opener.open(request, timeout=min(SILENCE_S, most_s, self.patience_s / len(self.urls)))
         except urllib.error.HTTPError as problem:
@@ -142,7 +192,7 @@ class Connection:
 
     def _obstacle_in(self, error, may_have_acted=False):
         """What stands in the way for now. Raises what another attempt would not mend."""
-        if isinstance(getattr(error, "reason", None), ssl.SSLCertVerificationError):
+        if not isinstance(error, BROKEN) or isinstance(getattr(error, "reason", None), ssl.SSLCertVerificationError):
             raise error
         if not isinstance(error, urllib.error.HTTPError):
             return self._without_token(error)

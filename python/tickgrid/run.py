@@ -7,11 +7,10 @@ from urllib.parse import urlencode
 
 import numpy as np
 
-from .connection import Connection, Patience, Refused, Unavailable
+from .connection import BRIEF_STATUS, Connection, Patience, Refused, Unavailable
+from .merged_stream import MergedStream
 from .moment import moment_after
 from .place import cell_at_lon_lat
-
-BRIEF_STATUS = "/v1/status?workers=false"
 
 
 def last_tick_in(status):
@@ -29,9 +28,9 @@ def why_no_tick(status, tick):
 
 
 class Run:
-    """A run, reached through one gateway's URL or any of a list.
+    """A run, reached through a list of gateways, or through one gateway and the others that it names.
 
-    Every call is repeated for up to `patience_s` while gateways are down or the run is recovering, and then raises
+    Every call is retried for up to `patience_s` while gateways are down or the run is recovering, and then raises
     Unavailable. No window is older than a tick that this object has already seen or changed, whichever gateway answers.
     `authority` is the cluster's authority.pem.
     """
@@ -49,7 +48,7 @@ class Run:
 
     @property
     def model(self):
-        """Its fields, their units, and where its grid lies."""
+        """The model's fields, their units, and where its grid lies."""
         return self._get("/v1/model")
 
     def status(self):
@@ -58,6 +57,7 @@ class Run:
 
     def _status(self, path, patience):
         status = json.loads(self._connection.request(path, patience=patience)[1])
+        self._connection.learn_gateways(status)
         if status["leader"] is not None:
             return status
         for _ in self._connection.urls[1:]:
@@ -71,6 +71,7 @@ class Run:
         """Yields each tick's record once and in order, from `start` or else the latest, until the run's last.
 
         It waits for as long as the run is paused or slow, but only for `patience_s` while no gateway can serve it.
+        It follows two gateways at once, so that losing one delays no tick.
         """
         tick, run, patience = start, None, Patience(self._connection.patience_s)
         while True:
@@ -86,7 +87,7 @@ class Run:
             # A gateway that hears no leader can give old ticks, but does not know the latest. One that has
             # never heard any does not know its run.
             if status["run"] is not None and (tick is not None or status["leader"] is not None):
-                for record in self._stream(tick, patience):
+                for record in self._records(tick, patience):
                     tick = self._saw(record["tick"]) + 1
                     yield record
                     if tick > last_tick_in(status):
@@ -96,17 +97,26 @@ class Run:
                             return
             self._connection.turn_to_next(patience, f"/v1/ticks: {why_no_tick(status, tick) or 'the stream broke'}")
 
-    def _stream(self, tick, patience):
-        """The records from `tick`, or from the latest, for as long as the present gateway can give them."""
-        with closing(self._connection.events("/v1/ticks" + ("" if tick is None else f"?from={tick}"))) as events:
+    def _records(self, tick, patience):
+        """The records from `tick`, or from the latest, for as long as some gateway gives them."""
+        with closing(MergedStream(self._connection.urls, self._follow, tick)) as events:
             for record in events:
-                if record is None and (status := self._connection.glance(BRIEF_STATUS)) and why_no_tick(status, tick):
-                    return
                 patience.renew()
-                if record and (tick is not None or record["tick"] >= self.min_tick):
-                    tick = record["tick"] + 1
+                if record:
                     yield record
                     patience.renew()
+
+    def _follow(self, url, tick):
+        """One gateway's events, for as long as it can serve them."""
+        with closing(self._connection.events(url, "/v1/ticks" + ("" if tick is None else f"?from={tick}"))) as events:
+            for record in events:
+                status = None if record else self._connection.glance(BRIEF_STATUS, url=url)
+                if status and why_no_tick(status, tick):
+                    return
+                is_wanted = record and (tick is not None or record["tick"] >= self.min_tick)
+                if is_wanted:
+                    tick = record["tick"] + 1
+                yield record if is_wanted else None
 
     def cells(self, x, y, width, height, step=1, min_tick=0):
         """The tick, and a numpy record array of the window's active cells in it."""
@@ -117,7 +127,7 @@ class Run:
     def window(self, x=0, y=0, width=None, height=None, step=1, min_tick=0):
         """One tick of a window, by default the whole landscape, as an xarray Dataset. Inactive cells are zero.
 
-        The arguments count cells. If the model lies on the Earth, the coordinates x and y are in metres in the system
+        The arguments are in cells. If the model is georeferenced, the coordinates x and y are in metres in the system
         of the attribute `crs`, with `column` and `row` beside them.
         """
         import xarray  # Slow to load, and needed only here.
@@ -185,7 +195,7 @@ class Run:
                 error.args = (f"{error}. The input may still be added, so send it again only with key={key!r}",)
             raise
 
-    # The wildfire model's inputs. Positions count cells.
+    # The wildfire model's inputs. Positions are in cells.
 
     def ignite(self, x, y, radius_m=0, key=None):
         return self.send({"kind": "ignite", "x": x, "y": y, "radius_m": radius_m}, key)

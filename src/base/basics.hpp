@@ -9,6 +9,8 @@
 
 namespace tickgrid {
 
+using namespace std::chrono_literals;
+
 using u8 = std::uint8_t;
 using u32 = std::uint32_t;
 using u64 = std::uint64_t;
@@ -24,7 +26,7 @@ inline constexpr Instant kNever = Instant::max();
 
 constexpr double in_ms(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
 
-/// The number inside an id or a counter, which are enums so that they cannot be mixed up.
+/// The number inside an id or a counter. Those are enum types, so that they cannot be mixed up.
 template <class Id>
   requires std::is_enum_v<Id>
 constexpr auto raw(Id id) {
@@ -43,7 +45,7 @@ class Violation : public std::logic_error {
   using std::logic_error::logic_error;
 };
 
-/// Stays on in release builds.
+/// Throws a Violation unless the condition holds. Unlike assert(), it is also checked in release builds.
 inline void ensure(bool holds, const char* otherwise) {
   if (!holds) [[unlikely]]
     throw Violation(otherwise);

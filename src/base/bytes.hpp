@@ -40,7 +40,7 @@ class Bytes {
 inline constexpr std::size_t kHugePageBytes = 2 * MiB;
 
 /// A growing run of bytes that, unlike a vector, is not zeroed. Its start is aligned to 16 bytes. If its capacity
-/// nearly fills some huge pages, it takes those, and is aligned to them.
+/// is close to a whole number of huge pages, it is allocated in huge pages and aligned to them.
 class Buffer {
  public:
   Buffer() = default;
@@ -89,7 +89,7 @@ class Buffer {
   std::size_t capacity_ = 0;
 };
 
-/// Starts to fetch bytes that will be read in a few microseconds.
+/// Prefetches bytes that will be read in a few microseconds.
 inline void prefetch(const void* bytes, std::size_t size) {
   for (std::size_t line = 0; line < size; line += 64) __builtin_prefetch(static_cast<const char*>(bytes) + line, 0, 2);
 }

@@ -65,8 +65,8 @@ Node element(const Node& list, std::size_t index) {
 
 Settings view(Node node) { return Settings(std::make_shared<Node>(std::move(node))); }
 
-[[noreturn]] void refuse_at(const Node& node, std::string_view mend) {
-  throw UserError(fmt::format("{}: {}{}{}", node.tree->source, node.path, node.path.empty() ? "" : ": ", mend));
+[[noreturn]] void refuse_at(const Node& node, std::string_view fix) {
+  throw UserError(fmt::format("{}: {}{}{}", node.tree->source, node.path, node.path.empty() ? "" : ": ", fix));
 }
 
 [[noreturn]] void refuse_kind(const Node& node, std::string_view wanted) {
@@ -138,8 +138,9 @@ std::vector<Settings> Settings::list() const {
 }
 
 std::int64_t Settings::integer(std::int64_t least, std::int64_t most) const {
-  const auto* value = node_->value->if_int64();
-  if (value != nullptr && least <= *value && *value <= most) return *value;
+  json::error_code not_whole;
+  const auto value = node_->value->to_number<std::int64_t>(not_whole);
+  if (!not_whole && least <= value && value <= most) return value;
   refuse_kind(*node_, fmt::format("a whole number from {} to {}", least, most));
 }
 
@@ -167,10 +168,10 @@ bool Settings::is_table() const { return node_->value->is_object(); }
 
 void Settings::ignore() const { node_->tree->ignored.insert(node_->value); }
 
-void Settings::refuse(std::string_view mend) const { refuse_at(*node_, mend); }
+void Settings::refuse(std::string_view fix) const { refuse_at(*node_, fix); }
 
-void Settings::refuse_if_new(std::string_view mend) const {
-  if (node_->acceptance == Acceptance::offered) refuse(mend);
+void Settings::refuse_if_new(std::string_view fix) const {
+  if (node_->acceptance == Acceptance::offered) refuse(fix);
 }
 
 }  // namespace tickgrid

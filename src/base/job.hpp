@@ -1,4 +1,4 @@
-// Work that is too long for the thread that keeps a role alive. A job only describes the work. A thread pool runs it in
+// Work that would block a role's event loop for too long. A job only describes the work. A thread pool runs it in
 // a real process, and the simulator runs it in a seeded order, so the result must not depend on the order of its tasks.
 #pragma once
 
@@ -18,7 +18,7 @@ using Stopwatch = std::function<Instant()>;
 
 /// The thread on which part of a job runs.
 struct JobThread {
-  /// Less than the number of threads. No two calls with the same index overlap, so it can select a thread's own data.
+  /// The thread's number, from 0. No two calls with the same index overlap, so it can select a thread's own data.
   u32 index = 0;
   /// Hands a value to whoever started the job, without waiting for the job to end.
   std::function<void(std::any)> emit;
@@ -36,7 +36,7 @@ struct Stage {
 };
 
 Stage parallel_stage(std::size_t tasks, std::function<void(const JobThread&, std::size_t task)> run);
-/// A stage with no tasks.
+/// A stage that only calls `work`, on one thread.
 Stage serial_stage(std::function<void(const JobThread&)> work);
 
 /// Jobs are taken up in the order of their submission, and a thread stays with a stage until it has no task left.

@@ -31,7 +31,7 @@ class Spares {
       run->second += next->second;
   }
 
-  /// Empty if no run is long enough.
+  /// Returns an empty span if no run of spare pages is long enough.
   Pages take(std::size_t size) {
     const std::lock_guard lock(mutex_);
     auto best = runs_.end();
@@ -42,7 +42,7 @@ class Spares {
     return best != runs_.end() ? split_off(best, size) : Pages{};
   }
 
-  /// Up to so many bytes, from the shortest runs.
+  /// Takes up to the given number of bytes, from the shortest runs.
   std::vector<Pages> take_any(std::size_t size) {
     const std::lock_guard lock(mutex_);
     std::vector<Runs::iterator> by_length;
@@ -83,7 +83,7 @@ class Spares {
   std::mutex mutex_;
   Runs runs_;
   std::atomic<std::size_t> bytes_ = 0;
-  std::size_t idle_bytes_ = 0;  ///< the least that there has been in this period
+  std::size_t idle_bytes_ = 0;  ///< the fewest spare bytes at any time in this period
 };
 
 /// Never destroyed, because a buffer may outlive main().
@@ -92,7 +92,7 @@ Spares& spares() {
   return *all;
 }
 
-/// Taken or spare.
+/// The bytes of all pages, whether in use or spare.
 std::atomic<std::size_t> mapped_bytes = 0;
 
 /// Linux maps downwards. Keeping the highest pages leaves no gap to the mapping before, so the two become one, and a
@@ -121,7 +121,7 @@ void release(std::size_t size) {
 std::span<std::byte> take_pages(std::size_t size) {
   size += -size % kHugePageBytes;
   if (const Pages spare = spares().take(size); !spare.empty()) return spare;
-  // Spares that are too scattered to serve make way, so that the process never holds more than it has needed at once.
+  // Spares that are too fragmented for this request are released, so that the process never exceeds its peak need.
   release(size);
   return map_aligned(size);
 }

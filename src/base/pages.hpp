@@ -10,14 +10,14 @@ namespace tickgrid {
 
 /// At least `size` bytes with any contents, starting on a huge page. Any thread may call this and the other functions.
 std::span<std::byte> take_pages(std::size_t size);
-/// Exactly what take_pages() returned.
+/// `pages` must be exactly what take_pages() returned.
 void give_back_pages(std::span<std::byte> pages);
 
 /// Returns to the system as many spares as have not been needed since the last call.
 void release_idle_pages();
-/// Returns them all.
+/// Returns all spare pages to the system.
 void release_spare_pages();
-/// Whether the pages that are taken or spare fall short of this by as much as warm_pages() adds.
+/// Whether warm_pages() could be called once more before the pages in use and the spares exceed `total_bytes`.
 bool lacks_pages(std::size_t total_bytes);
 /// Touches a few new pages, and keeps them as spares.
 void warm_pages();

@@ -1,9 +1,10 @@
-// toml++, without the assumptions that malformed text can break in version 3.3, which are undefined behaviour.
+// Includes toml++ with its optimiser assumptions turned off. In version 3.3, malformed text can violate them, which is
+// undefined behaviour.
 #pragma once
 
 #include <toml++/impl/preprocessor.h>
 
-// Its table of white space takes letters such as "é" outside a string for impossible.
+// Its test for white space marks letters such as "é" outside a string as unreachable.
 #pragma push_macro("TOML_UNREACHABLE")
 #undef TOML_UNREACHABLE
 #define TOML_UNREACHABLE return false

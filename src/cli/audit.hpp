@@ -5,16 +5,17 @@
 
 #include "base/bytes.hpp"
 #include "grid/scenario.hpp"
-#include "io/process/files.hpp"
 #include "protocol/log.hpp"
+#include "runtime/process/files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// Stores' folders, by the name of their machine.
 using StoreFolders = std::map<std::string, Path>;
 
 struct AuditReport {
   std::vector<std::string> lines;
+  /// False if something is known to be damaged or lost.
   bool sound = true;
   /// Whether it is known to be sound, if nothing has failed.
   bool decided = true;
@@ -37,28 +38,30 @@ class Audit {
  public:
   /// Opens every file at once, because a live run soon deletes a checkpoint. Stores that are not among `folders` are
   /// out of sight, and the report is then not complete.
-  Audit(const RunState& log, const StoreFolders& folders);
+  Audit(const protocol::RunState& log, const StoreFolders& folders);
 
   AuditReport report(const Kernel& model) const;
-  /// One of the log's chunks. Throws if no copy in sight is sound.
-  Bytes read(const ChunkRef& chunk) const;
+  /// Reads a chunk that the log refers to. Throws if none of the folders has a sound copy.
+  Bytes read(const protocol::ChunkRef& chunk) const;
 
  private:
   struct Copy {
     Path path;
-    UniqueFd file;
+    runtime::UniqueFd file;
   };
 
-  void open(const ChunkRef& chunk, const StoreFolders& folders);
-  void check_checkpoint(const Manifest& manifest, bool needed, const Kernel& model, AuditReport& report) const;
-  /// The chunk's bytes, if any copy in sight is sound. If it is `needed`, fewer than a quorum is a failure.
-  std::optional<Bytes> check_chunk(const ChunkRef& chunk, bool needed, AuditReport& report) const;
+  void open(const protocol::ChunkRef& chunk, const StoreFolders& folders);
+  void check_checkpoint(const protocol::Manifest& manifest, bool needed, const Kernel& model,
+                        AuditReport& report) const;
+  /// Returns the chunk's bytes, if any of the folders has a sound copy. If the chunk is `needed`, it is a failure for
+  /// fewer than a quorum of its copies to be left.
+  std::optional<Bytes> check_chunk(const protocol::ChunkRef& chunk, bool needed, AuditReport& report) const;
 
-  Books books_;
-  std::map<ChunkName, std::vector<Copy>> copies_;
+  protocol::RunMetadata metadata_;
+  std::map<protocol::ChunkName, std::vector<Copy>> copies_;
 };
 
-/// Without the log: checks each file against its own checksum, which cannot show that one is missing.
+/// Checks each file against its own checksum, for when the log is not available. This cannot find a missing file.
 AuditReport audit_files(const StoreFolders& folders);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

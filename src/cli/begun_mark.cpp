@@ -4,7 +4,7 @@
 
 #include "tickgrid/settings.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 bool is_there(const Path& mark) {
@@ -14,16 +14,16 @@ bool is_there(const Path& mark) {
 
 }  // namespace
 
-void write_begun_mark(const Path& mark, const std::string& run, const Notify& notify) try {
+void write_begun_mark(const Path& mark, const std::string& run, const supervisor::Notify& notify) try {
   if (is_there(mark)) return;
-  replace_file(mark, run, Keeping::durable);
+  runtime::replace_file(mark, run, runtime::Durability::durable);
 } catch (const UserError& error) {
   // In a shared folder, another machine may have been writing it too.
   if (!is_there(mark)) notify(fmt::format("cannot note that the run has begun: {}", error.what()));
 }
 
 void refuse_mark_of_other_run(const Path& mark, const std::string& run) {
-  const std::string begun = read_file(mark).value_or("");
+  const std::string begun = runtime::read_file(mark).value_or("");
   if (begun.empty() || run.empty() || begun == run) return;
   throw UserError(
       fmt::format("{}: run {} had begun here, but the cluster has begun again at tick 0, as run {}; stop it and bring "
@@ -43,4 +43,4 @@ std::string refusal_to_begin(std::span<const Path> marks) {
       fmt::join(found, " and "));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -4,15 +4,15 @@
 
 #include <span>
 
-#include "io/process/supervisor.hpp"
+#include "supervisor/supervisor.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 inline Path begun_mark_in(const Path& folder) { return folder / "begun"; }
 
 /// `run` is the run's id, or empty if no gateway has told it. A folder that cannot be written is reported, and stops
 /// nothing.
-void write_begun_mark(const Path& mark, const std::string& run, const Notify& notify);
+void write_begun_mark(const Path& mark, const std::string& run, const supervisor::Notify& notify);
 
 /// Throws a UserError if the mark is of another run, as when coordinators that have lost theirs have begun again.
 void refuse_mark_of_other_run(const Path& mark, const std::string& run);
@@ -20,4 +20,4 @@ void refuse_mark_of_other_run(const Path& mark, const std::string& run);
 /// What to tell an operator whose etcd is empty. It is empty if none of the marks is there.
 std::string refusal_to_begin(std::span<const Path> marks);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -5,19 +5,20 @@
 
 #include <algorithm>
 #include <regex>
+#include <set>
 
 #include "base/document.hpp"
 #include "cli/commands.hpp"
 #include "cli/worker_layout.hpp"
-#include "io/process/ports.hpp"
+#include "runtime/process/ports.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr std::size_t kMostMachines = 100'000;
 
-/// Runs `read`, and has any UserError name the setting.
-auto reading(const Settings& setting, const auto& read) {
+/// Parses the setting's text with `read`. If that throws a UserError, the message is made to name the setting.
+auto parse_setting(const Settings& setting, const auto& read) {
   const std::string text = setting.text();
   try {
     return read(text);
@@ -45,12 +46,12 @@ void read_machines(const Settings& table, ClusterFile& cluster) {
   cluster.gateways = read_names(table["gateways"], &all);
   cluster.no_workers = read_names(table["no_workers"], &all);
   cluster.no_store = read_names(table["no_store"], &all);
-  if (all.size() - cluster.no_store.size() < kCopies) {
+  if (all.size() - cluster.no_store.size() < protocol::kCopies) {
     table["all"].refuse("copies never share a machine, so name at least 3 that have a store; for one, use `up`");
   }
   if (const auto lasting = table.find("lasting")) {
     cluster.lasting = read_names(*lasting, nullptr);
-    if (cluster.lasting.empty() || cluster.count_lasting_stores() < kCopies)
+    if (cluster.lasting.empty() || cluster.count_lasting_stores() < protocol::kCopies)
       lasting->refuse("name at least 3 machines that have a store, or remove it to mean those in `all`");
   }
   if (cluster.coordinators.empty()) table["coordinators"].refuse("name at least one machine");
@@ -60,21 +61,50 @@ void read_machines(const Settings& table, ClusterFile& cluster) {
   }
 }
 
+void read_zones(const Settings& list, ClusterFile& cluster) {
+  std::set<std::string> placed;
+  u32 zones_with_workers = 0;
+  for (const Settings& table : list.list()) {
+    Zone zone{table["name"].text(), read_names(table["machines"], &cluster.machines)};
+    if (!is_machine_name(zone.name)) table["name"].refuse("use only letters, digits, dots, hyphens and underscores");
+    if (std::ranges::count(cluster.zones, zone.name, &Zone::name) > 0) {
+      table["name"].refuse(fmt::format("{} is there twice; list its machines together", zone.name));
+    }
+    for (const std::string& machine : zone.machines) {
+      if (placed.insert(machine).second) continue;
+      table["machines"].refuse(fmt::format("{} is also in zone {}; remove one", machine, cluster.zone_of(machine)));
+    }
+    const auto has_workers = [&](const std::string& machine) { return !place_of(machine, cluster.no_workers); };
+    if (std::ranges::any_of(zone.machines, has_workers)) ++zones_with_workers;
+    cluster.zones.push_back(std::move(zone));
+  }
+  for (const std::string& machine : cluster.machines) {
+    if (!placed.contains(machine))
+      list.refuse(fmt::format("{} is in no zone; give every machine one, or none", machine));
+  }
+  if (cluster.run.replicas > 1 && zones_with_workers < cluster.run.replicas) {
+    list.refuse(
+        "a shard's two replicas never share a zone, so put workers in at least two zones, or name no zones, or use one "
+        "replica");
+  }
+}
+
 void read_external_etcd(const Settings& table, ClusterFile& cluster) {
   if (const auto folder = table.find("credentials")) cluster.external_etcd_credentials = folder->text();
   for (const Settings& endpoint : table["endpoints"].list()) {
-    const HostAndPort where = reading(endpoint, parse_address);
+    const runtime::HostAndPort where = parse_setting(endpoint, runtime::parse_address);
     if (!is_machine_name(where.host)) endpoint.refuse("write HOST:PORT, with no scheme");
-    if (cluster.external_etcd_credentials.empty() && !cluster.insecure && !is_loopback(where.host)) {
+    if (cluster.external_etcd_credentials.empty() && !cluster.insecure && !runtime::is_loopback(where.host)) {
       endpoint.refuse("is not on loopback; give credentials for it, or make the cluster insecure");
     }
-    cluster.external_etcd.push_back(join_address(where));
+    cluster.external_etcd.push_back(runtime::join_address(where));
   }
 }
 
 void read_run(const Settings& table, ClusterFile& cluster) {
   RunOptions& run = cluster.run;
   if (const auto ticks = table.find("ticks")) run.ticks = ticks->integer(1, std::numeric_limits<std::int32_t>::max());
+  if (const auto replicas = table.find("replicas")) run.replicas = replicas->integer(1, RunOptions::kMostReplicas);
   run.tick_ms = table["tick_ms"].number(0, RunOptions::kMostMs);
   const auto mode = cutover_modes().find(table["cutover"].text());
   if (mode == cutover_modes().end()) table["cutover"].refuse("use one of the modes that `up --help` lists");
@@ -88,7 +118,7 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   }
   if (const auto threads = table.find("threads")) cluster.threads = threads->integer(1, kMostThreads);
   if (const auto memory = table.find("worker_memory"))
-    cluster.worker_memory_bytes = reading(*memory, parse_worker_memory);
+    cluster.worker_memory_bytes = parse_setting(*memory, parse_worker_memory);
 }
 
 /// Adds "node1" to "node3" for ("node", "1-3,", ""). A number keeps the width with which its range begins.
@@ -108,7 +138,7 @@ void expand_ranges(const std::string& before, const std::string& ranges, const s
 
 ClusterFile ClusterFile::load(const Path& path) {
   const Path file = std::filesystem::is_directory(path) ? path / kClusterFileName : path;
-  return parse(file, read_required_file(file));
+  return parse(file, runtime::read_required_file(file));
 }
 
 ClusterFile ClusterFile::parse(const Path& file, std::string_view text) {
@@ -122,6 +152,7 @@ ClusterFile ClusterFile::parse(const Path& file, std::string_view text) {
   if (const auto table = root.find("external_etcd")) read_external_etcd(*table, cluster);
   read_machines(root["machines"], cluster);
   read_run(root["run"], cluster);
+  if (const auto zones = root.find("zones")) read_zones(*zones, cluster);
   document.refuse_unread_keys();
   return cluster;
 }
@@ -146,14 +177,25 @@ std::string ClusterFile::text() const {
       run.repartition_every_s, run.checkpoint_every_s);
   text +=
       fmt::format("use_all_workers = {}  # true: keep no worker as a spare for lack of load\n", run.use_all_workers);
+  text +=
+      fmt::format("replicas = {}  # 2: two workers step each shard, so that losing one costs no tick\n", run.replicas);
   text += line(run.ticks.has_value(), "ticks", run.ticks.value_or(1000));
   text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(1));
   text += line(threads.has_value(), "threads", threads.value_or(4));
   text += line(worker_memory_bytes != 0, "worker_memory", fmt::format("\"{}MiB\"", memory_mib));
+  for (const Zone& zone : zones)
+    text += fmt::format("\n[[zones]]\nname = {:?}\nmachines = {}\n", zone.name, zone.machines);
   if (external_etcd.empty()) return text;
   return text + fmt::format("\n[external_etcd]\nendpoints = {}\n", external_etcd) +
          line(!external_etcd_credentials.empty(), "credentials",
               fmt::format("{:?}", external_etcd_credentials.string()));
+}
+
+std::string ClusterFile::zone_of(const std::string& machine) const {
+  for (const Zone& zone : zones) {
+    if (place_of(machine, zone.machines)) return zone.name;
+  }
+  return "";
 }
 
 bool ClusterFile::is_lasting(const std::string& machine) const {
@@ -166,7 +208,7 @@ std::size_t ClusterFile::count_lasting_stores() const {
 }
 
 Address ClusterFile::address(const std::string& host, Port port, u32 offset) const {
-  return join_address({host, std::uint16_t(base_port + raw(port) + offset)});
+  return runtime::join_address({host, std::uint16_t(base_port + raw(port) + offset)});
 }
 
 std::vector<Address> ClusterFile::addresses(const Names& hosts, Port port) const {
@@ -182,18 +224,24 @@ Path ClusterFile::etcd_credentials() const {
   return external_etcd_credentials.empty() ? Path() : folder / external_etcd_credentials;
 }
 
-EtcdOptions ClusterFile::etcd_options() const {
+etcd::EtcdOptions ClusterFile::etcd_options() const {
   return {.endpoints = external_etcd.empty() ? addresses(etcd, Port::etcd_client) : external_etcd,
           .prefix = fmt::format("/tickgrid/{}/", name),
           .credentials = tls_from(etcd_credentials())};
 }
 
-std::vector<HttpServer> ClusterFile::gateway_servers(const Path& token_file) const {
-  std::vector<HttpServer> servers;
-  for (const Address& gateway : addresses(gateways, Port::http)) {
-    servers.push_back(
-        insecure ? HttpServer{"http://" + gateway}
-                 : HttpServer{"https://" + gateway, read_token(token_file), tls_from(credentials())->authority});
+std::vector<std::string> ClusterFile::gateway_urls() const {
+  std::vector<std::string> urls;
+  for (const Address& gateway : addresses(gateways, Port::http))
+    urls.push_back((insecure ? "http://" : "https://") + gateway);
+  return urls;
+}
+
+std::vector<runtime::HttpServer> ClusterFile::gateway_servers(const Path& token_file) const {
+  std::vector<runtime::HttpServer> servers;
+  for (const std::string& url : gateway_urls()) {
+    servers.push_back(insecure ? runtime::HttpServer{url}
+                               : runtime::HttpServer{url, read_token(token_file), tls_from(credentials())->authority});
   }
   return servers;
 }
@@ -225,4 +273,4 @@ bool is_machine_name(std::string_view name) {
   return !name.empty() && name.size() < 254 && std::ranges::all_of(name, allowed);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -3,10 +3,10 @@
 
 #include "cli/credentials_folder.hpp"
 #include "cli/run_options.hpp"
-#include "io/etcd.hpp"
-#include "io/process/http_client.hpp"
+#include "etcd/admin.hpp"
+#include "runtime/process/http_client.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// Every machine uses the same ports, at these offsets from the base port.
 enum class Port : u32 {
@@ -16,13 +16,19 @@ enum class Port : u32 {
   store,
   etcd_client,
   etcd_peer,
-  etcd_beacon,
+  etcd_status,
   first_worker = 10,
 };
-/// A role's metrics are this far above its own port.
+/// A role serves its metrics on a port that is this much higher than its own.
 inline constexpr u32 kMetricsOffset = 1000;
 
 using Names = std::vector<std::string>;
+
+/// Machines that may fail together, such as those of one rack.
+struct Zone {
+  std::string name;
+  Names machines;
+};
 
 struct ClusterFile {
   static constexpr u32 kLeastBasePort = 1024;
@@ -40,7 +46,7 @@ struct ClusterFile {
   /// Turn it on if all who can reach those ports may see them (journal/admission.md, journal/bug-strangers-cost.md).
   bool open_metrics = false;
 
-  /// A machine's place in this list is its number.
+  /// A machine's index in this list is its number.
   Names machines;
   Names etcd;
   Names coordinators;
@@ -49,6 +55,8 @@ struct ClusterFile {
   Names no_store;
   /// Those that are not expected to vanish. They need not be in `machines`, which is what an empty list stands for.
   Names lasting;
+  /// Either there are none, or every machine is in exactly one.
+  std::vector<Zone> zones;
 
   /// Client addresses of an etcd that somebody else runs, in place of `etcd`.
   std::vector<Address> external_etcd;
@@ -64,6 +72,8 @@ struct ClusterFile {
   static ClusterFile parse(const Path& file, std::string_view text);
   std::string text() const;
 
+  /// Empty if the machine is in no zone.
+  std::string zone_of(const std::string& machine) const;
   bool is_lasting(const std::string& machine) const;
   std::size_t count_lasting_stores() const;
   Address address(const std::string& host, Port port, u32 offset = 0) const;
@@ -71,13 +81,14 @@ struct ClusterFile {
   /// Empty if the cluster is insecure.
   Path credentials() const;
   Path etcd_credentials() const;
-  EtcdOptions etcd_options() const;
-  std::vector<HttpServer> gateway_servers(const Path& token_file) const;
+  etcd::EtcdOptions etcd_options() const;
+  std::vector<std::string> gateway_urls() const;
+  std::vector<runtime::HttpServer> gateway_servers(const Path& token_file) const;
 };
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
-/// Nothing if `name` is not among `names`.
+/// Returns the index of `name` in `names`, or nothing if it is not there.
 std::optional<u32> place_of(const std::string& name, const Names& names);
 
 /// Expands lists such as "head,node[01-03,7]", as Slurm writes them.
@@ -86,4 +97,4 @@ Names expand_names(const Names& patterns);
 /// Whether it could be a host name or an IP address, and so is safe in a URL, a file name and a TOML string.
 bool is_machine_name(std::string_view name);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -4,19 +4,19 @@
 
 #include <charconv>
 
-#include "io/process/build.hpp"
-#include "io/process/own_folder.hpp"
-#include "io/process/ports.hpp"
 #include "protocol/codec.hpp"
+#include "runtime/process/build.hpp"
+#include "runtime/process/own_folder.hpp"
+#include "runtime/process/ports.hpp"
 #include "tickgrid/main.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr int kFailed = 1;
 constexpr int kMisused = 2;
 
-int complain(int exit_status, std::string_view message) {
+int print_error(int exit_status, std::string_view message) {
   std::fputs(fmt::format("tickgrid: {}\n", message).c_str(), stderr);
   return exit_status;
 }
@@ -34,7 +34,7 @@ CLI::Validator readable_by(const std::function<void(const std::string&)>& read) 
   return {check, ""};
 }
 
-/// It also writes the number out afresh, lest CLI11 take "010" for octal.
+/// Checks that a number is within a range. It also rewrites the number, since CLI11 would read "010" as octal.
 template <class Number>
 CLI::Validator within(std::string_view kind, Number least, Number most) {
   const auto check = [=](std::string& text) -> std::string {
@@ -58,33 +58,34 @@ CommandLine::CommandLine(Models models)
   app_.get_formatter()->column_width(34);
   // A function, since asking for the build's id now would leave out the libraries that a model's constructor loads.
   app_.set_version_flag("--version", [] {
-    return fmt::format("tickgrid {}, build {}, wire format {}, storage format {}{}", TICKGRID_VERSION, build_id(),
-                       kWireVersion, kStorageVersion, list_build_libraries());
+    return fmt::format("tickgrid {}, build {}, wire format {}, storage format {}{}", TICKGRID_VERSION,
+                       runtime::build_id(), protocol::kWireVersion, protocol::kStorageVersion,
+                       runtime::list_build_libraries());
   });
 }
 
 int CommandLine::execute(int argc, char** argv) {
   try {
     app_.parse(argc, argv);
-    if (app_.get_subcommands().empty()) return complain(kMisused, "name a command; see `tickgrid --help`");
+    if (app_.get_subcommands().empty()) return print_error(kMisused, "name a command; see `tickgrid --help`");
     return exit_status_;
   } catch (const CLI::Success& request) {
     return app_.exit(request);
   } catch (const CLI::ParseError& error) {
     const std::string command = app_.get_subcommands().empty() ? "" : app_.get_subcommands()[0]->get_name() + " ";
-    return complain(kMisused, fmt::format("{}; see `tickgrid {}--help`", error.what(), command));
-  } catch (const DiskError& error) {
-    return complain(kFailed, error.what());
+    return print_error(kMisused, fmt::format("{}; see `tickgrid {}--help`", error.what(), command));
+  } catch (const runtime::DiskError& error) {
+    return print_error(kFailed, error.what());
   } catch (const UserError& error) {
-    return complain(kMisused, error.what());
+    return print_error(kMisused, error.what());
   } catch (const std::exception& error) {
-    return complain(kFailed, error.what());
+    return print_error(kFailed, error.what());
   }
 }
 
 CLI::Validator whole_number(i64 least, i64 most) { return within("a whole number", least, most); }
 CLI::Validator number(double least, double most) { return within("a number", least, most); }
-CLI::Validator host_and_port() { return readable_by(parse_address); }
+CLI::Validator host_and_port() { return readable_by(runtime::parse_address); }
 
 void add_scenario(CLI::App& command, Path& scenario) {
   command.add_option("SCENARIO", scenario, "A scenario's TOML file")->type_name("")->required();
@@ -101,6 +102,10 @@ void add_run_options(CLI::App& command, RunOptions& run) {
     command.add_option(name, value, summary)->type_name(unit)->transform(number(0, most))->capture_default_str();
   };
   add_ticks(command, run.ticks);
+  command.add_option("--replicas", run.replicas, "How many workers step each shard; with 2, losing one costs no tick")
+      ->type_name("1|2")
+      ->transform(whole_number(1, RunOptions::kMostReplicas))
+      ->capture_default_str();
   add_time("--tick-ms", "MS", run.tick_ms, RunOptions::kMostMs, "A tick's period; 0 is as fast as possible");
   command
       .add_option_function<std::string>(
@@ -108,15 +113,16 @@ void add_run_options(CLI::App& command, RunOptions& run) {
       ->type_name("MODE")
       ->check(CLI::IsMember(cutover_modes()))
       ->default_str(name_of(run.cutover));
-  command.add_option("--balance", run.balance, "off keeps the first table")
+  command.add_option("--balance", run.balance, "With off, the load is never rebalanced")
       ->type_name("SWITCH")
       ->check(CLI::IsMember({"on", "off"}))
       ->default_str("on");
-  command.add_flag("--use-all-workers", run.use_all_workers, "Keep no worker as a spare for lack of load");
+  command.add_flag("--use-all-workers", run.use_all_workers,
+                   "Use every worker, even if the load is too small to need them all");
   add_time("--repartition-every", "SECONDS", run.repartition_every_s, RunOptions::kMostSeconds,
-           "Also force a needless move this often; 0 is never");
+           "For testing: force a move this often, even in a balanced run; 0 is never");
   add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, RunOptions::kMostSeconds,
-           "0 saves only the last tick");
+           "The time between checkpoints; 0 saves only the last tick");
 }
 
 void add_memory(CLI::App& command, const std::string& name, u64& bytes) {
@@ -128,11 +134,11 @@ void add_memory(CLI::App& command, const std::string& name, u64& bytes) {
       ->check(readable_by(parse_worker_memory));
 }
 
-int main(int argc, char** argv, const std::vector<ModelEntry>& models) {
-  CommandLine line(models);
-  add_user_commands(line);
-  add_role_commands(line);
+}  // namespace tickgrid::cli
+
+int tickgrid::main(int argc, char** argv, const std::vector<ModelEntry>& models) {
+  cli::CommandLine line(models);
+  cli::add_user_commands(line);
+  cli::add_role_commands(line);
   return line.execute(argc, argv);
 }
-
-}  // namespace tickgrid

@@ -9,7 +9,7 @@
 #include "cli/scenario_files.hpp"
 #include "cli/worker_layout.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 class CommandLine {
  public:
@@ -47,7 +47,7 @@ void add_ticks(CLI::App& command, std::optional<Tick>& ticks);
 void add_run_options(CLI::App& command, RunOptions& run);
 void add_memory(CLI::App& command, const std::string& name, u64& bytes);
 
-/// Checks that say what would be right, which CLI11's own do not.
+/// Validators whose messages say which values are allowed. CLI11's own do not.
 CLI::Validator whole_number(i64 least, i64 most);
 CLI::Validator number(double least, double most);
 CLI::Validator host_and_port();
@@ -56,4 +56,4 @@ CLI::Option* add_threads(CLI::App& command, auto& threads, const char* summary) 
   return command.add_option("--threads", threads, summary)->type_name("N")->transform(whole_number(1, kMostThreads));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

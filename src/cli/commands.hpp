@@ -1,13 +1,18 @@
-// What each command takes. Each run() returns the process's exit status, and throws a UserError for status 2.
+// The arguments of each command. Each run() returns the process's exit status. It throws a UserError for a mistake in
+// the arguments, which gives status 2.
 #pragma once
 
 #include "cli/cluster_file.hpp"
 #include "cli/run_options.hpp"
 #include "cli/scenario_files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
+/// The workers of a `node` have consecutive ports, which must end where the ports for metrics begin.
 inline constexpr u32 kMostWorkersOnAMachine = 990;
+/// The workers of an `up` take any free ports, two each, from a range of 16,384.
+inline constexpr u32 kMostLocalWorkers = 8000;
+inline constexpr u32 kMostLocalGateways = 16;
 
 struct ReferenceArguments {
   Path scenario;
@@ -28,6 +33,7 @@ struct UpArguments {
   std::optional<u32> threads;
   Path dir;
   Address listen = "127.0.0.1:8700";
+  u32 gateways = 1;
   RunOptions run;
   u64 worker_memory_bytes = 0;  ///< 0: a share of the machine's
   /// Gains queries and the map after the last tick. Off, so that a script gets its exit status and the machine back: an
@@ -58,11 +64,14 @@ struct InitArguments {
   Path dir;
   /// Its lists may hold patterns such as "node[0-9]", and those of its roles may be empty.
   ClusterFile cluster;
+  /// Each is NAME=MACHINES.
+  std::vector<std::string> zones;
 };
 
 struct NodeArguments {
   Path cluster;
   std::string name;
+  std::string zone;
   Path data = "/var/lib/tickgrid";
   std::optional<u32> workers;
   double grace_s = 60;
@@ -76,11 +85,11 @@ struct NodeArguments {
   bool refound_etcd = false;
 };
 
-/// Which run an operator means. One of `dir`, `cluster` and `url` is given.
+/// Which run an operator means. One of `dir`, `cluster` and `urls` is given.
 struct RunLocation {
   Path dir;
   Path cluster;
-  std::string url;
+  std::vector<std::string> urls;
   Path token_file;
   Path authority;
 };
@@ -169,4 +178,4 @@ int run(const ForgetArguments& forget);
 int run(const SnapshotArguments& snapshot);
 int run(const ExportArguments& arguments, Models models);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -5,8 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr std::size_t kBarWidth = 40;
@@ -35,6 +36,18 @@ std::string tick_text(Tick tick) { return tick == kNoTick ? "none" : std::to_str
 
 std::string state_text(const RunStatus& status) {
   return status.reason.empty() ? status.state : fmt::format("{} ({})", status.state, status.reason);
+}
+
+std::string protection_text(const RunStatus& status) {
+  if (status.replicas == 1) return "1 replica";
+  const u32 count = status.unprotected_shards;
+  const std::string shards = count == 0 ? "no shard" : fmt::format("{} shard{}", count, count == 1 ? "" : "s");
+  return fmt::format("{} replicas, {} unprotected", status.replicas, shards);
+}
+
+/// The part of the status whose change is printed at once, without waiting for the next periodic line.
+std::string condition_text(const RunStatus& status) {
+  return status.replicas == 1 ? state_text(status) : protection_text(status) + "  " + state_text(status);
 }
 
 std::string repeat(std::string_view text, std::size_t times) {
@@ -78,13 +91,14 @@ std::string panel_of(const RunStatus& status, const std::vector<double>& recent_
   const auto figure = [](std::string_view label, const std::string& value) {
     return fmt::format("  {}{}", paint(kDim, fmt::format("{:<11}", label)), paint(kBold, fmt::format("{:<10}", value)));
   };
-  return fmt::format("\n  {} {}\n  {}  tick {} of {}\n{}{}  {}\n{}{}  {}\n{}{}\n", paint(colour, "● " + status.state),
-                     status.reason, progress_bar(status), paint(kBold, tick_text(status.tick)), status.last_tick,
-                     figure("cells", count_text(status.cells)),
-                     figure("tick time", fmt::format("{:.1f} ms", status.tick_ms())), chart(recent_tick_ms),
-                     figure("workers", std::to_string(status.workers.size())),
-                     figure("balance", fmt::format("{:.2f}x", status.balance())), chart(loads_ms(status.workers)),
-                     figure("epoch", std::to_string(status.epoch)), figure("saved tick", tick_text(status.saved_tick)));
+  return fmt::format("\n  {} {}\n  {}  tick {} of {}\n{}{}  {}\n{}{}  {}\n{}{}  {}\n",
+                     paint(colour, "● " + status.state), status.reason, progress_bar(status),
+                     paint(kBold, tick_text(status.tick)), status.last_tick, figure("cells", count_text(status.cells)),
+                     figure("tick time", fmt::format("{:.1f} ms", status.busy_ms)), chart(recent_tick_ms),
+                     figure("workers", std::to_string(status.worker_count)),
+                     figure("balance", fmt::format("{:.2f}x", status.balance)), chart(loads_ms(status.workers)),
+                     figure("epoch", std::to_string(status.epoch)), figure("saved tick", tick_text(status.saved_tick)),
+                     paint(status.unprotected_shards > 0 ? kYellow : kDim, protection_text(status)));
 }
 
 std::string loss_lines(const RunStatus& status) {
@@ -97,8 +111,8 @@ std::string loss_lines(const RunStatus& status) {
 std::string summary_line(const RunStatus& status) {
   return fmt::format(
       "tick {} of {}  cells {}  workers {}  tick time {:.1f} ms  balance {:.2f}x  epoch {}  saved {}  {}",
-      tick_text(status.tick), tick_text(status.last_tick), count_text(status.cells), status.workers.size(),
-      status.tick_ms(), status.balance(), status.epoch, tick_text(status.saved_tick), state_text(status));
+      tick_text(status.tick), tick_text(status.last_tick), count_text(status.cells), status.worker_count,
+      status.busy_ms, status.balance, status.epoch, tick_text(status.saved_tick), condition_text(status));
 }
 
 }  // namespace
@@ -106,13 +120,14 @@ std::string summary_line(const RunStatus& status) {
 std::string status_table(const RunStatus& status) {
   std::string table = fmt::format(
       "state       {}\ntick        {} of {}\nsaved tick  {}\n{}epoch       {}\nleader      {}\ncells       {}\n"
-      "tick time   {:.1f} ms\nbalance     {:.2f}x\n\n{:>7}  {:<20} {:>7} {:>9} {:>11}\n",
+      "tick time   {:.1f} ms\nbalance     {:.2f}x\nprotection  {}\n\n{:>7}  {:<20} {:>7} {:>7} {:>9} {:>11}\n",
       state_text(status), tick_text(status.tick), tick_text(status.last_tick), tick_text(status.saved_tick),
       loss_lines(status), status.epoch, status.leader ? fmt::format("coordinator {}", *status.leader) : "none",
-      count_text(status.cells), status.tick_ms(), status.balance(), "WORKER", "MACHINE", "CELLS", "BUSY MS",
-      "MEMORY MiB");
+      count_text(status.cells), status.busy_ms, status.balance, protection_text(status), "WORKER", "MACHINE", "SHARD",
+      "CELLS", "BUSY MS", "MEMORY MiB");
   for (const WorkerStatus& worker : status.workers) {
-    table += fmt::format("{:>7}  {:<20} {:>7} {:>9.1f} {:>11}{}\n", worker.id, worker.machine, count_text(worker.cells),
+    table += fmt::format("{:>7}  {:<20} {:>7} {:>7} {:>9.1f} {:>11}{}\n", worker.id, worker.machine,
+                         worker.shard ? std::to_string(*worker.shard) : "spare", count_text(worker.cells),
                          worker.busy_ms, worker.memory_bytes / MiB, worker.leaving ? "  leaving" : "");
   }
   return table;
@@ -128,9 +143,9 @@ void Display::show(const RunStatus& status) {
   if (output_.is_behind()) return;
   const bool news = has_news(status);
   const bool new_tick = std::exchange(shown_tick_, status.tick) != status.tick;
-  shown_state_ = state_text(status);
+  shown_state_ = condition_text(status);
   if (style_ == Style::panel) {
-    if (new_tick) recent_tick_ms_.push_back(status.tick_ms());
+    if (new_tick) recent_tick_ms_.push_back(status.busy_ms);
     if (recent_tick_ms_.size() > kChartWidth) recent_tick_ms_.pop_front();
     std::string panel = panel_of(status, {recent_tick_ms_.begin(), recent_tick_ms_.end()});
     if (panel != panel_) draw(std::move(panel));
@@ -140,13 +155,8 @@ void Display::show(const RunStatus& status) {
   }
 }
 
-bool Display::line_is_due(const RunStatus& status) {
-  const std::lock_guard guard(mutex_);
-  return has_news(status);
-}
-
 bool Display::has_news(const RunStatus& status) const {
-  return shown_state_ != state_text(status) ||
+  return shown_state_ != condition_text(status) ||
          (shown_tick_ != status.tick && std::chrono::steady_clock::now() >= next_line_);
 }
 
@@ -168,4 +178,4 @@ void Display::draw(std::string panel) {
   output_.print(STDOUT_FILENO, fmt::format("{}\x1b[?7l{}\x1b[?7h", erase, panel_));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -1,4 +1,4 @@
-// A run's status, for people.
+// Formats a run's status for a terminal or a log.
 #pragma once
 
 #include <cstdio>
@@ -8,7 +8,7 @@
 #include "cli/output_queue.hpp"
 #include "cli/run_status.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// The run's figures, and a row for each worker.
 std::string status_table(const RunStatus& status);
@@ -28,8 +28,6 @@ class Display {
   explicit Display(Style style, Duration line_every) : style_(style), line_every_(line_every) {}
 
   void show(const RunStatus& status);
-  /// Whether show() would print a line for this status, if lines are its style.
-  bool line_is_due(const RunStatus& status);
   void notify(const std::string& text);
 
  private:
@@ -47,4 +45,4 @@ class Display {
   OutputQueue output_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -5,44 +5,46 @@
 #include <array>
 #include <sstream>
 
-#include "io/log.hpp"
+#include "runtime/log.hpp"
 #include "tickgrid/settings.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
-std::string text_of(const Ending& ending) {
+std::string text_of(const protocol::Ending& ending) {
   constexpr std::array kWords{"resumed", "stopped", "finished"};
-  if (ending.kind == Ending::Kind::goes_on && ending.stop == 0 && ending.leavers == Ending::Leavers::none) return {};
+  if (ending.kind == protocol::Ending::Kind::goes_on && ending.stop == 0 &&
+      ending.leavers == protocol::Ending::Leavers::none)
+    return {};
   return fmt::format("{} {} {} {}\n", kWords.at(raw(ending.kind)), ending.saved_tick, ending.stop, raw(ending.leavers));
 }
 
 }  // namespace
 
-Ending read_ending(const Path& file) {
-  std::istringstream words(read_file(file).value_or(""));
+protocol::Ending read_ending(const Path& file) {
+  std::istringstream words(runtime::read_file(file).value_or(""));
   std::string kind;
-  Ending ending;
+  protocol::Ending ending;
   if (!(words >> kind >> ending.saved_tick >> ending.stop)) return {};
-  if (int leavers = 0; words >> leavers) ending.leavers = Ending::Leavers(leavers);
-  if (kind == "finished") ending.kind = Ending::Kind::finished;
-  if (kind == "stopped") ending.kind = Ending::Kind::stopped;
+  if (int leavers = 0; words >> leavers) ending.leavers = protocol::Ending::Leavers(leavers);
+  if (kind == "finished") ending.kind = protocol::Ending::Kind::finished;
+  if (kind == "stopped") ending.kind = protocol::Ending::Kind::stopped;
   return ending;
 }
 
 bool is_lifted(const Path& file, u64 stop) {
-  const Ending ending = read_ending(file);
-  return ending.kind == Ending::Kind::goes_on && stop != 0 && ending.stop == stop;
+  const protocol::Ending ending = read_ending(file);
+  return ending.kind == protocol::Ending::Kind::goes_on && stop != 0 && ending.stop == stop;
 }
 
-void EndingWriter::operator()(Ending ending) try {
+void EndingWriter::operator()(protocol::Ending ending) try {
   term_ = std::max(term_, ending.term);
-  if (ending.kind == Ending::Kind::goes_on) ending.stop = written_.stop;
+  if (ending.kind == protocol::Ending::Kind::goes_on) ending.stop = written_.stop;
   if (ending.term < term_ || text_of(ending) == text_of(written_)) return;
-  replace_file(file_, text_of(ending), Keeping::transient);
+  runtime::replace_file(file_, text_of(ending), runtime::Durability::transient);
   written_ = ending;
 } catch (const UserError& error) {
-  write_log_sparingly(Note::Level::warning, "ending_unwritten", error.what());
+  runtime::write_log_rate_limited(protocol::LogEvent::Level::warning, "ending_unwritten", error.what());
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

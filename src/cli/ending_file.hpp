@@ -1,13 +1,13 @@
 // How a machine's roles tell their `node` that the run is over. The word waits there if the node is not listening.
 #pragma once
 
-#include "io/process/files.hpp"
 #include "protocol/messages.hpp"
+#include "runtime/process/files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// The run goes on unless the file says otherwise. The term is not kept.
-Ending read_ending(const Path& file);
+protocol::Ending read_ending(const Path& file);
 
 /// Whether the roles have heard of this stop, and then that the run goes on.
 bool is_lifted(const Path& file, u64 stop);
@@ -17,12 +17,12 @@ class EndingWriter {
  public:
   explicit EndingWriter(Path file) : file_(std::move(file)), written_(read_ending(file_)) {}
 
-  void operator()(Ending ending);
+  void operator()(protocol::Ending ending);
 
  private:
   Path file_;
-  Ending written_;
-  Term term_{};
+  protocol::Ending written_;
+  protocol::Term term_{};
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -2,16 +2,17 @@
 #pragma once
 
 #include "cli/command_line.hpp"
-#include "io/process/etcd_job.hpp"
-#include "io/process/member_proxy.hpp"
+#include "etcd/member_proxy.hpp"
+#include "etcd/member_service.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-RequestGuard guard_of_log(const EtcdJobOptions& member);
+etcd::RequestGuard guard_of_log(const etcd::EtcdServiceOptions& member);
 
 /// For a member without TLS: a process that listens for it. So it goes on working while its `node` is paused.
-std::unique_ptr<Service> etcd_guard_job(const EtcdJobOptions& member, const Address& listen, const Path& socket);
+std::unique_ptr<supervisor::Service> etcd_guard_job(const etcd::EtcdServiceOptions& member, const Address& listen,
+                                                    const Path& socket);
 /// The hidden command that this runs.
 void add_etcd_guard(CommandLine& line);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -11,32 +11,34 @@
 #include "cli/run_storage.hpp"
 #include "grid/reference.hpp"
 #include "grid/snapshot.hpp"
-#include "io/http/problem_types.hpp"
-#include "io/http/views.hpp"
-#include "io/process.hpp"
-#include "io/process/build.hpp"
-#include "io/process/resources.hpp"
+#include "http/problem_types.hpp"
+#include "http/views.hpp"
+#include "runtime/process.hpp"
+#include "runtime/process/build.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kPatience = 120s;
-/// In samples. A window of this side is never too large for one answer.
+constexpr Duration kTimeout = 120s;
+/// The side of a window, in samples, that is never too large for one answer.
 constexpr i64 kPieceSide = 2048;
 
-/// All of a model's grid, sampled.
-Window whole_grid(std::string_view model, i64 step) {
+/// The window that samples a model's whole grid.
+grid::Window whole_grid(std::string_view model, i64 step) {
   const json::value place = json::parse(model).at("place");
-  if (place.is_null()) throw UserError("this model does not say where its grid lies, so it cannot be exported");
+  if (place.is_null())
+    throw UserError(
+        "this model does not say where its grid lies, so it cannot be exported; set `place` in its describe()");
   return {{0, 0, place.at("width").as_int64(), place.at("height").as_int64()}, step};
 }
 
-std::vector<Window> pieces_of(const Window& window, i64 samples) {
+std::vector<grid::Window> pieces_of(const grid::Window& window, i64 samples) {
   const auto& [x, y, width, height] = window.box;
   const i64 side = samples * window.step;
-  std::vector<Window> pieces;
+  std::vector<grid::Window> pieces;
   for (i64 down = 0; down < height; down += side) {
     for (i64 across = 0; across < width; across += side) {
       pieces.push_back(
@@ -47,7 +49,7 @@ std::vector<Window> pieces_of(const Window& window, i64 samples) {
 }
 
 /// A few windows that hold every cell of the model's edge. An export that is not sampled has those cells already.
-std::vector<Window> edge_windows(std::string_view model, i64 step) {
+std::vector<grid::Window> edge_windows(std::string_view model, i64 step) {
   constexpr i64 kSide = 512;
   using Numbers = std::array<i64, 4>;
   const json::value described = json::parse(model);
@@ -66,7 +68,7 @@ std::vector<Window> edge_windows(std::string_view model, i64 step) {
       }
     }
   }
-  std::vector<Window> windows;
+  std::vector<grid::Window> windows;
   for (const auto& [square, bounds] : bounds_in_squares) {
     const auto& [west, north, east, south] = bounds;
     windows.push_back({{west, north, east - west, south - north}, 1});
@@ -81,57 +83,58 @@ std::string model_of(const Scenario& scenario) {
 Tick export_scenario(const ExportArguments& arguments, Models models) {
   const Scenario scenario = load_scenario(arguments.scenario, models);
   const std::string model = model_of(scenario);
-  const Window whole = whole_grid(model, arguments.step);
+  const grid::Window whole = whole_grid(model, arguments.step);
   const Tick last = ticks_to_run(scenario, arguments.ticks) - 1;
   RasterWriter writer(model, last, arguments.step, arguments.out);
-  Reference grid(*model_with_inputs(scenario, arguments.inputs));
+  grid::Reference grid(*model_with_inputs(scenario, arguments.inputs));
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
-  for (const Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
-  for (const Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());
+  for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
+  for (const grid::Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());
   writer.finish();
   return last;
 }
 
-/// Those that computed the saved tick, or have since reproduced it. The oldest is first.
-std::vector<std::string> builds_of_saved_tick(const RunState& log) {
+/// The builds that computed the saved tick, or have since reproduced it. The oldest is first.
+std::vector<std::string> builds_of_saved_tick(const protocol::RunState& log) {
   std::vector<std::string> ids;
-  for (const Build& build : log.books().builds) {
+  for (const protocol::Build& build : log.metadata().builds) {
     if (build.first_tick <= log.saved_tick()) {
       ids = {build.id};
-    } else if (build.basis == Build::Basis::verified) {
+    } else if (build.basis == protocol::Build::Basis::verified) {
       ids.push_back(build.id);
     }
   }
   return ids;
 }
 
-/// A checkpoint holds bare planes. Their names, units and place on the map come from this program's model.
-void require_build_of_saved_tick(const RunState& log) {
+/// A checkpoint holds only the planes' bytes. Their names, units and place on the map come from this program's model.
+void require_build_of_saved_tick(const protocol::RunState& log) {
   const std::vector<std::string> ids = builds_of_saved_tick(log);
-  if (std::ranges::count(ids, build_id()) > 0) return;
+  if (std::ranges::count(ids, runtime::build_id()) > 0) return;
   throw UserError(
       fmt::format("tick {} was computed by build {}, and this is build {}, whose model may read its cells differently; "
                   "export with that build, or let `up` check this one first, or say --force",
-                  log.saved_tick(), ids.at(0), build_id()));
+                  log.saved_tick(), ids.at(0), runtime::build_id()));
 }
 
 Tick export_saved(const ExportArguments& arguments, Models models) {
   const RunStorage storage(arguments.where.dir, models);
   const std::string model = model_of(storage.scenario());
-  const Window whole = whole_grid(model, arguments.step);
-  const RunState log = read_log(storage.etcd(), storage.folders());
-  if (!log.books().saved) throw UserError(fmt::format("{}: no tick is saved yet", arguments.where.dir.string()));
+  const grid::Window whole = whole_grid(model, arguments.step);
+  const protocol::RunState log = read_log(storage.etcd(), storage.folders());
+  if (!log.metadata().saved) throw UserError(fmt::format("{}: no tick is saved yet", arguments.where.dir.string()));
   if (!arguments.force) require_build_of_saved_tick(log);
 
   const Audit files(log, storage.folders());
   const auto kernel = storage.scenario().kernel->clone();
   RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
-  const std::vector<Window> edge = edge_windows(model, arguments.step);
-  for (const CheckpointChunk& chunk : log.books().saved->chunks) {
+  const std::vector<grid::Window> edge = edge_windows(model, arguments.step);
+  for (const protocol::CheckpointChunk& chunk : log.metadata().saved->chunks) {
     if (chunk.ref.size == 0) continue;
-    const auto shard = load_range(kernel->schema(), files.read(chunk.ref), chunk.range);
-    writer.add(capture(shard->tiles(), kernel->schema(), whole).text());
-    for (const Window& piece : edge) writer.add_edge(capture(shard->tiles(), kernel->schema(), piece).text());
+    const auto shard = grid::load_range(kernel->schema(), files.read(chunk.ref), chunk.range);
+    writer.add(grid::capture(shard->tiles(), kernel->schema(), whole).text());
+    for (const grid::Window& piece : edge)
+      writer.add_edge(grid::capture(shard->tiles(), kernel->schema(), piece).text());
   }
   writer.finish();
   return log.saved_tick();
@@ -142,7 +145,7 @@ struct Cells {
   std::string rows;
 };
 
-bool is_problem(const HttpAnswer& answer, const http::ProblemType& type) {
+bool is_problem(const runtime::HttpAnswer& answer, const http::ProblemType& type) {
   if (answer.status != type.status) return false;
   json::error_code error;
   const json::value problem = json::parse(answer.body, error);
@@ -150,14 +153,14 @@ bool is_problem(const HttpAnswer& answer, const http::ProblemType& type) {
   return given != nullptr && given->is_string() && given->get_string() == type.uri;
 }
 
-/// Nothing if the window holds too many, for an answer or for the memory of a worker.
-std::optional<Cells> ask_cells(GatewayClient& gateway, const Window& window, Tick min_tick) {
+/// Returns nothing if the window has too many cells for one answer, or for a worker's memory.
+std::optional<Cells> ask_cells(GatewayClient& gateway, const grid::Window& window, Tick min_tick) {
   const auto& [x, y, width, height] = window.box;
   const std::string target = fmt::format("/v1/cells?format=npy&x={}&y={}&width={}&height={}&step={}&min_tick={}", x, y,
                                          width, height, window.step, min_tick);
   bool too_large = false;
-  HttpAnswer answer = insist(gateway, [&] {
-    HttpAnswer attempt = gateway.get(target, kPatience);
+  runtime::HttpAnswer answer = retry_while_unavailable(gateway, [&] {
+    runtime::HttpAnswer attempt = gateway.get(target, kTimeout);
     too_large = is_problem(attempt, http::kWindowTooLarge) || is_problem(attempt, http::kWorkerShortOfMemory);
     // Asking for less is better than waiting for memory, so this must not be retried as other 503s are.
     if (too_large) attempt.status = http::kWindowTooLarge.status;
@@ -165,22 +168,22 @@ std::optional<Cells> ask_cells(GatewayClient& gateway, const Window& window, Tic
   });
   if (too_large) return std::nullopt;
   require_success(gateway, answer);
-  // An npy file's header is its first line, but for two bytes of length that might look like the line's end.
+  // An npy header ends at a newline. The search skips the header's two length bytes, which might equal a newline.
   constexpr std::size_t kHeaderText = 10;
   answer.body.erase(0, answer.body.find('\n', kHeaderText) + 1);
   return Cells{std::stoll(answer.headers["Tickgrid-Tick"]), std::move(answer.body)};
 }
 
-void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, Hold& hold, RasterWriter& writer) {
+void copy_in_pieces(GatewayClient& gateway, const grid::Window& window, i64 samples, Hold& hold, RasterWriter& writer) {
   const Tick tick = hold.tick();
-  for (const Window& piece : pieces_of(window, samples)) {
+  for (const grid::Window& piece : pieces_of(window, samples)) {
     if (hold.is_interrupted()) throw std::runtime_error("interrupted");
     const std::optional<Cells> cells = ask_cells(gateway, piece, tick);
     if (cells && cells->tick != tick) throw std::runtime_error("somebody resumed the run during the export");
     if (cells) {
       writer.add(cells->rows);
     } else {
-      // A worker that is short of memory gives less than a whole answer.
+      // A worker is short of memory, so ask for smaller pieces.
       ensure(samples > kTileSide, "the gateway refuses even a small window");
       copy_in_pieces(gateway, piece, samples / 2, hold, writer);
     }
@@ -188,8 +191,8 @@ void copy_in_pieces(GatewayClient& gateway, const Window& window, i64 samples, H
 }
 
 /// The run need not wait for this, as a cell keeps the time at which it was reached.
-void copy_edge(GatewayClient& gateway, const std::vector<Window>& windows, Tick tick, RasterWriter& writer) {
-  for (const Window& window : windows) {
+void copy_edge(GatewayClient& gateway, const std::vector<grid::Window>& windows, Tick tick, RasterWriter& writer) {
+  for (const grid::Window& window : windows) {
     if (const std::optional<Cells> cells = ask_cells(gateway, window, tick)) {
       writer.add_edge(cells->rows);
     } else {
@@ -200,13 +203,14 @@ void copy_edge(GatewayClient& gateway, const std::vector<Window>& windows, Tick 
 }
 
 Tick export_live(const ExportArguments& arguments) {
-  const std::vector<HttpServer> servers = gateways_of(arguments.where);
+  const std::vector<runtime::HttpServer> servers = gateways_of(arguments.where);
   GatewayClient gateway(servers);
   gateway.keep_to_one_run();
-  const HttpAnswer model = insist(gateway, [&] { return gateway.get("/v1/model", kPatience); });
+  const runtime::HttpAnswer model =
+      retry_while_unavailable(gateway, [&] { return gateway.get("/v1/model", kTimeout); });
   require_success(gateway, model);
-  const Window whole = whole_grid(model.body, arguments.step);
-  const std::vector<Window> edge = edge_windows(model.body, arguments.step);
+  const grid::Window whole = whole_grid(model.body, arguments.step);
+  const std::vector<grid::Window> edge = edge_windows(model.body, arguments.step);
   if (const std::optional<Cells> cells = ask_cells(gateway, whole, 0)) {
     RasterWriter writer(model.body, cells->tick, arguments.step, arguments.out);
     writer.add(cells->rows);
@@ -227,17 +231,17 @@ Tick export_live(const ExportArguments& arguments) {
 Tick export_from_source(const ExportArguments& arguments, Models models) {
   if (!arguments.scenario.empty()) return export_scenario(arguments, models);
   const Path& dir = arguments.where.dir;
-  if (!dir.empty() && (arguments.saved || !FolderLock::is_held(dir))) return export_saved(arguments, models);
+  if (!dir.empty() && (arguments.saved || !runtime::FolderLock::is_held(dir))) return export_saved(arguments, models);
   return export_live(arguments);
 }
 
 }  // namespace
 
 int run(const ExportArguments& arguments, Models models) {
-  raise_descriptor_limit();
+  runtime::raise_descriptor_limit();
   const Tick tick = export_from_source(arguments, models);
   fmt::print("wrote tick {} to {}\n", tick, arguments.out.string());
   return 0;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

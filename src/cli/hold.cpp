@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "cli/operate.hpp"
-#include "io/process/resources.hpp"
-#include "io/sockets.hpp"
+#include "runtime/process/resources.hpp"
+#include "runtime/sockets.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr Duration kPatience = 120s;
@@ -19,12 +19,12 @@ constexpr Duration kGrace = 3s;
 constexpr Duration kLifeOfAnOrder = 10s;
 
 /// It does so twice, since the first may overtake a pause that is still on its way.
-void lift_unattended(const std::vector<HttpServer>& servers, const std::string& resume) {
+void lift_unattended(const std::vector<runtime::HttpServer>& servers, const std::string& resume) {
   GatewayClient gateway(servers);
-  const Instant deadline = clock_now() + kPatience;
+  const Instant deadline = runtime::clock_now() + kPatience;
   const auto lift = [&] {
-    for (; clock_now() < deadline; std::this_thread::sleep_for(500ms)) {
-      const unsigned status = gateway.post(resume, deadline - clock_now()).status;
+    for (; runtime::clock_now() < deadline; std::this_thread::sleep_for(500ms)) {
+      const unsigned status = gateway.post(resume, deadline - runtime::clock_now()).status;
       if (status != 0 && status != 503) return;
     }
   };
@@ -35,8 +35,8 @@ void lift_unattended(const std::vector<HttpServer>& servers, const std::string& 
 
 }  // namespace
 
-Hold::Hold(GatewayClient& gateway, const std::vector<HttpServer>& servers) : gateway_(gateway) {
-  gateway.give_up_when([this] { return is_interrupted() && clock_now() >= give_up_at_; });
+Hold::Hold(GatewayClient& gateway, const std::vector<runtime::HttpServer>& servers) : gateway_(gateway) {
+  gateway.give_up_when([this] { return is_interrupted() && runtime::clock_now() >= give_up_at_; });
   const std::optional<RunStatus> status = gateway.status(kPatience);
   if (!status) throw std::runtime_error(fmt::format("no answer from {}", gateway.url()));
   tick_ = status->tick;
@@ -57,17 +57,17 @@ Hold::~Hold() {
 }
 
 bool Hold::is_interrupted() {
-  if (!give_up_at_ && signals_.wait(0s)) give_up_at_ = clock_now() + kGrace;
+  if (!give_up_at_ && signals_.wait(0s)) give_up_at_ = runtime::clock_now() + kGrace;
   return give_up_at_.has_value();
 }
 
-void Hold::pause(const std::vector<HttpServer>& servers) {
-  const u64 holder = 1 + (random_word() >> 2);
+void Hold::pause(const std::vector<runtime::HttpServer>& servers) {
+  const u64 holder = 1 + (runtime::random_word() >> 2);
   const std::string pause = fmt::format("/v1/pause?holder={}", holder);
   const std::string resume = fmt::format("/v1/resume?holder={}", holder);
   will_.emplace([&] { lift_unattended(servers, resume); });
   resume_ = resume;
-  const HttpAnswer answer = insist(gateway_, [&] { return gateway_.post(pause, kPatience); });
+  const runtime::HttpAnswer answer = retry_while_unavailable(gateway_, [&] { return gateway_.post(pause, kPatience); });
   is_pause_settled_ = answer.status != 0 && answer.status != 503;
   if (answer.status == 401 || answer.status == 403) resume_.clear();
   require_success(gateway_, answer);
@@ -75,7 +75,7 @@ void Hold::pause(const std::vector<HttpServer>& servers) {
 }
 
 void Hold::release() noexcept {
-  if (give_up_at_) give_up_at_ = clock_now() + kGrace;
+  if (give_up_at_) give_up_at_ = runtime::clock_now() + kGrace;
   try {
     if (!resume_.empty()) send_order(gateway_, resume_);
     if (will_ && is_pause_settled_) will_->revoke();
@@ -87,4 +87,4 @@ void Hold::release() noexcept {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "cli/run_status.hpp"
-#include "io/process/last_will.hpp"
-#include "io/process/signals.hpp"
+#include "cli/gateway_client.hpp"
+#include "runtime/process/last_will.hpp"
+#include "runtime/process/signals.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// Holds a live run on one tick, and lets it go on afterwards unless somebody else has paused or stopped it.
 /// It does so even if this process is killed. It must be made before any thread is started.
 class Hold {
  public:
   /// `servers` are those of `gateway`.
-  Hold(GatewayClient& gateway, const std::vector<HttpServer>& servers);
+  Hold(GatewayClient& gateway, const std::vector<runtime::HttpServer>& servers);
   Hold(const Hold&) = delete;
   ~Hold();
 
@@ -20,18 +20,18 @@ class Hold {
   bool is_interrupted();
 
  private:
-  void pause(const std::vector<HttpServer>& servers);
+  void pause(const std::vector<runtime::HttpServer>& servers);
   void release() noexcept;
 
   GatewayClient& gateway_;
-  StopSignals signals_;
+  runtime::StopSignals signals_;
   std::optional<Instant> give_up_at_;
   /// Empty if there is no pause of ours to lift.
   std::string resume_;
   /// Whether a gateway has said what became of the pause.
   bool is_pause_settled_ = false;
-  std::optional<LastWill> will_;
+  std::optional<runtime::LastWill> will_;
   Tick tick_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

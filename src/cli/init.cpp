@@ -5,29 +5,52 @@
 #include "cli/begun_mark.hpp"
 #include "cli/commands.hpp"
 #include "cli/worker_layout.hpp"
-#include "io/process/resources.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
-/// Expands the patterns, and gives the roles that have no machine to the first ones.
-ClusterFile complete(ClusterFile cluster) {
+Zone parse_zone(const std::string& text) {
+  const std::size_t equals = text.find('=');
+  if (equals == std::string::npos) {
+    throw UserError(fmt::format("--zone: \"{}\" names no machines; write it as in rack1=node[1-40]", text));
+  }
+  return {text.substr(0, equals), expand_names({text.substr(equals + 1)})};
+}
+
+/// The first machine of each zone, then the second of each, and so on. Without zones, the machines keep their order.
+Names across_zones(const ClusterFile& cluster) {
+  std::map<std::string, u32> seen_in_zone;
+  std::multimap<u32, std::string> by_turn;
+  for (const std::string& machine : cluster.machines)
+    by_turn.emplace(seen_in_zone[cluster.zone_of(machine)]++, machine);
+  Names order;
+  for (const auto& [turn, machine] : by_turn) order.push_back(machine);
+  return order;
+}
+
+/// Expands the patterns of machine names. A role for which no machine was named goes to the first machines, taken from
+/// the zones in turn.
+ClusterFile complete(const InitArguments& init) {
+  ClusterFile cluster = init.cluster;
+  for (const std::string& zone : init.zones) cluster.zones.push_back(parse_zone(zone));
   for (Names* names : {&cluster.machines, &cluster.etcd, &cluster.coordinators, &cluster.gateways, &cluster.no_workers,
                        &cluster.no_store, &cluster.lasting}) {
     *names = expand_names(*names);
   }
-  const auto fill = [&](Names& role, std::size_t from, std::size_t to) {
-    if (role.empty() && cluster.machines.size() >= to)
-      role.assign(&cluster.machines[from], &cluster.machines[to - 1] + 1);
+  const Names order = across_zones(cluster);
+  const auto fill = [&](Names& role, int from, int to) {
+    if (role.empty() && std::ssize(order) >= to) role.assign(order.begin() + from, order.begin() + to);
   };
   if (cluster.external_etcd.empty()) fill(cluster.etcd, 0, 3);
   fill(cluster.gateways, 0, 3);
   fill(cluster.coordinators, 1, 3);
-  cluster.name = fmt::format("cluster-{:016x}", random_word());
+  cluster.name = fmt::format("cluster-{:016x}", runtime::random_word());
   return cluster;
 }
 
-/// For Prometheus's discovery by file. Unless the cluster file says otherwise, each machine has one worker.
+/// Writes the files for Prometheus's file-based service discovery. Unless the cluster file says otherwise, each machine
+/// is assumed to have one worker.
 void write_prometheus_targets(const ClusterFile& cluster) {
   boost::json::array roles;
   const auto add = [&](const char* role, const Names& machines, const Names& but, Port port, u32 count) {
@@ -47,9 +70,9 @@ void write_prometheus_targets(const ClusterFile& cluster) {
   boost::json::array gateways;
   gateways.push_back(
       boost::json::object{{"targets", boost::json::value_from(cluster.addresses(cluster.gateways, Port::http))}});
-  const Path folder = create_writable_folder(cluster.folder / "prometheus");
-  replace_file(folder / "roles.json", boost::json::serialize(roles), Keeping::durable);
-  replace_file(folder / "gateways.json", boost::json::serialize(gateways), Keeping::durable);
+  const Path folder = runtime::create_writable_folder(cluster.folder / "prometheus");
+  runtime::replace_file(folder / "roles.json", boost::json::serialize(roles), runtime::Durability::durable);
+  runtime::replace_file(folder / "gateways.json", boost::json::serialize(gateways), runtime::Durability::durable);
 }
 
 }  // namespace
@@ -60,13 +83,13 @@ int run(const InitArguments& init, Models models) {
   if (init.cluster.threads && init.cluster.worker_memory_bytes != 0)
     require_room_for_threads(init.cluster.worker_memory_bytes, *init.cluster.threads);
   const Path file = init.dir / kClusterFileName;
-  const std::string text = complete(init.cluster).text();
+  const std::string text = complete(init).text();
   const ClusterFile cluster = ClusterFile::parse(file, text);
   if (std::filesystem::exists(file)) {
     throw UserError(fmt::format("{}: already there, and a run may depend on it; use another --dir", file.string()));
   }
 
-  create_writable_folder(init.dir);
+  runtime::create_writable_folder(init.dir);
   holds_scenario(init.dir, scenario);
   copy_scenario(scenario, init.dir);
   if (!cluster.insecure) {
@@ -76,14 +99,13 @@ int run(const InitArguments& init, Models models) {
   }
   write_prometheus_targets(cluster);
   std::filesystem::remove(begun_mark_in(init.dir));
-  replace_file(file, text, Keeping::durable);
+  runtime::replace_file(file, text, runtime::Durability::durable);
 
   fmt::print(
       "Wrote {0}, for {1} machines. Copy {2} to each of them, and run there:\n\n    tickgrid node {2}\n\n"
-      "The map will be at {3}://{4}/\n",
-      file.string(), cluster.machines.size(), init.dir.string(), cluster.insecure ? "http" : "https",
-      cluster.address(cluster.gateways[0], Port::http));
+      "The map will be at {3}/\n",
+      file.string(), cluster.machines.size(), init.dir.string(), fmt::join(cluster.gateway_urls(), "/ and at "));
   return 0;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -7,14 +7,14 @@
 #include "base/document.hpp"
 #include "base/strict_json.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr std::string_view kHowToReplay =
     ". To repeat a run that accepted it, name the run's scenario-copy as the scenario";
 
 bool would_replay(const Scenario& scenario, const std::string& line, Tick tick) try {
-  add_input(*scenario.kernel->clone(), text_of_member(line, "input"), tick, Acceptance::accepted);
+  grid::add_input(*scenario.kernel->clone(), text_of_member(line, "input"), tick, Acceptance::accepted);
   return true;
 } catch (const UserError&) {
   return false;
@@ -23,7 +23,7 @@ bool would_replay(const Scenario& scenario, const std::string& line, Tick tick) 
 }  // namespace
 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log) {
-  return model_with_inputs(scenario, log.string(), log.empty() ? "" : read_required_file(log));
+  return model_with_inputs(scenario, log.string(), log.empty() ? "" : runtime::read_required_file(log));
 }
 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log) {
@@ -42,7 +42,7 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
     document.refuse_unread_keys();
     // The input is read from its own text, by the function that the workers use.
     try {
-      add_input(*model, text_of_member(line, "input"), tick, scenario.acceptance);
+      grid::add_input(*model, text_of_member(line, "input"), tick, scenario.acceptance);
     } catch (const UserError& error) {
       const bool replays = would_replay(scenario, line, tick);
       throw UserError(fmt::format("{}: {}{}", place, error.what(), replays ? kHowToReplay : ""));
@@ -51,4 +51,4 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
   return model;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "grid/scenario.hpp"
-#include "io/process/files.hpp"
+#include "runtime/process/files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// The scenario's model, given every input in a log: lines of {"tick": T, "input": {...}}, as GET /v1/inputs has them.
 /// An empty path is an empty log. The inputs count as accepted already if the scenario does.
@@ -11,4 +11,4 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& 
 /// The same for a log's text. `source` names it in a UserError.
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

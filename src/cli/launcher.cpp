@@ -3,20 +3,20 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
-#include "io/process/build.hpp"
-#include "io/process/ports.hpp"
-#include "io/process/resources.hpp"
+#include "runtime/process/build.hpp"
+#include "runtime/process/ports.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
-/// Against a busy worker this leaves a store a quarter of the core: enough that checkpoints are never starved.
+/// A store that shares a core with a busy worker then gets a quarter of it, so checkpoints are never starved.
 constexpr int kStoreNiceness = 5;
 
 }  // namespace
 
-Launcher::Launcher(Supervisor& supervisor)
-    : supervisor_(supervisor), executable_(own_executable()), build_(build_id()) {}
+Launcher::Launcher(supervisor::Supervisor& supervisor)
+    : supervisor_(supervisor), executable_(runtime::own_executable()), build_(runtime::build_id()) {}
 
 void Launcher::start(const WorkerArguments& worker) {
   std::vector<std::string> more{fmt::format("--memory={}", worker.memory_bytes),
@@ -48,15 +48,20 @@ void Launcher::start(const StoreArguments& store) {
   start({.role = "store", .data_dir = store.data}, store.role, std::move(more), kStoreNiceness, memory);
 }
 
-void Launcher::start(const GatewayArguments& gateway) {
+void Launcher::start(const GatewayArguments& gateway, const std::vector<std::string>& urls) {
   std::vector<std::string> more{"--http=" + gateway.http};
   if (gateway.owner_only) more.emplace_back("--owner-only");
-  start({"gateway"}, gateway.role, std::move(more));
+  const RoleArguments& role = gateway.role;
+  // Each gateway's list begins with the next gateway, so that the clients of different gateways fail over to different
+  // ones.
+  for (std::size_t after = 1; after < urls.size(); ++after)
+    more.push_back("--other-gateways=" + urls[(role.id + after) % urls.size()]);
+  start({.role = "gateway", .url = urls.at(role.id)}, role, std::move(more));
 }
 
-void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness,
-                     int shared) {
-  std::vector<std::string> words{listing.role, role.scenario, fmt::format("--id={}", role.id)};
+void Launcher::start(supervisor::ProcessInfo info, const RoleArguments& role, std::vector<std::string> more,
+                     int niceness, int shared) {
+  std::vector<std::string> words{info.role, role.scenario, fmt::format("--id={}", role.id)};
   const auto add = [&](std::string_view option, const std::string& value) {
     if (!value.empty()) words.push_back(fmt::format("--{}={}", option, value));
   };
@@ -68,20 +73,24 @@ void Launcher::start(Listing listing, const RoleArguments& role, std::vector<std
   add("credentials", role.credentials);
   add("ending-file", role.ending_file);
   add("coordinators", fmt::to_string(fmt::join(role.coordinators, ",")));
-  if (listing.role != "coordinator") add("machine", role.machine);
+  if (info.role != "coordinator") {
+    add("machine", role.machine);
+    add("zone", role.zone);
+  }
   if (role.insecure) words.emplace_back("--insecure");
   if (role.ports_are_kept) words.emplace_back("--kept-ports");
   words.insert(words.end(), more.begin(), more.end());
 
-  listing.id = role.id;
-  listing.address =
-      role.advertise.empty() ? role.listen : join_address({role.advertise, parse_address(role.listen).port});
-  listing.metrics = role.metrics;
-  supervisor_.start(std::move(listing), plain_job({.program = executable_,
-                                                   .arguments = std::move(words),
-                                                   .niceness = niceness,
-                                                   .is_this_program = true,
-                                                   .shared = shared}));
+  info.id = role.id;
+  info.address = role.advertise.empty()
+                     ? role.listen
+                     : runtime::join_address({role.advertise, runtime::parse_address(role.listen).port});
+  info.metrics = role.metrics;
+  supervisor_.start(std::move(info), supervisor::plain_service({.program = executable_,
+                                                                .arguments = std::move(words),
+                                                                .niceness = niceness,
+                                                                .is_this_program = true,
+                                                                .shared = shared}));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

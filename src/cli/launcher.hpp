@@ -1,27 +1,28 @@
 #pragma once
 
 #include "cli/roles.hpp"
-#include "io/process/supervisor.hpp"
+#include "supervisor/supervisor.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-/// Has a supervisor run roles, each as a process of this same executable. It is the inverse of the command line.
+/// Turns a role's arguments back into a command line, and has a supervisor run this same executable with it.
 class Launcher {
  public:
-  explicit Launcher(Supervisor& supervisor);
+  explicit Launcher(supervisor::Supervisor& supervisor);
 
   void start(const WorkerArguments& worker);
   void start(const CoordinatorArguments& coordinator);
   void start(const StoreArguments& store);
-  void start(const GatewayArguments& gateway);
+  /// `urls` are those of all the cluster's gateways, by their ids.
+  void start(const GatewayArguments& gateway, const std::vector<std::string>& urls);
 
  private:
-  void start(Listing listing, const RoleArguments& role, std::vector<std::string> more, int niceness = 0,
+  void start(supervisor::ProcessInfo info, const RoleArguments& role, std::vector<std::string> more, int niceness = 0,
              int shared = -1);
 
-  Supervisor& supervisor_;
+  supervisor::Supervisor& supervisor_;
   Path executable_;
   std::string build_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

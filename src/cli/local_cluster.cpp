@@ -3,27 +3,37 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <sstream>
 #include <thread>
 
 #include "cli/begun_mark.hpp"
 #include "cli/store_folder.hpp"
-#include "io/process/resources.hpp"
+#include "etcd/executable.hpp"
 #include "protocol/store/files.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr u32 kCoordinators = 2;
 
 std::string url_of(const Address& listen) {
-  HostAndPort where = parse_address(listen);
+  runtime::HostAndPort where = runtime::parse_address(listen);
   if (where.host == "0.0.0.0" || where.host == "::") where.host = where.host == "::" ? "::1" : "127.0.0.1";
-  return "http://" + join_address(where);
+  return "http://" + runtime::join_address(where);
 }
 
 /// A quarter of the cores is left to etcd, the stores, the gateway and its clients.
-WorkerLayout local_workers(const WorkerLayout::Wishes& wishes) {
-  return WorkerLayout::choose(wishes, usable_cores() - usable_cores() / 4, usable_numa_nodes());
+WorkerLayout local_workers(const WorkerLayout::Request& request) {
+  return WorkerLayout::choose(request, runtime::usable_cores() - runtime::usable_cores() / 4,
+                              runtime::usable_numa_nodes());
+}
+
+/// Unless the user says how many workers there are, each NUMA node gets one for each replica.
+WorkerLayout first_workers(const UpArguments& up) {
+  if (up.workers) return local_workers({up.workers, up.threads.value_or(1), up.worker_memory_bytes});
+  return local_workers(
+      {u32(runtime::usable_numa_nodes().size()) * up.run.replicas, up.threads, up.worker_memory_bytes});
 }
 
 /// A supervisor that has used up its descriptors cannot even start again what dies.
@@ -43,7 +53,7 @@ void refuse_shared_folder(const Path& run, const Path& part) {
   namespace fs = std::filesystem;
   std::error_code absent;
   if (!fs::exists(run / part / kHomeFile, absent)) return;
-  const Path home = read_file(run / part / kHomeFile).value_or(run);
+  const Path home = runtime::read_file(run / part / kHomeFile).value_or(run);
   if (fs::equivalent(home, run, absent) || !fs::equivalent(home / part, run / part, absent)) return;
   throw UserError(
       fmt::format("{}: is also the data of the run in {}; a copy of a run needs copies of what its links "
@@ -52,31 +62,39 @@ void refuse_shared_folder(const Path& run, const Path& part) {
 }
 
 void record_home(const Path& run, const Path& part) {
-  const Path file = create_writable_folder(run / part) / kHomeFile;
-  if (read_file(file) != run.string()) replace_file(file, run.string(), Keeping::durable);
+  const Path file = runtime::create_writable_folder(run / part) / kHomeFile;
+  if (runtime::read_file(file) != run.string()) runtime::replace_file(file, run.string(), runtime::Durability::durable);
 }
 
 }  // namespace
 
 void RunFolder::require_running() const {
-  if (FolderLock::is_held(path)) return;
+  if (runtime::FolderLock::is_held(path)) return;
   throw UserError(fmt::format("{}: no `tickgrid up` is running in this folder; start one first", path.string()));
 }
 
-RunIdentity RunFolder::identify(const Scenario& scenario) const {
+std::vector<runtime::HttpServer> RunFolder::gateways() const {
+  std::vector<runtime::HttpServer> servers;
+  std::istringstream lines(runtime::read_required_file(gateway_url()));
+  for (std::string url; std::getline(lines, url);) servers.push_back({url});
+  return servers;
+}
+
+supervisor::RunIdentity RunFolder::identify(const Scenario& scenario) const {
   std::vector<std::string> names;
   const auto note_owner = [&](const Path& folder) {
-    if (const auto owner = read_owner(folder)) names.push_back(owner->run.name);
+    if (const auto owner = supervisor::read_owner(folder)) names.push_back(owner->run.name);
   };
   for (u32 id = 0; id < kEtcdMembers; ++id) note_owner(etcd(id));
   for (u32 id = 0; id < kStores; ++id) note_owner(store(id));
   if (const std::string refusal = refusal_to_begin({{begun_mark_in(path)}}); names.empty() && !refusal.empty())
     throw UserError(refusal);
-  // Going by the commonest name makes the refusal blame the folder that is out of place.
+  // The most common name is taken to be the run's, so that an error blames the one folder that does not belong.
   const auto count = [&](const std::string& name) { return std::ranges::count(names, name); };
-  RunIdentity run{names.empty() ? fmt::format("local-{:016x}", random_word()) : std::ranges::max(names, {}, count),
-                  scenario.fingerprint};
-  for (u32 id = 0; id < kEtcdMembers; ++id) refuse_other_owner(etcd(id), etcd_owner(id, run));
+  supervisor::RunIdentity run{
+      names.empty() ? fmt::format("local-{:016x}", runtime::random_word()) : std::ranges::max(names, {}, count),
+      scenario.fingerprint};
+  for (u32 id = 0; id < kEtcdMembers; ++id) supervisor::refuse_other_owner(etcd(id), etcd::etcd_owner(id, run));
   for (u32 id = 0; id < kStores; ++id) check_store_folder(store(id), store_owner(id, run));
   for (const Path& part : data_folders()) refuse_shared_folder(path, part);
   return run;
@@ -89,29 +107,30 @@ std::vector<Path> RunFolder::data_folders() const {
   return parts;
 }
 
-LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Notify notify)
+LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, supervisor::Notify notify)
     : up_(up),
       notify_(std::move(notify)),
-      workers_(local_workers({up.workers, up.workers && !up.threads ? 1 : up.threads, up.worker_memory_bytes})),
-      etcd_program_(find_etcd()),
-      folder_{create_writable_folder(up.dir)},
+      workers_(first_workers(up)),
+      etcd_program_(etcd::find_etcd()),
+      folder_{runtime::create_writable_folder(up.dir)},
       lock_(folder_.path),
       resumes_(holds_scenario(folder_.path, scenario)),
       identity_(folder_.identify(scenario)),
-      http_(reserve_http(up.listen)),
-      url_(url_of(http_)),
-      name_(fmt::format("{}/{:016x}", identity_.name, random_word())),
+      http_(reserve_http()),
+      name_(fmt::format("{}/{:016x}", identity_.name, runtime::random_word())),
       supervisor_(folder_.path, lock_, notify_) {
-  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) create_writable_folder(folder_.etcd(id));
-  for (u32 id = 0; id < RunFolder::kStores; ++id) create_private_folder(folder_.store(id));
+  for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) runtime::create_writable_folder(folder_.etcd(id));
+  for (u32 id = 0; id < RunFolder::kStores; ++id) runtime::create_private_folder(folder_.store(id));
   for (const Path& part : folder_.data_folders()) record_home(folder_.path, part);
   copy_scenario(scenario, folder_.path);
   std::filesystem::remove(folder_.scale_request());
   std::filesystem::remove(folder_.taken_scale_request());
-  replace_file(folder_.gateway_url(), url_, Keeping::transient);
+  std::vector<std::string> urls;
+  std::ranges::transform(http_, std::back_inserter(urls), url_of);
+  runtime::replace_file(folder_.gateway_url(), fmt::to_string(fmt::join(urls, "\n")), runtime::Durability::transient);
 
-  const EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, DamagedMember::rejoins, ports_,
-                                            etcd_guards_, supervisor_, notify_, up_.refound_etcd);
+  const etcd::EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, etcd::DamagedMember::rejoins,
+                                                  ports_, etcd_guards_, supervisor_, notify_, up_.refound_etcd);
   for (u32 id = 0; id < kCoordinators; ++id) {
     const CoordinatorArguments coordinator{.role = role(id),
                                            .etcd = etcd.endpoints,
@@ -125,25 +144,28 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, Noti
   for (u32 id = 0; id < RunFolder::kStores; ++id) {
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
-  launcher_.start(GatewayArguments{.role = role(0), .http = http_, .owner_only = true});
+  for (u32 id = 0; id < http_.size(); ++id)
+    launcher_.start(GatewayArguments{.role = role(id), .http = http_[id], .owner_only = true}, urls);
 }
 
-Address LocalCluster::reserve_http(const Address& wanted) {
-  HostAndPort where = parse_address(wanted);
-  if (!is_loopback(where.host) && !up_.insecure) {
+std::vector<Address> LocalCluster::reserve_http() {
+  const runtime::HostAndPort where = runtime::parse_address(up_.listen);
+  if (!runtime::is_loopback(where.host) && !up_.insecure) {
     throw UserError(
         fmt::format("--listen: {} is not on loopback, and `up` has neither HTTPS nor tokens; "
                     "use `init` and `node`, or say --insecure",
-                    wanted));
+                    up_.listen));
   }
-  if (where.port == 0) {
-    where.port = parse_address(ports_.reserve_any()).port;
-  } else {
-    ports_.reserve(wanted);
+  std::vector<Address> addresses;
+  if (where.port != 0) {
+    ports_.reserve(up_.listen);
+    addresses.push_back(runtime::join_address(where));
   }
-  // Clients cannot tell who answers, so nobody else may listen there while the gateway is starting.
-  ports_.keep_for_this_user(join_address(where));
-  return join_address(where);
+  while (addresses.size() < up_.gateways)
+    addresses.push_back(runtime::join_address({where.host, runtime::parse_address(ports_.reserve_any()).port}));
+  // Clients cannot tell who answers, so nobody else may listen there while a gateway is starting.
+  for (const Address& address : addresses) ports_.keep_for_this_user(address);
+  return addresses;
 }
 
 RoleArguments LocalCluster::role(u32 id, std::string machine) {
@@ -168,20 +190,21 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
 // members reach each other by Unix sockets in the folder, which its permissions protect. Our own clients use sockets
 // there too. The client ports, which are for other tools, are open to every local user and to any web page, so they
 // need a certificate. etcd could neither bound what strangers cost it there nor keep a port while it is down.
-EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, const Path& program,
-                             DamagedMember damaged_member, PortBook& ports, EtcdGuards& guards, Supervisor& supervisor,
-                             const Notify& notify, bool may_refound,
-                             const std::function<void(std::size_t)>& on_bad_data) {
-  create_private_folder(run.path / "etcd");
+etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunIdentity& identity, const Path& program,
+                                   etcd::DamagedMember damaged_member, runtime::PortReservations& ports,
+                                   EtcdGuards& guards, supervisor::Supervisor& supervisor,
+                                   const supervisor::Notify& notify, bool may_refound,
+                                   const std::function<void(std::size_t)>& on_bad_data) {
+  runtime::create_private_folder(run.path / "etcd");
   const CredentialsFolder credentials{run.etcd_credentials()};
   credentials.create_tls("local", {});
-  std::vector<EtcdSeat> seats;
+  std::vector<etcd::EtcdMemberConfig> members;
   std::vector<Address> endpoints;
   std::map<Address, Path> sockets;
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     endpoints.push_back(ports.reserve_any());
     sockets[endpoints.back()] = run.etcd_socket(id);
-    seats.push_back(
+    members.push_back(
         {fmt::format("etcd-{}", id), fmt::format("unix://peer-{}:0", id), endpoints.back(), ports.reserve_any()});
   }
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
@@ -189,26 +212,26 @@ EtcdOptions start_local_etcd(const RunFolder& run, const RunIdentity& identity, 
     const std::string metrics_socket = fmt::format("peer-{}-metrics:0", id);
     guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls());
     guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket);
-    const EtcdJobOptions member{.program = program,
-                                .seats = seats,
-                                .own_seat = id,
-                                .folder = run.etcd(id),
-                                .run = identity,
-                                .cluster = "local",
-                                .listen_peer_url = seats[id].peer_url,
-                                .listen_client_url = "unixs://" + run.etcd_socket(id).filename().string(),
-                                .listen_beacon = seats[id].beacon,
-                                .listen_metrics_url = "unix://" + metrics_socket,
-                                .socket_folder = run.path / "etcd",
-                                .client_sockets = sockets,
-                                .credentials = credentials.tls(),
-                                .may_refound = may_refound,
-                                .stores = RunFolder::kStores,
-                                .witness = run.store(id) / kWitnessFile,
-                                .damaged_member = damaged_member,
-                                .notify = notify,
-                                .on_bad_data = on_bad_data};
-    supervisor.start({"etcd", id, member.folder, endpoints[id], metrics}, etcd_job(member));
+    const etcd::EtcdServiceOptions member{.program = program,
+                                          .members = members,
+                                          .own_index = id,
+                                          .folder = run.etcd(id),
+                                          .run = identity,
+                                          .cluster = "local",
+                                          .listen_peer_url = members[id].peer_url,
+                                          .listen_client_url = "unixs://" + run.etcd_socket(id).filename().string(),
+                                          .listen_status = members[id].status,
+                                          .listen_metrics_url = "unix://" + metrics_socket,
+                                          .socket_folder = run.path / "etcd",
+                                          .client_sockets = sockets,
+                                          .credentials = credentials.tls(),
+                                          .may_refound = may_refound,
+                                          .stores = RunFolder::kStores,
+                                          .witness = run.store(id) / protocol::kWitnessFile,
+                                          .damaged_member = damaged_member,
+                                          .notify = notify,
+                                          .on_bad_data = on_bad_data};
+    supervisor.start({"etcd", id, member.folder, endpoints[id], metrics}, etcd::etcd_service(member));
   }
   return {.endpoints = endpoints, .credentials = credentials.tls(), .sockets = sockets};
 }
@@ -217,7 +240,12 @@ void LocalCluster::scale(u32 workers) {
   const std::vector<u32> running = supervisor_.workers();
   for (std::size_t i = workers; i < running.size(); ++i) supervisor_.drain(running[i]);
   const WorkerLayout layout = local_workers({workers, workers_.threads, up_.worker_memory_bytes});
-  for (auto i = u32(running.size()); i < workers; ++i) launcher_.start(layout.worker(i, role(next_worker_++)));
+  for (auto i = u32(running.size()); i < workers; ++i) {
+    RoleArguments worker = role(next_worker_++);
+    // A shard's replicas never share a machine, so each worker has to count as a machine of its own.
+    if (up_.run.replicas > 1) worker.machine = fmt::format("worker-{}", worker.id);
+    launcher_.start(layout.worker(i, std::move(worker)));
+  }
 }
 
 void LocalCluster::serve_scale_request() {
@@ -225,10 +253,10 @@ void LocalCluster::serve_scale_request() {
   std::error_code error;
   std::filesystem::rename(folder_.scale_request(), taken, error);
   if (error) return;
-  const long workers = std::atol(read_file(taken).value_or("").c_str());
+  const long workers = std::atol(runtime::read_file(taken).value_or("").c_str());
   std::filesystem::remove(folder_.scale_refusal(), error);
   try {
-    if (workers < 1 || workers > kMostWorkersOnAMachine) throw UserError("the request cannot be read");
+    if (workers < 1 || workers > kMostLocalWorkers) throw UserError("the request cannot be read");
     const std::size_t running = supervisor_.workers().size();
     if (std::cmp_greater(workers, running)) require_descriptors_for(workers);
     notify_(fmt::format("scaling to {} workers", workers));
@@ -245,7 +273,7 @@ void LocalCluster::serve_scale_request() {
 int run(const ScaleArguments& scale) {
   const RunFolder folder{scale.dir};
   folder.require_running();
-  replace_file(folder.scale_request(), std::to_string(scale.workers), Keeping::transient);
+  runtime::replace_file(folder.scale_request(), std::to_string(scale.workers), runtime::Durability::transient);
   while (std::filesystem::exists(folder.scale_request()) || std::filesystem::exists(folder.taken_scale_request())) {
     folder.require_running();
     std::this_thread::sleep_for(10ms);
@@ -255,4 +283,4 @@ int run(const ScaleArguments& scale) {
   return 0;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -5,15 +5,15 @@
 #include "cli/commands.hpp"
 #include "cli/launcher.hpp"
 #include "cli/worker_layout.hpp"
-#include "io/ending_watcher.hpp"
-#include "io/process/etcd_job.hpp"
-#include "io/process/folder_owner.hpp"
-#include "io/process/member_proxy.hpp"
-#include "io/process/metrics_relay.hpp"
-#include "io/process/ports.hpp"
+#include "etcd/member_proxy.hpp"
+#include "etcd/member_service.hpp"
+#include "host/ending_watcher.hpp"
 #include "protocol/codec.hpp"
+#include "runtime/process/metrics_relay.hpp"
+#include "runtime/process/ports.hpp"
+#include "supervisor/folder_owner.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// The folder of a `node`.
 struct DataFolder {
@@ -32,8 +32,10 @@ struct DataFolder {
 
 class MachineRoles {
  public:
-  /// Refuses whatever it can foresee. Nothing runs until start().
-  MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario, Notify notify);
+  /// Checks the arguments, credentials, ports and data folder, and throws a UserError if any is wrong. Nothing runs
+  /// until start().
+  MachineRoles(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario,
+               supervisor::Notify notify);
 
   /// False, with nothing started, if the machine is not in the cluster file and etcd has not given it a number yet,
   /// or while another machine answers to its name.
@@ -59,36 +61,37 @@ class MachineRoles {
   Address on_loopback(Port port, u32 offset = 0) const;
   Address metrics(Port port, u32 offset = 0) const;
   RoleArguments role(u32 id, Port port, u32 offset = 0) const;
-  void start_etcd(u32 seat);
+  void start_etcd(u32 etcd_index);
   void start_coordinator(u32 id);
   bool has_lasting_role() const;
   Port lasting_port() const;
   void watch_for_ending();
 
   const ClusterFile& cluster_;
-  RunIdentity run_;
+  supervisor::RunIdentity run_;
   u64 scenario_fingerprint_;
-  Notify notify_;
+  supervisor::Notify notify_;
   std::string name_;
+  std::string zone_;
   WorkerLayout workers_;
   Path etcd_program_;
   bool trusts_etcd_disk_;
   bool may_refound_etcd_;
   DataFolder data_;
-  FolderLock lock_;
-  PortBook ports_;
-  std::optional<EtcdJobOptions> etcd_member_;
-  std::optional<MemberProxy> etcd_client_proxy_;
-  std::optional<MemberProxy> etcd_peer_proxy_;
-  std::optional<MemberDialler> etcd_dialler_;
-  std::optional<MetricsRelay> etcd_metrics_relay_;
-  std::optional<EndingWatcher> ending_watcher_;
-  Supervisor supervisor_;
+  runtime::FolderLock lock_;
+  runtime::PortReservations ports_;
+  std::optional<etcd::EtcdServiceOptions> etcd_member_;
+  std::optional<etcd::MemberProxy> etcd_client_proxy_;
+  std::optional<etcd::MemberProxy> etcd_peer_proxy_;
+  std::optional<etcd::MemberDialler> etcd_dialler_;
+  std::optional<runtime::MetricsRelay> etcd_metrics_relay_;
+  std::optional<host::EndingWatcher> ending_watcher_;
+  supervisor::Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool said_it_waits_ = false;
   Instant name_taken_until_{};
   /// The first head of the log that was read after its coordinator had ended.
-  std::optional<Head> head_at_parting_;
+  std::optional<protocol::Head> head_at_parting_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -2,20 +2,24 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
 #include "cli/display.hpp"
 #include "cli/ending_file.hpp"
+#include "cli/gateway_client.hpp"
 #include "cli/machine_roles.hpp"
-#include "io/process.hpp"
-#include "io/process/signals.hpp"
 #include "protocol/store/files.hpp"
+#include "runtime/process.hpp"
+#include "runtime/process/build.hpp"
+#include "runtime/process/resources.hpp"
+#include "runtime/process/signals.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr Duration kPollEvery = 2s;
-constexpr Duration kStatusPatience = 1s;
+constexpr Duration kStatusTimeout = 1s;
 /// Once the run is over, a machine's roles stay until the other machines have had the chance to learn of it.
-constexpr Duration kLinger = 2 * kPollEvery + kStatusPatience;
+constexpr Duration kLinger = 2 * kPollEvery + kStatusTimeout;
 /// When a scheduler stops every machine, their signals come within about this time of each other.
 constexpr Duration kSignalSpread = 2s;
 /// By then every node that has heard of a stop has lingered and gone.
@@ -26,6 +30,16 @@ constexpr Duration kTimeToStepDown = 10s;
 /// grace.
 constexpr u32 kLooksToStepDown = 10;
 
+/// Every machine polls the run's status, so each starts with a gateway that its name picks.
+std::vector<runtime::HttpServer> gateways_for(const NodeArguments& node, const ClusterFile& cluster) {
+  std::vector<runtime::HttpServer> gateways =
+      cluster.gateway_servers(CredentialsFolder{cluster.credentials()}.operator_token());
+  std::ranges::rotate(gateways,
+                      gateways.begin() + std::ptrdiff_t(hash_text(node.name + runtime::host_name()) % gateways.size()));
+  return gateways;
+}
+
+/// Runs one machine's roles, and watches the run through its gateways until there is a reason to end them.
 /// When the others will have obeyed the stop that this file records. A clock that was set back adds nothing to the
 /// wait.
 Instant when_all_have_obeyed(const Path& obeyed_stop) {
@@ -41,7 +55,7 @@ class Node {
  public:
   Node(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario)
       : node_(node),
-        gateway_(cluster.gateway_servers(CredentialsFolder{cluster.credentials()}.operator_token())),
+        gateway_(gateways_for(node, cluster)),
         roles_(node, cluster, scenario, [this](const std::string& text) { display_.notify(text); }) {}
 
   int run() {
@@ -49,10 +63,10 @@ class Node {
       if (signals_.wait(500ms)) return 0;
     }
     while (!signals_.wait(kPollEvery)) {
-      const Ending ending = ending_by(glance());
+      const protocol::Ending ending = ending_by(poll_status());
       if (status_.generation > 0 || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
-        if (ending.kind == Ending::Kind::stopped) lift(ending.stop);
+        if (ending.kind == protocol::Ending::Kind::stopped) lift(ending.stop);
       } else if (linger_unless_resumed(ending)) {
         return 0;
       }
@@ -61,19 +75,12 @@ class Node {
   }
 
  private:
-  /// Every machine asks all the time, so it asks for the list of every worker only when it has a line to print.
-  bool glance() {
-    auto brief = gateway_.brief_status(kStatusPatience);
+  /// Every machine polls continually, so none asks for the list of workers, which grows with the cluster.
+  bool poll_status() {
+    auto brief = gateway_.brief_status(kStatusTimeout);
     if (!brief) return false;
+    if (brief->gateway_build != status_.gateway_build) warn_of_other_build(brief->gateway_build);
     status_ = std::move(*brief);
-    if (display_.line_is_due(status_)) refresh();
-    return true;
-  }
-
-  bool refresh() {
-    auto status = gateway_.status(kStatusPatience);
-    if (!status) return false;
-    status_ = std::move(*status);
     display_.show(status_);
     return true;
   }
@@ -88,16 +95,26 @@ class Node {
       write_begun_mark(mark, status_.run, [this](const std::string& text) { display_.notify(text); });
   }
 
-  /// A gateway that hears no leader knows less than this machine's roles may have heard.
-  Ending ending_by(bool gateway_answered) const {
-    if (gateway_answered && status_.stopped()) return {{}, Ending::Kind::stopped, status_.saved_tick, status_.stop_id};
-    if (gateway_answered && status_.finished()) return {{}, Ending::Kind::finished, status_.saved_tick};
-    return gateway_answered && status_.leader ? Ending{} : read_ending(roles_.data().ending());
+  /// This machine's roles are refused in that case, but only their own logs say so, and the run's status may look well.
+  void warn_of_other_build(const std::string& gateway_build) {
+    if (gateway_build == runtime::build_id()) return;
+    display_.notify(
+        fmt::format("this machine runs build {}, and the gateway at {} runs build {}; different builds "
+                    "refuse each other, so install the same program on every machine",
+                    runtime::build_id(), gateway_.url(), gateway_build));
   }
 
-  bool ends_this_launch(const Ending& ending) const {
-    if (ending.kind == Ending::Kind::stopped) return obeyed_stop_ == 0 || ending.stop != obeyed_stop_;
-    return ending.kind == Ending::Kind::finished && !node_.stay;
+  /// A gateway that hears no leader knows less than this machine's roles may have heard.
+  protocol::Ending ending_by(bool gateway_answered) const {
+    if (gateway_answered && status_.stopped())
+      return {{}, protocol::Ending::Kind::stopped, status_.saved_tick, status_.stop_id};
+    if (gateway_answered && status_.finished()) return {{}, protocol::Ending::Kind::finished, status_.saved_tick};
+    return gateway_answered && status_.leader ? protocol::Ending{} : read_ending(roles_.data().ending());
+  }
+
+  bool ends_this_launch(const protocol::Ending& ending) const {
+    if (ending.kind == protocol::Ending::Kind::stopped) return obeyed_stop_ == 0 || ending.stop != obeyed_stop_;
+    return ending.kind == protocol::Ending::Kind::finished && !node_.stay;
   }
 
   /// This node has exited for that stop once, and has been started again. The leader has not lifted the stop by itself,
@@ -110,10 +127,10 @@ class Node {
   }
 
   /// Returns whether to exit.
-  bool linger_unless_resumed(const Ending& ending) {
+  bool linger_unless_resumed(const protocol::Ending& ending) {
     say_it_stops(ending.saved_tick);
-    const bool may_stay = !signals_.wait(kLinger) && ending.kind == Ending::Kind::stopped;
-    const bool is_led = may_stay && glance() && status_.leader;
+    const bool may_stay = !signals_.wait(kLinger) && ending.kind == protocol::Ending::Kind::stopped;
+    const bool is_led = may_stay && poll_status() && status_.leader;
     if (is_led ? status_.intent != "stop" : may_stay && is_lifted(roles_.data().ending(), ending.stop)) {
       display_.notify("the run has been resumed, so this machine goes on");
       return false;
@@ -133,7 +150,8 @@ class Node {
   }
 
   void remember_stop(u64 stop) try {
-    if (stop != 0) replace_file(roles_.data().obeyed_stop(), std::to_string(stop), Keeping::transient);
+    if (stop != 0)
+      runtime::replace_file(roles_.data().obeyed_stop(), std::to_string(stop), runtime::Durability::transient);
   } catch (const UserError& error) {
     display_.notify(error.what());
   }
@@ -143,7 +161,7 @@ class Node {
   int leave() {
     if (is_over()) return 0;
     display_.notify("draining this machine's workers");
-    if (glance()) note_tick_to_save();
+    if (poll_status()) note_tick_to_save();
     if (status_.generation > 0) note_that_run_has_begun();
     roles_.drain_store();
     roles_.drain_workers();
@@ -154,22 +172,22 @@ class Node {
     bool is_saved = false;
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
       const bool store_has_left = roles_.drain_store();
-      const bool answered = refresh();
+      const bool answered = poll_status();
       if (answered) note_tick_to_save();
       // A store has nothing to wait for while nobody leads.
       if (answered && (status_.leader || roles_.any_worker_runs())) last_answer = waited();
-      const Ending ending = ending_by(answered);
+      const protocol::Ending ending = ending_by(answered);
       if (ends_this_launch(ending)) {
         remember_stop(ending.stop);
         return linger(ending.saved_tick);
       }
       // If no gateway hears the leader, its word comes through this machine's roles.
       const bool store_is_done = store_has_left || have_chunks_nowhere_to_go();
-      if (ending.leavers >= Ending::Leavers::all_and_saved && store_is_done)
+      if (ending.leavers >= protocol::Ending::Leavers::all_and_saved && store_is_done)
         return linger_after_save(ending.saved_tick);
-      const Ending::Leavers leavers = answered ? Ending::Leavers::none : ending.leavers;
-      if (leavers != Ending::Leavers::none) last_answer = waited();
-      if (leavers >= Ending::Leavers::all) continue;
+      const protocol::Ending::Leavers leavers = answered ? protocol::Ending::Leavers::none : ending.leavers;
+      if (leavers != protocol::Ending::Leavers::none) last_answer = waited();
+      if (leavers >= protocol::Ending::Leavers::all) continue;
       if (is_saved || (answered && all_are_leaving())) {
         is_saved = is_saved || save();
         if (is_saved && (store_is_done || have_chunks_nowhere_to_go())) return linger_after_save(status_.saved_tick);
@@ -201,7 +219,8 @@ class Node {
   bool is_disk_needed() { return roles_.is_lasting() && !roles_.drain_store(); }
 
   bool have_chunks_nowhere_to_go() const {
-    return status_.everyone_is_leaving || read_ending(roles_.data().ending()).leavers == Ending::Leavers::everybody;
+    return status_.everyone_is_leaving ||
+           read_ending(roles_.data().ending()).leavers == protocol::Ending::Leavers::everybody;
   }
 
   /// Returns whether the machine has no tiles and no chunks left.
@@ -228,31 +247,30 @@ class Node {
 
   /// An answer of its own may take a second checkpoint, for which the others would not stay, so any save will do.
   bool save() {
-    if (gateway_.post("/v1/save", kPollEvery).status == 200) return refresh();
-    return refresh() && status_.leader && status_.saved_tick_is_held && tick_to_save_ &&
+    if (gateway_.post("/v1/save", kPollEvery).status == 200) return poll_status();
+    return poll_status() && status_.leader && status_.saved_tick_is_held && tick_to_save_ &&
            status_.saved_tick >= *tick_to_save_;
   }
 
   bool is_over() const { return status_.finished() && !node_.stay; }
 
-  bool all_are_leaving() const {
-    return !status_.workers.empty() && std::ranges::all_of(status_.workers, &WorkerStatus::leaving);
-  }
+  bool all_are_leaving() const { return status_.worker_count > 0 && status_.leaving_count == status_.worker_count; }
 
   /// The status lists a worker that has just died as one that stays, so the whole run may be on its way out.
   bool may_be_stopping() const {
-    const std::size_t leaving = std::ranges::count_if(status_.workers, &WorkerStatus::leaving);
-    return leaving > 0 && (2 * leaving >= status_.workers.size() || status_.state == "recovering");
+    const u32 leaving = status_.leaving_count;
+    return leaving > 0 && (2 * leaving >= status_.worker_count || status_.state == "recovering");
   }
 
   const NodeArguments& node_;
-  StopSignals signals_;
+  runtime::StopSignals signals_;
   Display display_{Display::Style::lines, 60s};
   GatewayClient gateway_;
   MachineRoles roles_;
-  const u64 obeyed_stop_ = std::strtoull(read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
+  const u64 obeyed_stop_ =
+      std::strtoull(runtime::read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
   const Instant may_lift_at_ = when_all_have_obeyed(roles_.data().obeyed_stop());
-  const bool store_was_empty_ = !read_file(roles_.data().store() / kWitnessFile);
+  const bool store_was_empty_ = !runtime::read_file(roles_.data().store() / protocol::kWitnessFile);
   RunStatus status_;
   std::optional<Tick> tick_to_save_;
   bool said_it_cannot_lift_ = false;
@@ -262,11 +280,11 @@ class Node {
 }  // namespace
 
 int run(const NodeArguments& node, Models models) {
-  raise_descriptor_limit();
+  runtime::raise_descriptor_limit();
   const ClusterFile cluster = ClusterFile::load(node.cluster);
   const Scenario scenario = load_scenario(scenario_copy_in(cluster.folder), models);
   ticks_to_run(scenario, cluster.run.ticks);
   return Node(node, cluster, scenario).run();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

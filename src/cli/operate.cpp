@@ -9,18 +9,18 @@
 #include "cli/display.hpp"
 #include "cli/local_cluster.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kStatusPatience = 5s;
+constexpr Duration kStatusTimeout = 5s;
 /// An order may have to wait for a checkpoint.
-constexpr Duration kOrderPatience = 120s;
+constexpr Duration kOrderTimeout = 120s;
 /// A gateway answers `trust-log` within 8 s.
 constexpr Duration kWordPatience = 15s;
 
-std::string complaint(const GatewayClient& gateway, const HttpAnswer& answer) {
+std::string describe_failure(const GatewayClient& gateway, const runtime::HttpAnswer& answer) {
   if (answer.status == 0) return fmt::format("no answer from {}: {}", gateway.url(), answer.body);
   json::error_code error;
   const json::value problem = json::parse(answer.body, error);
@@ -29,7 +29,7 @@ std::string complaint(const GatewayClient& gateway, const HttpAnswer& answer) {
                      detail != nullptr && detail->is_string() ? detail->get_string().c_str() : answer.body);
 }
 
-std::string body_of(const GatewayClient& gateway, HttpAnswer answer) {
+std::string body_of(const GatewayClient& gateway, runtime::HttpAnswer answer) {
   require_success(gateway, answer);
   answer.body.erase(answer.body.find_last_not_of('\n') + 1);
   return std::move(answer.body);
@@ -42,35 +42,46 @@ RunStatus status_from(const std::string& body) {
 }
 
 std::string status_page(GatewayClient& gateway, bool as_json) {
-  const std::string body = body_of(gateway, gateway.get("/v1/status", kStatusPatience));
+  const std::string body = body_of(gateway, gateway.get("/v1/status", kStatusTimeout));
   return as_json ? body + "\n" : status_table(status_from(body));
 }
 
 }  // namespace
 
-std::vector<HttpServer> gateways_of(const RunLocation& where) {
+std::vector<runtime::HttpServer> gateways_of(const RunLocation& where) {
   if (!where.dir.empty()) {
     const RunFolder folder{where.dir};
     folder.require_running();
-    return {{read_required_file(folder.gateway_url())}};
+    return folder.gateways();
   }
   if (!where.cluster.empty()) {
     const ClusterFile cluster = ClusterFile::load(where.cluster);
     if (!where.token_file.empty()) return cluster.gateway_servers(where.token_file);
     // Somebody who may only watch is given the folder without the operator's token.
     const CredentialsFolder secrets{cluster.credentials()};
-    return cluster.gateway_servers(read_file(secrets.operator_token()) ? secrets.operator_token()
-                                                                       : secrets.read_token());
+    return cluster.gateway_servers(runtime::read_file(secrets.operator_token()) ? secrets.operator_token()
+                                                                                : secrets.read_token());
   }
-  return {{where.url, where.token_file.empty() ? "" : read_token(where.token_file), where.authority}};
+  std::vector<runtime::HttpServer> gateways;
+  const std::string token = where.token_file.empty() ? "" : read_token(where.token_file);
+  const auto add = [&](const std::vector<std::string>& urls) {
+    for (const std::string& url : urls) gateways.push_back({url, token, where.authority});
+  };
+  add(where.urls);
+  if (gateways.size() > 1) return gateways;
+  GatewayClient first(gateways);
+  if (const auto status = first.brief_status(kStatusTimeout)) add(status->other_gateways);
+  for (runtime::HttpServer& gateway : gateways) gateway.run = first.run();
+  return gateways;
 }
 
-HttpAnswer insist(const GatewayClient& gateway, const std::function<HttpAnswer()>& request) {
-  const Instant deadline = std::chrono::steady_clock::now() + kOrderPatience;
+runtime::HttpAnswer retry_while_unavailable(const GatewayClient& gateway,
+                                            const std::function<runtime::HttpAnswer()>& request) {
+  const Instant deadline = std::chrono::steady_clock::now() + kOrderTimeout;
   const bool was_there = gateway.has_answered();
-  HttpAnswer answer = request();
+  runtime::HttpAnswer answer = request();
   const auto may_pass = [&] { return answer.status == 503 || (answer.status == 0 && was_there); };
-  if (may_pass()) fmt::print(stderr, "tickgrid: {}; trying again\n", complaint(gateway, answer));
+  if (may_pass()) fmt::print(stderr, "tickgrid: {}; trying again\n", describe_failure(gateway, answer));
   while (may_pass() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(500ms);
     answer = request();
@@ -78,12 +89,12 @@ HttpAnswer insist(const GatewayClient& gateway, const std::function<HttpAnswer()
   return answer;
 }
 
-void require_success(const GatewayClient& gateway, const HttpAnswer& answer) {
-  if (answer.status / 100 != 2) throw std::runtime_error(complaint(gateway, answer));
+void require_success(const GatewayClient& gateway, const runtime::HttpAnswer& answer) {
+  if (answer.status / 100 != 2) throw std::runtime_error(describe_failure(gateway, answer));
 }
 
 std::string send_order(GatewayClient& gateway, const std::string& target) {
-  return body_of(gateway, insist(gateway, [&] { return gateway.post(target, kOrderPatience); }));
+  return body_of(gateway, retry_while_unavailable(gateway, [&] { return gateway.post(target, kOrderTimeout); }));
 }
 
 int run(const StatusArguments& status) {
@@ -151,4 +162,4 @@ int run(const DrainArguments& drain) {
   return 0;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

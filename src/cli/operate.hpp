@@ -2,20 +2,22 @@
 #pragma once
 
 #include "cli/commands.hpp"
-#include "cli/run_status.hpp"
+#include "cli/gateway_client.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-std::vector<HttpServer> gateways_of(const RunLocation& where);
+/// If `where` is a single URL, that gateway is asked for the others.
+std::vector<runtime::HttpServer> gateways_of(const RunLocation& where);
 
 /// Repeats a request for as long as the gateway says that the run cannot take it just now, or is away though it
 /// has answered an earlier one, up to two minutes.
-HttpAnswer insist(const GatewayClient& gateway, const std::function<HttpAnswer()>& request);
+runtime::HttpAnswer retry_while_unavailable(const GatewayClient& gateway,
+                                            const std::function<runtime::HttpAnswer()>& request);
 
-/// Throws the gateway's complaint unless the status is 2xx.
-void require_success(const GatewayClient& gateway, const HttpAnswer& answer);
+/// Throws the gateway's error message unless the status is 2xx.
+void require_success(const GatewayClient& gateway, const runtime::HttpAnswer& answer);
 
-/// Every order may be repeated, so it insists. Returns the body of the answer.
+/// Posts a command, and returns the body of the answer. It retries after a 503, since every such command is idempotent.
 std::string send_order(GatewayClient& gateway, const std::string& target);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

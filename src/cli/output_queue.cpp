@@ -7,10 +7,10 @@
 #include <mutex>
 #include <thread>
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
-constexpr std::chrono::seconds kPartingPatience{5};
+constexpr std::chrono::seconds kShutdownTimeout{5};
 
 /// Not through stdio, whose lock the program needs in order to exit. It gives up when the reader has gone.
 bool write_all(int descriptor, std::string_view text) {
@@ -54,7 +54,7 @@ OutputQueue::OutputQueue() : shared_(std::make_shared<Shared>()) {
 
 OutputQueue::~OutputQueue() {
   std::unique_lock lock(shared_->mutex);
-  shared_->changed.wait_for(lock, kPartingPatience, [this] { return shared_->texts.empty(); });
+  shared_->changed.wait_for(lock, kShutdownTimeout, [this] { return shared_->texts.empty(); });
   shared_->closed = true;
   shared_->changed.notify_all();
 }
@@ -75,4 +75,4 @@ std::size_t OutputQueue::waiting() const {
   return shared_->texts.size();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

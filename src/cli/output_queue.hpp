@@ -4,7 +4,7 @@
 #include <stop_token>
 #include <string>
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// Writes in order on a thread of its own, so that a terminal or a pipe that takes no output holds up nothing else.
 /// The thread has the signal mask of the one that makes the queue.
@@ -30,4 +30,4 @@ class OutputQueue {
   std::shared_ptr<Shared> shared_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -1,11 +1,12 @@
 #include "cli/raster_writer.hpp"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <system_error>
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr std::string_view kProgram =
@@ -15,13 +16,14 @@ constexpr std::string_view kProgram =
 }  // namespace
 
 RasterWriter::RasterWriter(std::string_view model, Tick tick, i64 step, const Path& folder) {
-  create_output_folder(folder);
+  runtime::create_output_folder(folder);
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw std::system_error(errno, std::system_category(), "socketpair");
   }
-  channel_ = UniqueFd(ends[0]);
-  python_.emplace(kProgram, std::vector{std::to_string(tick), std::to_string(step)}, folder, UniqueFd(ends[1]).get());
+  channel_ = runtime::UniqueFd(ends[0]);
+  python_.emplace(kProgram, std::vector{std::to_string(tick), std::to_string(step)}, folder,
+                  runtime::UniqueFd(ends[1]).get());
   send(model);
 }
 
@@ -37,7 +39,7 @@ void RasterWriter::add_edge(std::string_view rows) {
 
 void RasterWriter::finish() {
   send("");
-  python_->finish("");
+  fmt::print(stderr, "{}", python_->finish(""));
 }
 
 void RasterWriter::send(std::string_view record) {
@@ -45,9 +47,9 @@ void RasterWriter::send(std::string_view record) {
   for (std::string_view rest : {std::string_view(length.data(), length.size()), record}) {
     while (!rest.empty()) {
       const ssize_t sent = ::send(channel_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-      // It has exited, and will say why.
+      // Python has exited early, and finish() throws an error that says why.
       if (sent < 0) {
-        python_->finish("");
+        fmt::print(stderr, "{}", python_->finish(""));
         return;
       }
       rest.remove_prefix(sent);
@@ -55,4 +57,4 @@ void RasterWriter::send(std::string_view record) {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

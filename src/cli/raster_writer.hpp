@@ -1,10 +1,10 @@
 // Hands one tick's cells to GDAL, which runs in a process of its own.
 #pragma once
 
-#include "io/process/python.hpp"
+#include "runtime/process/python.hpp"
 #include "tickgrid/geometry.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 /// No file appears in the folder until finish().
 class RasterWriter {
@@ -21,9 +21,9 @@ class RasterWriter {
  private:
   void send(std::string_view record);
 
-  std::optional<Python> python_;
+  std::optional<runtime::Python> python_;
   /// Closed first, upon which an unfinished program clears away its drafts.
-  UniqueFd channel_;
+  runtime::UniqueFd channel_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -5,25 +5,25 @@
 
 #include <boost/json.hpp>
 
-#include "io/process/supervisor.hpp"
+#include "supervisor/supervisor.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-using namespace std::chrono_literals;
-
-RecordPrinter::RecordPrinter(const HttpServer& gateway, const RunStatus& before)
-    : gateway_(gateway),
-      last_(before.generation, std::numeric_limits<Tick>::max()),
+RecordPrinter::RecordPrinter(const std::vector<runtime::HttpServer>& gateways, const RunStatus& before)
+    : last_(before.generation, std::numeric_limits<Tick>::max()),
       saved_tick_(before.saved_tick),
-      printed_(before.saved_tick),
-      thread_([this](const std::stop_token& stop) { follow(stop); }) {}
+      printed_(before.saved_tick) {
+  for (const runtime::HttpServer& gateway : gateways)
+    threads_.emplace_back([this, gateway](const std::stop_token& stop) { follow(gateway, stop); });
+}
 
-void RecordPrinter::follow(const std::stop_token& stop) {
+void RecordPrinter::follow(const runtime::HttpServer& gateway, const std::stop_token& stop) {
+  runtime::HttpClient client(gateway);
   do {
-    gateway_.follow(
+    client.follow(
         fmt::format("/v1/ticks?from={}&replays=true", saved_tick_ + 1), [&](auto record) { print(record, stop); },
         stop);
-  } while (sleep_for(20ms, stop));
+  } while (supervisor::sleep_for(20ms, stop));
 }
 
 void RecordPrinter::print(std::string_view record, const std::stop_token& stop) {
@@ -31,6 +31,7 @@ void RecordPrinter::print(std::string_view record, const std::stop_token& stop) 
   const boost::json::value parsed = boost::json::parse(record, error);
   if (!parsed.is_object() || !parsed.get_object().contains("digest")) return;
   const std::pair place(parsed.at("generation").to_number<u64>(), parsed.at("tick").to_number<Tick>());
+  const std::lock_guard guard(mutex_);
   if (place <= last_) return;
   last_ = place;
   if (const auto* saved = parsed.at("saved_tick").if_int64()) saved_tick_ = std::min(*saved, place.second);
@@ -42,4 +43,4 @@ void RecordPrinter::print(std::string_view record, const std::stop_token& stop) 
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -4,22 +4,22 @@
 
 #include "cli/commands.hpp"
 #include "cli/input_log.hpp"
-#include "io/http/record_json.hpp"
-#include "io/process.hpp"
+#include "http/record_json.hpp"
+#include "runtime/process.hpp"
 #include "runtime/thread_pool.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 int run(const ReferenceArguments& reference, Models models) {
-  tune_allocator();
+  runtime::tune_allocator();
   const Scenario scenario = load_scenario(reference.scenario, models);
   const Tick ticks = ticks_to_run(scenario, reference.ticks);
-  Reference grid(*model_with_inputs(scenario, reference.inputs), blocking_pool(reference.threads));
+  grid::Reference grid(*model_with_inputs(scenario, reference.inputs), runtime::blocking_pool(reference.threads));
   for (Tick tick = 0; tick < ticks; ++tick) {
-    fmt::print("{}\n", tally_json(scenario.kernel->schema(), tick, grid.step()));
+    fmt::print("{}\n", http::summary_json(scenario.kernel->schema(), tick, grid.step()));
     if (std::fflush(stdout) != 0) throw std::system_error(errno, std::system_category(), "cannot write to stdout");
   }
   return 0;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

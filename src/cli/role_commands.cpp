@@ -3,7 +3,7 @@
 #include "cli/etcd_guard.hpp"
 #include "cli/roles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr const char* kGroup = "One role, as `up` and `node` start them";
@@ -20,7 +20,8 @@ void add_role(CLI::App& command, RoleArguments& role) {
       ->transform(whole_number(0, kMostId));
   command.add_option("--cluster", role.cluster, "Names the run. Processes and folders with another name are refused")
       ->capture_default_str();
-  add_address(command, "--listen", role.listen, "For the other processes; port 0 is any")->capture_default_str();
+  add_address(command, "--listen", role.listen, "Where the other processes connect; port 0 takes any free one")
+      ->capture_default_str();
   command.add_option("--advertise", role.advertise, "The host by which they reach it, if not that of --listen");
   add_address(command, "--metrics", role.metrics, "Serve /metrics here, in plain HTTP");
   command.add_option("--credentials", role.credentials, "The credentials folder that `init` wrote");
@@ -36,8 +37,9 @@ CLI::Option* add_coordinators(CLI::App& command, RoleArguments& role, const char
 
 void add_follower(CLI::App& command, RoleArguments& role) {
   add_role(command, role);
-  add_coordinators(command, role, "All of them, with commas between")->required();
+  add_coordinators(command, role, "The addresses of all coordinators, separated by commas")->required();
   command.add_option("--machine", role.machine, "By default the host's name. Copies never share a machine");
+  command.add_option("--zone", role.zone, "Give it to every process or to none. Replicas never share a zone");
 }
 
 void add_worker(CommandLine& line) {
@@ -56,7 +58,7 @@ void add_coordinator(CommandLine& line) {
   auto [command, coordinator] = line.add<CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
   add_role(command, coordinator.role);
   add_coordinators(command, coordinator.role, "All of them, if it is to write an --ending-file");
-  add_address(command, "--etcd", coordinator.etcd, "Its client addresses, with commas between")
+  add_address(command, "--etcd", coordinator.etcd, "etcd's client addresses, separated by commas")
       ->required()
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -66,10 +68,11 @@ void add_coordinator(CommandLine& line) {
   command.add_option_function<std::vector<std::string>>("--etcd-socket", add_socket)
       ->allow_extra_args(false)
       ->group("");
-  command.add_option("--etcd-prefix", coordinator.etcd_prefix, "Of the run's keys")->capture_default_str();
+  command.add_option("--etcd-prefix", coordinator.etcd_prefix, "The prefix of the run's keys in etcd")
+      ->capture_default_str();
   command.add_option("--etcd-credentials", coordinator.etcd_credentials,
                      "A folder with authority.pem, member.pem and member.key");
-  command.add_option("--workers", coordinator.workers, "How many to wait for at the start")
+  command.add_option("--workers", coordinator.workers, "How many workers to wait for at the start")
       ->transform(whole_number(1, kMostId))
       ->capture_default_str();
   command
@@ -81,7 +84,7 @@ void add_coordinator(CommandLine& line) {
 void add_store(CommandLine& line) {
   auto [command, store] = line.add<StoreArguments>(kGroup, "store", "Keep checkpoints and tick records");
   add_follower(command, store.role);
-  command.add_option("--data", store.data, "Its folder")->required();
+  command.add_option("--data", store.data, "The folder for its data")->required();
   command.add_flag("!--not-lasting", store.is_lasting, "Its machine may vanish, together with all others of that kind");
   command.add_flag("--supervised", store.is_supervised)->group("");
 }
@@ -93,6 +96,12 @@ void add_gateway(CommandLine& line) {
       ->capture_default_str();
   command.add_flag("--owner-only", gateway.owner_only,
                    "Plain HTTP with no tokens; on loopback, only for this user and root");
+  command
+      .add_option("--other-gateways", gateway.other_gateways,
+                  "Their URLs, separated by commas; clients fail over to them")
+      ->type_name("URL")
+      ->delimiter(',')
+      ->allow_extra_args(false);
 }
 
 }  // namespace
@@ -105,4 +114,4 @@ void add_role_commands(CommandLine& line) {
   add_etcd_guard(line);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -14,50 +14,51 @@
 #include "cli/ending_file.hpp"
 #include "cli/store_folder.hpp"
 #include "cli/worker_layout.hpp"
-#include "io/host.hpp"
-#include "io/http/server.hpp"
-#include "io/log.hpp"
-#include "io/process.hpp"
-#include "io/process/build.hpp"
-#include "io/process/child.hpp"
-#include "io/process/ports.hpp"
-#include "io/process/resources.hpp"
+#include "host/host.hpp"
+#include "http/server.hpp"
+#include "protocol/memory/margins.hpp"
 #include "protocol/store/store.hpp"
+#include "runtime/log.hpp"
+#include "runtime/process.hpp"
+#include "runtime/process/build.hpp"
+#include "runtime/process/child.hpp"
+#include "runtime/process/ports.hpp"
+#include "runtime/process/resources.hpp"
 #include "runtime/spare_memory.hpp"
 #include "runtime/threads.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
-Scenario become(std::string_view name, const RoleArguments& role, Models models) {
+Scenario set_up_process(std::string_view name, const RoleArguments& role, Models models) {
   // A Launcher's child would be called "exe" in lists of processes.
   ::prctl(PR_SET_NAME, program_invocation_short_name);
-  tune_allocator();
-  name_process(name, role.id);
+  runtime::tune_allocator();
+  runtime::name_process(name, role.id);
   Scenario scenario = load_scenario(role.scenario, models);
-  write_log(Note::Level::info, "build", build_id() + list_build_libraries());
-  if (!role.build.empty() && role.build != build_id()) {
+  runtime::write_log(protocol::LogEvent::Level::info, "build", runtime::build_id() + runtime::list_build_libraries());
+  if (!role.build.empty() && role.build != runtime::build_id()) {
     throw UserError(
         fmt::format("a library of the model has been replaced, so this is build {} and not the run's {}; "
                     "put the old one back, or start the whole run again",
-                    build_id(), role.build));
+                    runtime::build_id(), role.build));
   }
   return scenario;
 }
 
 void refuse_unprotected(const Address& address, const Path& credentials, std::string_view option, bool insecure) {
-  if (insecure || !credentials.empty() || is_loopback(parse_address(address).host)) return;
+  if (insecure || !credentials.empty() || runtime::is_loopback(runtime::parse_address(address).host)) return;
   throw UserError(fmt::format("{} is not on loopback; give {}, or --insecure to do without TLS", address, option));
 }
 
-HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
+host::HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
   refuse_unprotected(role.listen, role.credentials, "--credentials", role.insecure);
-  HostOptions options{.listen = role.listen,
-                      .advertised_host = role.advertise,
-                      .cluster = role.cluster,
-                      .scenario_fingerprint = scenario.fingerprint,
-                      .credentials = tls_from(role.credentials),
-                      .ports_are_kept = role.ports_are_kept};
+  host::HostOptions options{.listen = role.listen,
+                            .advertised_host = role.advertise,
+                            .cluster = role.cluster,
+                            .scenario_fingerprint = scenario.fingerprint,
+                            .credentials = tls_from(role.credentials),
+                            .ports_are_kept = role.ports_are_kept};
   // A supervisor gives each coordinator the name by which the others are told to dial it.
   if (!role.ports_are_kept) options.aliases = role.coordinators;
   if (!role.metrics.empty()) options.metrics_listen = role.metrics;
@@ -69,101 +70,110 @@ HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
 }
 
 /// For a role that every worker dials, and all of them at the same moment after it has started or taken over.
-HostOptions crowded_host_options(const RoleArguments& role, const Scenario& scenario) {
-  HostOptions options = host_options(role, scenario);
+host::HostOptions crowded_host_options(const RoleArguments& role, const Scenario& scenario) {
+  host::HostOptions options = host_options(role, scenario);
   options.most_handshakes = 2048;
   return options;
 }
 
-std::string machine_of(const RoleArguments& role) { return role.machine.empty() ? host_name() : role.machine; }
+std::string machine_of(const RoleArguments& role) { return role.machine.empty() ? runtime::host_name() : role.machine; }
 
-Incarnation new_incarnation() { return Incarnation{random_word()}; }
+protocol::Incarnation new_incarnation() { return protocol::Incarnation{runtime::random_word()}; }
 
 /// It is empty at first. Only the first write can fail, and that leaves it so.
-void use_supervisors_memory(StoreOptions& store) {
-  std::ignore = ::pread(kSharedDescriptor, &store.remembered, sizeof store.remembered, 0);
-  store.remember = [](LogIndex index) { std::ignore = ::pwrite(kSharedDescriptor, &index, sizeof index, 0); };
+void use_supervisors_memory(protocol::StoreOptions& store) {
+  std::ignore = ::pread(runtime::kSharedDescriptor, &store.remembered, sizeof store.remembered, 0);
+  store.remember = [](protocol::LogIndex index) {
+    std::ignore = ::pwrite(runtime::kSharedDescriptor, &index, sizeof index, 0);
+  };
 }
 
 }  // namespace
 
 int run(const WorkerArguments& worker, Models models) {
   const RoleArguments& role = worker.role;
-  const Scenario scenario = become("worker", role, models);
-  HostOptions hosting = host_options(role, scenario);
+  const Scenario scenario = set_up_process("worker", role, models);
+  host::HostOptions hosting = host_options(role, scenario);
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
   require_room_for_threads(memory_bytes, worker.threads);
   hosting.threads = worker.threads;
   // One core is left to the other roles.
-  hosting.cores = (usable_cores() - 1) / worker.sharers;
-  if (worker.numa_node) bind_to_numa_node(*worker.numa_node);
-  SpareMemory spare(memory_bytes, worker.threads, resident_bytes);
+  hosting.cores = (runtime::usable_cores() - 1) / worker.sharers;
+  if (worker.numa_node) runtime::bind_to_numa_node(*worker.numa_node);
+  runtime::SpareMemory spare(memory_bytes, worker.threads, runtime::resident_bytes);
   hosting.shed_memory = [&] { spare.shed(); };
-  Host host(hosting);
-  return host.run(*make_worker(
-      scenario, {.self = {WorkerId{role.id}, new_incarnation(), host.address(), machine_of(role), worker.threads},
-                 .coordinators = role.coordinators,
-                 .memory_bytes = memory_bytes,
-                 .bulk_sharers = worker.sharers,
-                 .stopwatch = [] { return std::chrono::steady_clock::now(); },
-                 .time_not_running = time_not_running,
-                 .resident_bytes = resident_bytes,
-                 .expect_memory = [&](u64 bytes) { spare.expect(bytes); }}));
+  const u64 connection_bytes = hosting.credentials ? protocol::kTlsConnectionBytes : protocol::kPlainConnectionBytes;
+  host::Host host(hosting);
+  return host.run(
+      *protocol::make_worker(scenario, {.self = {protocol::WorkerId{role.id}, new_incarnation(), host.address(),
+                                                 machine_of(role), worker.threads, role.zone},
+                                        .coordinators = role.coordinators,
+                                        .memory_bytes = memory_bytes,
+                                        .connection_bytes = connection_bytes,
+                                        .bulk_sharers = worker.sharers,
+                                        .stopwatch = [] { return std::chrono::steady_clock::now(); },
+                                        .time_not_running = runtime::time_not_running,
+                                        .resident_bytes = runtime::resident_bytes,
+                                        .expect_memory = [&](u64 bytes) { spare.expect(bytes); }}));
 }
 
 int run(const CoordinatorArguments& coordinator, Models models) {
   const RoleArguments& role = coordinator.role;
-  const Scenario scenario = become("coordinator", role, models);
+  const Scenario scenario = set_up_process("coordinator", role, models);
   if (const auto& imported = scenario.kernel->imported; imported && imported->lacks_pages()) {
     throw UserError(fmt::format("{}.pages is missing; a coordinator's machine needs it", imported->files().name));
   }
   for (const Address& endpoint : coordinator.etcd) {
     refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
   }
-  HostOptions hosting = crowded_host_options(role, scenario);
-  hosting.threads = kCoordinatorThreads;
+  host::HostOptions hosting = crowded_host_options(role, scenario);
+  hosting.threads = protocol::kCoordinatorThreads;
   hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials),
                   coordinator.etcd_sockets};
-  Host host(hosting);
-  CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
-  options.id = CoordinatorId{role.id};
+  host::Host host(hosting);
+  protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
+  options.id = protocol::CoordinatorId{role.id};
   options.incarnation = new_incarnation();
   options.address = host.address();
-  options.run_name = RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
-  options.build = build_id();
+  options.run_name = supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
+  options.build = runtime::build_id();
   options.etcd_members = coordinator.etcd;
   options.expected_workers = coordinator.workers;
   options.refusal_to_begin = refusal_to_begin(coordinator.begun_marks);
-  return host.run(*make_coordinator(scenario, options));
+  return host.run(*protocol::make_coordinator(scenario, options));
 }
 
 int run(const StoreArguments& store, Models models) {
   // A node repeats its request to drain, which must not kill a store that is still starting.
   std::signal(SIGUSR1, SIG_IGN);
   const RoleArguments& role = store.role;
-  HostOptions hosting = crowded_host_options(role, become("store", role, models));
-  const FolderOwner owner = store_owner(role.id, RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
+  host::HostOptions hosting = crowded_host_options(role, set_up_process("store", role, models));
+  const supervisor::FolderOwner owner =
+      store_owner(role.id, supervisor::RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
   check_store_folder(store.data, owner);
-  hosting.folder = create_private_folder(store.data);
-  Host host(hosting);
+  hosting.folder = runtime::create_private_folder(store.data);
+  host::Host host(hosting);
   // Only now is the folder locked against other stores.
-  claim_folder(store.data, owner,
-               [](const std::string& text) { write_log(Note::Level::warning, "owner_damaged", text); });
-  StoreOptions options{.self = {StoreId{role.id}, host.address(), machine_of(role), store.is_lasting},
-                       .incarnation = new_incarnation(),
-                       .coordinators = role.coordinators,
-                       .files = host.files()};
+  supervisor::claim_folder(store.data, owner, [](const std::string& text) {
+    runtime::write_log(protocol::LogEvent::Level::warning, "owner_damaged", text);
+  });
+  protocol::StoreOptions options{
+      .self = {protocol::StoreId{role.id}, host.address(), machine_of(role), store.is_lasting, role.zone},
+      .incarnation = new_incarnation(),
+      .coordinators = role.coordinators,
+      .files = host.files()};
   if (store.is_supervised) use_supervisors_memory(options);
   return host.run(*make_store(std::move(options)));
 }
 
 int run(const GatewayArguments& gateway, Models models) {
   const RoleArguments& role = gateway.role;
-  const Scenario scenario = become("gateway", role, models);
-  HttpOptions http{.listen = gateway.http,
-                   .owner_only = gateway.owner_only,
-                   .port_is_kept = role.ports_are_kept,
-                   .insecure = role.insecure};
+  const Scenario scenario = set_up_process("gateway", role, models);
+  http::HttpOptions http{.listen = gateway.http,
+                         .owner_only = gateway.owner_only,
+                         .port_is_kept = role.ports_are_kept,
+                         .insecure = role.insecure,
+                         .other_gateways = gateway.other_gateways};
   if (!role.credentials.empty() && !gateway.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;
@@ -171,10 +181,10 @@ int run(const GatewayArguments& gateway, Models models) {
     http.read_token = read_token(secrets.read_token());
     http.operator_token = read_token(secrets.operator_token());
   }
-  Host host(crowded_host_options(role, scenario));
-  return run_gateway(host, scenario,
-                     {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)},
-                     http);
+  host::Host host(crowded_host_options(role, scenario));
+  return http::run_gateway(
+      host, scenario,
+      {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)}, http);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -4,7 +4,7 @@
 #include "cli/run_options.hpp"
 #include "cli/scenario_files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 struct RoleArguments {
   Path scenario;
@@ -15,6 +15,8 @@ struct RoleArguments {
   Address metrics;
   /// Copies of a chunk never share one.
   std::string machine;
+  /// A shard's replicas never share one. It is empty if the cluster names no zones.
+  std::string zone;
   std::vector<Address> coordinators;
   Path credentials;
   /// As ClusterFile::insecure, and for the same reasons (journal/transport.md).
@@ -67,6 +69,7 @@ struct GatewayArguments {
   /// It gains plain `curl` and the map for the owner, and no speed that was measured. Off, since it serves only one
   /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
   bool owner_only = false;
+  std::vector<std::string> other_gateways;
 };
 
 int run(const WorkerArguments& worker, Models models);
@@ -74,4 +77,4 @@ int run(const CoordinatorArguments& coordinator, Models models);
 int run(const StoreArguments& store, Models models);
 int run(const GatewayArguments& gateway, Models models);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

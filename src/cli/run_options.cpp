@@ -5,14 +5,16 @@
 #include <algorithm>
 #include <charconv>
 
-#include "io/process/resources.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 Duration from_seconds(double seconds) { return std::chrono::round<Duration>(std::chrono::duration<double>(seconds)); }
 
 std::vector<std::string> RunOptions::arguments() const {
-  std::vector<std::string> words{fmt::format("--tick-ms={}", tick_ms), "--cutover=" + name_of(cutover),
+  std::vector<std::string> words{fmt::format("--replicas={}", replicas),
+                                 fmt::format("--tick-ms={}", tick_ms),
+                                 "--cutover=" + name_of(cutover),
                                  fmt::format("--balance={}", balance ? "on" : "off"),
                                  fmt::format("--repartition-every={}", repartition_every_s),
                                  fmt::format("--checkpoint-every={}", checkpoint_every_s)};
@@ -21,8 +23,9 @@ std::vector<std::string> RunOptions::arguments() const {
   return words;
 }
 
-CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
-  return {.ticks = ticks_to_run(scenario, ticks),
+protocol::CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
+  return {.replicas = replicas,
+          .ticks = ticks_to_run(scenario, ticks),
           .period = from_seconds(tick_ms / 1000),
           .cutover = cutover,
           .balance = balance,
@@ -31,12 +34,13 @@ CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
           .use_all_workers = use_all_workers};
 }
 
-const std::map<std::string, CutoverMode>& cutover_modes() {
-  static const std::map<std::string, CutoverMode> modes{{"pause", CutoverMode::pause}, {"slices", CutoverMode::slices}};
+const std::map<std::string, protocol::CutoverMode>& cutover_modes() {
+  static const std::map<std::string, protocol::CutoverMode> modes{{"pause", protocol::CutoverMode::pause},
+                                                                  {"slices", protocol::CutoverMode::slices}};
   return modes;
 }
 
-std::string name_of(CutoverMode mode) {
+std::string name_of(protocol::CutoverMode mode) {
   return std::ranges::find_if(cutover_modes(), [&](const auto& named) { return named.second == mode; })->first;
 }
 
@@ -59,16 +63,17 @@ u64 parse_worker_memory(const std::string& text) {
   if (error != std::errc{} || unit == units.end() || !(number * unit->second < 0x1p60)) {
     throw UserError(fmt::format("\"{}\" is not a size; write one such as 256MiB or 4GiB", text));
   }
-  if (number * unit->second < least_worker_memory_bytes(1)) {
+  if (number * unit->second < protocol::least_worker_memory_bytes(1)) {
     throw UserError(fmt::format("{} leaves no room for cells; give a worker at least {}MiB", text,
-                                least_worker_memory_bytes(1) / MiB));
+                                protocol::least_worker_memory_bytes(1) / MiB));
   }
   return u64(number * unit->second);
 }
 
 u64 default_worker_memory(u32 workers) {
   // The last quarter is for the other roles, for the stores' writes on their way to disk, and for the system.
-  return std::max(usable_memory_bytes() / 4 * 3 / std::max(workers, 1U), least_worker_memory_bytes(1));
+  return std::max(runtime::usable_memory_bytes() / 4 * 3 / std::max(workers, 1U),
+                  protocol::least_worker_memory_bytes(1));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

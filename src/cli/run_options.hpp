@@ -7,16 +7,17 @@
 
 #include "protocol/roles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-/// How a run is conducted, in the operator's units. None of it affects what is published.
+/// The options of a run, in the units that the operator uses. None of them affects the published results.
 struct RunOptions {
   std::optional<Tick> ticks;
-  double tick_ms = in_ms(CoordinatorOptions().period);
+  u32 replicas = 1;
+  double tick_ms = in_ms(protocol::CoordinatorOptions().period);
   /// `pause` gains quicker drains: 2.0 s against 4.6 on 24 workers with capped links, in one run each of two different
   /// builds. It is off, since the worst gap was then 1,314 ms against 120. Turn it on if a move must end soon and ticks
   /// may wait (journal/cutover.md). The third mode in that entry, `shadow`, is not in this program.
-  CutoverMode cutover = CoordinatorOptions().cutover;
+  protocol::CutoverMode cutover = protocol::CoordinatorOptions().cutover;
   bool balance = true;
   /// Spreads the grid before it has grown. On 300 workers that moved 3.0 times the state against 4.2, in one run each
   /// of two different builds. Off, since a small grid is not worth spreading and spares replace lost workers. Turn it
@@ -25,20 +26,21 @@ struct RunOptions {
   /// Forces needless moves, so that they can be tested and measured. It gains a run nothing and costs traffic, so it is
   /// off (0). Turn it on only for such trials (journal/cutover.md).
   double repartition_every_s = 0;
-  double checkpoint_every_s = in_ms(CoordinatorOptions().checkpoint_every) / 1000;
+  double checkpoint_every_s = in_ms(protocol::CoordinatorOptions().checkpoint_every) / 1000;
 
+  static constexpr u32 kMostReplicas = 2;
   static constexpr double kMostMs = 3'600'000;
   static constexpr double kMostSeconds = 30 * 86'400;
 
-  /// As the `coordinator` command takes them.
+  /// These options as arguments of the `coordinator` command.
   std::vector<std::string> arguments() const;
-  CoordinatorOptions for_coordinator(const Scenario& scenario) const;
+  protocol::CoordinatorOptions for_coordinator(const Scenario& scenario) const;
 };
 
 Duration from_seconds(double seconds);
 
-const std::map<std::string, CutoverMode>& cutover_modes();
-std::string name_of(CutoverMode mode);
+const std::map<std::string, protocol::CutoverMode>& cutover_modes();
+std::string name_of(protocol::CutoverMode mode);
 
 /// How many ticks to run. Throws a UserError if more are asked for than the scenario has.
 Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked);
@@ -49,4 +51,4 @@ u64 parse_worker_memory(const std::string& text);
 /// A worker's share of this machine's memory.
 u64 default_worker_memory(u32 workers);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

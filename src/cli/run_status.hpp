@@ -1,14 +1,14 @@
-// What a gateway says of a run, and how commands ask it.
+// A run's status, as a gateway reports it.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "io/process/http_client.hpp"
+#include "protocol/halt_reason.hpp"
 #include "protocol/ids.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 struct WorkerStatus {
   u32 id = 0;
@@ -17,6 +17,7 @@ struct WorkerStatus {
   double busy_ms = 0;
   u64 memory_bytes = 0;
   bool leaving = false;
+  std::optional<u32> shard;  ///< nothing for a spare
 };
 
 /// The run has halted because it was computed by another build than the cluster's.
@@ -30,6 +31,7 @@ struct PendingUpgrade {
 struct RunStatus {
   std::string state = "starting";
   std::string reason;
+  std::string reason_kind;  ///< the name of a HaltReason::Kind
   /// Where the workers are, which after a rollback is behind the newest tick published.
   Tick tick = kNoTick;
   /// No later tick has been published. A gateway may not know that yet.
@@ -52,9 +54,16 @@ struct RunStatus {
   bool saved_tick_is_held = true;
   Tick given_up_tick = kNoTick;
   bool everyone_is_leaving = false;
-  /// The id that was drawn when the run was founded.
-  std::string run;
+  std::string gateway_build;
   std::optional<PendingUpgrade> upgrade;
+  u32 replicas = 1;
+  u32 unprotected_shards = 0;
+  std::vector<std::string> other_gateways;
+  double busy_ms = 0;  ///< the busiest worker's time, which is what a tick waits for
+  double balance = 1;  ///< that time divided by the mean
+  u32 worker_count = 0;
+  u32 leaving_count = 0;
+  /// Empty in a brief status.
   std::vector<WorkerStatus> workers;
 
   /// Nothing if the text is not a status.
@@ -69,47 +78,11 @@ struct RunStatus {
     return intent == "stop" && at_rest && (saved_tick >= tick || !can_replay) && saved_tick_is_held &&
            (state == "halted" || state == "finished");
   }
-  bool alarmed() const { return !alarm.empty() && reason == alarm; }
-
-  /// The busiest worker's time, which is what a tick waits for.
-  double tick_ms() const;
-  /// The busiest worker's time over the mean.
-  double balance() const;
+  /// Whether an alarm is what halts the run. One that is left in the log from before the cluster started does not.
+  bool alarmed() const {
+    return !alarm.empty() && (is(protocol::HaltReason::Kind::alarm) || is(protocol::HaltReason::Kind::log_lost));
+  }
+  bool is(protocol::HaltReason::Kind kind) const { return reason_kind == name_of(kind); }
 };
 
-/// Asks one of a run's gateways, and turns to the next when that one does not answer, answers 503, or hears no leader.
-class GatewayClient {
- public:
-  explicit GatewayClient(const std::vector<HttpServer>& gateways);
-
-  /// As HttpClient's.
-  void give_up_when(const std::function<bool()>& is_interrupted);
-
-  HttpAnswer get(const std::string& target, Duration patience);
-  HttpAnswer post(const std::string& target, Duration patience);
-  /// For an order that must not be repeated: it goes to one gateway, whatever that answers.
-  HttpAnswer post_once(const std::string& target, Duration patience);
-  std::optional<RunStatus> status(Duration patience);
-  /// The status without its workers, which costs the gateway the same however many there are.
-  std::optional<RunStatus> brief_status(Duration patience);
-
-  /// From now on, the first run that answers is the only one that will. Another at its address answers 412.
-  void keep_to_one_run() { run_.emplace(); }
-
-  /// Of the gateway whose answer was returned last.
-  const std::string& url() const { return gateways_[current_].url(); }
-  /// Whether any has ever answered, so that a silence is no mistake in the address.
-  bool has_answered() const { return has_answered_; }
-
- private:
-  HttpAnswer ask(const std::function<HttpAnswer(HttpClient&)>& request, bool is_status);
-  HttpAnswer ask_one(HttpClient& gateway, const std::function<HttpAnswer(HttpClient&)>& request);
-
-  std::vector<HttpClient> gateways_;
-  std::size_t current_ = 0;
-  bool has_answered_ = false;
-  /// Set if it keeps to one run, and empty until that has answered.
-  std::optional<std::string> run_;
-};
-
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -5,12 +5,13 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "io/process/etcd_disk.hpp"
-#include "io/process/resources.hpp"
+#include "etcd/disk.hpp"
+#include "etcd/executable.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 #include "protocol/store/files.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 namespace fs = std::filesystem;
@@ -18,11 +19,11 @@ namespace fs = std::filesystem;
 constexpr const char* kNoEtcd = "too few of etcd's members have data to start from, so the run cannot resume";
 
 /// Long enough for members that have only just been started.
-constexpr Duration kEtcdPatience = 10s;
+constexpr Duration kEtcdTimeout = 10s;
 
-EtcdOptions running_etcd(const RunFolder& run) {
-  EtcdOptions etcd{.credentials = tls_from(run.etcd_credentials())};
-  const boost::json::value processes = boost::json::parse(read_required_file(run.path / "processes.json"));
+etcd::EtcdOptions running_etcd(const RunFolder& run) {
+  etcd::EtcdOptions etcd{.credentials = tls_from(run.etcd_credentials())};
+  const boost::json::value processes = boost::json::parse(runtime::read_required_file(run.path / "processes.json"));
   for (const boost::json::value& process : processes.as_array()) {
     if (process.at("role") != "etcd") continue;
     const Address& endpoint = etcd.endpoints.emplace_back(process.at("address").as_string());
@@ -31,12 +32,12 @@ EtcdOptions running_etcd(const RunFolder& run) {
   return etcd;
 }
 
-/// Waits for all the members, but not for long.
-std::vector<std::optional<MemberSample>> sample_members(const EtcdOptions& etcd) {
-  const Instant deadline = std::chrono::steady_clock::now() + kEtcdPatience;
+/// Reads every member. It retries until all answer, or until kEtcdTimeout has passed.
+std::vector<std::optional<protocol::MemberSample>> sample_members(const etcd::EtcdOptions& etcd) {
+  const Instant deadline = std::chrono::steady_clock::now() + kEtcdTimeout;
   for (;; std::this_thread::sleep_for(50ms)) {
-    auto members = EtcdAdmin(etcd).sample();
-    const bool all_answer = std::ranges::all_of(members, &std::optional<MemberSample>::has_value);
+    auto members = etcd::EtcdAdmin(etcd).sample();
+    const bool all_answer = std::ranges::all_of(members, &std::optional<protocol::MemberSample>::has_value);
     if (all_answer || std::chrono::steady_clock::now() >= deadline) return members;
   }
 }
@@ -50,61 +51,62 @@ RunFolder existing_run(const Path& dir) {
 
 }  // namespace
 
-LogReading inspect_log(const EtcdOptions& etcd, const StoreFolders& stores) {
-  LogReading reading;
+LogInspection inspect_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores) {
+  LogInspection inspection;
   // These are read first, since the stores of a live run go on to witness later entries.
-  std::map<Path, std::pair<LogPosition, Provenance>> witnessed;
+  std::map<Path, std::pair<protocol::LogPosition, protocol::Provenance>> witnessed;
   for (const auto& [machine, folder] : stores) {
-    const std::string file = read_file(folder / kWitnessFile).value_or("");
+    const std::string file = runtime::read_file(folder / protocol::kWitnessFile).value_or("");
     const auto bytes = std::as_bytes(std::span(file));
-    if (const auto position = parse_witness_file(bytes)) {
-      witnessed[folder] = {*position, provenance_in_witness_file(bytes).value()};
+    if (const auto position = protocol::parse_witness_file(bytes)) {
+      witnessed[folder] = {*position, protocol::provenance_in_witness_file(bytes).value()};
     } else {
-      reading.unread_witnesses.push_back(folder / kWitnessFile);
+      inspection.unread_witnesses.push_back(folder / protocol::kWitnessFile);
     }
   }
   const auto members = sample_members(etcd);
   for (std::size_t member = 0; member < members.size(); ++member) {
     if (!members[member]) {
-      reading.silent.push_back(etcd.endpoints[member]);
+      inspection.silent.push_back(etcd.endpoints[member]);
     } else if (const std::string damage = find_damage(members, member); !damage.empty()) {
-      reading.damage.push_back(fmt::format("etcd member {} at {} {}", member, etcd.endpoints[member], damage));
+      inspection.damage.push_back(fmt::format("etcd member {} at {} {}", member, etcd.endpoints[member], damage));
     } else {
-      reading.sound.push_back(etcd.endpoints[member]);
+      inspection.sound.push_back(etcd.endpoints[member]);
     }
   }
-  if (members.size() - reading.silent.size() < members_needed(members.size()))
-    throw EtcdError(fmt::format("no answer from {}", fmt::join(reading.silent, ", ")));
-  const auto readable = readable_log(members);
-  if (!readable) return reading;
-  const StoredLog log({}, readable->first, readable->second);
-  reading.log = log.state();
+  if (members.size() - inspection.silent.size() < protocol::members_needed(members.size()))
+    throw etcd::EtcdError(fmt::format("no answer from {}", fmt::join(inspection.silent, ", ")));
+  const auto readable = protocol::readable_log(members);
+  if (!readable) return inspection;
+  const protocol::StoredLog log({}, readable->first, readable->second);
+  inspection.log = log.state();
   for (const auto& [folder, witness] : witnessed) {
     const auto& [position, provenance] = witness;
     if (!log.contradicts(position, provenance)) continue;
-    reading.forgotten.push_back(fmt::format(
+    inspection.forgotten.push_back(fmt::format(
         "etcd has lost or changed entry {} of the log, which {} has witnessed; restore it from its newest disk",
         raw(position.index), folder.string()));
   }
-  return reading;
+  return inspection;
 }
 
-RunState read_log(const EtcdOptions& etcd, const StoreFolders& stores) {
-  LogReading reading = inspect_log(etcd, stores);
-  if (!reading.forgotten.empty()) throw EtcdError(reading.forgotten.front());
-  if (!reading.log) throw EtcdError(fmt::format("the log cannot be read: {}", fmt::join(reading.damage, "; ")));
-  return *std::move(reading.log);
+protocol::RunState read_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores) {
+  LogInspection inspection = inspect_log(etcd, stores);
+  if (!inspection.forgotten.empty()) throw etcd::EtcdError(inspection.forgotten.front());
+  if (!inspection.log)
+    throw etcd::EtcdError(fmt::format("the log cannot be read: {}", fmt::join(inspection.damage, "; ")));
+  return *std::move(inspection.log);
 }
 
 RunStorage::RunStorage(const Path& dir, Models models)
     : run_(existing_run(dir)), scenario_(load_scenario(scenario_copy_in(run_.path), models)) {
-  if (FolderLock::is_held(run_.path)) {
+  if (runtime::FolderLock::is_held(run_.path)) {
     etcd_ = running_etcd(run_);
     return;
   }
-  const RunIdentity identity = run_.identify(scenario_);
+  const supervisor::RunIdentity identity = run_.identify(scenario_);
   const RunFolder copy{fs::canonical(scratch_.emplace().path())};
-  std::map<u32, WalReading> logs;
+  std::map<u32, etcd::WalSummary> logs;
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     if (auto log = copy_member(id, copy)) logs[id] = *std::move(log);
   }
@@ -116,16 +118,16 @@ RunStorage::RunStorage(const Path& dir, Models models)
   }
   compare_logs(logs);
   // How the copies come to an agreement is of no concern to the operator.
-  const Notify ignore = [](const std::string& /*text*/) {};
+  const supervisor::Notify ignore = [](const std::string& /*text*/) {};
   supervisor_.emplace(copy.path, scratch_->lock(), ignore);
-  etcd_ = start_local_etcd(copy, identity, find_etcd(), DamagedMember::is_left_alone, ports_, etcd_guards_,
+  etcd_ = start_local_etcd(copy, identity, etcd::find_etcd(), etcd::DamagedMember::is_left_alone, ports_, etcd_guards_,
                            *supervisor_, ignore, false, [this](std::size_t id) { has_bad_data_[id] = true; });
 }
 
-std::optional<WalReading> RunStorage::copy_member(u32 id, const RunFolder& copy) try {
+std::optional<etcd::WalSummary> RunStorage::copy_member(u32 id, const RunFolder& copy) try {
   const Path from = run_.etcd(id);
-  const Path to = create_writable_folder(copy.etcd(id));
-  if (!EtcdDisk(from).has_data()) {
+  const Path to = runtime::create_writable_folder(copy.etcd(id));
+  if (!etcd::EtcdDisk(from).has_data()) {
     etcd_disks_.lines.push_back(fmt::format("missing: the data of etcd member {}, in {}", id, from.string()));
     return std::nullopt;
   }
@@ -139,9 +141,9 @@ std::optional<WalReading> RunStorage::copy_member(u32 id, const RunFolder& copy)
       fs::copy_file(entry->path(), to / name);
     }
   }
-  if (!EtcdDisk(to).has_database())
+  if (!etcd::EtcdDisk(to).has_database())
     etcd_disks_.fail(fmt::format("damaged: the database in {} is gone or empty", from.string()));
-  WalReading log = EtcdDisk(to).read_log();
+  etcd::WalSummary log = etcd::EtcdDisk(to).read_log();
   if (log.damage.empty()) return log;
   etcd_disks_.fail(fmt::format("damaged: the write-ahead log in {}, at {}", from.string(), log.damage));
   return std::nullopt;
@@ -150,15 +152,15 @@ std::optional<WalReading> RunStorage::copy_member(u32 id, const RunFolder& copy)
 }
 
 // Any stop or crash can leave one member behind the others, but never a majority.
-void RunStorage::compare_logs(const std::map<u32, WalReading>& logs) {
-  RaftPosition committed;
+void RunStorage::compare_logs(const std::map<u32, etcd::WalSummary>& logs) {
+  etcd::RaftPosition committed;
   for (const auto& [id, log] : logs) committed = std::max(committed, log.committed);
   std::size_t whole = 0;
   for (const auto& [id, log] : logs) {
     const std::string name = "the write-ahead log in " + run_.etcd(id).string();
     if (log.position >= committed) {
       ++whole;
-    } else if (looks_truncated(log)) {
+    } else if (etcd::looks_truncated(log)) {
       etcd_disks_.fail(fmt::format("damaged: {} has lost its end", name));
     } else {
       etcd_disks_.lines.push_back(
@@ -176,13 +178,13 @@ AuditReport RunStorage::etcd_disks() const {
   return report;
 }
 
-const EtcdOptions& RunStorage::etcd() const {
-  if (!has_etcd()) throw EtcdError(kNoEtcd);
+const etcd::EtcdOptions& RunStorage::etcd() const {
+  if (!has_etcd()) throw etcd::EtcdError(kNoEtcd);
   return etcd_;
 }
 
 void RunStorage::require_undisturbed() const {
-  if (!scratch_ || !FolderLock::is_held(run_.path)) return;
+  if (!scratch_ || !runtime::FolderLock::is_held(run_.path)) return;
   throw UserError(fmt::format("{}: the run was started while it was being read; try again", run_.path.string()));
 }
 
@@ -192,4 +194,4 @@ StoreFolders RunStorage::folders() const {
   return folders;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

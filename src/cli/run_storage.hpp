@@ -6,15 +6,15 @@
 
 #include "cli/audit.hpp"
 #include "cli/local_cluster.hpp"
-#include "io/etcd.hpp"
-#include "io/process/etcd_wal.hpp"
-#include "io/process/scratch_folder.hpp"
+#include "etcd/admin.hpp"
+#include "etcd/wal.hpp"
+#include "runtime/process/scratch_folder.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-struct LogReading {
+struct LogInspection {
   /// Nothing if no member has a sound copy of some part of it.
-  std::optional<RunState> log;
+  std::optional<protocol::RunState> log;
   /// A sentence for each member that is damaged, and the endpoints of those that could not be checked.
   std::vector<std::string> damage;
   std::vector<Address> silent;
@@ -27,9 +27,9 @@ struct LogReading {
 
 /// Reads and checks every member's copy, and compares the log with what these stores have witnessed. Throws an
 /// EtcdError if too few members answer.
-LogReading inspect_log(const EtcdOptions& etcd, const StoreFolders& stores);
+LogInspection inspect_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores);
 /// The same, but it also throws if the log cannot be read, or has gone back.
-RunState read_log(const EtcdOptions& etcd, const StoreFolders& stores);
+protocol::RunState read_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores);
 
 class RunStorage {
  public:
@@ -39,7 +39,7 @@ class RunStorage {
   const Scenario& scenario() const { return scenario_; }
   /// Whether enough members have data to start from. If not, etcd() throws an EtcdError.
   bool has_etcd() const { return !etcd_.endpoints.empty(); }
-  const EtcdOptions& etcd() const;
+  const etcd::EtcdOptions& etcd() const;
   StoreFolders folders() const;
   /// What is wrong with the disks of etcd's members, if the run is down. The copies mend themselves as they run, so
   /// what they answer cannot show this. It is complete once all have answered.
@@ -49,18 +49,18 @@ class RunStorage {
 
  private:
   /// Returns the copy's log, if the member can start from it.
-  std::optional<WalReading> copy_member(u32 id, const RunFolder& copy);
-  void compare_logs(const std::map<u32, WalReading>& logs);
+  std::optional<etcd::WalSummary> copy_member(u32 id, const RunFolder& copy);
+  void compare_logs(const std::map<u32, etcd::WalSummary>& logs);
 
   RunFolder run_;
   Scenario scenario_;
   AuditReport etcd_disks_;
   std::array<std::atomic<bool>, RunFolder::kEtcdMembers> has_bad_data_{};
-  std::optional<ScratchFolder> scratch_;
-  PortBook ports_;
+  std::optional<runtime::ScratchFolder> scratch_;
+  runtime::PortReservations ports_;
   EtcdGuards etcd_guards_;
-  std::optional<Supervisor> supervisor_;
-  EtcdOptions etcd_;
+  std::optional<supervisor::Supervisor> supervisor_;
+  etcd::EtcdOptions etcd_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

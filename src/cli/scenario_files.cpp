@@ -3,10 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
-#include "io/process/build.hpp"
-#include "io/process/import.hpp"
+#include "runtime/process/build.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr std::string_view kText = "scenario.toml";
@@ -21,22 +20,25 @@ std::string name_in_copy(const std::string& path) {
 
 std::string fingerprint_line(const Scenario& scenario) { return fmt::format("{:016x}\n", scenario.fingerprint); }
 
-Scenario read_original_or_copy(const Path& path, Models models, Acceptance acceptance) {
-  const auto fingerprint = read_file(path / kFingerprint);
+Scenario read_original_or_copy(const Path& path, Models models, Acceptance acceptance, Notes notes) {
+  const auto fingerprint = runtime::read_file(path / kFingerprint);
   if (!fingerprint) {
-    return read_scenario(
-        path, read_required_file(path), models,
-        [&](const std::string& named) { return read_file(path.parent_path() / named); },
-        [&](const Import& import, const std::string& table) { return run_import(import, path.parent_path(), table); },
-        [&](const std::string& text) { fmt::print(stderr, "{}: {}\n", path.string(), text); }, acceptance);
+    const grid::Warner warn = [&](const std::string& text) { fmt::print(stderr, "{}: {}\n", path.string(), text); };
+    return grid::read_scenario(
+        path, runtime::read_required_file(path), models,
+        [&](const std::string& named) { return runtime::read_file(path.parent_path() / named); },
+        [&](const Import& import, const std::string& table) {
+          return run_import(import, path.parent_path(), table, notes);
+        },
+        notes == Notes::show ? warn : nullptr, acceptance);
   }
   const auto copied_import = [&](const Import& /*import*/, const std::string& /*table*/) {
     if (auto files = find_import(path / kImported)) return std::move(*files);
     throw UserError(fmt::format("{}: {}.index is missing; put it back", path.string(), kImported));
   };
-  Scenario scenario = read_scenario(
-      path / kText, read_required_file(path / kText), models,
-      [&](const std::string& named) { return read_file(path / name_in_copy(named)); }, copied_import, {},
+  Scenario scenario = grid::read_scenario(
+      path / kText, runtime::read_required_file(path / kText), models,
+      [&](const std::string& named) { return runtime::read_file(path / name_in_copy(named)); }, copied_import, {},
       Acceptance::accepted);
   if (fingerprint_line(scenario) != fingerprint) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
@@ -46,20 +48,21 @@ Scenario read_original_or_copy(const Path& path, Models models, Acceptance accep
 
 }  // namespace
 
-Scenario load_scenario(const Path& path, Models models, Acceptance acceptance) {
-  Scenario scenario = read_original_or_copy(path, models, acceptance);
-  require_unchanged_build();  // The first time, this fixes the build, with what the model's constructor has loaded.
+Scenario load_scenario(const Path& path, Models models, Acceptance acceptance, Notes notes) {
+  Scenario scenario = read_original_or_copy(path, models, acceptance, notes);
+  // The first time, this fixes the build, with what the model's constructor has loaded.
+  runtime::require_unchanged_build();
   return scenario;
 }
 
 Path scenario_copy_in(const Path& folder) { return folder / "scenario-copy"; }
 
 Acceptance acceptance_in(const Path& folder) {
-  return read_file(scenario_copy_in(folder) / kFingerprint) ? Acceptance::accepted : Acceptance::offered;
+  return runtime::read_file(scenario_copy_in(folder) / kFingerprint) ? Acceptance::accepted : Acceptance::offered;
 }
 
 bool holds_scenario(const Path& folder, const Scenario& scenario) {
-  const auto fingerprint = read_file(scenario_copy_in(folder) / kFingerprint);
+  const auto fingerprint = runtime::read_file(scenario_copy_in(folder) / kFingerprint);
   if (fingerprint && fingerprint != fingerprint_line(scenario)) {
     throw UserError(fmt::format("{}: holds the run of another scenario; use another --dir, or resume that run with {}",
                                 folder.string(), scenario_copy_in(folder).string()));
@@ -70,9 +73,10 @@ bool holds_scenario(const Path& folder, const Scenario& scenario) {
 void copy_scenario(const Scenario& scenario, const Path& folder) {
   const Path copy = scenario_copy_in(folder);
   const auto keep = [&](std::string_view name, const std::string& contents) {
-    if (read_file(copy / name) != contents) replace_file(copy / name, contents, Keeping::durable);
+    if (runtime::read_file(copy / name) != contents)
+      runtime::replace_file(copy / name, contents, runtime::Durability::durable);
   };
-  create_writable_folder(copy);
+  runtime::create_writable_folder(copy);
   keep(kText, scenario.text);
   for (const auto& [named, contents] : scenario.files) keep(name_in_copy(named), contents);
   if (const auto& imported = scenario.kernel->imported; imported && !imported->lacks_pages()) {
@@ -81,4 +85,4 @@ void copy_scenario(const Scenario& scenario, const Path& folder) {
   keep(kFingerprint, fingerprint_line(scenario));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -1,15 +1,19 @@
-// A scenario on disk: the user's TOML file, or the copy that a run keeps so that no edit can split it.
+// A scenario on disk is either the user's TOML file, or the copy that a run keeps. The copy ensures that all processes
+// read the same scenario, even if the user edits the original.
 #pragma once
 
+#include "cli/import.hpp"
 #include "grid/scenario.hpp"
-#include "io/process/files.hpp"
+#include "runtime/process/files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 using Models = std::span<const ModelEntry>;
 
-/// `path` is a TOML file, or the folder of a copy. A copy always counts as accepted.
-Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = Acceptance::offered);
+/// `path` is a TOML file, or the folder of a copy. For a TOML file it prints the import's notes and the model's
+/// warnings.
+Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = Acceptance::offered,
+                       Notes notes = Notes::show);
 
 /// Where a run's folder, or a cluster's, has its copy.
 Path scenario_copy_in(const Path& folder);
@@ -22,4 +26,4 @@ bool holds_scenario(const Path& folder, const Scenario& scenario);
 
 void copy_scenario(const Scenario& scenario, const Path& folder);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

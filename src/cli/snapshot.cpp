@@ -3,10 +3,10 @@
 #include "cli/commands.hpp"
 #include "cli/snapshot_folder.hpp"
 #include "cli/store_remains.hpp"
-#include "io/http/input_log_text.hpp"
+#include "http/input_log_text.hpp"
 #include "protocol/codec.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 /// Copies the newest catalogue, and the chunks that it names.
@@ -16,23 +16,24 @@ class CatalogueCopier {
 
   /// Returns the saved tick, or the one before if only that is whole.
   std::optional<Tick> copy() {
-    const Testimony& keeper = *std::ranges::max_element(remains_.testimonies, {}, [](const Testimony& one) {
-      return std::pair(one.essentials.history != 0, one.position.index);
-    });
+    const protocol::Testimony& keeper = *std::ranges::max_element(
+        remains_.testimonies, {},
+        [](const protocol::Testimony& one) { return std::pair(one.essentials.history != 0, one.position.index); });
     if (keeper.essentials.history == 0)
       gaps_.emplace_back("none of these stores keeps the manifests; add the folders of the others");
     if (const auto history = text_of(keeper, keeper.essentials.history)) {
       out_.add("history", *history);
-      std::vector<ChunkRef> archives;
-      std::ranges::transform(decode<History>(*history).archives, std::back_inserter(archives), &ArchiveRef::chunk);
+      std::vector<protocol::ChunkRef> archives;
+      std::ranges::transform(protocol::decode<protocol::History>(*history).archives, std::back_inserter(archives),
+                             &protocol::ArchiveRef::chunk);
       copy_chunks("the records of past ticks", archives);
     }
     for (const u64 chain : {keeper.essentials.saved, keeper.essentials.previous}) {
       const std::optional<std::string> text = text_of(keeper, chain);
       if (!text) continue;
-      const auto manifest = decode<Manifest>(*text);
-      std::vector<ChunkRef> chunks;
-      std::ranges::transform(manifest.chunks, std::back_inserter(chunks), &CheckpointChunk::ref);
+      const auto manifest = protocol::decode<protocol::Manifest>(*text);
+      std::vector<protocol::ChunkRef> chunks;
+      std::ranges::transform(manifest.chunks, std::back_inserter(chunks), &protocol::CheckpointChunk::ref);
       if (!copy_chunks(fmt::format("saved tick {}", manifest.tick), chunks)) continue;
       out_.add("manifest", *text);
       return manifest.tick;
@@ -44,16 +45,17 @@ class CatalogueCopier {
   const std::vector<std::string>& gaps() const { return gaps_; }
 
  private:
-  std::optional<std::string> text_of(const Testimony& keeper, u64 chain) {
+  std::optional<std::string> text_of(const protocol::Testimony& keeper, u64 chain) {
     if (chain == 0) return std::nullopt;
-    std::optional<std::string> text = text_of_chain(remains_.pieces, chain);
-    if (!text) gaps_.push_back(describe_missing_piece(keeper, chain_of(remains_.pieces, chain).back()));
+    std::optional<std::string> text = protocol::text_of_chain(remains_.pieces, chain);
+    if (!text)
+      gaps_.push_back(protocol::describe_missing_piece(keeper, protocol::chain_of(remains_.pieces, chain).back()));
     return text;
   }
 
-  bool copy_chunks(std::string_view what, std::span<const ChunkRef> chunks) {
+  bool copy_chunks(std::string_view what, std::span<const protocol::ChunkRef> chunks) {
     std::vector<std::string> missing;
-    for (const ChunkRef& chunk : chunks) {
+    for (const protocol::ChunkRef& chunk : chunks) {
       if (chunk.size == 0) continue;
       const std::string name = chunk_file_name(key_of(chunk));
       if (const std::optional<std::string> file = remains_.chunk_file(key_of(chunk)))
@@ -73,7 +75,7 @@ class CatalogueCopier {
   std::vector<std::string> gaps_;
 };
 
-void complain(std::string_view heading, std::span<const std::string> lines) {
+void print_error(std::string_view heading, std::span<const std::string> lines) {
   for (const std::string& line : lines) fmt::print(stderr, "{}: {}\n", heading, line);
 }
 
@@ -81,15 +83,15 @@ void complain(std::string_view heading, std::span<const std::string> lines) {
 
 int run(const SnapshotArguments& snapshot) {
   const StoreRemains remains = StoreRemains::read(snapshot.stores);
-  complain("warning", remains.remarks);
-  const Salvage salvage = salvage_inputs(remains.testimonies, remains.pieces);
-  complain("acknowledged inputs may be missing", salvage.doubts);
+  print_error("warning", remains.remarks);
+  const protocol::Salvage salvage = salvage_inputs(remains.testimonies, remains.pieces);
+  print_error("acknowledged inputs may be missing", salvage.doubts);
 
   SnapshotWriter out(snapshot.out);
   out.add("inputs.jsonl", http::InputLogText().of(salvage.inputs).text());
   CatalogueCopier catalogue(remains, out);
   const std::optional<Tick> tick = catalogue.copy();
-  complain("not recovered", catalogue.gaps());
+  print_error("not recovered", catalogue.gaps());
   const bool is_complete = salvage.doubts.empty() && catalogue.gaps().empty();
   out.finish({{"complete", is_complete},
               {"has_every_input", salvage.doubts.empty()},
@@ -104,4 +106,4 @@ int run(const SnapshotArguments& snapshot) {
   return is_complete ? 0 : 1;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

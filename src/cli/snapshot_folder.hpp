@@ -3,9 +3,9 @@
 
 #include <boost/json/object.hpp>
 
-#include "io/process/files.hpp"
+#include "runtime/process/files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 class SnapshotWriter {
  public:
@@ -22,4 +22,4 @@ class SnapshotWriter {
   boost::json::object files_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

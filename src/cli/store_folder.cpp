@@ -5,15 +5,16 @@
 #include "protocol/codec.hpp"
 #include "protocol/store/files.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-void check_store_folder(const Path& folder, const FolderOwner& owner) {
-  // To a store, chunks of another format would look damaged, and it would delete them.
-  const std::string witness = read_file(folder / kWitnessFile).value_or("");
-  const u64 version = version_of_witness_file(std::as_bytes(std::span(witness))).value_or(kStorageVersion);
-  if (can_read_storage(version)) return refuse_other_owner(folder, owner);
+void check_store_folder(const Path& folder, const supervisor::FolderOwner& owner) {
+  // A store would take chunks of another format for damaged ones, and delete them.
+  const std::string witness = runtime::read_file(folder / protocol::kWitnessFile).value_or("");
+  const u64 version =
+      protocol::version_of_witness_file(std::as_bytes(std::span(witness))).value_or(protocol::kStorageVersion);
+  if (protocol::can_read_storage(version)) return supervisor::refuse_other_owner(folder, owner);
   throw UserError(fmt::format("{}: holds a run in {}; use the build that began it, or another folder", folder.string(),
-                              describe_unreadable_storage(version)));
+                              protocol::describe_unreadable_storage(version)));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -1,13 +1,15 @@
 // Whose data a store's folder holds, and whether this build can read it.
 #pragma once
 
-#include "io/process/folder_owner.hpp"
+#include "supervisor/folder_owner.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-inline FolderOwner store_owner(u32 id, const RunIdentity& run) { return {"store " + std::to_string(id), run}; }
+inline supervisor::FolderOwner store_owner(u32 id, const supervisor::RunIdentity& run) {
+  return {"store " + std::to_string(id), run};
+}
 
 /// Throws a UserError if the folder is another owner's, or in another storage format. Changes nothing.
-void check_store_folder(const Path& folder, const FolderOwner& owner);
+void check_store_folder(const Path& folder, const supervisor::FolderOwner& owner);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

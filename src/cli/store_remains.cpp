@@ -8,14 +8,14 @@
 #include "cli/machine_roles.hpp"
 #include "cli/store_folder.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
 std::vector<Path> stores_in(const Path& path) {
   std::error_code error;
-  if (!fs::is_directory(path, error)) refuse_path(path, "read", error ? error.value() : ENOTDIR);
+  if (!fs::is_directory(path, error)) runtime::refuse_path(path, "read", error ? error.value() : ENOTDIR);
   if (const Path store = DataFolder{path}.store(); fs::is_directory(store, error)) return {store};
   std::vector<Path> stores;
   for (u32 id = 0; id < RunFolder::kStores; ++id)
@@ -23,39 +23,40 @@ std::vector<Path> stores_in(const Path& path) {
   return stores.empty() ? std::vector{path} : stores;
 }
 
-std::optional<StoreId> store_of(const FolderOwner& owner) {
+std::optional<protocol::StoreId> store_of(const supervisor::FolderOwner& owner) {
   const std::string& role = owner.role;
   u32 id = 0;
   std::from_chars(role.data() + (role.rfind(' ') + 1), role.data() + role.size(), id);
-  return store_owner(id, owner.run) == owner ? std::optional(StoreId{id}) : std::nullopt;
+  return store_owner(id, owner.run) == owner ? std::optional(protocol::StoreId{id}) : std::nullopt;
 }
 
 void gather_files(const Path& folder, StoreRemains& remains) {
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
     const std::string name = entry.path().filename();
-    if (const auto key = parse_chunk_file_name(name)) remains.chunks.emplace(*key, entry.path());
-    const std::optional<u64> hash = parse_piece_file_name(name);
+    if (const auto key = protocol::parse_chunk_file_name(name)) remains.chunks.emplace(*key, entry.path());
+    const std::optional<u64> hash = protocol::parse_piece_file_name(name);
     if (!hash || remains.pieces.contains(*hash)) continue;
-    if (const Bytes piece = Bytes::copy_of(read_file(entry.path()).value_or("")); is_piece(*hash, piece))
+    if (const Bytes piece = Bytes::copy_of(runtime::read_file(entry.path()).value_or(""));
+        protocol::is_piece(*hash, piece))
       remains.pieces[*hash] = piece;
   }
-  if (error) refuse_path(folder, "read", error.value());
+  if (error) runtime::refuse_path(folder, "read", error.value());
 }
 
 void hear_witness(const Path& folder, StoreRemains& remains) {
-  const Bytes file = Bytes::copy_of(read_file(folder / kWitnessFile).value_or(""));
-  const std::optional<FolderOwner> owner = read_owner(folder);
-  const std::optional<StoreId> store = owner ? store_of(*owner) : std::nullopt;
+  const Bytes file = Bytes::copy_of(runtime::read_file(folder / protocol::kWitnessFile).value_or(""));
+  const std::optional<supervisor::FolderOwner> owner = supervisor::read_owner(folder);
+  const std::optional<protocol::StoreId> store = owner ? store_of(*owner) : std::nullopt;
   if (!owner || !store) {
     remains.remarks.push_back(fmt::format("{} does not count: it does not say which store's it is", folder.string()));
     return;
   }
   check_store_folder(folder, *owner);
-  if (const std::optional<LogPosition> position = parse_witness_file(file.span())) {
+  if (const std::optional<protocol::LogPosition> position = protocol::parse_witness_file(file.span())) {
     remains.run = owner->run;
-    remains.testimonies.push_back({folder, *store, *position, provenance_in_witness_file(file.span()).value(),
-                                   essentials_in_witness_file(file.span())});
+    remains.testimonies.push_back({folder, *store, *position, protocol::provenance_in_witness_file(file.span()).value(),
+                                   protocol::essentials_in_witness_file(file.span())});
   } else {
     remains.remarks.push_back(
         fmt::format("{} does not count: its file `witness` is missing or damaged", folder.string()));
@@ -75,12 +76,12 @@ StoreRemains StoreRemains::read(std::span<const Path> paths) {
   return remains;
 }
 
-std::optional<std::string> StoreRemains::chunk_file(const ChunkKey& key) const {
+std::optional<std::string> StoreRemains::chunk_file(const protocol::ChunkKey& key) const {
   for (auto [copy, end] = chunks.equal_range(key); copy != end; ++copy) {
-    std::optional<std::string> file = read_file(copy->second);
+    std::optional<std::string> file = runtime::read_file(copy->second);
     if (file && chunk_file_damage(key, std::as_bytes(std::span(*file))).empty()) return file;
   }
   return std::nullopt;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -5,20 +5,21 @@
 
 #include "cli/begun_mark.hpp"
 #include "cli/display.hpp"
+#include "cli/gateway_client.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/record_printer.hpp"
 #include "cli/upgrade.hpp"
-#include "io/process.hpp"
-#include "io/process/signals.hpp"
+#include "runtime/process.hpp"
+#include "runtime/process/signals.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr Duration kPollEvery = 100ms;
-constexpr Duration kStatusPatience = 500ms;
-/// For each request after an interrupt, when there is no next poll to make up for a slow answer.
-constexpr Duration kPartingPatience = 3s;
-/// For outside clients, to receive the end of the tick stream.
+constexpr Duration kStatusTimeout = 500ms;
+/// The timeout of each request after an interrupt. It is longer, since no later poll makes up for a slow answer.
+constexpr Duration kShutdownTimeout = 3s;
+/// How long the gateways stay up after the run, so that clients can receive the end of the tick stream.
 constexpr Duration kLinger = 300ms;
 /// Once the run is over, for the reader of `--json` to take the next record.
 constexpr Duration kReaderPatience = 60s;
@@ -28,7 +29,7 @@ Display::Style style_for(const UpArguments& up) {
   return is_terminal(stdout) ? Display::Style::panel : Display::Style::lines;
 }
 
-/// Starts a local cluster, and watches it through its gateway until there is a reason to end it.
+/// Starts a local cluster, and watches it through its gateways until there is a reason to end it.
 class Up {
  public:
   Up(const UpArguments& up, const Scenario& scenario, Tick last_tick)
@@ -36,19 +37,20 @@ class Up {
         scenario_(scenario),
         display_(style_for(up), 1s),
         cluster_(up, scenario, [this](const std::string& text) { display_.notify(text); }),
-        gateway_({{cluster_.url()}}),
+        gateways_(cluster_.gateways()),
+        gateway_(gateways_),
         last_tick_(last_tick),
         status_{.last_tick = last_tick} {}
 
   int run() {
     display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
-                                up_.scenario.string(), up_.dir.string(), cluster_.url()));
-    // To tell what this launch publishes from what was published before, see the run once before any worker does.
+                                up_.scenario.string(), up_.dir.string(), gateways_[0].url));
+    // The status is read once before any worker starts, to tell the ticks of this launch from those published earlier.
     // A tick that was about to be saved will not be published again, so that must be settled too.
     while (up_.json && cluster_.resumes() && !(refresh() && status_.leader && !status_.save_pending)) {
       if (const auto signal = signals_.wait(20ms)) return 128 + *signal;
     }
-    if (up_.json) printer_.emplace(HttpServer{cluster_.url()}, status_);
+    if (up_.json) printer_.emplace(gateways_, status_);
     cluster_.start_workers();
     while (true) {
       if (const auto signal = signals_.wait(kPollEvery)) return interrupt(*signal);
@@ -56,14 +58,14 @@ class Up {
       cluster_.serve_scale_request();
       refresh();
       if (status_.ticks_needed > 0) throw UserError(status_.reason);
-      attend_to_upgrade();
+      check_pending_upgrade();
       if (const auto exit_status = ending()) return *exit_status;
     }
   }
 
  private:
-  bool refresh(Duration patience = kStatusPatience) {
-    auto status = gateway_.status(patience);
+  bool refresh(Duration timeout = kStatusTimeout) {
+    auto status = gateway_.status(timeout);
     if (status) status_ = std::move(*status);
     status_.last_tick = last_tick_;
     display_.show(status_);
@@ -73,13 +75,13 @@ class Up {
   }
 
   /// If another build has computed the run, this one is checked in the background. Throws if it fails the check.
-  void attend_to_upgrade() {
+  void check_pending_upgrade() {
     if (status_.upgrade && !upgrader_.joinable()) {
       std::packaged_task<void(std::stop_token)> task(
-          [this, status = status_, url = cluster_.url()](const std::stop_token& stop) {
-            const Notify notify = [this](const std::string& text) { display_.notify(text); };
-            if (up_.force_upgrade) return force_upgrade({{url}}, status, notify);
-            upgrade_if_same({{url}}, status.upgrade.value(), scenario_, notify, stop);
+          [this, status = status_, gateways = gateways_](const std::stop_token& stop) {
+            const supervisor::Notify notify = [this](const std::string& text) { display_.notify(text); };
+            if (up_.force_upgrade) return force_upgrade(gateways, status, notify);
+            upgrade_if_same(gateways, status.upgrade.value(), scenario_, notify, stop);
           });
       upgraded_ = task.get_future();
       upgrader_ = std::jthread(std::move(task));
@@ -108,11 +110,11 @@ class Up {
     return 1;
   }
 
-  bool reader_has_stalled(Duration patience) {
+  bool reader_has_stalled(Duration timeout) {
     const Instant now = std::chrono::steady_clock::now();
     const Tick printed = printer_ ? printer_->printed() : kNoTick;
     if (std::exchange(printed_, printed) != printed) printed_at_ = now;
-    return now - printed_at_ >= patience;
+    return now - printed_at_ >= timeout;
   }
 
   void say_what_is_unprinted() {
@@ -122,14 +124,14 @@ class Up {
                     status_.saved_tick));
   }
 
-  /// A short run can start and finish between two polls, so it looks afresh.
+  /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
   int interrupt(int signal) {
-    if (refresh(kPartingPatience) && !status_.finished() && status_.state == "running") {
+    if (refresh(kShutdownTimeout) && !status_.finished() && status_.state == "running") {
       display_.notify("saving before it stops");
       // Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
-      const Instant deadline = std::chrono::steady_clock::now() + kPartingPatience;
-      gateway_.post("/v1/stop?keep_pause=true", kPartingPatience);
-      while (refresh(kPartingPatience) && !status_.stopped() && !status_.finished() &&
+      const Instant deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
+      gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);
+      while (refresh(kShutdownTimeout) && !status_.stopped() && !status_.finished() &&
              std::chrono::steady_clock::now() < deadline)
         std::this_thread::sleep_for(kPollEvery);
     }
@@ -138,7 +140,7 @@ class Up {
       return 128 + signal;
     }
     while (has_unprinted_records()) {
-      if (!printer_->reader_is_gone() && !reader_has_stalled(kPartingPatience) && !signals_.wait(kPollEvery)) continue;
+      if (!printer_->reader_is_gone() && !reader_has_stalled(kShutdownTimeout) && !signals_.wait(kPollEvery)) continue;
       say_what_is_unprinted();
       return 128 + signal;
     }
@@ -153,7 +155,7 @@ class Up {
 
   const UpArguments& up_;
   const Scenario& scenario_;
-  StopSignals signals_;
+  runtime::StopSignals signals_;
   Display display_;
   /// Destroyed after the cluster, since it may be stuck behind a reader that does not read.
   std::optional<RecordPrinter> printer_;
@@ -161,6 +163,7 @@ class Up {
   std::jthread upgrader_;
   std::future<void> upgraded_;
   LocalCluster cluster_;
+  const std::vector<runtime::HttpServer> gateways_;
   GatewayClient gateway_;
   const Tick last_tick_;
   RunStatus status_;
@@ -173,9 +176,9 @@ class Up {
 }  // namespace
 
 int run(const UpArguments& up, Models models) {
-  raise_descriptor_limit();
+  runtime::raise_descriptor_limit();
   const Scenario scenario = load_scenario(up.scenario, models, acceptance_in(up.dir));
   return Up(up, scenario, ticks_to_run(scenario, up.run.ticks) - 1).run();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

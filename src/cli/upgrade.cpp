@@ -8,12 +8,12 @@
 #include "cli/input_log.hpp"
 #include "cli/operate.hpp"
 #include "grid/reference.hpp"
-#include "io/http/record_json.hpp"
-#include "io/process/build.hpp"
-#include "io/process/resources.hpp"
+#include "http/record_json.hpp"
+#include "runtime/process/build.hpp"
+#include "runtime/process/resources.hpp"
 #include "runtime/thread_pool.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 namespace json = boost::json;
@@ -23,13 +23,14 @@ constexpr Duration kProgressEvery = 10s;
 /// The tick stream is given up when this many connections in a row have brought nothing.
 constexpr u32 kMostFailures = 60;
 
-/// Of what a tick's record and the reference's line have in common.
+/// Hashes the members that a tick's record and the reference's output have in common.
 u64 hash_results(const json::value& record) {
   return hash_text(json::serialize(json::array{record.at("totals"), record.at("digest"), record.at("cells")}));
 }
 
-/// All are read at once, since a gateway may drop a reader that is as slow as the model.
-std::vector<u64> read_published_results(const std::vector<HttpServer>& gateways, Tick through,
+/// Reads the hashes of all published ticks before any is recomputed, since a gateway may drop a client that reads as
+/// slowly as the model computes.
+std::vector<u64> read_published_results(const std::vector<runtime::HttpServer>& gateways, Tick through,
                                         const std::stop_token& stop) {
   std::vector<u64> results;
   std::stop_source done;
@@ -42,9 +43,9 @@ std::vector<u64> read_published_results(const std::vector<HttpServer>& gateways,
     results.push_back(hash_results(record));
     if (std::ssize(results) > through) done.request_stop();
   };
-  for (u32 failures = 0; std::ssize(results) <= through && sleep_for(failures > 0 ? 500ms : 0ms, stop);) {
+  for (u32 failures = 0; std::ssize(results) <= through && supervisor::sleep_for(failures > 0 ? 500ms : 0ms, stop);) {
     const std::size_t before = results.size();
-    HttpClient(gateways[failures % gateways.size()])
+    runtime::HttpClient(gateways[failures % gateways.size()])
         .follow(fmt::format("/v1/ticks?from={}", before), take, done.get_token());
     failures = results.size() > before ? 0 : failures + 1;
     if (failures == kMostFailures)
@@ -54,32 +55,33 @@ std::vector<u64> read_published_results(const std::vector<HttpServer>& gateways,
 }
 
 std::unique_ptr<Kernel> model_with_the_runs_inputs(GatewayClient& gateway, const Scenario& scenario) {
-  const HttpAnswer log = insist(gateway, [&] { return gateway.get("/v1/inputs", kRequestTimeout); });
+  const runtime::HttpAnswer log =
+      retry_while_unavailable(gateway, [&] { return gateway.get("/v1/inputs", kRequestTimeout); });
   require_success(gateway, log);
   return model_with_inputs(scenario, "the run's input log", log.body);
 }
 
 }  // namespace
 
-void upgrade_if_same(const std::vector<HttpServer>& gateways, const PendingUpgrade& upgrade, const Scenario& scenario,
-                     const Notify& notify, const std::stop_token& stop) {
-  if (upgrade.to != build_id()) {
+void upgrade_if_same(const std::vector<runtime::HttpServer>& gateways, const PendingUpgrade& upgrade,
+                     const Scenario& scenario, const supervisor::Notify& notify, const std::stop_token& stop) {
+  if (upgrade.to != runtime::build_id()) {
     throw UserError(fmt::format("the cluster runs build {}, and this is build {}; check with the cluster's own program",
-                                upgrade.to, build_id()));
+                                upgrade.to, runtime::build_id()));
   }
   notify(fmt::format("the run was computed by build {}; this build computes its {} ticks again, to compare them",
                      upgrade.from, upgrade.through_tick + 1));
   const std::vector<u64> published = read_published_results(gateways, upgrade.through_tick, stop);
   if (stop.stop_requested()) return;
   GatewayClient gateway(gateways);
-  Reference grid(*model_with_the_runs_inputs(gateway, scenario), blocking_pool(usable_cores()));
-  Tally tally;
+  grid::Reference grid(*model_with_the_runs_inputs(gateway, scenario), runtime::blocking_pool(runtime::usable_cores()));
+  grid::TickSummary summary;
   Instant next_progress = std::chrono::steady_clock::now() + kProgressEvery;
   for (Tick tick = 0; tick <= upgrade.through_tick; ++tick) {
     if (stop.stop_requested()) return;
-    tally = grid.step();
-    require_unchanged_build();
-    if (hash_results(json::parse(tally_json(scenario.kernel->schema(), tick, tally))) != published.at(tick)) {
+    summary = grid.step();
+    runtime::require_unchanged_build();
+    if (hash_results(json::parse(http::summary_json(scenario.kernel->schema(), tick, summary))) != published.at(tick)) {
       throw UserError(
           fmt::format("this build computes tick {} differently from what the run published; begin a new run, or go "
                       "back to build {}. "
@@ -93,14 +95,16 @@ void upgrade_if_same(const std::vector<HttpServer>& gateways, const PendingUpgra
   }
   // A record does not show the contents of the messages in flight, so the leader compares those.
   const std::string evidence = fmt::format("/v1/upgrade?build={}&ticks={}&fingerprint={:016x}", upgrade.to,
-                                           upgrade.through_tick + 1, fingerprint(tally));
-  const HttpAnswer verdict = insist(gateway, [&] { return gateway.post(evidence, kRequestTimeout); });
+                                           upgrade.through_tick + 1, protocol::fingerprint(summary));
+  const runtime::HttpAnswer verdict =
+      retry_while_unavailable(gateway, [&] { return gateway.post(evidence, kRequestTimeout); });
   if (verdict.status == 409) throw UserError(json::value_to<std::string>(json::parse(verdict.body).at("detail")));
   require_success(gateway, verdict);
   notify("every tick is the same, so the run goes on with this build");
 }
 
-void force_upgrade(const std::vector<HttpServer>& gateways, const RunStatus& status, const Notify& notify) {
+void force_upgrade(const std::vector<runtime::HttpServer>& gateways, const RunStatus& status,
+                   const supervisor::Notify& notify) {
   const PendingUpgrade& upgrade = status.upgrade.value();
   GatewayClient gateway(gateways);
   send_order(gateway, fmt::format("/v1/upgrade?build={}&force=true", upgrade.to));
@@ -113,13 +117,13 @@ void force_upgrade(const std::vector<HttpServer>& gateways, const RunStatus& sta
 
 int run(const UpgradeArguments& upgrade, Models models) {
   const RunLocation& where = upgrade.where;
-  if (!upgrade.force && !where.url.empty()) throw UserError("the check needs the scenario; give --cluster or --dir");
-  const std::vector<HttpServer> gateways = gateways_of(where);
+  if (!upgrade.force && !where.urls.empty()) throw UserError("the check needs the scenario; give --cluster or --dir");
+  const std::vector<runtime::HttpServer> gateways = gateways_of(where);
   GatewayClient gateway(gateways);
   const std::optional<RunStatus> status = gateway.brief_status(kRequestTimeout);
   if (!status || !status->leader)
     throw std::runtime_error("the run has no leader; start its nodes with the new build first");
-  const Notify notify = [](const std::string& text) {
+  const supervisor::Notify notify = [](const std::string& text) {
     fmt::print("{}\n", text);
     std::fflush(stdout);
   };
@@ -135,4 +139,4 @@ int run(const UpgradeArguments& upgrade, Models models) {
   return 0;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

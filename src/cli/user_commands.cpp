@@ -2,17 +2,15 @@
 #include "cli/command_line.hpp"
 #include "cli/commands.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 constexpr const char* kLocal = "On this machine";
 constexpr const char* kMany = "On many machines";
-constexpr const char* kOperate = "Driving a run";
+constexpr const char* kOperate = "Operating a run";
 
-CLI::Option* add_workers(CLI::App& command, const char* name, auto& workers, i64 least, const char* summary) {
-  return command.add_option(name, workers, summary)
-      ->type_name("N")
-      ->transform(whole_number(least, kMostWorkersOnAMachine));
+CLI::Option* add_workers(CLI::App& command, const char* name, auto& workers, i64 least, i64 most, const char* summary) {
+  return command.add_option(name, workers, summary)->type_name("N")->transform(whole_number(least, most));
 }
 
 CLI::Option* add_path(CLI::App& command, const char* name, const char* kind, Path& path, const char* summary) {
@@ -37,12 +35,17 @@ void add_refound_etcd(CLI::App& command, bool& refound) {
 void add_up(CommandLine& line) {
   auto [command, up] = line.add<UpArguments>(kLocal, "up", "Start a whole cluster, or resume one");
   add_scenario(command, up.scenario);
-  add_workers(command, "--workers", up.workers, 1, "How many workers to start; by default one for each NUMA node");
-  add_threads(command, up.threads, "In each worker; by default 1 with --workers, or else a share of the cores");
+  add_workers(command, "--workers", up.workers, 1, kMostLocalWorkers,
+              "How many workers to start; by default one for each NUMA node and replica");
+  add_threads(command, up.threads, "Threads in each worker; by default 1 with --workers, or else a share of the cores");
   add_path(command, "--dir", "DIR", up.dir, "Where the run keeps everything")->required();
-  command.add_option("--listen", up.listen, "The gateway; port 0 is any")
+  command.add_option("--listen", up.listen, "The first gateway; port 0 is any")
       ->type_name("HOST:PORT")
       ->check(host_and_port())
+      ->capture_default_str();
+  command.add_option("--gateways", up.gateways, "How many; all but the first listen on free ports")
+      ->type_name("N")
+      ->transform(whole_number(1, kMostLocalGateways))
       ->capture_default_str();
   add_run_options(command, up.run);
   add_memory(command, "--worker-memory", up.worker_memory_bytes);
@@ -57,7 +60,8 @@ void add_up(CommandLine& line) {
 void add_scale(CommandLine& line) {
   auto [command, scale] = line.add<ScaleArguments>(kLocal, "scale", "Have a running `up` add or drain workers");
   add_path(command, "--dir", "DIR", scale.dir, "The folder of that `up`")->required();
-  add_workers(command, "--workers", scale.workers, 1, "How many there should be")->required();
+  add_workers(command, "--workers", scale.workers, 1, kMostLocalWorkers, "The number of workers to end up with")
+      ->required();
 }
 
 void add_init(CommandLine& line) {
@@ -69,7 +73,9 @@ void add_init(CommandLine& line) {
   add_scenario(command, init.scenario);
   add_path(command, "--dir", "DIR", init.dir, "The folder to write, which every machine gets")->required();
   add_names("--machines", cluster.machines, "Host names or addresses, such as head,node[1-99]")->required();
-  add_names("--etcd", cluster.etcd, "3 or 5 of them; by default the first three");
+  add_names("--zone", init.zones, "Machines that may fail together, such as rack1=node[1-40]; give it for each zone")
+      ->type_name("ZONE=NAMES");
+  add_names("--etcd", cluster.etcd, "3 or 5 of them; by default the first three, taken from the zones in turn");
   add_names("--coordinators", cluster.coordinators, "By default the second and the third");
   add_names("--gateways", cluster.gateways, "By default the first three");
   add_names("--no-workers", cluster.no_workers, "Machines that run no workers");
@@ -84,8 +90,10 @@ void add_init(CommandLine& line) {
       ->type_name("PORT")
       ->transform(whole_number(ClusterFile::kLeastBasePort, ClusterFile::kMostBasePort))
       ->capture_default_str();
-  add_workers(command, "--workers-per-machine", cluster.workers_per_machine, 1, "By default one for each NUMA node");
-  add_threads(command, cluster.threads, "In each worker; by default the workers share all of the machine's cores");
+  add_workers(command, "--workers-per-machine", cluster.workers_per_machine, 1, kMostWorkersOnAMachine,
+              "By default one for each NUMA node");
+  add_threads(command, cluster.threads,
+              "Threads in each worker; by default the workers share all of the machine's cores");
   add_memory(command, "--worker-memory", cluster.worker_memory_bytes);
   add_run_options(command, cluster.run);
   command.add_flag("--open-metrics", cluster.open_metrics, "Serve each role's /metrics to the network");
@@ -95,9 +103,11 @@ void add_init(CommandLine& line) {
 void add_node(CommandLine& line) {
   auto [command, node] = line.add<NodeArguments>(kMany, "node", "Start and watch this machine's roles");
   add_path(command, "CLUSTER", "", node.cluster, "The folder that `init` wrote")->required();
-  command.add_option("--name", node.name, "By which others reach this machine; by default its host name");
-  add_path(command, "--data", "DIR", node.data, "On this machine's own disk")->default_str(node.data);
-  add_workers(command, "--workers", node.workers, 0, "Overrides the cluster file, for this machine");
+  command.add_option("--name", node.name, "The name by which others reach this machine; by default its host name");
+  command.add_option("--zone", node.zone, "For a machine that is not in the cluster file, if that names zones");
+  add_path(command, "--data", "DIR", node.data, "The data folder, on this machine's own disk")->default_str(node.data);
+  add_workers(command, "--workers", node.workers, 0, kMostWorkersOnAMachine,
+              "Overrides the cluster file, for this machine");
   command.add_option("--grace", node.grace_s, "How long it may take to drain or save after SIGTERM")
       ->type_name("SECONDS")
       ->transform(number(0, RunOptions::kMostSeconds))
@@ -112,8 +122,11 @@ CLI::App& add_location(CLI::App& command, RunLocation& where) {
   CLI::App& run = *command.add_option_group("Which run")->require_option(1);
   add_path(run, "--dir", "DIR", where.dir, "The folder of an `up`");
   add_path(run, "--cluster", "DIR", where.cluster, "The folder that `init` wrote");
-  run.add_option("--url", where.url, "A gateway, such as https://head:8700")->type_name("URL");
-  add_path(command, "--token-file", "FILE", where.token_file, "Holds the token to show");
+  run.add_option("--url", where.urls, "A gateway, such as https://head:8700, or several with commas between")
+      ->type_name("URL")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_path(command, "--token-file", "FILE", where.token_file, "A file with the token to send");
   add_path(command, "--authority", "FILE", where.authority, "With --url: the cluster's authority.pem");
   return run;
 }
@@ -121,14 +134,14 @@ CLI::App& add_location(CLI::App& command, RunLocation& where) {
 void add_status(CommandLine& line) {
   auto [command, status] = line.add<StatusArguments>(kOperate, "status", "Show the run and its workers");
   add_location(command, status.where);
-  command.add_flag("--watch", status.watch, "Again every second");
-  command.add_flag("--json", status.json, "As GET /v1/status gives it");
+  command.add_flag("--watch", status.watch, "Print it again every second");
+  command.add_flag("--json", status.json, "Print the JSON of GET /v1/status");
 }
 
 void add_drain(CommandLine& line) {
   auto [command, drain] = line.add<DrainArguments>(kOperate, "drain", "Move all tiles off workers, which then exit");
   add_location(command, drain.where);
-  command.add_option("WORKERS", drain.workers, "Their ids")->type_name("");
+  command.add_option("WORKERS", drain.workers, "The ids of the workers to drain")->type_name("");
   command.add_option("--machine", drain.machine, "All workers of this machine");
 }
 
@@ -204,8 +217,8 @@ void add_user_commands(CommandLine& line) {
   add_node(line);
   add_status(line);
   add_drain(line);
-  add_order(line, "pause", "Bring the run to rest on one tick");
-  add_order(line, "resume", "Go on after a pause");
+  add_order(line, "pause", "Pause the run, with every worker on the same tick");
+  add_order(line, "resume", "Continue after a pause");
   add_order(line, "save", "Take a checkpoint now, and wait until it is saved");
   add_order(line, "stop", "Save, and have every process exit");
   add_order(line, "trust-log", "Vouch for etcd's log where the stores cannot. A mistake can lose inputs");
@@ -216,4 +229,4 @@ void add_user_commands(CommandLine& line) {
   add_snapshot(line);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

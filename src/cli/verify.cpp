@@ -3,17 +3,18 @@
 #include "cli/machine_roles.hpp"
 #include "cli/operate.hpp"
 #include "cli/run_storage.hpp"
-#include "io/process.hpp"
-#include "io/process/resources.hpp"
+#include "runtime/process.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
-constexpr Duration kStatusPatience = 5s;
+constexpr Duration kStatusTimeout = 5s;
 
-/// If the same tick is still the saved one after the files are open, then no store had a reason to delete any.
-AuditReport audit_saved(const EtcdOptions& etcd, const StoreFolders& folders, const Scenario& scenario) {
-  for (RunState log = read_log(etcd, {});;) {
+/// A live run deletes old checkpoints. So this opens the files, and starts again if another tick has been saved
+/// meanwhile.
+AuditReport audit_saved(const etcd::EtcdOptions& etcd, const StoreFolders& folders, const Scenario& scenario) {
+  for (protocol::RunState log = read_log(etcd, {});;) {
     const Audit opened(log, folders);
     const Tick saved = log.saved_tick();
     log = read_log(etcd, {});
@@ -21,9 +22,9 @@ AuditReport audit_saved(const EtcdOptions& etcd, const StoreFolders& folders, co
   }
 }
 
-void report_witnesses(const LogReading& reading, const StoreFolders& folders, AuditReport& report) {
-  for (const std::string& forgotten : reading.forgotten) report.fail(forgotten);
-  for (const Path& file : reading.unread_witnesses) {
+void report_witnesses(const LogInspection& inspection, const StoreFolders& folders, AuditReport& report) {
+  for (const std::string& forgotten : inspection.forgotten) report.fail(forgotten);
+  for (const Path& file : inspection.unread_witnesses) {
     report.complete = false;
     if (std::filesystem::exists(file)) {
       report.fail(fmt::format("damaged: {}", file.string()));
@@ -31,28 +32,29 @@ void report_witnesses(const LogReading& reading, const StoreFolders& folders, Au
       report.lines.push_back(fmt::format("missing: {}", file.string()));
     }
   }
-  if (!folders.empty() && reading.unread_witnesses.size() == folders.size())
+  if (!folders.empty() && inspection.unread_witnesses.size() == folders.size())
     report.doubt("unknown: whether etcd has gone back, as no store here has witnessed its log");
 }
 
-AuditReport audit(EtcdOptions etcd, const StoreFolders& folders, const Scenario& scenario) try {
-  const LogReading reading = inspect_log(etcd, folders);
+AuditReport audit(etcd::EtcdOptions etcd, const StoreFolders& folders, const Scenario& scenario) try {
+  const LogInspection inspection = inspect_log(etcd, folders);
   // Reading one member is quicker, and the log must be read twice before a live run saves again.
-  if (!reading.sound.empty()) etcd.endpoints = {reading.sound.front()};
-  AuditReport report = reading.log ? audit_saved(etcd, folders, scenario) : audit_files(folders);
-  for (const Address& member : reading.silent) report.lines.push_back(fmt::format("not checked: etcd at {}", member));
-  if (!reading.silent.empty() || folders.empty()) report.complete = false;
-  report_witnesses(reading, folders, report);
-  for (const std::string& damage : reading.damage) report.fail("damaged: " + damage);
-  if (!reading.log) report.fail("etcd has no sound copy of the log, so whether any chunk is missing is unknown");
+  if (!inspection.sound.empty()) etcd.endpoints = {inspection.sound.front()};
+  AuditReport report = inspection.log ? audit_saved(etcd, folders, scenario) : audit_files(folders);
+  for (const Address& member : inspection.silent)
+    report.lines.push_back(fmt::format("not checked: etcd at {}", member));
+  if (!inspection.silent.empty() || folders.empty()) report.complete = false;
+  report_witnesses(inspection, folders, report);
+  for (const std::string& damage : inspection.damage) report.fail("damaged: " + damage);
+  if (!inspection.log) report.fail("etcd has no sound copy of the log, so whether any chunk is missing is unknown");
   return report;
-} catch (const EtcdError& error) {
+} catch (const etcd::EtcdError& error) {
   AuditReport report = audit_files(folders);
   report.doubt(fmt::format("etcd does not answer ({}), so whether any chunk is missing is unknown", error.what()));
   return report;
 }
 
-/// A machine that runs no coordinator may have the index alone.
+/// Also checks the imported pages, if this machine has them. One that runs no coordinator may have only their index.
 AuditReport with_imported_pages(AuditReport report, const Scenario& scenario, bool coordinates) {
   const auto& imported = scenario.kernel->imported;
   if (!imported || (imported->lacks_pages() && !coordinates)) return report;
@@ -73,7 +75,7 @@ AuditReport audit_local_run(const Path& dir, Models models) {
 /// Only a leader that hears the other machines can tell that they still exist.
 AuditReport with_unseen_chunks(AuditReport report, const RunLocation& where) {
   if (report.unseen_chunks == 0) return report;
-  const std::optional<RunStatus> status = GatewayClient(gateways_of(where)).brief_status(kStatusPatience);
+  const std::optional<RunStatus> status = GatewayClient(gateways_of(where)).brief_status(kStatusTimeout);
   if (!status || !status->leader || !status->saved_tick_is_held || status->missing_copies > 0) {
     report.doubt(
         fmt::format("unknown: whether {} chunks have any copy; none is here, and no leader vouches for all the others",
@@ -107,11 +109,11 @@ std::pair<std::string_view, int> verdict_on(const AuditReport& report) {
 }  // namespace
 
 int run(const VerifyArguments& verify, Models models) {
-  raise_descriptor_limit();
+  runtime::raise_descriptor_limit();
   const AuditReport report = verify.dir.empty() ? audit_machines(verify, models) : audit_local_run(verify.dir, models);
   const auto [verdict, exit_status] = verdict_on(report);
   fmt::print("{}\n{}\n", fmt::join(report.lines, "\n"), verdict);
   return exit_status;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

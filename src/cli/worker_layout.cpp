@@ -2,17 +2,18 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
-WorkerLayout WorkerLayout::choose(const Wishes& wishes, u32 cores, std::vector<u32> numa_nodes) {
-  WorkerLayout layout{.count = wishes.count.value_or(u32(numa_nodes.size()))};
-  layout.threads = wishes.threads.value_or(std::clamp(cores / std::max(layout.count, 1U), 1U, kMostThreads));
-  layout.memory_bytes = wishes.memory_bytes;
+WorkerLayout WorkerLayout::choose(const Request& request, u32 cores, std::vector<u32> numa_nodes) {
+  WorkerLayout layout{.count = request.count.value_or(u32(numa_nodes.size()))};
+  layout.threads = request.threads.value_or(std::clamp(cores / std::max(layout.count, 1U), 1U, kMostThreads));
+  layout.memory_bytes = request.memory_bytes;
   if (layout.memory_bytes == 0)
     layout.memory_bytes =
-        std::max(default_worker_memory(layout.count), least_worker_memory_bytes(wishes.threads.value_or(1)));
-  // Threads that nobody asked for may take up to a quarter of the memory.
-  while (!wishes.threads && layout.threads > 1 && worker_headroom_bytes(layout.threads) > layout.memory_bytes / 4)
+        std::max(default_worker_memory(layout.count), protocol::least_worker_memory_bytes(request.threads.value_or(1)));
+  // If the number of threads is the default, it is lowered until they need at most a quarter of the memory.
+  while (!request.threads && layout.threads > 1 &&
+         protocol::worker_headroom_bytes(layout.threads) > layout.memory_bytes / 4)
     --layout.threads;
   require_room_for_threads(layout.memory_bytes, layout.threads);
   if (numa_nodes.size() > 1 && layout.count % numa_nodes.size() == 0) layout.numa_nodes = std::move(numa_nodes);
@@ -31,10 +32,10 @@ std::string WorkerLayout::describe() const {
 }
 
 void require_room_for_threads(u64 memory_bytes, u32 threads) {
-  if (memory_bytes >= least_worker_memory_bytes(threads)) return;
+  if (memory_bytes >= protocol::least_worker_memory_bytes(threads)) return;
   throw UserError(
       fmt::format("--threads: {} threads leave no room for cells in {}MiB; use fewer, or give a worker at least {}MiB",
-                  threads, memory_bytes / MiB, least_worker_memory_bytes(threads) / MiB));
+                  threads, memory_bytes / MiB, protocol::least_worker_memory_bytes(threads) / MiB));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

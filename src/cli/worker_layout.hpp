@@ -2,22 +2,22 @@
 
 #include "cli/roles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 
 inline constexpr u32 kMostThreads = 1024;
 
 /// How one machine's cores and memory are divided among its workers.
 struct WorkerLayout {
   /// What the user has asked for.
-  struct Wishes {
+  struct Request {
     std::optional<u32> count;
     std::optional<u32> threads;
     u64 memory_bytes = 0;  ///< 0: a share of the machine's
   };
 
   /// By default there is one worker for each NUMA node, and the workers share the cores, with as many threads as their
-  /// memory allows. Throws a UserError if the wishes do not fit together.
-  static WorkerLayout choose(const Wishes& wishes, u32 cores, std::vector<u32> numa_nodes);
+  /// memory allows. Throws a UserError if the parts of the request do not fit together.
+  static WorkerLayout choose(const Request& request, u32 cores, std::vector<u32> numa_nodes);
 
   WorkerArguments worker(u32 index, RoleArguments role) const;
   /// Such as "2 workers of 8 threads".
@@ -26,11 +26,12 @@ struct WorkerLayout {
   u32 count = 0;
   u32 threads = 1;
   u64 memory_bytes = 0;
-  /// The workers are bound to these in turn. It is empty unless there are several, and they get equal shares.
+  /// The workers are bound to these NUMA nodes in turn. It is empty if there is only one node, or if the workers cannot
+  /// be divided evenly among the nodes.
   std::vector<u32> numa_nodes;
 };
 
 /// Throws a UserError unless a worker with so much memory has room for cells beside so many threads.
 void require_room_for_threads(u64 memory_bytes, u32 threads);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -14,8 +14,8 @@ from contextlib import suppress
 from datetime import datetime, timedelta
 
 
-def refuse(mend):
-    print(mend, file=sys.stderr)
+def refuse(fix):
+    print(fix, file=sys.stderr)
     sys.exit(2)
 
 
@@ -72,7 +72,7 @@ class Export:
         self.tick, self.tick_s, self.start = tick, model["tick_s"], model.get("start")
         self.at_tick_start = {layer["field"] for layer in model["layers"] if layer.get("at_tick_start")}
         titles = {layer["field"]: layer["title"] for layer in model["layers"]}
-        self.rasters = {name: self.create_raster(field, titles.get(name, name)) for name, field in self.fields.items()}
+        self.rasters = {name: self.create_raster(f, titles.get(name) or name) for name, f in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
         self.edge = Edge(model["edge"]) if model.get("edge") and self.outlined and self.tick_s else None
@@ -104,7 +104,9 @@ class Export:
         return facts | ({"reached_edge_at": self.date_at(round(self.edge.reached_s))} if self.start else {})
 
     def create_raster(self, field, title):
-        number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(field["type"]))
+        # GDAL has no signed bytes before version 3.7.
+        stored = np.int16 if np.dtype(field["type"]) == np.int8 else field["type"]
+        number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(stored))
         path = os.path.join(self.folder, field["name"] + ".tif")
         raster = gdal.GetDriverByName("GTiff").Create(path, self.width, self.height, 1, number, OPTIONS)
         raster.SetSpatialRef(self.crs)

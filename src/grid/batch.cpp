@@ -2,7 +2,7 @@
 
 #include "grid/sparse.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 u64 weight_of(std::span<const std::byte> batches) {
   u64 weight = 0;
@@ -16,10 +16,11 @@ u64 weight_of(std::span<const std::byte> batches) {
 
 BatchFormat::BatchFormat(const Schema& schema) : schema_(schema) {
   for (const FieldLayout& field : schema.fields) {
-    if (field.visibility == Visibility::near) near_bytes_ += field.value_bytes;
+    if (field.visibility == Visibility::near) halo_bytes_ += field.value_bytes;
   }
-  item_bytes_ = {tile_bytes(schema), (1 + schema.far_words) * sizeof(u32),
-                 sizeof(StripHeader) + near_bytes_ * kTileSide, sizeof(StripHeader) + (near_bytes_ + 7) / 8 * 8};
+  item_bytes_ = {tile_bytes(schema), (1 + schema.message_words) * sizeof(u32),
+                 sizeof(HaloStripHeader) + halo_bytes_ * kTileSide,
+                 sizeof(HaloStripHeader) + (halo_bytes_ + 7) / 8 * 8};
 }
 
 std::vector<Batch> BatchFormat::parse(std::span<const std::byte> bytes) const {
@@ -41,7 +42,7 @@ std::vector<Batch> BatchFormat::parse(std::span<const std::byte> bytes) const {
 bool BatchFormat::holds_whole_items(const Batch& batch) const {
   if (raw(batch.contents) >= item_bytes_.size()) return false;
   if (batch.contents == Contents::tile) return batch.items.size() >= sizeof(TileRecord) && batch.items.size() % 8 == 0;
-  if (batch.contents == Contents::far_messages && schema_.far_words == 0) return false;
+  if (batch.contents == Contents::cell_messages && schema_.message_words == 0) return false;
   return batch.items.size() % item_bytes(batch.contents) == 0;
 }
 
@@ -53,16 +54,16 @@ void BatchFormat::append(const Batch& batch, TileSet tiles, Buffer& out) const {
   std::byte* const items = header + sizeof(BatchHeader);
   std::size_t size = 0;
   const auto keep = [&](const auto& item, u32 n) {
-    // Always copied, and then perhaps overwritten: which way an item goes cannot be guessed.
+    // Every item is copied, and an unwanted one is then overwritten. A branch here would often be mispredicted.
     std::memcpy(items + size, item.data(), item.size());
     size += (tiles >> n & 1) * item.size();
   };
   if (tiles == ~TileSet{0}) {
     keep(batch.items, 0);
-  } else if (batch.contents == Contents::far_messages) {
-    with_far_message_type(schema_, [&]<class L>(L) {
-      for (const L& message : far_messages_in<L>(batch))
-        keep(std::as_bytes(std::span<const L, 1>(&message, 1)), (message.place >> kCellBits) % kBlockTiles);
+  } else if (batch.contents == Contents::cell_messages) {
+    with_cell_message_type(schema_, [&]<class Item>(Item) {
+      for (const Item& message : cell_messages_in<Item>(batch))
+        keep(std::as_bytes(std::span<const Item, 1>(&message, 1)), (message.place >> kCellBits) % kBlockTiles);
     });
   } else {
     for_each_item(batch, [&](u32 n, std::span<const std::byte> item) {
@@ -75,11 +76,12 @@ void BatchFormat::append(const Batch& batch, TileSet tiles, Buffer& out) const {
 }
 
 u64 BatchFormat::messages_in_strip(const std::byte* strip) const {
-  const auto header = read_value<StripHeader>(strip);
-  const u64 senders = std::popcount(header.senders);
-  if (schema_.neighbourhood == Neighbourhood::four || strips_from(header.from()) == Contents::corners) return senders;
-  // Each cell is heard by three across the side, but for the two at its ends, whose third is across a corner.
-  return 3 * senders - (header.senders & 1) - (header.senders >> (kTileSide - 1));
+  const auto header = read_value<HaloStripHeader>(strip);
+  const u64 active = std::popcount(header.active);
+  if (schema_.neighbourhood == Neighbourhood::four || strips_from(header.from()) == Contents::halo_corners)
+    return active;
+  // Each cell has three neighbours across the side. The cells at the two ends have two, and a third across a corner.
+  return 3 * active - (header.active & 1) - (header.active >> (kTileSide - 1));
 }
 
 Ledger BatchFormat::ledger_of_strip(TileKey block, std::span<const std::byte> strip) const {
@@ -88,11 +90,11 @@ Ledger BatchFormat::ledger_of_strip(TileKey block, std::span<const std::byte> st
 
 Ledger BatchFormat::ledger_of(const Batch& batch) const {
   Ledger ledger;
-  if (are_strips(batch.contents)) {
+  if (are_halo_strips(batch.contents)) {
     for_each_item(batch, [&](u32, std::span<const std::byte> strip) { ledger += ledger_of_strip(batch.block, strip); });
-  } else if (batch.contents == Contents::far_messages) {
-    with_far_message_type(schema_, [&]<class L>(L) {
-      for (const L& message : far_messages_in<L>(batch)) ledger += {1, message.hash(batch.block)};
+  } else if (batch.contents == Contents::cell_messages) {
+    with_cell_message_type(schema_, [&]<class Item>(Item) {
+      for (const Item& message : cell_messages_in<Item>(batch)) ledger += {1, message.hash(batch.block)};
     });
   }
   return ledger;
@@ -101,8 +103,8 @@ Ledger BatchFormat::ledger_of(const Batch& batch) const {
 u64 BatchFormat::messages_in(std::span<const std::byte> batches) const {
   u64 messages = 0;
   for (const Batch& batch : parse(batches)) {
-    if (batch.contents == Contents::far_messages) messages += batch.items.size() / item_bytes(Contents::far_messages);
-    if (!are_strips(batch.contents)) continue;
+    if (batch.contents == Contents::cell_messages) messages += batch.items.size() / item_bytes(Contents::cell_messages);
+    if (!are_halo_strips(batch.contents)) continue;
     for_each_item(batch, [&](u32, std::span<const std::byte> strip) { messages += messages_in_strip(strip.data()); });
   }
   return messages;
@@ -119,4 +121,14 @@ bool starts_with_tile(std::span<const std::byte> batches) {
   return batches.size() >= sizeof(BatchHeader) && read_value<BatchHeader>(batches.data()).contents == Contents::tile;
 }
 
-}  // namespace tickgrid
+u64 item_bytes_in(std::span<const std::byte> batches) {
+  u64 bytes = 0;
+  while (!batches.empty()) {
+    const u32 item_bytes = read_value<BatchHeader>(batches.data()).item_bytes;
+    bytes += item_bytes;
+    batches = batches.subspan(sizeof(BatchHeader) + item_bytes);
+  }
+  return bytes;
+}
+
+}  // namespace tickgrid::grid

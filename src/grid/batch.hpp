@@ -1,18 +1,21 @@
 // The one format for grid data outside a shard. Frames between workers and checkpoint chunks are runs of batches.
 //
-// A batch is a header and then items for one block: one tile without its blank end, far messages, or halo strips (the
-// near messages along one side of a tile, or at one corner). A far message or a strip starts with its `place`, whose
-// bits from 12 up say which tile of the block it is for. docs/formats.md has the bytes.
+// A batch is a header followed by items of one kind for one block: a tile without its trailing blank planes, cell
+// messages (those that a model sends with Tile::send), or halo strips (the edge cells along one side of a tile, or at
+// one corner). The runtime routes and counts both of the last two as messages. Each starts with its `place`, whose bits
+// from 12 up say which tile of the block it is for. docs/formats.md gives the byte layout.
 #pragma once
 
 #include "base/hash.hpp"
 #include "grid/tiles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
-enum class Contents : u32 { tile, far_messages, sides, corners };
+enum class Contents : u32 { tile, cell_messages, halo_sides, halo_corners };
 
-constexpr bool are_strips(Contents contents) { return contents == Contents::sides || contents == Contents::corners; }
+constexpr bool are_halo_strips(Contents contents) {
+  return contents == Contents::halo_sides || contents == Contents::halo_corners;
+}
 
 struct Batch {
   TileKey block = 0;
@@ -36,7 +39,7 @@ u64 weight_of(std::span<const std::byte> batches);
 
 /// The low bits of `place` are the cell: row * 64 + column.
 template <std::size_t Words>
-struct FarMessage {
+struct CellMessage {
   u32 place;
   std::array<u32, Words> payload;
 
@@ -47,30 +50,30 @@ struct FarMessage {
   }
 };
 
-/// Calls use(FarMessage<N>{}) for the N of a model that has far messages.
-decltype(auto) with_far_message_type(const Schema& schema, auto&& use) {
-  switch (schema.far_words) {
+/// Calls use(CellMessage<N>{}) where N is the number of words in the model's messages.
+decltype(auto) with_cell_message_type(const Schema& schema, auto&& use) {
+  switch (schema.message_words) {
     case 1:
-      return use(FarMessage<1>{});
+      return use(CellMessage<1>{});
     case 2:
-      return use(FarMessage<2>{});
+      return use(CellMessage<2>{});
     case 3:
-      return use(FarMessage<3>{});
+      return use(CellMessage<3>{});
     default:
-      return use(FarMessage<4>{});
+      return use(CellMessage<4>{});
   }
 }
 
-/// The low bits of `place` are the Direction from which the target hears it. The values follow.
-struct StripHeader {
+/// The low bits of `place` are the Direction of the sender, as seen from the target. The halo fields' values follow.
+struct HaloStripHeader {
   u64 place;
-  u64 senders;
+  u64 active;
 
   Direction from() const { return Direction(place % kDirections); }
 };
 
 constexpr Contents strips_from(Direction direction) {
-  return direction >= Direction::north_west ? Contents::corners : Contents::sides;
+  return direction >= Direction::north_west ? Contents::halo_corners : Contents::halo_sides;
 }
 
 /// The sizes and meanings of items, for one model.
@@ -79,9 +82,9 @@ class BatchFormat {
   explicit BatchFormat(const Schema& schema);
 
   const Schema& schema() const { return schema_; }
-  /// Of all near fields of one cell.
-  std::size_t near_bytes() const { return near_bytes_; }
-  /// For a tile, this is the most.
+  /// The size of all the halo fields of one cell.
+  std::size_t halo_bytes() const { return halo_bytes_; }
+  /// The size of one item. For a tile this is the largest size, with no blank planes left out.
   std::size_t item_bytes(Contents contents) const { return item_bytes_[raw(contents)]; }
 
   /// Throws a Violation unless the bytes are whole batches of whole items. The batches point into them.
@@ -98,7 +101,7 @@ class BatchFormat {
   void append(const Batch& batch, TileSet tiles, Buffer& out) const;
 
   Ledger ledger_of_strip(TileKey block, std::span<const std::byte> strip) const;
-  /// Of all the messages in the batch.
+  /// The ledger of all the messages in the batch.
   Ledger ledger_of(const Batch& batch) const;
   u64 messages_in(std::span<const std::byte> batches) const;
 
@@ -111,7 +114,7 @@ class BatchFormat {
   u64 messages_in_strip(const std::byte* strip) const;
 
   Schema schema_;
-  std::size_t near_bytes_ = 0;
+  std::size_t halo_bytes_ = 0;
   std::array<std::size_t, 4> item_bytes_;  ///< by Contents
 };
 
@@ -120,10 +123,12 @@ void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byt
 /// Whether the first batch is a tile. What a worker sends is either all tiles or all messages, and only tiles
 /// are ever sent in sparse form.
 bool starts_with_tile(std::span<const std::byte> batches);
+/// The size of some whole batches without their headers. For messages, it does not depend on how they were batched.
+u64 item_bytes_in(std::span<const std::byte> batches);
 
-template <class L>
-std::span<const L> far_messages_in(const Batch& batch) {
-  return {reinterpret_cast<const L*>(batch.items.data()), batch.items.size() / sizeof(L)};
+template <class Item>
+std::span<const Item> cell_messages_in(const Batch& batch) {
+  return {reinterpret_cast<const Item*>(batch.items.data()), batch.items.size() / sizeof(Item)};
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

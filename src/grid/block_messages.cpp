@@ -3,7 +3,7 @@
 #include <numeric>
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Up to this many messages, inserting them one by one is quicker than any other sort.
@@ -13,9 +13,9 @@ constexpr std::size_t kPrefetchBytes = 1 * KiB;
 constexpr std::size_t kMostCopiedBytes = 2 * MiB;
 
 template <std::size_t Words>
-[[gnu::always_inline]] inline bool precedes(const FarMessage<Words>& a, const FarMessage<Words>& b) {
-  const auto lead = [](const FarMessage<Words>& message) { return u64{message.place} << 32 | message.payload.back(); };
-  const auto rest = [](const FarMessage<Words>& message) {
+[[gnu::always_inline]] inline bool precedes(const CellMessage<Words>& a, const CellMessage<Words>& b) {
+  const auto lead = [](const CellMessage<Words>& message) { return u64{message.place} << 32 | message.payload.back(); };
+  const auto rest = [](const CellMessage<Words>& message) {
     __uint128_t value = 0;
     std::memcpy(&value, message.payload.data(), (Words - 1) * sizeof(u32));
     return value;
@@ -23,14 +23,14 @@ template <std::size_t Words>
   return Words == 1 || lead(a) != lead(b) ? lead(a) < lead(b) : rest(a) < rest(b);
 }
 
-template <class Far>
-void sort_by_comparing(std::span<Far> messages) {
+template <class Item>
+void sort_by_comparing(std::span<Item> messages) {
   if (messages.size() > kFewMessages) {
-    std::ranges::sort(messages, [](const Far& a, const Far& b) { return precedes(a, b); });
+    std::ranges::sort(messages, [](const Item& a, const Item& b) { return precedes(a, b); });
     return;
   }
   for (std::size_t next = 1; next < messages.size(); ++next) {
-    const Far message = messages[next];
+    const Item message = messages[next];
     std::size_t at = next;
     for (; at > 0 && precedes(message, messages[at - 1]); --at) messages[at] = messages[at - 1];
     messages[at] = message;
@@ -43,48 +43,48 @@ void sizes_to_starts(std::span<u32> buckets) {
 }
 
 /// A radix sort of one tile's messages, by column and then by row, which has no branch to mispredict.
-template <class Far>
-void sort_by_cell(std::span<Far> messages, std::span<Far> scratch) {
+template <class Item>
+void sort_by_cell(std::span<Item> messages, std::span<Item> scratch) {
   std::array<u32, kTileSide> columns = {};
   std::array<u32, kTileSide> rows = {};
-  for (const Far& message : messages) {
+  for (const Item& message : messages) {
     ++columns[message.place % kTileSide];
     ++rows[message.place / kTileSide % kTileSide];
   }
   sizes_to_starts(columns);
   sizes_to_starts(rows);
-  for (const Far& message : messages) scratch[columns[message.place % kTileSide]++] = message;
-  for (const Far& message : scratch) messages[rows[message.place / kTileSide % kTileSide]++] = message;
+  for (const Item& message : messages) scratch[columns[message.place % kTileSide]++] = message;
+  for (const Item& message : scratch) messages[rows[message.place / kTileSide % kTileSide]++] = message;
 }
 
 u32 tile_of(const auto& message) { return (message.place >> kCellBits) % kBlockTiles; }
 
-template <class Far>
-void for_each_far_message(std::span<const Batch> batches, auto&& visit) {
+template <class Item>
+void for_each_cell_message(std::span<const Batch> batches, auto&& visit) {
   for (const Batch& batch : batches) {
-    if (batch.contents != Contents::far_messages) continue;
-    for (const Far& message : far_messages_in<Far>(batch)) visit(message);
+    if (batch.contents != Contents::cell_messages) continue;
+    for (const Item& message : cell_messages_in<Item>(batch)) visit(message);
   }
 }
 
-/// Room for so many messages, at the start of a vector that only grows.
-template <class Far>
-std::span<Far> messages_in(std::vector<u32>& words, std::size_t count) {
-  words.resize(std::max(words.size(), count * sizeof(Far) / sizeof(u32)));
-  return {reinterpret_cast<Far*>(words.data()), count};
+/// Returns space for `count` messages at the start of `words`, which grows as needed and never shrinks.
+template <class Item>
+std::span<Item> messages_in(std::vector<u32>& words, std::size_t count) {
+  words.resize(std::max(words.size(), count * sizeof(Item) / sizeof(u32)));
+  return {reinterpret_cast<Item*>(words.data()), count};
 }
 
 }  // namespace
 
 BlockMessages::BlockMessages(const BatchFormat& format)
-    : format_(format), no_strip_(format.item_bytes(Contents::sides)) {}
+    : format_(format), no_strip_(format.item_bytes(Contents::halo_sides)) {}
 
 void BlockMessages::gather(std::span<const BatchGroup> groups) {
   for (const BatchGroup& group : groups) prefetch(group.batches.data(), group.batches.size_bytes());
   batches_.clear();
   for (const BatchGroup& group : groups) batches_.insert(batches_.end(), group.batches.begin(), group.batches.end());
   for (const Batch& batch : batches_) {
-    if (batch.contents == Contents::far_messages)
+    if (batch.contents == Contents::cell_messages)
       prefetch(batch.items.data(), std::min<std::size_t>(batch.items.size(), kPrefetchBytes));
   }
 }
@@ -101,41 +101,41 @@ void BlockMessages::split_by_tile(std::span<const BatchGroup> groups) {
   for_each_column(std::exchange(addressed_, 0), [&](int n) { strips_[n] = {}; });
   for (const Batch& batch : batches_) {
     block_ = batch.block;
-    if (!are_strips(batch.contents)) continue;
+    if (!are_halo_strips(batch.contents)) continue;
     format_.for_each_item(batch, [&](u32 n, std::span<const std::byte> strip) {
-      const Direction from = read_value<StripHeader>(strip.data()).from();
+      const Direction from = read_value<HaloStripHeader>(strip.data()).from();
       ensure(strips_from(from) == batch.contents, "a strip is in the wrong kind of batch");
       const std::byte*& slot = strips_[n][raw(from)];
-      ensure(slot == nullptr, "a tile was sent the same near messages twice");
+      ensure(slot == nullptr, "a tile was sent the same halo strip twice");
       slot = strip.data();
       addressed_ |= TileSet{1} << n;
     });
   }
-  if (format_.schema().far_words > 0)
-    with_far_message_type(format_.schema(), [&]<class Far>(Far) { split_far_messages<Far>(); });
+  if (format_.schema().message_words > 0)
+    with_cell_message_type(format_.schema(), [&]<class Item>(Item) { split_cell_messages<Item>(); });
 }
 
-template <class Far>
-void BlockMessages::split_far_messages() {
-  first_far_ = {};
-  for_each_far_message<Far>(batches_, [&](const Far& message) {
+template <class Item>
+void BlockMessages::split_cell_messages() {
+  first_message_ = {};
+  for_each_cell_message<Item>(batches_, [&](const Item& message) {
     __builtin_prefetch(reinterpret_cast<const char*>(&message) + kPrefetchBytes);
-    ++first_far_[tile_of(message)];
+    ++first_message_[tile_of(message)];
   });
-  for (u32 n = 0; n < kBlockTiles; ++n) addressed_ |= TileSet{first_far_[n] > 0} << n;
-  sizes_to_starts(first_far_);
+  for (u32 n = 0; n < kBlockTiles; ++n) addressed_ |= TileSet{first_message_[n] > 0} << n;
+  sizes_to_starts(first_message_);
   copied_from_ = copied_end_ = 0;
-  if (first_far_.back() * sizeof(Far) <= kMostCopiedBytes) copy_far_messages<Far>(0);
+  if (first_message_.back() * sizeof(Item) <= kMostCopiedBytes) copy_far_messages<Item>(0);
 }
 
-template <class Far>
+template <class Item>
 void BlockMessages::copy_far_messages(u32 n) {
-  const u32 first = first_far_[n];
+  const u32 first = first_message_[n];
   u32 end = kBlockTiles;
-  while (end > n + 1 && (first_far_[end] - first) * sizeof(Far) > kMostCopiedBytes) --end;
-  const std::span<Far> by_tile = messages_in<Far>(far_words_, first_far_[end] - first);
-  auto next = first_far_;
-  for_each_far_message<Far>(batches_, [&](const Far& message) {
+  while (end > n + 1 && (first_message_[end] - first) * sizeof(Item) > kMostCopiedBytes) --end;
+  const std::span<Item> by_tile = messages_in<Item>(message_words_, first_message_[end] - first);
+  auto next = first_message_;
+  for_each_cell_message<Item>(batches_, [&](const Item& message) {
     if (const u32 tile = tile_of(message); n <= tile && tile < end) by_tile[next[tile]++ - first] = message;
   });
   copied_from_ = n;
@@ -143,38 +143,39 @@ void BlockMessages::copy_far_messages(u32 n) {
 }
 
 void BlockMessages::trim() {
-  if (far_words_.size() * sizeof(u32) <= kMostCopiedBytes) return;
-  far_words_ = std::vector<u32>();
+  if (message_words_.size() * sizeof(u32) <= kMostCopiedBytes) return;
+  message_words_ = std::vector<u32>();
   scratch_words_ = std::vector<u32>();
   copied_from_ = copied_end_ = 0;
 }
 
-template <class Far>
-void BlockMessages::sort_far_messages(u32 n) {
-  const u32 skipped = first_far_[copied_from_];
-  const std::span<Far> messages =
-      messages_in<Far>(far_words_, first_far_[n + 1] - skipped).subspan(first_far_[n] - skipped);
+template <class Item>
+void BlockMessages::sort_cell_messages(u32 n) {
+  const u32 skipped = first_message_[copied_from_];
+  const std::span<Item> messages =
+      messages_in<Item>(message_words_, first_message_[n + 1] - skipped).subspan(first_message_[n] - skipped);
   if (messages.size() <= kFewMessages) return sort_by_comparing(messages);
-  sort_by_cell(messages, messages_in<Far>(scratch_words_, messages.size()));
+  sort_by_cell(messages, messages_in<Item>(scratch_words_, messages.size()));
   for (std::size_t first = 0, end = 1; end < messages.size(); first = end++) {
     while (end < messages.size() && messages[end].place == messages[first].place) ++end;
     if (end > first + 1) sort_by_comparing(messages.subspan(first, end - first));
   }
 }
 
-void BlockMessages::look_ahead(u32 n) const {
+void BlockMessages::prefetch_tile(u32 n) const {
   for (std::size_t from = 0; from < kDirections; ++from) {
     if (strips_[n][from] != nullptr) prefetch(strips_[n][from], strip_bytes(from) + 63);
   }
-  const std::span messages = std::as_bytes(far_messages_for(n));
+  const std::span messages = std::as_bytes(cell_messages_for(n));
   prefetch(messages.data(), std::min<std::size_t>(messages.size(), kPrefetchBytes));
 }
 
-std::span<const u32> BlockMessages::far_messages_for(u32 n) const {
-  const std::size_t words = 1 + format_.schema().far_words;
+std::span<const u32> BlockMessages::cell_messages_for(u32 n) const {
+  const std::size_t words = 1 + format_.schema().message_words;
   if (!is_copied(n)) return {};
-  return std::span(far_words_)
-      .subspan((first_far_[n] - first_far_[copied_from_]) * words, (first_far_[n + 1] - first_far_[n]) * words);
+  return std::span(message_words_)
+      .subspan((first_message_[n] - first_message_[copied_from_]) * words,
+               (first_message_[n + 1] - first_message_[n]) * words);
 }
 
 Ledger BlockMessages::deliver(u32 n, TileStep& step) {
@@ -183,14 +184,14 @@ Ledger BlockMessages::deliver(u32 n, TileStep& step) {
     const std::byte* strip = strips_[n][from];
     if (strip != nullptr) ledger += format_.ledger_of_strip(block_, {strip, strip_bytes(from)});
     if (strip == nullptr) strip = no_strip_.data();
-    step.strips[from] = {read_value<StripHeader>(strip).senders, strip + sizeof(StripHeader)};
+    step.strips[from] = {read_value<HaloStripHeader>(strip).active, strip + sizeof(HaloStripHeader)};
   }
-  if (!is_copied(n) && first_far_[n + 1] > first_far_[n])
-    with_far_message_type(format_.schema(), [&]<class Far>(Far) { copy_far_messages<Far>(n); });
-  step.far_received = far_messages_for(n);
-  if (step.far_received.empty()) return ledger;
-  with_far_message_type(format_.schema(), [&]<class Far>(Far) { sort_far_messages<Far>(n); });
-  return ledger += format_.ledger_of({block_, Contents::far_messages, std::as_bytes(step.far_received)});
+  if (!is_copied(n) && first_message_[n + 1] > first_message_[n])
+    with_cell_message_type(format_.schema(), [&]<class Item>(Item) { copy_far_messages<Item>(n); });
+  step.received_messages = cell_messages_for(n);
+  if (step.received_messages.empty()) return ledger;
+  with_cell_message_type(format_.schema(), [&]<class Item>(Item) { sort_cell_messages<Item>(n); });
+  return ledger += format_.ledger_of({block_, Contents::cell_messages, std::as_bytes(step.received_messages)});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -2,7 +2,7 @@
 
 #include "grid/inbox.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// One block's messages, put for each tile into an order that depends on nothing but their content. Several threads may
 /// each step part of a block, so only the split by tile is done for the whole block, and a tile's are sorted when it is
@@ -15,10 +15,10 @@ class BlockMessages {
   void split_by_tile(std::span<const BatchGroup> groups);
   /// The ledger of all the messages in some groups, for a block on which they have no effect.
   Ledger discard(std::span<const BatchGroup> groups);
-  /// The tiles for which there are any.
+  /// The tiles that have messages.
   TileSet addressed() const { return addressed_; }
-  /// Says that the messages for tile n of the block are wanted next.
-  void look_ahead(u32 n) const;
+  /// Prefetches the messages for tile n of the block.
+  void prefetch_tile(u32 n) const;
   /// Puts the messages for tile n of the block into a step, and returns their ledger.
   Ledger deliver(u32 n, TileStep& step);
   /// Gives back the memory that one crowded tile has needed.
@@ -26,17 +26,17 @@ class BlockMessages {
 
  private:
   std::size_t strip_bytes(std::size_t from) const { return format_.item_bytes(strips_from(Direction(from))); }
-  /// Lists the batches, and starts to fetch them: other threads have written them, each to a different place.
+  /// Lists the batches and prefetches them. Other threads wrote them, so they are scattered and not in this cache.
   void gather(std::span<const BatchGroup> groups);
-  std::span<const u32> far_messages_for(u32 n) const;
-  template <class Far>
-  void split_far_messages();
+  std::span<const u32> cell_messages_for(u32 n) const;
+  template <class Item>
+  void split_cell_messages();
   /// Copies those of tile n, and of as many of the following tiles as there is room for.
-  template <class Far>
+  template <class Item>
   void copy_far_messages(u32 n);
   bool is_copied(u32 n) const { return copied_from_ <= n && n < copied_end_; }
-  template <class Far>
-  void sort_far_messages(u32 n);
+  template <class Item>
+  void sort_cell_messages(u32 n);
 
   const BatchFormat& format_;
   std::vector<Batch> batches_;
@@ -45,11 +45,11 @@ class BlockMessages {
   std::array<std::array<const std::byte*, kDirections>, kBlockTiles> strips_ = {};
   std::vector<std::byte> no_strip_;
   /// The far messages of the tiles from `copied_from_` up to `copied_end_`.
-  std::vector<u32> far_words_;
+  std::vector<u32> message_words_;
   u32 copied_from_ = 0;
   u32 copied_end_ = kBlockTiles;
-  std::array<u32, kBlockTiles + 1> first_far_ = {};
+  std::array<u32, kBlockTiles + 1> first_message_ = {};
   std::vector<u32> scratch_words_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

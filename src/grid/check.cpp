@@ -9,13 +9,13 @@
 
 #include "grid/shard_stepper.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// What one step of a tile gave out, besides its cells.
 struct Output {
   Totals totals = {};
-  u64 far_messages = 0;  ///< an order-free hash
+  u64 cell_messages = 0;  ///< an order-free hash
   bool sleeps = false;
 
   friend bool operator==(const Output&, const Output&) = default;
@@ -115,9 +115,9 @@ class Learning final : public Kernel {
 };
 
 /// A model that is looked at after each step.
-class Watched final : public Kernel {
+class CheckedKernel final : public Kernel {
  public:
-  Watched(std::unique_ptr<Kernel> model, Outputs& outputs, BeyondRim beyond_rim)
+  CheckedKernel(std::unique_ptr<Kernel> model, Outputs& outputs, BeyondRim beyond_rim)
       : model_(std::move(model)), outputs_(outputs), beyond_rim_(beyond_rim) {
     imported = model_->imported;
   }
@@ -125,7 +125,7 @@ class Watched final : public Kernel {
   const Schema& schema() const override { return model_->schema(); }
   Description describe() const override { return model_->describe(); }
   std::unique_ptr<Kernel> clone() const override {
-    return std::make_unique<Watched>(model_->clone(), outputs_, beyond_rim_);
+    return std::make_unique<CheckedKernel>(model_->clone(), outputs_, beyond_rim_);
   }
   std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
     return model_->add_input(input, tick);
@@ -148,9 +148,9 @@ class Watched final : public Kernel {
     refuse_leftovers(step);
     refuse_false_blanks(step);
     Output output{.totals = step.totals, .sleeps = step.sleeps};
-    const std::size_t words = 2 + schema().far_words;
-    for (std::size_t at = 0; at < step.far_sent_words; at += words) {
-      output.far_messages += hash_bytes(std::as_bytes(std::span(step.far_sent).subspan(at, words)));
+    const std::size_t words = 2 + schema().message_words;
+    for (std::size_t at = 0; at < step.sent_words; at += words) {
+      output.cell_messages += hash_bytes(std::as_bytes(std::span(step.sent_messages).subspan(at, words)));
     }
     const std::lock_guard lock(outputs_.mutex);
     outputs_.by_tile[key_of(step.origin)] = output;
@@ -204,10 +204,10 @@ class Watched final : public Kernel {
 };
 
 /// Deals runs of tiles out to the shards in turn.
-class Deal {
+class RoundRobin {
  public:
   /// Each tick has runs of another length, so that every tile keeps meeting other owners and other orders.
-  Deal(const TileIndex& tiles, u32 shards, Tick tick) : shards_(shards) {
+  RoundRobin(const TileIndex& tiles, u32 shards, Tick tick) : shards_(shards) {
     std::size_t seen = 0;
     for (const TileKey key : std::views::keys(tiles)) {
       if (shards > 1 && key > 0 && seen++ % (1 + tick % 7) == 0) ends_.push_back(key);
@@ -232,17 +232,17 @@ class Deal {
 };
 
 /// Either tile may be missing. Nothing if their cells are alike.
-std::optional<std::string> compare_cells(const Schema& schema, Point origin, const TileRecord* plain,
+std::optional<std::string> compare_cells(const Schema& schema, Point origin, const TileRecord* baseline,
                                          const TileRecord* other) {
   for (int cell = 0; cell < kTileCells; ++cell) {
-    const bool active = plain != nullptr && is_active(plain->active, cell);
+    const bool active = baseline != nullptr && is_active(baseline->active, cell);
     if (active != (other != nullptr && is_active(other->active, cell))) {
       return fmt::format("{} is {}active, but {}active", name_cell(origin, cell), active ? "" : "in",
                          active ? "in" : "");
     }
     if (!active) continue;
     for (const FieldLayout& field : schema.fields) {
-      const auto one = value_at(plain->cells(), field, cell);
+      const auto one = value_at(baseline->cells(), field, cell);
       const auto another = value_at(other->cells(), field, cell);
       if (std::ranges::equal(one, another)) continue;
       return fmt::format("{} has `{}` = {}, but {}", name_cell(origin, cell), field.name, value_text(one, field),
@@ -252,11 +252,11 @@ std::optional<std::string> compare_cells(const Schema& schema, Point origin, con
   return std::nullopt;
 }
 
-std::optional<std::string> compare_outputs(Point origin, const Output& plain, const Output& other) {
-  if (plain == other) return std::nullopt;
-  const char* what = plain.far_messages != other.far_messages ? "sends other far messages"
-                     : plain.totals != other.totals           ? "adds other totals"
-                                                              : "decides otherwise about sleeping";
+std::optional<std::string> compare_outputs(Point origin, const Output& baseline, const Output& other) {
+  if (baseline == other) return std::nullopt;
+  const char* what = baseline.cell_messages != other.cell_messages ? "sends other far messages"
+                     : baseline.totals != other.totals             ? "adds other totals"
+                                                                   : "decides otherwise about sleeping";
   return fmt::format("the tile at {} {}", name_cell(origin, 0), what);
 }
 
@@ -268,30 +268,30 @@ Value value_or_default(const std::map<TileKey, Value>& map, TileKey key) {
 
 }  // namespace
 
-class Check::Way {
+class Check::Run {
  public:
   enum class Memory : u8 { kept, lost };
 
-  Way(Twin twin, u32 shards, Memory memory, BeyondRim beyond_rim)
-      : twin_(std::move(twin)),
+  Run(Variant variant, u32 shards, Memory memory, BeyondRim beyond_rim)
+      : variant_(std::move(variant)),
         memory_(memory),
-        model_(std::make_shared<Watched>(twin_.model->clone(), outputs_, beyond_rim)) {
-    const Deal first({}, shards, 0);
+        model_(std::make_shared<CheckedKernel>(variant_.model->clone(), outputs_, beyond_rim)) {
+    const RoundRobin first({}, shards, 0);
     for (u32 i = 0; i < shards; ++i) workers_.push_back(new_worker(first.ranges_of(i)));
   }
 
-  const std::string& how() const { return twin_.how; }
+  const std::string& how() const { return variant_.how; }
 
   void step(Tick tick) {
     outputs_.by_tile.clear();
     if (memory_ == Memory::lost) std::ranges::for_each(workers_, [&](Worker& worker) { reload(worker); });
-    const Deal deal(tiles_, u32(workers_.size()), tick);
+    const RoundRobin owners(tiles_, u32(workers_.size()), tick);
     std::vector<SendBuffer> sent;
     for (auto i = u32(workers_.size()); i-- > 0;) {
       Worker& worker = workers_[i];
-      const TickPlan plan{tick, model_, worker.owned, deal.ranges_of(i), [&](TileKey key) { return deal.route(key); },
-                          i};
-      std::ranges::move(step_and_wait(*worker.stepper, plan, twin_.runner).sent, std::back_inserter(sent));
+      const TickPlan plan{
+          tick, model_, worker.owned, owners.ranges_of(i), [&](TileKey key) { return owners.route(key); }, i};
+      std::ranges::move(step_and_wait(*worker.stepper, plan, variant_.runner).sent, std::back_inserter(sent));
       worker.owned = plan.owned_next;
     }
     if (tick % 2 == 0) std::ranges::reverse(sent);
@@ -307,16 +307,16 @@ class Check::Way {
   }
 
   /// The first difference, in the order of keys. A tile that neither way has stepped is as it was, and so the same.
-  std::optional<std::string> compare(const Way& other) const {
+  std::optional<std::string> compare(const Run& other) const {
     std::set<TileKey> stepped;
-    for (const Way* way : {this, &other}) {
-      for (const TileKey key : std::views::keys(way->outputs_.by_tile)) stepped.insert(key);
+    for (const Run* run : {this, &other}) {
+      for (const TileKey key : std::views::keys(run->outputs_.by_tile)) stepped.insert(key);
     }
     for (const TileKey key : stepped) {
       const TileRecord* ours = value_or_default(tiles_, key);
       const TileRecord* theirs = value_or_default(other.tiles_, key);
       const bool alike = ours != nullptr && theirs != nullptr ? ours->digest == theirs->digest : ours == theirs;
-      auto difference = alike ? std::nullopt : compare_cells(twin_.model->schema(), origin_of(key), ours, theirs);
+      auto difference = alike ? std::nullopt : compare_cells(variant_.model->schema(), origin_of(key), ours, theirs);
       if (!difference) {
         difference = compare_outputs(origin_of(key), value_or_default(outputs_.by_tile, key),
                                      value_or_default(other.outputs_.by_tile, key));
@@ -336,7 +336,7 @@ class Check::Way {
   };
 
   Worker new_worker(Ranges owned) const {
-    const auto shard = Shard::create(model_->schema(), twin_.runner.threads);
+    const auto shard = Shard::create(model_->schema(), variant_.runner.threads);
     return {shard, ShardStepper::create(shard), std::move(owned)};
   }
 
@@ -346,7 +346,7 @@ class Check::Way {
     std::swap(worker, fresh);
   }
 
-  Twin twin_;
+  Variant variant_;
   Memory memory_;
   Outputs outputs_;
   std::shared_ptr<const Kernel> model_;
@@ -354,15 +354,15 @@ class Check::Way {
   TileIndex tiles_;
 };
 
-Check::Check(const std::shared_ptr<const Kernel>& model, const std::vector<Twin>& twins) {
-  const auto add = [&](Twin twin, u32 shards, Way::Memory memory, BeyondRim beyond_rim = BeyondRim::zeros) {
-    ways_.push_back(std::make_unique<Way>(std::move(twin), shards, memory, beyond_rim));
+Check::Check(const std::shared_ptr<const Kernel>& model, const std::vector<Variant>& variants) {
+  const auto add = [&](Variant variant, u32 shards, Run::Memory memory, BeyondRim beyond_rim = BeyondRim::zeros) {
+    runs_.push_back(std::make_unique<Run>(std::move(variant), shards, memory, beyond_rim));
   };
-  add({"on one worker", model}, 1, Way::Memory::kept);
-  add({"on 5 workers that trade tiles in every tick", model}, 5, Way::Memory::kept);
-  add({"on a new worker for every tick, as after a crash", model}, 1, Way::Memory::lost);
-  for (const Twin& twin : twins) add(twin, 1, Way::Memory::kept);
-  add({"with noise beyond the rim of before()", model}, 1, Way::Memory::kept, BeyondRim::noise);
+  add({"on one worker", model}, 1, Run::Memory::kept);
+  add({"on 5 workers that trade tiles in every tick", model}, 5, Run::Memory::kept);
+  add({"on a new worker for every tick, as after a crash", model}, 1, Run::Memory::lost);
+  for (const Variant& variant : variants) add(variant, 1, Run::Memory::kept);
+  add({"with noise beyond the rim of before()", model}, 1, Run::Memory::kept, BeyondRim::noise);
 }
 
 Check::~Check() = default;
@@ -371,24 +371,24 @@ std::unique_ptr<Kernel> Check::learning_at_each_tick(const std::shared_ptr<const
   return std::make_unique<Learning>(model);
 }
 
-std::vector<std::string> Check::ways() const {
+std::vector<std::string> Check::configurations() const {
   std::vector<std::string> names;
-  for (const auto& way : ways_ | std::views::drop(1)) names.push_back(way->how());
+  for (const auto& run : runs_ | std::views::drop(1)) names.push_back(run->how());
   return names;
 }
 
 std::optional<std::string> Check::step() {
   const Tick tick = next_tick_++;
-  for (const auto& way : ways_) {
+  for (const auto& run : runs_) {
     try {
-      way->step(tick);
+      run->step(tick);
     } catch (const std::exception& error) {
-      return fmt::format("tick {}, {}: {}", tick, way->how(), error.what());
+      return fmt::format("tick {}, {}: {}", tick, run->how(), error.what());
     }
-    if (way == ways_[0]) continue;
-    if (const auto difference = ways_[0]->compare(*way)) return fmt::format("tick {}: {}", tick, *difference);
+    if (run == runs_[0]) continue;
+    if (const auto difference = runs_[0]->compare(*run)) return fmt::format("tick {}: {}", tick, *difference);
   }
   return std::nullopt;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

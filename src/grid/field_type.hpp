@@ -3,7 +3,7 @@
 #include "base/basics.hpp"
 #include "tickgrid/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// Calls visit(T{}), where T is the type of the field's values.
 decltype(auto) visit_type(const FieldLayout& field, auto&& visit) {
@@ -21,4 +21,4 @@ decltype(auto) visit_type(const FieldLayout& field, auto&& visit) {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

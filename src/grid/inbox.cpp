@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Less work than this is not worth another thread.
@@ -126,4 +126,4 @@ u64 MessageIndex::index_bytes() const {
   return bytes;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

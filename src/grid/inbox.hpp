@@ -6,7 +6,7 @@
 #include "base/job.hpp"
 #include "grid/batch.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// Some consecutive batches for one block. A block may have several groups.
 struct BatchGroup {
@@ -36,7 +36,7 @@ class SortedBatches {
   u64 weight_ = 0;
 };
 
-/// The messages for one tick, left in the buffers in which they came. Copies share those.
+/// The messages for one tick, left in the buffers in which they came. Copies of an inbox share the buffers.
 struct Inbox {
   std::shared_ptr<const BatchFormat> format;
   /// From the shard's own threads.
@@ -52,13 +52,13 @@ struct Inbox {
 /// An inbox's messages by block.
 class MessageIndex {
  public:
-  /// It is empty until its stages have run.
+  /// The index is empty until its stages have run.
   MessageIndex(Inbox inbox, u32 threads) : inbox_(std::move(inbox)), threads_(threads) {}
-  /// Builds it on the calling thread.
+  /// Builds an index on the calling thread.
   static MessageIndex of(Inbox inbox);
 
-  /// The stages of a job that build an index, which must be in place by the time that they run. They parse what is
-  /// unparsed, and then each thread merges one slice of the keys.
+  /// The stages of a job that build `index`, which must hold a value by the time that they run. They parse the unparsed
+  /// buffers, and then each thread merges one slice of the keys.
   static std::vector<Stage> stages(std::optional<MessageIndex>& index);
 
   /// The groups for the blocks that overlap the range, by block.
@@ -66,7 +66,7 @@ class MessageIndex {
   /// The blocks that have messages, in order.
   std::vector<TileKey> blocks() const;
   u64 weight() const { return inbox_.weight(); }
-  /// The memory that keeps track of the messages. It is much if they are scattered thinly over many blocks.
+  /// The memory that keeps track of the messages. It is large if they are scattered thinly over many blocks.
   u64 index_bytes() const;
   /// Gives up its messages, so that the caller can free them in parallel.
   std::vector<std::shared_ptr<const SortedBatches>> release() && { return std::move(inbox_.sorted); }
@@ -89,4 +89,4 @@ class MessageIndex {
   std::vector<BatchGroup> groups_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -8,15 +8,15 @@
 #include "base/basics.hpp"
 #include "tickgrid/geometry.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
-/// A tile's position along the curve: the Morton key of its cells, without the bits that tell them apart.
+/// A tile's position along the curve: the Morton key of its cells, without the low bits in which they differ.
 using TileKey = u64;
 
 inline constexpr int kCellBits = 12;
 inline constexpr TileKey kEndKey = TileKey{1} << (62 - kCellBits);
 
-/// Messages are sorted into blocks of 8 x 8 tiles. A block goes by the key of its first tile.
+/// Messages are sorted into blocks of 8 x 8 tiles. A block's key is that of its first tile.
 inline constexpr TileKey kBlockTiles = 64;
 inline constexpr int kBlockSide = 8 * kTileSide;
 
@@ -88,4 +88,11 @@ struct Box {
   friend constexpr auto operator<=>(const Box&, const Box&) = default;
 };
 
+}  // namespace tickgrid::grid
+
+// Every layer above uses these names, so they need no qualifier.
+namespace tickgrid {
+using grid::Range;
+using grid::Ranges;
+using grid::TileKey;
 }  // namespace tickgrid

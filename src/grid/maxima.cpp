@@ -7,10 +7,10 @@
 #include "grid/field_type.hpp"
 #include "grid/tiles_in_box.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
-/// Those of a tile's rows or columns that lie in one patch.
+/// The rows or the columns of a tile that lie in one patch.
 struct Run {
   u64 patch = 0;
   int from = 0;
@@ -211,4 +211,4 @@ void raise_row(std::byte* row, const std::byte* other, const Schema& schema) {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

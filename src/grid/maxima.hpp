@@ -3,9 +3,9 @@
 
 #include "grid/window.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
-/// In how many of the window's patches one block has an active cell.
+/// Counts the window's patches in which one block has an active cell.
 u64 count_maxima(TileKey key, const Tiles::Block& block, const Window& window);
 
 /// Writes a row for each of those patches. It reads each of the block's cells in the box once. Working block by block
@@ -15,4 +15,4 @@ void copy_maxima(TileKey key, const Tiles::Block& block, const Schema& schema, c
 /// Raises each field of `row` to that of `other`.
 void raise_row(std::byte* row, const std::byte* other, const Schema& schema);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

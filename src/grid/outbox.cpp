@@ -4,7 +4,7 @@
 
 #include <boost/container/flat_map.hpp>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Messages leave in mid-tick once there are this many bytes of them, so that the network works while the processor
@@ -12,7 +12,7 @@ namespace {
 constexpr u64 kSendEarlyBytes = 640 * KiB;
 /// But messages that are spread thinly over many blocks wait longer, or they would be mostly headers.
 constexpr u64 kLeastMeanBatchBytes = 128;
-/// Nor may the buckets of very many blocks outweigh their messages.
+/// Messages also leave early beyond this many buckets, which would otherwise take more memory than the messages.
 constexpr std::size_t kMostBuckets = 16'384;
 /// However many messages one tile sends, a buffer stays far below what a link can carry.
 constexpr std::size_t kMostFarMessagesAtOnce = 1 << 18;
@@ -35,7 +35,7 @@ constexpr std::array<Edge, kDirections> kEdges{{
     {-1, 1, kLast* kTileSide, 1, 1},
 }};
 
-/// A cell's place is one entry for its x and one for its y, both within the block.
+/// Lookup tables for a cell's `place`, which is the bitwise or of the entries for its x and its y within the block.
 constexpr auto kPlaces = [] {
   std::array<std::array<u32, kBlockSide>, 2> places{};
   for (u32 at = 0; at < kBlockSide; ++at) {
@@ -76,7 +76,7 @@ std::array<u64, kDirections> active_edges(const Mask& active) {
   return {west, east, active[0], active[kLast], west & 1, east >> kLast, east & 1, west >> kLast};
 }
 
-[[noreturn]] void refuse_flight(const TileStep& step, Point target, u32 reach) {
+[[noreturn]] void refuse_beyond_reach(const TileStep& step, Point target, u32 reach) {
   throw Violation(
       fmt::format("in tick {} the tile at ({}, {}) sent a message to ({}, {}), beyond the model's reach of {}",
                   step.tick, step.origin.x, step.origin.y, target.x, target.y, reach));
@@ -86,16 +86,16 @@ std::array<u64, kDirections> active_edges(const Mask& active) {
 
 Outbox::Outbox(const BatchFormat& format, Router& router) : format_(format), router_(router) {}
 
-void Outbox::post_strips(const TileRecord& tile) {
-  if (format_.near_bytes() == 0) return;
+void Outbox::post_halo_strips(const TileRecord& tile) {
+  if (format_.halo_bytes() == 0) return;
   const std::size_t directions = format_.schema().neighbourhood == Neighbourhood::four ? 4 : kDirections;
-  const auto senders = active_edges(tile.active);
+  const auto active = active_edges(tile.active);
   for (std::size_t towards = 0; towards < directions; ++towards) {
-    if (senders[towards] != 0) post_strip(tile, Direction(towards), senders[towards]);
+    if (active[towards] != 0) post_halo_strip(tile, Direction(towards), active[towards]);
   }
 }
 
-void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) {
+void Outbox::post_halo_strip(const TileRecord& tile, Direction towards, u64 active) {
   const Edge& edge = kEdges[raw(towards)];
   const Point origin = origin_of(tile.key);
   const Point target{origin.x + edge.dx * kTileSide, origin.y + edge.dy * kTileSide};
@@ -103,8 +103,8 @@ void Outbox::post_strip(const TileRecord& tile, Direction towards, u64 senders) 
 
   const Contents contents = strips_from(towards);
   const std::size_t size = format_.item_bytes(contents);
-  const StripHeader header{place_of(target) | (raw(towards) ^ 1U), senders};
-  const bool inner = contents == Contents::sides && block_of(key_of(target)) == block_of(tile.key);
+  const HaloStripHeader header{place_of(target) | (raw(towards) ^ 1U), active};
+  const bool inner = contents == Contents::halo_sides && block_of(key_of(target)) == block_of(tile.key);
   if (inner && inner_sides_.empty()) {
     inner_block_ = block_of(tile.key);
     inner_sides_.reserve(sizeof(BatchHeader) + kInnerSides * size);
@@ -133,48 +133,48 @@ std::byte* Outbox::enqueue_strip(Contents kind, const BlockBuckets& buckets, u32
 
 void Outbox::end_block() {
   if (inner_sides_.empty()) return;
-  const Batch sides{inner_block_, Contents::sides, inner_sides_.span().subspan(sizeof(BatchHeader))};
+  const Batch sides{inner_block_, Contents::halo_sides, inner_sides_.span().subspan(sizeof(BatchHeader))};
   const Route route = router_.route(inner_block_);
   if (route.end >= inner_block_ + kBlockTiles && sides.items.size() >= inner_sides_.capacity() * 3 / 4) {
-    const BatchHeader header{inner_block_, Contents::sides, u32(sides.items.size())};
+    const BatchHeader header{inner_block_, Contents::halo_sides, u32(sides.items.size())};
     std::memcpy(inner_sides_.data(), &header, sizeof header);
     return router_.send({route.destination, inner_sides_.share()});
   }
   const BlockBuckets& buckets = buckets_at(origin_of(inner_block_));
   format_.for_each_item(sides, [&](u32 n, std::span<const std::byte> strip) {
-    std::memcpy(enqueue_strip(Contents::sides, buckets, n << kCellBits), strip.data(), strip.size());
+    std::memcpy(enqueue_strip(Contents::halo_sides, buckets, n << kCellBits), strip.data(), strip.size());
   });
   inner_sides_.clear();
 }
 
-void Outbox::post_far_messages(const TileStep& step) {
-  const std::size_t most_words = kMostFarMessagesAtOnce * (2 + format_.schema().far_words);
-  for (std::size_t done = 0; done < step.far_sent_words; done += most_words) {
+void Outbox::post_cell_messages(const TileStep& step) {
+  const std::size_t most_words = kMostFarMessagesAtOnce * (2 + format_.schema().message_words);
+  for (std::size_t done = 0; done < step.sent_words; done += most_words) {
     if (done > 0) flush();
-    const std::span<const u32> words(step.far_sent.data() + done, std::min(most_words, step.far_sent_words - done));
-    with_far_message_type(format_.schema(), [&]<class Far>(Far) { post_far_messages_as<Far>(step, words); });
+    const std::span<const u32> words(step.sent_messages.data() + done, std::min(most_words, step.sent_words - done));
+    with_cell_message_type(format_.schema(), [&]<class Item>(Item) { post_cell_messages_as<Item>(step, words); });
   }
 }
 
-template <class Far>
-void Outbox::post_far_messages_as(const TileStep& step, std::span<const u32> sent_words) {
-  constexpr std::size_t kWords = 1 + sizeof(Far) / sizeof(u32);
+template <class Item>
+void Outbox::post_cell_messages_as(const TileStep& step, std::span<const u32> sent_words) {
+  constexpr std::size_t kWords = 1 + sizeof(Item) / sizeof(u32);
   const u32 reach = format_.schema().reach;
   const Point corner{step.origin.x - reach, step.origin.y - reach};
   const u64 span = 2 * u64{reach} + kTileSide;
   const std::size_t most = sent_words.size() / kWords;
-  Queue& queue = queue_of(Contents::far_messages);
-  Far* const messages = reinterpret_cast<Far*>(queue.items.extend(most * sizeof(Far)));
+  Queue& queue = queue_of(Contents::cell_messages);
+  Item* const messages = reinterpret_cast<Item*>(queue.items.extend(most * sizeof(Item)));
   u32* const bucket_of_each = reinterpret_cast<u32*>(queue.bucket_of_each.extend(most * sizeof(u32)));
 
   Ledger sent;
   for (const u32 *words = sent_words.data(), *end = words + sent_words.size(); words < end; words += kWords) {
     const Point target{words[0], words[1]};
     if (std::max(target.x - corner.x, target.y - corner.y) >= span) [[unlikely]]
-      refuse_flight(step, target, reach);
+      refuse_beyond_reach(step, target, reach);
     if (!on_map(target)) [[unlikely]]
       continue;
-    Far& message = messages[sent.count];
+    Item& message = messages[sent.count];
     const u32 place = message.place = place_of(target);
     std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
     const BlockBuckets& buckets = buckets_at(target);
@@ -183,7 +183,7 @@ void Outbox::post_far_messages_as(const TileStep& step, std::span<const u32> sen
     ++queue.counts[bucket];
     sent += {1, message.hash(buckets.block)};
   }
-  queue.items.truncate(queue.items.size() - (most - sent.count) * sizeof(Far));
+  queue.items.truncate(queue.items.size() - (most - sent.count) * sizeof(Item));
   queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - sent.count) * sizeof(u32));
   sent_ += sent;
 }
@@ -258,9 +258,9 @@ void Outbox::scatter(Contents kind, std::span<std::byte*> cursors) {
       __builtin_prefetch(to + 64, 1);
     }
   };
-  if (kind == Contents::far_messages) {
-    with_far_message_type(format_.schema(),
-                          [&]<class Far>(Far) { copy_items(std::integral_constant<std::size_t, sizeof(Far)>{}); });
+  if (kind == Contents::cell_messages) {
+    with_cell_message_type(format_.schema(),
+                           [&]<class Item>(Item) { copy_items(std::integral_constant<std::size_t, sizeof(Item)>{}); });
   } else {
     copy_items(format_.item_bytes(kind));
   }
@@ -269,4 +269,4 @@ void Outbox::scatter(Contents kind, std::span<std::byte*> cursors) {
   queue.counts.clear();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

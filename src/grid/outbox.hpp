@@ -1,6 +1,6 @@
 // One thread's messages on their way out. They are queued as they are sent, and a counting sort later puts them
-// straight into the buffers in which they travel, by destination and block. That sort is also the first half of the
-// receiver's.
+// straight into the buffers in which they travel, by destination and block. The receiver then has only to sort the
+// messages within each block.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -9,19 +9,19 @@
 #include "grid/batch.hpp"
 #include "grid/router.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 class Outbox {
  public:
   /// The router's routes may change only while the outbox is empty.
   Outbox(const BatchFormat& format, Router& router);
 
-  /// Sends the near fields of the tile's outermost active cells to the tiles around it.
-  void post_strips(const TileRecord& tile);
+  /// Sends the halo fields of the tile's edge cells to the tiles around it. An edge with no active cell is not sent.
+  void post_halo_strips(const TileRecord& tile);
   /// Sends a step's far messages, and flushes if they are very many. Throws a Violation if one flies beyond the model's
   /// reach.
-  void post_far_messages(const TileStep& step);
-  /// Must be called before it is given a tile of another block, and before the last flush().
+  void post_cell_messages(const TileStep& step);
+  /// Must be called before the outbox is given a tile of another block, and before the last flush().
   void end_block();
 
   /// Whether it holds enough to be worth flushing before the tick ends.
@@ -32,7 +32,7 @@ class Outbox {
   Ledger take_ledger() { return std::exchange(sent_, {}); }
 
  private:
-  static constexpr std::array kKinds{Contents::far_messages, Contents::sides, Contents::corners};
+  static constexpr std::array kKinds{Contents::cell_messages, Contents::halo_sides, Contents::halo_corners};
   static constexpr u32 kShortcutSide = 32;
 
   /// Consecutive tiles of one block that have the same destination.
@@ -69,9 +69,9 @@ class Outbox {
   BlockBuckets find_buckets(TileKey block);
   Queue& queue_of(Contents kind) { return queues_[raw(kind) - raw(kKinds[0])]; }
   std::byte* enqueue_strip(Contents kind, const BlockBuckets& buckets, u32 place);
-  void post_strip(const TileRecord& tile, Direction towards, u64 senders);
-  template <class Far>
-  void post_far_messages_as(const TileStep& step, std::span<const u32> sent_words);
+  void post_halo_strip(const TileRecord& tile, Direction towards, u64 active);
+  template <class Item>
+  void post_cell_messages_as(const TileStep& step, std::span<const u32> sent_words);
   void scatter(Contents kind, std::span<std::byte*> cursors);
 
   const BatchFormat& format_;
@@ -84,11 +84,11 @@ class Outbox {
   /// A direct-mapped cache of blocks_.
   std::array<Shortcut, kShortcutSide * kShortcutSide> shortcuts_;
 
-  /// Most sides face another tile of the same block. Those of the block in hand make a batch here, header first, which
-  /// can leave without being copied.
+  /// Most sides face another tile of the same block. Those of the current block are collected here behind a batch
+  /// header, so that they can be sent without being copied.
   Buffer inner_sides_;
   TileKey inner_block_ = 0;
   Ledger sent_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -2,7 +2,7 @@
 
 #include <set>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 constexpr std::size_t kMostUnpacked = 64;
@@ -71,4 +71,4 @@ std::span<const std::byte> PageReader::page(PageNumber number) const {
   return found->second.span();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

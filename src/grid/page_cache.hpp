@@ -1,11 +1,11 @@
-// The imported pages that a worker has at hand, and how one of its threads reads them.
+// The imported pages that a worker has cached, and how one of its threads reads them.
 #pragma once
 
 #include <map>
 
 #include "grid/paged_file.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// Compressed pages.
 using PageSet = std::map<PageNumber, Bytes>;
@@ -16,16 +16,16 @@ class PageCache {
   /// The file is null if the model has imported nothing.
   PageCache(std::shared_ptr<const PagedFile> file, u64 budget_bytes);
 
-  /// The pages that will be needed soon, the soonest first. It wants as many of them as fit, and the first `required`
-  /// even if they overrun the budget.
+  /// Sets the pages that will be needed soon, the soonest first. The cache keeps as many of them as fit, and the first
+  /// `required` even if they overrun the budget.
   void expect(std::span<const PageNumber> numbers, std::size_t required = 0);
-  /// Those that it lacks, the most urgent first.
+  /// The wanted pages that are not cached yet, the most urgent first.
   const std::vector<PageNumber>& wanted() const { return wanted_; }
-  /// Returns false for a page that is not what the index says. One that is not wanted is ignored.
+  /// Returns false if the page does not match the index. A page that is not wanted is ignored.
   bool supply(PageNumber number, const Bytes& packed);
   u64 bytes() const { return bytes_; }
 
-  /// An immutable copy of what it holds, for a job to read.
+  /// An immutable copy of the cached pages, for a job to read.
   std::shared_ptr<const PageSet> contents();
 
  private:
@@ -53,4 +53,4 @@ class PageReader final : public Pages {
   mutable std::map<PageNumber, Bytes> unpacked_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

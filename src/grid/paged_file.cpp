@@ -5,7 +5,7 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 constexpr std::string_view kMagic = "tickgrid pages 1";
@@ -106,4 +106,4 @@ Bytes PagedFile::unpack(PageNumber number, const Bytes& packed) const {
   return page.share();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -1,5 +1,5 @@
-// A model's imported data: a small index that every process has, and compressed pages that few do. The index holds each
-// page's hash, so it stands for all of the data in a run's fingerprint. docs/formats.md has the bytes.
+// A model's imported data: a small index that every process has, and compressed pages that only some have. The index
+// holds each page's hash, so it stands for all of the data in a run's fingerprint. docs/formats.md has the bytes.
 #pragma once
 
 #include <string>
@@ -8,21 +8,22 @@
 #include "base/bytes.hpp"
 #include "tickgrid/pages.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// The two files that an import leaves.
 struct ImportFiles {
   std::string name;  ///< of both, without ".index" or ".pages"
   std::string index;
-  Bytes pages;  ///< empty on a machine that has only the index
+  Bytes pages;          ///< empty on a machine that has only the index
+  std::string printed;  ///< the program's notes for the user; a scenario's copy does not keep them
 };
 
 /// Removes the first of the records that an import's program wrote, which lists the files that it read.
 std::string take_source_list(std::span<const std::byte>& records);
-/// From the remaining records. Both throw a UserError if the records are malformed.
+/// Builds the files from the remaining records. Both functions throw a UserError if the records are malformed.
 ImportFiles pack_import(std::string name, std::span<const std::byte> records);
 
-/// Checks the index, and every page against it. Says which file is damaged or missing, or is empty if both are sound.
+/// Checks the index, and every page against it. Returns which file is damaged or missing, or "" if neither is.
 std::string find_damage(const ImportFiles& files);
 
 class PagedFile {
@@ -43,7 +44,7 @@ class PagedFile {
   /// The compressed page, unchecked. Empty if this machine lacks it.
   Bytes packed(PageNumber number) const;
   bool is_sound(PageNumber number, const Bytes& packed) const;
-  /// Throws a Violation unless it is sound.
+  /// Decompresses a page. Throws a Violation if the page is damaged.
   Bytes unpack(PageNumber number, const Bytes& packed) const;
 
   struct Entry {
@@ -60,4 +61,4 @@ class PagedFile {
   std::vector<Entry> entries_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -3,7 +3,7 @@
 #include "grid/scenario.hpp"
 #include "grid/shard_stepper.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 Reference::Reference(const Kernel& model, JobRunner runner)
     : runner_(std::move(runner)),
@@ -14,14 +14,14 @@ Reference::Reference(const Kernel& model, JobRunner runner)
 void Reference::add_input(std::string_view json, Tick tick) {
   ensure(tick >= next_tick_, "an input comes after its tick");
   std::shared_ptr<Kernel> model = model_->clone();
-  tickgrid::add_input(*model, json, tick, Acceptance::offered);
+  grid::add_input(*model, json, tick, Acceptance::offered);
   model_ = std::move(model);
 }
 
-Tally Reference::step() { return step_and_wait(*stepper_, {next_tick_++, model_}, runner_).outcome.tally; }
+TickSummary Reference::step() { return step_and_wait(*stepper_, {next_tick_++, model_}, runner_).outcome.summary; }
 
 Bytes Reference::capture(const Window& window) const {
-  return tickgrid::capture(shard_->tiles(), model_->schema(), window);
+  return grid::capture(shard_->tiles(), model_->schema(), window);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

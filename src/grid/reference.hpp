@@ -3,10 +3,10 @@
 #include <memory>
 
 #include "base/job.hpp"
-#include "grid/tally.hpp"
+#include "grid/tick_summary.hpp"
 #include "grid/window.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 class Shard;
 class ShardStepper;
@@ -20,7 +20,7 @@ class Reference {
   void add_input(std::string_view json, Tick tick);
 
   /// Steps tick 0, then tick 1, and so on.
-  Tally step();
+  TickSummary step();
 
   /// The window's rows in the tick that was stepped last.
   Bytes capture(const Window& window) const;
@@ -33,4 +33,4 @@ class Reference {
   Tick next_tick_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

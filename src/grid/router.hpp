@@ -3,12 +3,12 @@
 #include "base/bytes.hpp"
 #include "grid/keys.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
-/// Who holds a key in the next tick.
+/// The shard that owns a key in the next tick.
 struct Route {
   u32 destination = 0;
-  TileKey end = 0;  ///< the keys up to here go the same way
+  TileKey end = 0;  ///< the following keys, up to this one, have the same destination
 };
 
 /// Batches for one destination: either all messages or all tiles.
@@ -18,7 +18,7 @@ struct SendBuffer {
   u64 tile_bytes = 0;  ///< the memory that the tiles in it take when they are held
 };
 
-/// Takes what is sent in a tick to whoever holds its keys in the next, which may be the sender.
+/// Takes what is sent in a tick to the shard that owns its keys in the next tick, which may be the sender.
 class Router {
  public:
   virtual ~Router() = default;
@@ -26,4 +26,4 @@ class Router {
   virtual void send(SendBuffer buffer) = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -8,7 +8,7 @@
 #include "base/hash.hpp"
 #include "grid/page_cache.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 const ModelEntry& find_model(const Settings& name, std::span<const ModelEntry> models) {
@@ -74,4 +74,4 @@ std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tic
   return site;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

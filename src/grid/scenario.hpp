@@ -11,7 +11,7 @@
 #include "grid/paged_file.hpp"
 #include "tickgrid/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// A scenario that has been read and found valid.
 struct Scenario {
@@ -20,7 +20,7 @@ struct Scenario {
   /// The scenario's own text, and the files that it names, by the paths that it uses for them.
   std::string text;
   std::map<std::string, std::string> files;
-  /// The same for two scenarios exactly if their text, files and imported data are.
+  /// Two scenarios have the same fingerprint only if their text, files and imported data are the same.
   u64 fingerprint = 0;
   /// The model with no live input yet. Each user steps a clone.
   std::shared_ptr<const Kernel> kernel;
@@ -30,19 +30,24 @@ struct Scenario {
 /// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.
 using FileReader = std::function<std::optional<std::string>(const std::string& path)>;
 
-/// The output of an import, however it comes by it. `table` names the model's settings in a UserError.
+/// Returns the output of an import, by running it or from a cache. `table` names the model's settings in a UserError.
 using Importer = std::function<ImportFiles(const Import&, const std::string& table)>;
 
 /// Shows the user a model's warning.
 using Warner = std::function<void(const std::string& text)>;
 
-/// Throws a UserError that names `source`, the key and the mend.
+/// Throws a UserError that names `source`, the key and the fix.
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
                        const FileReader& read_file, const Importer& importer = {}, const Warner& warn = {},
                        Acceptance acceptance = Acceptance::offered);
 
-/// Gives a model a live input. After a UserError the model may hold part of it, so try a doubtful input on a clone.
+/// Gives a model a live input. After a UserError the model may hold part of it, so try an unchecked input on a clone.
 std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick,
                                       Acceptance acceptance = Acceptance::accepted);
 
+}  // namespace tickgrid::grid
+
+// Every layer above uses this name, so it needs no qualifier.
+namespace tickgrid {
+using grid::Scenario;
 }  // namespace tickgrid

@@ -5,7 +5,7 @@
 #include "grid/snapshot.hpp"
 #include "grid/sparse.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 std::shared_ptr<Shard> Shard::create(const Schema& schema, u32 threads) {
   return std::shared_ptr<Shard>(new Shard(schema, threads));
@@ -62,4 +62,4 @@ std::shared_ptr<Snapshot> Shard::snapshot(Ranges ranges, u64 chunk_bytes) {
   return snapshot;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -8,12 +8,12 @@
 #include "base/job.hpp"
 #include "grid/inbox.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 class Snapshot;
 
-/// A copy of a shard's index and of its inbox. It stays as it is while the shard goes on, but the tiles that it points
-/// to do not.
+/// A copy of a shard's index and of its inbox. The copy does not change when the shard is stepped, but the tiles that
+/// it points to do.
 struct ShardView {
   Tiles::Index blocks;
   std::size_t tile_bytes_each = 0;
@@ -55,4 +55,4 @@ class Shard : public std::enable_shared_from_this<Shard> {
   std::vector<std::weak_ptr<Snapshot>> snapshots_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -2,14 +2,14 @@
 
 #include <set>
 
-#include "grid/ignition.hpp"
+#include "grid/activation.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// The slots at which a block's tasks start. The first task also takes any slots before it.
 TileSet task_starts(const BlockWork& work) {
-  const TileSet tiles = ((work.tiles != nullptr ? work.tiles->present : 0) | work.igniting) & work.slots;
+  const TileSet tiles = ((work.tiles != nullptr ? work.tiles->present : 0) | work.activating) & work.slots;
   return tiles != 0 ? tiles : 1;
 }
 
@@ -95,17 +95,17 @@ Stage ShardStepper::stage_for(const TaskList& tasks) {
           .backwards = backwards_};
 }
 
-/// Merges three lists that are in key order: the tiles that ignite, the blocks with messages, and those with tiles.
+/// Merges three lists that are in key order: the tiles that activate, the blocks with messages, and those with tiles.
 void ShardStepper::list_work(Kernel& model) {
   const TickPlan& plan = tick_->plan;
-  const std::vector<TileKey> igniting = igniting_tiles(model, plan.tick, plan.owned);
+  const std::vector<TileKey> activating = activating_tiles(model, plan.tick, plan.owned);
   const std::vector<TileKey> addressed = messages_->blocks();
   Tiles::Index& held = shard_->tiles_.blocks();
-  auto next_igniting = igniting.begin();
+  auto next_activating = activating.begin();
   auto next_addressed = addressed.begin();
   auto next_held = held.begin();
   const auto next_block = [&] {
-    return std::min({next_igniting != igniting.end() ? block_of(*next_igniting) : kEndKey,
+    return std::min({next_activating != activating.end() ? block_of(*next_activating) : kEndKey,
                      next_addressed != addressed.end() ? *next_addressed : kEndKey,
                      next_held != held.end() ? next_held->first : kEndKey});
   };
@@ -113,11 +113,11 @@ void ShardStepper::list_work(Kernel& model) {
   std::vector<BlockWork> blocks;
   for (TileKey block = next_block(); block != kEndKey; block = next_block()) {
     BlockWork work{block};
-    for (; next_igniting != igniting.end() && block_of(*next_igniting) == block; ++next_igniting)
-      work.igniting |= bit_of(*next_igniting);
+    for (; next_activating != activating.end() && block_of(*next_activating) == block; ++next_activating)
+      work.activating |= bit_of(*next_activating);
     const bool has_messages = next_addressed != addressed.end() && *next_addressed == block;
     if (has_messages) ++next_addressed;
-    TileSet busy = work.igniting;
+    TileSet busy = work.activating;
     if (next_held != held.end() && next_held->first == block) {
       work.tiles = &(next_held++)->second;
       ensure((work.tiles->present & ~tiles_within(block, plan.owned)) == 0, kWrongOwner);
@@ -146,7 +146,7 @@ void ShardStepper::finish(const JobThread& thread) {
 
   shard_->tiles_.commit();
   timer_.end_tick(times_, double(outcome_.elapsed.count()) * double(steppers_.size()));
-  outcome_.tally += shard_->tiles().sum();
+  outcome_.summary += shard_->tiles().sum();
   outcome_.overflowed = tick_->overflowed;
   outcome_.tile_bytes = shard_->tiles().bytes() + outcome_.moved_bytes;
   outcome_.sent_bytes = tick_->sent_bytes;
@@ -159,7 +159,7 @@ void ShardStepper::finish(const JobThread& thread) {
 }
 
 void ShardStepper::collect(TileStepper::Results results) {
-  outcome_.tally += results.tally;
+  outcome_.summary += results.summary;
   outcome_.made.insert(outcome_.made.end(), results.made.begin(), results.made.end());
   outcome_.cross_worker += results.cross_worker;
   outcome_.moved_bytes += results.moved_bytes;
@@ -229,4 +229,4 @@ std::vector<PageNumber> pages_around(const Kernel& model, std::span<const TileKe
   return numbers;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

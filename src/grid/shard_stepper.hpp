@@ -2,7 +2,7 @@
 
 #include "grid/tile_stepper.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// Takes a shard through its ticks, as jobs whose threads share the tiles. Tiles never read each other within a tick,
 /// totals are sums, and messages are sorted by their content, so it does not matter which thread steps which tile.
@@ -38,7 +38,7 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
 
   ShardStepper(std::shared_ptr<Shard> shard, Stopwatch stopwatch);
 
-  /// The stages that are given must schedule some blocks.
+  /// The `planning` stages run first, and must call schedule().
   Job make_job(std::vector<Stage> planning);
   Stage stage_for(const TaskList& tasks);
   void list_work(Kernel& model);
@@ -79,7 +79,8 @@ struct SteppedTick {
 /// Steps one tick, with a runner that waits for it.
 SteppedTick step_and_wait(ShardStepper& stepper, TickPlan plan, const JobRunner& runner = {});
 
-/// The imported pages of these blocks, and then those of the blocks around them, to which a fire may spread.
+/// The imported pages of these blocks, and then those of the blocks around them, into which the active cells may
+/// spread.
 std::vector<PageNumber> pages_around(const Kernel& model, std::span<const TileKey> blocks);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

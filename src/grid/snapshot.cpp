@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 Snapshot::Snapshot(std::shared_ptr<const Shard> shard, Ranges ranges, u64 chunk_bytes)
     : shard_(std::move(shard)), view_(shard_->view()), ranges_(std::move(ranges)), chunk_bytes_(chunk_bytes) {}
@@ -149,4 +149,4 @@ std::shared_ptr<Shard> load_range(const Schema& schema, const Bytes& chunk, Rang
   return shard;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -4,7 +4,7 @@
 
 #include "grid/shard.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// The state of some ranges at one tick boundary, to be cut into chunks while the shard goes on. It is copy-on-write:
 /// each tile is copied straight to its place in its chunk, either when that chunk is packed or just before the tile
@@ -23,7 +23,7 @@ class Snapshot {
   /// If they take up more than all of it, they are shared out by tile.
   Snapshot(std::shared_ptr<const Shard> shard, Ranges ranges, u64 chunk_bytes);
 
-  /// Their ranges add up to those of the snapshot.
+  /// The chunks' ranges add up to those of the snapshot.
   std::size_t chunk_count();
   /// May be called once for each chunk.
   Chunk pack(std::size_t chunk);
@@ -34,7 +34,7 @@ class Snapshot {
   void preserve(TileKey key);
   /// Whether preserve() still has anything to do.
   bool refers_to_tiles();
-  /// No chunk is wanted any more, so nothing more is copied.
+  /// Says that no more chunks will be packed, so that no more tiles are copied.
   void discard() { discarded_ = true; }
 
  private:
@@ -84,4 +84,4 @@ Snapshot::Chunk copy_range(Shard& shard, Range range = kAllKeys);
 /// A new shard for one thread, with what a chunk holds for the range.
 std::shared_ptr<Shard> load_range(const Schema& schema, const Bytes& chunk, Range range = kAllKeys);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

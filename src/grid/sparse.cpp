@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 constexpr std::size_t kStretchBytes = 256;
@@ -12,9 +12,9 @@ constexpr std::size_t kStretchBytes = 256;
 constexpr std::size_t kLeastSavedShare = 8;
 constexpr std::array<std::byte, kStretchBytes> kZeros{};
 
-/// Then a byte for each stretch, 1 if it is kept, and then those that are.
+/// The header is followed by one byte for each stretch, which is 1 if the stretch is kept, and then the kept stretches.
 struct Header {
-  u64 mark = UINT64_MAX;  ///< where batches have the key of a block
+  u64 mark = UINT64_MAX;  ///< marks the sparse form: plain batches have a block's key here
   u64 dense_bytes = 0;
 };
 
@@ -67,4 +67,4 @@ Bytes make_dense(const Bytes& bytes) {
   return dense.share();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 constexpr std::size_t kLeastSlotsPerSlab = 16;
@@ -79,4 +79,4 @@ std::vector<std::byte*> TileArena::used_slots(Slab& slab) const {
   return slots;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

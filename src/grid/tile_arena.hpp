@@ -7,7 +7,7 @@
 
 #include "base/bytes.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// Memory for tiles: slots of one size, in slabs of huge pages. Any number of threads may take and give back slots at
 /// once. Each thread fills a slab of its own, so that threads do not wait for each other's page faults.
@@ -48,4 +48,4 @@ class TileArena {
   std::vector<Slab*> filling_;  ///< by thread
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -2,7 +2,7 @@
 
 #include "grid/sparse.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Tiles are shipped in buffers of about this size, so that the first leave early and the receiver's threads share
@@ -44,7 +44,7 @@ void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, 
     outbox_.end_block();
     open(work);
   }
-  if (open_.lacks_pages) return results_.lacking_pages.push_back({work.block, work.tiles, work.igniting, slots});
+  if (open_.lacks_pages) return results_.lacking_pages.push_back({work.block, work.tiles, work.activating, slots});
   for_each_column(slots & open_.to_step, [&](int n) {
     step_tile(n);
     messages_.trim();
@@ -63,30 +63,30 @@ void TileStepper::open(const BlockWork& work) {
   const Square square = square_of(whole_block(work.block));
   const TileSet owned = tiles_within(work.block, plan.owned);
 
-  // Most far messages fall on barren land, and need no sorting. Such a block is a single task.
-  if (work.tiles == nullptr && work.igniting == 0 && owned == ~TileSet{0} && !model_->habitable(square, plan.tick)) {
-    results_.tally.applied += messages_.discard(groups);
+  // Many messages land where no cell can live, and are discarded without being sorted. Such a block is a single task.
+  if (work.tiles == nullptr && work.activating == 0 && owned == ~TileSet{0} && !model_->habitable(square, plan.tick)) {
+    results_.summary.applied += messages_.discard(groups);
     return;
   }
   open_.lacks_pages = !pages_.can_read(model_->pages(square));
   if (open_.lacks_pages) return;
   messages_.split_by_tile(groups);
   ensure((messages_.addressed() & ~owned) == 0, kWrongOwner);
-  open_.to_step = (work.tiles != nullptr ? work.tiles->awake : 0) | messages_.addressed() | work.igniting;
+  open_.to_step = (work.tiles != nullptr ? work.tiles->awake : 0) | messages_.addressed() | work.activating;
   open_.leaving = ~tiles_within(work.block, plan.owned_next);
   lap_ = stopwatch_();
 }
 
 void TileStepper::step_tile(u32 n) {
-  results_.tally.applied += messages_.deliver(n, step_);
+  results_.summary.applied += messages_.deliver(n, step_);
   TileRecord* const tile = check_out(n);
   if (tile == nullptr) return;
-  const TileRecord* next = look_ahead(n);
+  const TileRecord* next = prefetch_tile(n);
   step_.next_cells = (next != nullptr ? next : tile)->cells();
   step_.origin = origin_of(tile->key);
   step_.active = &tile->active;
   step_.cells = tile->cells();
-  step_.far_sent_words = 0;
+  step_.sent_words = 0;
   step_.totals = {};
   step_.sleeps = false;
   step_.blank_before = tile->active_cells > 0 ? tile->blank_bytes : format_.schema().cells_bytes;
@@ -95,12 +95,12 @@ void TileStepper::step_tile(u32 n) {
   tile->totals = step_.totals;
   tile->asleep = step_.sleeps ? 1 : 0;
   tile->blank_bytes = u32(step_.blank_after);
-  outbox_.post_far_messages(step_);
-  if (!step_.sleeps) outbox_.post_strips(*tile);
+  outbox_.post_cell_messages(step_);
+  if (!step_.sleeps) outbox_.post_halo_strips(*tile);
 
   const Instant stepped = stopwatch_();
   if (!writer_.measure(*tile)) {
-    results_.tally += {.totals = step_.totals};
+    results_.summary += {.totals = step_.totals};
     writer_.drop(*tile, open_.work->tiles);
     lap_ = stepped;
     return;
@@ -122,7 +122,7 @@ TileRecord* TileStepper::check_out(u32 n) {
     writer_.check_out(*tile);
     return tile;
   }
-  const bool may_live = (work.igniting >> n & 1) != 0 || model_->habitable(square_of({key, key + 1}), step_.tick);
+  const bool may_live = (work.activating >> n & 1) != 0 || model_->habitable(square_of({key, key + 1}), step_.tick);
   return may_live && has_room_for(key) ? &writer_.make(key) : nullptr;
 }
 
@@ -132,15 +132,15 @@ bool TileStepper::has_room_for(TileKey key) {
   return !tick_->overflowed;
 }
 
-/// Starts to fetch what the block's next tile needs, but for its cells, which the model can fetch at a better time.
+/// Prefetches what the block's next tile needs, except its cells, which the model can prefetch at a better time.
 /// Another thread may have taken that tile, so it must not be read.
-const TileRecord* TileStepper::look_ahead(u32 n) const {
+const TileRecord* TileStepper::prefetch_tile(u32 n) const {
   const Tiles::Block* block = open_.work->tiles;
   const TileSet coming = block != nullptr ? open_.to_step & block->present & (~TileSet{1} << n) : 0;
   if (coming == 0) return nullptr;
   const u32 next = std::countr_zero(coming);
   prefetch(block->tiles[next], sizeof(TileRecord));
-  messages_.look_ahead(next);
+  messages_.prefetch_tile(next);
   return block->tiles[next];
 }
 
@@ -153,13 +153,13 @@ void TileStepper::ship(TileRecord& tile) {
   shipment_.tile_bytes += tiles_.bytes_each();
   shipped_tiles_.reserve(kShipmentBytes);
   write_tile_batch(tile, stored, shipped_tiles_.extend(size));
-  results_.tally += share_of(tile);
+  results_.summary += share_of(tile);
   writer_.drop(tile, open_.work->tiles);
 }
 
 void TileStepper::send_shipment() {
   if (shipped_tiles_.empty()) return;
-  // The buffer is kept for resending, so one that is mostly empty is not given away.
+  // The buffer is kept for resending, so a mostly empty one is copied into a smaller one first.
   const bool mostly_empty = shipped_tiles_.size() < shipped_tiles_.capacity() / 2;
   shipment_.batches = make_sparse(mostly_empty ? Bytes::copy_of(shipped_tiles_.span()) : shipped_tiles_.share());
   shipped_tiles_.clear();
@@ -190,7 +190,7 @@ void TileStepper::flush(const JobThread& thread) {
   outbox_.end_block();
   outbox_.flush();
   emit_progress(thread);
-  results_.tally.sent += outbox_.take_ledger();
+  results_.summary.sent += outbox_.take_ledger();
   local_.sort();
   results_.local_messages.push_back(std::make_shared<SortedBatches>(std::exchange(local_, {})));
   results_.preempted += tick_->plan.time_not_running();
@@ -199,4 +199,4 @@ void TileStepper::flush(const JobThread& thread) {
   tick_ = nullptr;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

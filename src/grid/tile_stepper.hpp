@@ -6,14 +6,14 @@
 #include "grid/tick_plan.hpp"
 #include "grid/tile_timer.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// A block in which something happens in this tick.
 struct BlockWork {
   TileKey block = 0;
   Tiles::Block* tiles = nullptr;  ///< null if it has none yet
-  TileSet igniting = 0;
-  /// The part of the block that is still to be done.
+  TileSet activating = 0;
+  /// The part of the block that is still to be done. A slot is a tile's place in its block, and may be empty.
   TileSet slots = ~TileSet{0};
 };
 
@@ -33,7 +33,7 @@ class alignas(64) TileStepper final : private Router {
  public:
   /// What the thread has contributed to a tick, besides its changes to the tiles.
   struct Results {
-    Tally tally;  ///< the ledgers, and the share of the tiles that it has dropped or shipped
+    TickSummary summary;  ///< the ledgers, and the share of the tiles that it has dropped or shipped
     std::vector<TileKey> made;
     std::vector<std::shared_ptr<const SortedBatches>> local_messages;
     std::vector<BlockWork> lacking_pages;
@@ -50,7 +50,7 @@ class alignas(64) TileStepper final : private Router {
   /// Steps some of a block's tiles, and ships those that leave. Consecutive calls for one block split its messages
   /// once.
   void step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread);
-  /// Sends all that it still holds. It must be called after the last step().
+  /// Sends all the messages and tiles that are still buffered. It must be called after the last step().
   void flush(const JobThread& thread);
   Results take_results() { return std::exchange(results_, {}); }
 
@@ -68,7 +68,7 @@ class alignas(64) TileStepper final : private Router {
   void step_tile(u32 n);
   TileRecord* check_out(u32 n);
   bool has_room_for(TileKey key);
-  const TileRecord* look_ahead(u32 n) const;
+  const TileRecord* prefetch_tile(u32 n) const;
   void ship(TileRecord& tile);
   void send_shipment();
   void emit_progress(const JobThread& thread);
@@ -104,4 +104,4 @@ class alignas(64) TileStepper final : private Router {
 
 inline constexpr const char* kWrongOwner = "a tile or a message is at the wrong owner";
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

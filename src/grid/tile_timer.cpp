@@ -4,19 +4,19 @@
 #include <cmath>
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// The usual time for a digest is the one that this share of the recent ticks stayed under.
 constexpr std::size_t kRecentTicks = 160;
 constexpr double kUsualShare = 0.87;
-/// That of the moment follows the median of the tiles', by one such step for each.
+/// The estimate of the current digest time tracks the median, by moving this much towards each tile's measurement.
 constexpr double kDigestStep = 1.03;
 /// Measured: contention that makes digests 10% slower makes steps 8% slower.
 constexpr double kStepsFollowDigests = 0.8;
 /// Contention does not make a whole tick's digests this many times slower.
 constexpr double kBeyondContention = 2;
-/// A change by this factor is the tile's own.
+/// A change by this factor is taken as a real change in the tile's cost, and not as noise.
 constexpr double kJump = 2;
 /// A rise beyond this factor is left out of the tile's cost until it is seen twice, since it is usually a preemption.
 constexpr double kSpike = 1.5;
@@ -74,4 +74,4 @@ void TileTimer::end_tick(const Sums& tick, double busy_ns) {
   usual_digest_ns_ = *usual;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -1,21 +1,22 @@
-// Turns the times that tiles took into what they usually take.
+// Estimates each tile's usual cost from noisy measurements of its step time.
 #pragma once
 
 #include <vector>
 
 #include "base/basics.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
-/// A core's speed jumps by half from one moment to the next, as its other hardware thread starts and stops. That is
-/// usually over before a move could answer it, and the slowest worker sets the pace. So a tile's cost is its time at
-/// the slow end of this worker's recent speeds, however fast the core happened to be when it was stepped. The more
-/// threads a worker has, the closer that is to its mean speed.
+/// A core's speed jumps by half from one moment to the next, as its other hardware thread starts and stops. Such a
+/// change is usually over before a move could respond to it, and the slowest worker sets the pace. So a tile's cost is
+/// its time at the slow end of this worker's recent speeds, however fast the core happened to be when it was stepped.
+/// The more threads a worker has, the closer that is to its mean speed.
 ///
-/// The speed of the moment shows in the time for a tile's digest, which is the same work whatever the tile holds.
+/// The core's current speed is measured by the time for a tile's digest, which is the same work whatever the tile
+/// holds.
 class TileTimer {
  public:
-  /// Over some tiles in one tick.
+  /// Times that are added up over some tiles in one tick.
   struct Sums {
     double step_ns = 0;
     double spike_ns = 0;
@@ -29,8 +30,8 @@ class TileTimer {
   /// Follows the speed of one thread's core.
   class PerThread {
    public:
-    /// Updates a tile's two figures, which start at 0. `digest_ns` is the part of `step_ns` that is alike for all
-    /// tiles.
+    /// Updates a tile's cost and its last step time, which both start at 0. `digest_ns` is the part of `step_ns` that
+    /// was spent on the digest.
     Sums charge(const TileTimer& timer, u32& cost_ns, u32& last_step_ns, double step_ns, double digest_ns);
 
    private:
@@ -58,4 +59,4 @@ class TileTimer {
   bool is_slowed_ = false;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -5,7 +5,7 @@
 #include "base/hash.hpp"
 #include "tickgrid/simd.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// The first x86-64 processors cannot count bits in one instruction, so the compiler will not unless it is told.
@@ -145,4 +145,4 @@ u64 Tiles::digest_of(const TileRecord& tile) const {
   return hash_bytes(used.subspan(offsetof(TileRecord, key)));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -9,25 +9,25 @@
 
 #include "base/bytes.hpp"
 #include "grid/keys.hpp"
-#include "grid/tally.hpp"
+#include "grid/tick_summary.hpp"
 #include "grid/tile_arena.hpp"
 #include "tickgrid/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// The start of a tile; the model's cells follow it. There are no pointers: the same bytes are stepped, shipped and
 /// saved.
 struct alignas(64) TileRecord {
-  // Measurements, and what follows from the state.
+  // Measurements, and values that are derived from the state.
   u64 digest = 0;
   u32 active_cells = 0;
   u32 cost_ns = 0;
   u32 last_step_ns = 0;
 
-  // The state, which the digest covers from here to the blank end of the cells.
+  // The state, which the digest covers from here up to the blank bytes at the end of the cells.
   alignas(64) TileKey key = 0;
   u32 asleep = 0;
-  u32 blank_bytes = 0;  ///< so many at the end of the cells are zero, and need not be read
+  u32 blank_bytes = 0;  ///< this many bytes at the end of the cells are zero, and need not be read
   Totals totals = {};
   alignas(64) Mask active = {};
 
@@ -52,8 +52,8 @@ inline std::size_t stored_size(std::size_t tile_bytes, std::size_t blank_bytes) 
   return tile_bytes - blank_bytes / 8 * 8;
 }
 
-/// What one tile adds to its tick's tally.
-inline Tally share_of(const TileRecord& tile) {
+/// What one tile adds to its tick's summary.
+inline TickSummary share_of(const TileRecord& tile) {
   return {.totals = tile.totals, .cells = tile.active_cells, .digest = tile.digest};
 }
 
@@ -113,7 +113,7 @@ class Tiles {
 
     Tiles& tiles_;
     u32 thread_;
-    Tally sum_;
+    TickSummary sum_;
     u64 stored_bytes_ = 0;  ///< like the sum, a difference modulo 2^64
     std::vector<Change> changes_;
   };
@@ -126,14 +126,14 @@ class Tiles {
   Index& blocks() { return blocks_; }
   Block* find(TileKey block);
   std::size_t bytes_each() const { return bytes_each_; }
-  /// Unlike the rest, this may be called while writers are at work.
+  /// Unlike the other accessors, this may be called while writers are at work.
   u64 bytes() const { return arena_.slots_in_use() * bytes_each_; }
   /// With what keeps track of them, which is much if they lie far apart. This too may be called at any time.
   u64 weight() const { return arena_.slots_in_use() * (bytes_each_ + kTileWeight) + block_count_ * kBlockWeight; }
-  /// Without their blank ends.
+  /// The size of all the tiles, without their blank bytes.
   u64 stored_bytes() const { return stored_bytes_; }
   /// The totals, cells and digest of all the tiles.
-  const Tally& sum() const { return sum_; }
+  const TickSummary& sum() const { return sum_; }
 
   Writer& writer(u32 thread) { return writers_.at(thread); }
   /// Applies all the writers' changes, while none of them is at work. Throws a Violation if a tile came twice.
@@ -155,7 +155,7 @@ class Tiles {
   TileArena arena_;
   Index blocks_;
   std::atomic<u64> block_count_ = 0;  ///< with those that the next commit() may add
-  Tally sum_;
+  TickSummary sum_;
   u64 stored_bytes_ = 0;
   std::vector<Writer> writers_;
 };
@@ -175,4 +175,4 @@ class TileScale {
   TileKey block_ = kEndKey;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -5,7 +5,7 @@
 
 #include "grid/tiles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// The end of the largest node of the quadtree that holds this block and lies outside the box, as the block must.
 inline TileKey end_of_gap(TileKey block, const Box& box) {
@@ -46,4 +46,4 @@ void for_each_tile_in(TileKey key, const Tiles::Block& block, const Box& box, au
   });
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

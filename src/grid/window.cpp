@@ -6,7 +6,7 @@
 #include "grid/maxima.hpp"
 #include "grid/tiles_in_box.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Which of the 64 positions from `origin` on are among start, start + step, ... below start + length.
@@ -174,4 +174,4 @@ Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window
   return joined.share();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -5,7 +5,7 @@
 #include "grid/tiles.hpp"
 #include "tickgrid/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 
 /// What stands for each patch of `step` x `step` cells.
 enum class Reduce : u8 {
@@ -93,4 +93,4 @@ Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window);
 /// Joins what several owners have captured into rows that are sorted by y, then x, with one for each patch.
 Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window& window);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -4,7 +4,7 @@
 
 #include "partition/planner.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// No move is worth a difference in time below this, or below this share of the period of a paced run.
@@ -14,7 +14,7 @@ constexpr Tick kTicksBetweenCompactions = 8;
 /// When each epoch pauses the run, a difference must be this many times as large to be worth a move.
 constexpr double kCautionWithPauses = 2;
 constexpr double kImbalanceGain = 0.1;
-/// A greater imbalance counts as this much, so that a real overload cannot make the balancer put up with more.
+/// The measured imbalance is capped at this, so that a real overload cannot raise the balancer's tolerance further.
 constexpr double kMostImbalance = 0.5;
 
 bool is_requested(const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; }
@@ -84,7 +84,7 @@ void Balancer::observe(const LoadSample& sample) {
   state_->stale = true;
 }
 
-void Balancer::ignite(Tick tick, std::span<const RangeLoad> tiles) { state_->forecaster.ignite(tick, tiles); }
+void Balancer::activate(Tick tick, std::span<const RangeLoad> tiles) { state_->forecaster.activate(tick, tiles); }
 
 void Balancer::request_repartition() { state_->requested = state_->stale = true; }
 
@@ -103,4 +103,4 @@ MovePlan Balancer::plan(const Situation& situation, MovePlan current) {
   return current;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

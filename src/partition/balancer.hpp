@@ -7,18 +7,18 @@
 
 #include "partition/move_plan.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 struct OwnedLoad {
   RangeLoad load;
-  std::optional<WorkerId> owner;
+  std::optional<ShardId> owner;
 };
 
 /// Makes a table for the first tick, or for the tick after a rollback. `loads` are ascending and disjoint. They may be
 /// coarse, and there may be none. Each stays with its owner if that is one of `workers` and the balance allows it.
 Table cut(std::span<const OwnedLoad> loads, std::span<const WorkerCapacity> workers);
 
-/// Makes plans. Its work grows with the grid and with the ignitions, so a leader calls it only from jobs.
+/// Makes plans. Its work grows with the grid and with the activations, so a leader calls it only from jobs.
 class Balancer {
  public:
   /// `reach` is the model's, in cells.
@@ -33,15 +33,15 @@ class Balancer {
   /// Samples come every few ticks, in ascending order of tick, and are some ticks older than the one being sealed.
   void observe(const LoadSample& sample);
 
-  /// Tells it which tiles may ignite in `tick`, ascending and disjoint. Some may exist already, and a cost of 0 is
+  /// Tells it which tiles may activate in `tick`, ascending and disjoint. Some may exist already, and a cost of 0 is
   /// unknown. It must be told before it observes a sample of a later tick. It may be told of a tick again.
-  void ignite(Tick tick, std::span<const RangeLoad> tiles);
+  void activate(Tick tick, std::span<const RangeLoad> tiles);
 
-  /// Asks for a needless move of a tenth of the cells, starting with the next plan.
+  /// Asks for a move of a tenth of the cells that the load does not require, starting with the next plan.
   void request_repartition();
 
   /// The plan for `situation.tick` and the ticks after it, which takes the place of `current`. It shares out the keys
-  /// of all the ignitions from that tick on. A leaving worker ends up with no range at all.
+  /// of all the activations from that tick on. A leaving worker ends up with no range at all.
   MovePlan plan(const Situation& situation, MovePlan current);
 
  private:
@@ -49,4 +49,4 @@ class Balancer {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

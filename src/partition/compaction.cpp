@@ -1,6 +1,6 @@
 #include "partition/compaction.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// A worker is freed only if the workers around it have room for this share of its load.
@@ -9,15 +9,6 @@ constexpr double kLeastRoomAround = 0.9;
 constexpr double kKeptShare = 0.8;
 /// Less than this share of an average load is not worth a move, unless it is a whole segment.
 constexpr double kLeastShare = 0.015;
-
-/// Compaction is left undone if shipping it would take more ticks than this, since the load changes meanwhile.
-constexpr double kMostShippingTicks = 48;
-
-/// How many more bytes a worker may send for the sake of compaction.
-double compaction_budget_bytes(const WorkerLoad& worker) {
-  const double planned_bytes = worker.peak_bytes - worker.load.bytes;
-  return kMostShippingTicks * static_cast<double>(worker.capacity.slice_bytes) - planned_bytes;
-}
 
 /// Compaction may fill a near worker to just below the point at which that one would shed load again.
 Constraints compacting(const SearchContext& context) {
@@ -45,7 +36,7 @@ double room_around(const SearchContext& context, const MoveSearch& search, const
   const std::optional<Point>& centre = context.locality.centre_of(index);
   const auto moved = [&](SegmentIndex segment) { return context.plan.segments()[segment].moved; };
   if (!centre || worker.time_ns() > context.thresholds.even_ns || context.is_free(worker)) return 0;
-  if (std::ranges::any_of(worker.segments, moved) || worker.load.bytes > compaction_budget_bytes(worker)) return 0;
+  if (std::ranges::any_of(worker.segments, moved) || worker.load.bytes > worker.shippable_bytes()) return 0;
   Load room;
   for (const auto& [cells, other] : context.locality.around(*centre).workers) {
     if (other != index) room = room + search.room_of(other);
@@ -62,7 +53,7 @@ void merge_segments(const SearchContext& context) {
     const Segment& segment = plan.segments()[index];
     const WorkerLoad& owner = plan.workers()[segment.owner];
     if (segment.moved || owner.segments.size() < 2 || segment.load.bytes > owner.load.bytes / 3) continue;
-    if (!segment.empty() && segment.load.bytes > compaction_budget_bytes(owner)) continue;
+    if (!segment.empty() && segment.load.bytes > owner.shippable_bytes()) continue;
     std::optional<Candidate> best;
     for (const Side side : {Side::front, Side::back}) {
       const WorkerIndex target = plan.owner_beside(index, side);
@@ -97,13 +88,13 @@ void shed_outliers(const SearchContext& context) {
   Plan& plan = context.plan;
   Ranges outliers;
   Constraints constraints = compacting(context);
-  constraints.may_move = [&](const Segment& segment) { return overlaps(outliers, segment.range); };
+  constraints.may_move = [&](const Segment& segment) { return grid::overlaps(outliers, segment.range); };
   MoveSearch search(context, constraints);
   for (WorkerIndex source = 0; source < plan.workers().size(); ++source) {
     outliers = context.locality.outliers_of(source);
     for (const Range range : outliers) plan.isolate(range);
     const auto spare_ns = [&] { return plan.workers()[source].work_above(kKeptShare * context.thresholds.even_ns); };
-    const auto budget_bytes = [&] { return compaction_budget_bytes(plan.workers()[source]); };
+    const auto budget_bytes = [&] { return plan.workers()[source].shippable_bytes(); };
     while (!outliers.empty() && spare_ns() > 0 && budget_bytes() > 0) {
       const std::optional<Candidate> candidate = search.best_candidate(source, {spare_ns(), budget_bytes()});
       if (!candidate) break;
@@ -116,4 +107,4 @@ void shed_outliers(const SearchContext& context) {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -3,7 +3,7 @@
 
 #include "partition/move_search.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// Gives small segments to the owners of the next keys, where the range that is saved is worth the bytes.
 void merge_segments(const SearchContext& context);
@@ -16,4 +16,4 @@ void free_workers(const SearchContext& context);
 /// Gives the load that lies far from its owner's centre to workers that are near it.
 void shed_outliers(const SearchContext& context);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -3,16 +3,16 @@
 #include "partition/balancer.hpp"
 #include "partition/planner.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
-/// An imaginary worker that is leaving. It owns the load whose owner is gone, until the planner has drained it.
-constexpr WorkerId kNobody{UINT32_MAX};
+/// A placeholder for a worker that is leaving. It owns the load whose owner is gone, until the planner has drained it.
+constexpr ShardId kNobody{UINT32_MAX};
 /// A boundary may be off by this much of a share, so that it can lie on a coarser seam.
 constexpr double kSeamSlack = 0.01;
 constexpr int kRevisions = 16;
 
-void add_row(Table& table, TileKey from, WorkerId worker) {
+void add_row(Table& table, TileKey from, ShardId worker) {
   if (!table.rows.empty() && table.rows.back().from == from) table.rows.pop_back();
   if (table.rows.empty() || table.rows.back().worker != worker) table.rows.push_back({from, worker});
 }
@@ -26,7 +26,8 @@ Table even_cut(const LoadMap& map, std::vector<WorkerCapacity> workers, double L
   for (const WorkerCapacity& worker : workers)
     weight_before.push_back(weight_before.back() + std::max<double>(worker.*weight, 1));
   const auto bracket = [&](double amount) {
-    return map.bracket(kAllKeys, Side::front, [&](const Estimate& part) { return part.level.*measure <= amount; });
+    return map.bracket(grid::kAllKeys, Side::front,
+                       [&](const Estimate& part) { return part.level.*measure <= amount; });
   };
   const auto before = [&](TileKey key) { return map.in({0, key}).level.*measure; };
   Table table{{{0, workers.front().id}}};
@@ -40,13 +41,13 @@ Table even_cut(const LoadMap& map, std::vector<WorkerCapacity> workers, double L
     const TileKey least = bracket(nearest - kSeamSlack * share).over;
     const TileKey most = bracket(nearest + kSeamSlack * share).under;
     const TileKey seam = coarsest_seam(std::min(least, most), std::max(least, most));
-    if (seam > table.rows.back().from && seam < kEndKey) add_row(table, seam, workers[i].id);
+    if (seam > table.rows.back().from && seam < grid::kEndKey) add_row(table, seam, workers[i].id);
   }
   return table;
 }
 
 Table as_owned(std::span<const OwnedLoad> loads, std::span<const WorkerCapacity> workers) {
-  std::unordered_set<WorkerId> present;
+  std::unordered_set<ShardId> present;
   for (const WorkerCapacity& worker : workers) present.insert(worker.id);
   Table table;
   TileKey done = 0;
@@ -101,4 +102,4 @@ Table cut(std::span<const OwnedLoad> loads, std::span<const WorkerCapacity> work
                                           : even_cut(map, staying, &Load::bytes, &WorkerCapacity::capacity_bytes);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -5,20 +5,20 @@
 
 #include "partition/fronts.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// It takes this many unchanged pieces to tell that a worker has slowed, rather than that its work has grown.
 constexpr std::size_t kLeastUnchangedPieces = 8;
-/// The cost that is assumed for tiles that ignite before anything has been measured.
+/// The cost that is assumed for tiles that activate before anything has been measured.
 constexpr double kGuessedNsPerByte = 0.5;
 /// Memory is set aside for the growth of this many ticks beyond the one being sealed.
 constexpr double kHeadroomTicks = 8;
-constexpr std::size_t kMostIgnitions = 256;
+constexpr std::size_t kMostActivations = 256;
 
-bool follows(Range range, TileKey done) { return range.from >= done && !range.empty() && range.end <= kEndKey; }
+bool follows(Range range, TileKey done) { return range.from >= done && !range.empty() && range.end <= grid::kEndKey; }
 
-/// How much of a new measurement goes into each of the two trends.
+/// The smoothing gains of the two trends: the weight of a new measurement in each.
 struct Gains {
   double size = 0;
   double cost = 0;
@@ -26,7 +26,7 @@ struct Gains {
 
 /// The level is taken as measured, since the worker's own noise has been divided out of it. Work changes because tiles
 /// come and go, which is counted exactly and must be followed quickly, and because their costs change, which is noisy.
-/// So the two trends are smoothed apart.
+/// So the two trends are smoothed separately.
 Estimate updated(Estimate before, Load measured, double ticks, Gains gains) {
   // Load that has vanished from the keys around a range says nothing about the range itself.
   if (before.level.work_ns > 3 * measured.work_ns && before.level.bytes > 3 * measured.bytes) {
@@ -94,24 +94,25 @@ void Forecaster::sort_pieces(const LoadSample& sample) {
 /// Gives each piece the old load of its own keys and of the empty keys around it. All the old load is then accounted
 /// for, and the errors from cutting through old pieces cancel within a range.
 void Forecaster::attach_history(Tick tick) {
-  LoadMap ignited;
-  for (; !ignitions_.empty() && ignitions_.front().tick < tick; ignitions_.pop_front()) {
-    ignited = ignited + ignitions_.front().map;
+  LoadMap activated;
+  for (; !activations_.empty() && activations_.front().tick < tick; activations_.pop_front()) {
+    activated = activated + activations_.front().map;
   }
   const bool has_past = tick_ && *tick_ < tick;
-  const bool any_ignited = ignited.total().level.bytes > 0;
+  const bool any_activated = activated.total().level.bytes > 0;
   LoadMap::Reader past(measured_);
-  LoadMap::Reader guessed(ignited);
+  LoadMap::Reader guessed(activated);
   for (auto it = measurements_.begin(); it != measurements_.end(); ++it) {
     const bool last = it + 1 == measurements_.end();
-    const TileKey end = last ? kEndKey : coarsest_seam(it->piece->range.end, it[1].piece->range.from);
+    const TileKey end = last ? grid::kEndKey : coarsest_seam(it->piece->range.end, it[1].piece->range.from);
     it->before = past.up_to(end);
-    it->jumped = !has_past || (any_ignited && guessed.up_to(end).level.bytes > 0);
+    it->jumped = !has_past || (any_activated && guessed.up_to(end).level.bytes > 0);
   }
 }
 
-/// For each profile, the median ratio of cost to known work, over the pieces that have kept their size. Trends are
-/// left out on purpose: a rising slowness and a falling trend would explain each other for ever.
+/// For each profile, the median ratio of cost to known work, over the pieces that have kept their size. Trends are left
+/// out on purpose. Otherwise a rising slowness and a falling trend could cancel, and both estimates would drift without
+/// bound.
 std::vector<double> Forecaster::slowness_seen(const LoadSample& sample) const {
   constexpr std::size_t kMost = 32;
   std::vector<double> ratios(sample.profiles.size() * kMost);
@@ -130,36 +131,36 @@ std::vector<double> Forecaster::slowness_seen(const LoadSample& sample) const {
   return seen;
 }
 
-LoadMap Forecaster::new_tiles(Tick tick, std::span<const RangeLoad> ignitions) const {
+LoadMap Forecaster::new_tiles(Tick tick, std::span<const RangeLoad> activations) const {
   const Load known = measured_.total().level;
   const double ns_per_byte = known.work_ns > 0 && known.bytes > 0 ? known.work_ns / known.bytes : kGuessedNsPerByte;
   std::vector<RangeLoad> added;
-  for (RangeLoad load : ignitions) {
-    // A live input can add ignitions to a tick after those of later ticks have been counted.
-    if (last_ignition_tick_ >= tick - 1 && overlaps(last_ignited_, load.range)) continue;
+  for (RangeLoad load : activations) {
+    // A live input can add activations to a tick after those of later ticks have been counted.
+    if (last_activation_tick_ >= tick - 1 && grid::overlaps(last_activated_, load.range)) continue;
     if (load.cost_ns == 0)
       load.cost_ns = static_cast<u64>(std::min(static_cast<double>(load.bytes) * ns_per_byte, 1e18));
     added.push_back(load);
   }
   added = not_yet_in(measured_, added);
-  for (const Ignition& earlier : ignitions_) added = not_yet_in(earlier.map, added);
+  for (const Activation& earlier : activations_) added = not_yet_in(earlier.map, added);
   return LoadMap(added);
 }
 
-void Forecaster::ignite(Tick tick, std::span<const RangeLoad> ignitions) {
-  LoadMap added = new_tiles(tick, ignitions);
-  last_ignition_tick_ = tick;
-  last_ignited_.clear();
-  for (const RangeLoad& load : ignitions) extend(last_ignited_, load.range);
+void Forecaster::activate(Tick tick, std::span<const RangeLoad> activations) {
+  LoadMap added = new_tiles(tick, activations);
+  last_activation_tick_ = tick;
+  last_activated_.clear();
+  for (const RangeLoad& load : activations) extend(last_activated_, load.range);
   if (added.total().level.bytes <= 0) return;
-  if (ignitions_.size() == kMostIgnitions) ignitions_.pop_front();
-  ignitions_.insert(std::ranges::upper_bound(ignitions_, tick, {}, &Ignition::tick), {tick, std::move(added)});
+  if (activations_.size() == kMostActivations) activations_.pop_front();
+  activations_.insert(std::ranges::upper_bound(activations_, tick, {}, &Activation::tick), {tick, std::move(added)});
   forecast_.reset();
 }
 
 Forecast Forecaster::forecast(Tick tick) {
-  const auto coming = std::ranges::lower_bound(ignitions_, tick, {}, &Ignition::tick);
-  if (forecast_ && (coming == ignitions_.end() || forecast_->expects_new_tiles(tick))) return *forecast_;
+  const auto coming = std::ranges::lower_bound(activations_, tick, {}, &Activation::tick);
+  if (forecast_ && (coming == activations_.end() || forecast_->expects_new_tiles(tick))) return *forecast_;
 
   Forecast next;
   next.tuning_ = tuning_;
@@ -168,14 +169,15 @@ Forecast Forecaster::forecast(Tick tick) {
   work_ticks_ = next.at(tick).work_ticks;
   LoadMap additions = advance_fronts(measured_, work_ticks_, tuning_.front_growth);
   LoadMap new_tiles;
-  for (auto ignition = ignitions_.begin(); ignition != ignitions_.end(); ++ignition) {
-    if (ignition == coming) {
-      next.first_ignition_ = ignition->tick;
+  for (auto activation = activations_.begin(); activation != activations_.end(); ++activation) {
+    if (activation == coming) {
+      next.first_activation_ = activation->tick;
       next.existing_ = std::make_shared<const LoadMap>(measured_ + additions);
     }
-    if (ignition >= coming) new_tiles = new_tiles + ignition->map;
-    additions = additions + ignition->map;
-    next.ignited_.push_back({ignition->tick, ignition->map.total().level, surely_new_bytes(measured_, ignition->map)});
+    if (activation >= coming) new_tiles = new_tiles + activation->map;
+    additions = additions + activation->map;
+    next.activated_.push_back(
+        {activation->tick, activation->map.total().level, surely_new_bytes(measured_, activation->map)});
   }
   next.new_tiles_ = std::make_shared<const LoadMap>(std::move(new_tiles));
   next.map_ = std::make_shared<const LoadMap>(measured_ + additions);
@@ -195,7 +197,7 @@ LoadForecast Forecast::at(Tick tick) const {
 
 Load Forecast::total(Tick tick) const {
   Load total = at(tick).expect(sampled_);
-  for (const Addition& addition : ignited_) {
+  for (const Addition& addition : activated_) {
     if (addition.tick <= tick) total = total + addition.load;
   }
   return total;
@@ -203,8 +205,8 @@ Load Forecast::total(Tick tick) const {
 
 double Forecast::firm_bytes(Tick tick) const {
   double bytes = measured() ? at(tick).expect(sampled_).bytes : 0;
-  for (const Addition& addition : ignited_) bytes += addition.tick <= tick ? addition.firm_bytes : 0;
+  for (const Addition& addition : activated_) bytes += addition.tick <= tick ? addition.firm_bytes : 0;
   return bytes;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

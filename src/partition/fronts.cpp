@@ -2,10 +2,10 @@
 
 #include <unordered_map>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
-// The map is divided into equal squares, as small as these two limits on the time taken allow.
+// The map is divided into equal squares, which are as small as these two limits allow. The limits bound the time taken.
 constexpr std::size_t kMostGrowingSquares = 1024;
 constexpr int kMostDistanceInSquares = 6;
 
@@ -57,7 +57,7 @@ std::vector<GrowingPatch> growing_patches(const LoadMap& map, double ticks, doub
     const double growth_bytes = trend.bytes * ticks;
     if (level.bytes <= 0 || growth_bytes <= least_growth * level.bytes) return;
     if (level.bytes + growth_bytes < tile_bytes * static_cast<double>(range.width()) / 4) return;
-    // A rise in work beyond this is that of tiles which are there already.
+    // Any rise in work beyond this belongs to existing tiles, not to new ones.
     const double most_ns = 2 * trend.bytes * level.work_ns / level.bytes;
     patches.push_back({range, {std::max(std::min(trend.work_ns, most_ns), 0.0), trend.bytes}});
   });
@@ -93,7 +93,7 @@ LoadMap advance_fronts(const LoadMap& map, double ticks, double least_growth) {
   const double tile_bytes = bytes_per_tile(map);
   const std::vector<GrowingPatch> patches = growing_patches(map, ticks, least_growth, tile_bytes);
   const u64 square_tiles = tiles_per_square(patches);
-  const i64 side = square_of({0, square_tiles}).side;
+  const i64 side = grid::square_of({0, square_tiles}).side;
 
   std::unordered_map<TileKey, Bin> squares;
   const auto square_at = [&](TileKey key) -> Bin& {
@@ -106,10 +106,10 @@ LoadMap advance_fronts(const LoadMap& map, double ticks, double least_growth) {
   std::vector<Source> sources = sources_of(patches, square_tiles);
   for (const auto& [dx, dy] : offsets_by_distance()) {
     for (Source& source : sources) {
-      const i64 x = origin_of(source.square).x + dx * side;
-      const i64 y = origin_of(source.square).y + dy * side;
+      const i64 x = grid::origin_of(source.square).x + dx * side;
+      const i64 y = grid::origin_of(source.square).y + dy * side;
       if (std::min(x, y) < 0 || std::max(x, y) >= kMapSide) continue;
-      Bin& square = square_at(key_of({static_cast<u32>(x), static_cast<u32>(y)}));
+      Bin& square = square_at(grid::key_of({static_cast<u32>(x), static_cast<u32>(y)}));
       const double share = std::clamp(square.room_bytes / (source.trend.bytes * ticks), 0.0, source.unplaced);
       square = {square.room_bytes - share * source.trend.bytes * ticks, square.trend + source.trend * share};
       source.unplaced -= share;
@@ -132,4 +132,4 @@ LoadMap advance_fronts(const LoadMap& map, double ticks, double least_growth) {
   return added + removed;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -3,7 +3,7 @@
 
 #include "partition/load_map.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// Growth is measured in the patches at a front, but those are soon full. It then goes on in the nearest empty part of
 /// the map, which may be far away along the curve and may have another owner. Returns the trends to add to `map` that
@@ -11,4 +11,4 @@ namespace tickgrid {
 /// alone.
 LoadMap advance_fronts(const LoadMap& map, double ticks, double least_growth);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -5,7 +5,7 @@
 #include <queue>
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// pieces[first .. end), and their share of the cost or of the bytes, whichever is greater.
@@ -189,4 +189,4 @@ std::vector<RangeLoad> confine(std::span<const RangeLoad> pieces, std::span<cons
   return parts;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

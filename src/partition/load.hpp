@@ -6,10 +6,11 @@
 
 #include "partition/table.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
-/// Some tiles that are consecutive along the curve. The range starts at the first and ends just after the last. Keys
-/// that receive many messages count as tiles that cost nothing. In a list of these, each is called a piece.
+/// The load of some tiles that are consecutive along the Morton curve. The range starts at the first tile and ends just
+/// after the last. Keys that receive many messages count as tiles that cost nothing. A list of these describes a load
+/// piecewise, so each element is called a piece.
 struct RangeLoad {
   Range range;
   u64 cost_ns = 0;  ///< to step them once, at their worker's usual speed; 0 for sleeping tiles
@@ -43,7 +44,7 @@ std::vector<RangeLoad> confine(std::span<const RangeLoad> pieces, std::span<cons
 
 /// One worker's load in one tick.
 struct Profile {
-  WorkerId worker{};
+  ShardId worker{};
   /// How fast one of its threads did a fixed piece of work lately. Only ratios between workers mean anything; 0 is
   /// unknown.
   double speed = 0;
@@ -61,16 +62,21 @@ struct LoadSample {
 
 /// How much load a worker can take.
 struct WorkerCapacity {
-  WorkerId id{};
+  ShardId id{};
   u32 machine = 0;         ///< equal for workers that share one
   u64 capacity_bytes = 0;  ///< the most that its pieces may ever add up to
   u64 slice_bytes = 0;     ///< what it may normally send, and what it may normally receive, in one tick
   bool leaving = false;
   u32 threads = 1;  ///< they share each tick's work evenly
-  /// It gets only this part of the load that its speed would earn it.
+  /// It gets only this fraction of the load that its speed would otherwise give it.
   double share = 1;
   /// Its link is far slower than the others', so its own slice_bytes alone limit what it sends.
   bool slow_link = false;
 };
 
+}  // namespace tickgrid::partition
+
+// Every layer above uses this name, so it needs no qualifier.
+namespace tickgrid {
+using partition::RangeLoad;
 }  // namespace tickgrid

@@ -2,15 +2,15 @@
 
 #include "partition/load_map.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// The load that is expected in the tick that is being planned, and a little after it.
 struct LoadForecast {
   const LoadMap& map;
-  /// The two parts of `map`: the tiles that have yet to ignite, and all the rest. A move ships only the rest.
+  /// The two parts of `map`: the tiles that have yet to activate, and all the rest. A move ships only the rest.
   const LoadMap& new_tiles;
   const LoadMap& existing;
-  /// For how many ticks trends are followed: to reach this tick, and to plan for work and for memory.
+  /// For how many ticks the trends are extrapolated: to reach this tick, to plan the work, and to plan the memory.
   double elapsed_ticks = 0;
   double work_ticks = 0;
   double bytes_ticks = 0;
@@ -32,4 +32,4 @@ struct LoadForecast {
   double shipped_bytes(Range range) const { return std::max(bytes_now(existing.in(range)), 0.0); }
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

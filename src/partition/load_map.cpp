@@ -2,11 +2,12 @@
 
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 LoadMap::LoadMap(std::span<const RangeLoad> loads) {
   for (const auto& [range, cost_ns, bytes] : loads) {
-    if (range.empty() || range.end > kEndKey || (!patches_.empty() && range.from < patches_.back().range.end)) continue;
+    if (range.empty() || range.end > grid::kEndKey || (!patches_.empty() && range.from < patches_.back().range.end))
+      continue;
     append(range, {{static_cast<double>(cost_ns), static_cast<double>(bytes)}, {}});
   }
 }
@@ -55,7 +56,7 @@ LoadMap operator+(const LoadMap& a, const LoadMap& b) {
   sum.patches_.reserve(a.patches_.size() + 2 * b.patches_.size());
   sum.total_ = a.total_ + b.total_;
   const auto range_of = [](const LoadMap& map, std::size_t patch) {
-    return patch < map.patches_.size() ? map.patches_[patch].range : Range{kEndKey, kEndKey};
+    return patch < map.patches_.size() ? map.patches_[patch].range : Range{grid::kEndKey, grid::kEndKey};
   };
   std::size_t in_a = 0;
   std::size_t in_b = 0;
@@ -63,7 +64,7 @@ LoadMap operator+(const LoadMap& a, const LoadMap& b) {
     const Range of_a = range_of(a, in_a);
     const Range of_b = range_of(b, in_b);
     const TileKey from = std::max(done, std::min(of_a.from, of_b.from));
-    if (from == kEndKey) return sum;
+    if (from == grid::kEndKey) return sum;
     done = std::min(of_a.from > from ? of_a.from : of_a.end, of_b.from > from ? of_b.from : of_b.end);
     sum.patches_.push_back({{from, done}, a.below(from, in_a) + b.below(from, in_b)});
     in_a += done == of_a.end;
@@ -71,24 +72,24 @@ LoadMap operator+(const LoadMap& a, const LoadMap& b) {
   }
 }
 
-std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const RangeLoad> ignitions) {
+std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const RangeLoad> activations) {
   constexpr double kRoundingError = 0.01;
   std::vector<RangeLoad> added;
-  for (const auto& [range, cost_ns, bytes] : ignitions) {
+  for (const auto& [range, cost_ns, bytes] : activations) {
     const double share = 1 - std::max(existing.in(range).level.bytes, 0.0) / std::max<double>(double(bytes), 1);
     if (share > kRoundingError) added.push_back({range, u64(double(cost_ns) * share), u64(double(bytes) * share)});
   }
   return added;
 }
 
-double surely_new_bytes(const LoadMap& existing, const LoadMap& ignitions) {
-  double bytes = ignitions.total().level.bytes;
-  LoadMap::Reader ignited(ignitions);
+double surely_new_bytes(const LoadMap& existing, const LoadMap& activations) {
+  double bytes = activations.total().level.bytes;
+  LoadMap::Reader activated(activations);
   existing.for_each([&](Range range, const Estimate& patch) {
-    ignited.up_to(range.from);
-    bytes -= std::min(patch.level.bytes, ignited.up_to(range.end).level.bytes);
+    activated.up_to(range.from);
+    bytes -= std::min(patch.level.bytes, activated.up_to(range.end).level.bytes);
   });
   return std::max(bytes, 0.0);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -7,7 +7,7 @@
 
 #include "partition/load.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 struct Load {
   double work_ns = 0;  ///< for one tick, on a worker of slowness 1
@@ -28,7 +28,7 @@ struct Estimate {
   friend Estimate operator*(Estimate a, double factor) { return {a.level * factor, a.trend * factor}; }
 };
 
-/// An end of a range.
+/// An end of a range. It has nothing to do with the side of a replica.
 enum class Side : u8 { front, back };
 
 constexpr Side opposite(Side side) { return side == Side::front ? Side::back : Side::front; }
@@ -38,7 +38,8 @@ constexpr Range part_of(Range range, Side side, TileKey key) {
   return side == Side::front ? Range{range.from, key} : Range{key, range.end};
 }
 
-/// Patches of load along the curve, each taken to be spread evenly over its keys.
+/// A piecewise-constant load along the curve. It consists of patches: ranges whose load is taken to be spread evenly
+/// over their keys.
 class LoadMap {
  public:
   LoadMap() = default;
@@ -115,11 +116,11 @@ class LoadMap {
   Estimate total_;
 };
 
-/// A model may say that a tile ignites although the tile exists already. Returns the ignitions without the bytes that
-/// `existing` has on their keys, and with their costs reduced in proportion.
-std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const RangeLoad> ignitions);
+/// A model may say that a tile activates although the tile exists already. Returns the activations without the bytes
+/// that `existing` has on their keys, and with their costs reduced in proportion.
+std::vector<RangeLoad> not_yet_in(const LoadMap& existing, std::span<const RangeLoad> activations);
 /// That rests on the patches being even. This many of the ignitions' bytes are new however the existing tiles lie.
-double surely_new_bytes(const LoadMap& existing, const LoadMap& ignitions);
+double surely_new_bytes(const LoadMap& existing, const LoadMap& activations);
 
 LoadMap::Bracket LoadMap::bracket(Range range, Side side, auto&& fits) const {
   const std::size_t first = patch_at(range.from);
@@ -145,4 +146,4 @@ LoadMap::Bracket LoadMap::bracket(Range range, Side side, auto&& fits) const {
   return front ? Bracket{low, high} : Bracket{high, low};
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -2,7 +2,7 @@
 
 #include <boost/geometry.hpp>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// A worker is not near a point if it is more than this many times as far from it as the second nearest is.
@@ -24,7 +24,7 @@ double cells_between(Point a, Point b) {
   return std::sqrt(dx * dx + dy * dy);
 }
 
-Point middle_of(Range range) { return origin_of(range.from + range.width() / 2); }
+Point middle_of(Range range) { return grid::origin_of(range.from + range.width() / 2); }
 
 struct Weighted {
   Point point;
@@ -88,8 +88,8 @@ void Locality::set_centre(WorkerIndex worker, std::optional<Point> centre) {
   if (centre) index_->insert(Centre{position_of(*centre), worker});
 }
 
-/// Outliers can only go to workers that are centred near them. Where those have too little load elsewhere to give in
-/// exchange, the workers with the most outliers there are centred there instead, and their other load is the outlier.
+/// Outliers can only go to workers that are centred near them. If those workers cannot take them all, the workers with
+/// the most outliers in that place are given their centres there instead. Their other load then counts as the outlier.
 void Locality::recentre_split_workers() {
   std::vector<Split> splits;
   for (WorkerIndex worker = 0; worker < centres_.size(); ++worker) {
@@ -141,7 +141,7 @@ double Locality::cells_from(WorkerIndex worker, Point point) const {
 
 double Locality::remoteness(WorkerIndex worker, Point point) const {
   const double cells = cells_from(worker, point);
-  return cells / (cells + 1.5 * reach_ + 4 * kBlockSide);
+  return cells / (cells + 1.5 * reach_ + 4 * grid::kBlockSide);
 }
 
 double Locality::outlier_cells(WorkerIndex worker) const {
@@ -173,4 +173,4 @@ Ranges Locality::outliers_of(WorkerIndex worker) const {
   return outliers;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -7,7 +7,7 @@
 
 #include "partition/plan.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// The workers whose centres are closest to a point.
 struct Vicinity {
@@ -55,4 +55,4 @@ class Locality {
   std::unique_ptr<Index> index_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

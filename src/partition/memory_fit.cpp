@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 MemoryFit::MemoryFit(double grid_bytes, std::span<const WorkerCapacity> workers) : grid_bytes_(grid_bytes) {
   for (const WorkerCapacity& worker : workers) {
@@ -20,4 +20,4 @@ u32 MemoryFit::workers_needed(double target_fullness) const {
   return static_cast<u32>(std::clamp(std::ceil(workers_ * fullness() / target_fullness), workers_ + 1, 1e9));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -5,12 +5,12 @@
 
 #include "partition/slicing.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 constexpr Tick kTicksBetweenPauses = 10;
 
-bool stays(WorkerId id, std::span<const WorkerCapacity> workers) {
+bool stays(ShardId id, std::span<const WorkerCapacity> workers) {
   const auto worker = std::ranges::lower_bound(workers, id, {}, &WorkerCapacity::id);
   return worker != workers.end() && worker->id == id && !worker->leaving;
 }
@@ -54,12 +54,12 @@ std::vector<Move> MovePlan::take_moves(const Situation& situation) {
   return take_slices(transfers_, workers, forecast_.at(situation.tick));
 }
 
-// Both plans fill the same room, often from different ranges. So what a target has received meanwhile counts towards
-// what this plan meant it to have, and its least pressing transfers are shortened by the rest.
+// The old plan and this one fill the same targets, often from different ranges. So what a target has received meanwhile
+// counts towards what this plan meant it to have, and its least pressing transfers are shortened by the rest.
 void MovePlan::catch_up(Tick tick, const Table& table, std::span<const Move> moves) {
   if (moves.empty()) return;
   const LoadForecast forecast = forecast_.at(tick);
-  std::map<WorkerId, double> excess_bytes;
+  std::map<ShardId, double> excess_bytes;
   const auto count = [&](const Move& move, double sign) {
     excess_bytes[move.target] += sign * forecast.in(move.range).bytes;
   };
@@ -85,13 +85,14 @@ void MovePlan::catch_up(Tick tick, const Table& table, std::span<const Move> mov
 
 RangeLoad MovePlan::expected_load(Tick tick) const {
   const Load total = forecast_.total(tick);
-  return {kAllKeys, static_cast<u64>(std::clamp(total.work_ns, 0.0, 1e18)),
+  return {grid::kAllKeys, static_cast<u64>(std::clamp(total.work_ns, 0.0, 1e18)),
           static_cast<u64>(std::clamp(total.bytes, 0.0, 1e18))};
 }
 
 MemoryFit MovePlan::memory_fit(Tick tick, std::span<const WorkerCapacity> workers) const {
-  // A guess never halts the run, because a halted run takes no sample that could correct it.
+  // Assumed load is left out. A guess must never halt the run, because a halted run takes no sample that could correct
+  // it.
   return {forecast_.firm_bytes(tick), workers};
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -4,7 +4,7 @@
 #include "partition/memory_fit.hpp"
 #include "partition/plan.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 struct BalancingPolicy {
   /// The time between ticks, or 0 when the run goes as fast as it can.
@@ -28,7 +28,7 @@ struct Situation {
 };
 
 /// The transfers that are still to be made, and the forecast on which they rest. No call takes longer for a larger grid
-/// or ignition, beyond a binary search, so a leader uses it on its own thread while a job makes the next one.
+/// or activation, beyond a binary search, so a leader uses it on its own thread while a job makes the next one.
 class MovePlan {
  public:
   /// The moves that take effect in `situation.tick`. It is called once for each tick, in order, and every move that it
@@ -60,4 +60,4 @@ class MovePlan {
   Tick next_pause_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -1,11 +1,11 @@
 #include "partition/move_search.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// A part may be this much smaller than was wanted, so that it can end on a coarser seam.
 constexpr double kSeamSlack = 0.15;
-/// Any move costs an epoch and a line in the operator's log.
+/// Every move has at least this price, since it costs an epoch and a line in the operator's log.
 constexpr double kLeastPrice = 0.002;
 /// However small a distant segment is, it brings its owner neighbours as if it were this share of a worker's load.
 constexpr double kLeastDistantShare = 0.05;
@@ -26,12 +26,14 @@ Load MoveSearch::room_of(WorkerIndex worker) const {
   const WorkerLoad& target = plan_.workers()[worker];
   if (target.capacity.leaving) return {-1, -1};
   const double even_bytes = mean_.bytes * target.capacity.threads / context_.thresholds.mean_threads;
-  const double bytes = std::min(target.capacity_bytes() * constraints_.most_fill - target.peak_bytes,
-                                constraints_.most_size * even_bytes - target.load.bytes);
+  const double bytes = std::min({target.capacity_bytes() * constraints_.most_fill - target.peak_bytes,
+                                 constraints_.most_size * even_bytes - target.load.bytes,
+                                 constraints_.reason == MoveReason::time ? target.receivable_bytes() : kUnlimited});
   return {std::max(-target.work_above(constraints_.ceiling_ns), 0.0), std::max(bytes, 0.0)};
 }
 
-/// A worker's room as one number, in average shares. The resource that is not being shed is less of a limit.
+/// A worker's spare capacity as one number, in multiples of an average worker's load. The resource that is not being
+/// shed counts for less.
 double MoveSearch::vacancy_of(WorkerIndex worker) const {
   const Load room = room_of(worker);
   return std::min(room.work_ns / mean_.work_ns * (constraints_.benefit.work_ns > 0 ? 1 : 3),
@@ -97,7 +99,7 @@ Candidate MoveSearch::priced(Candidate candidate) const {
 
   const Range hull = plan_.forecast().map.hull(candidate.part);
   const double share = candidate.load.work_ns / mean_.work_ns + kLeastDistantShare * progress;
-  for (const Point end : {origin_of(hull.from), origin_of(hull.end - 1)}) {
+  for (const Point end : {grid::origin_of(hull.from), grid::origin_of(hull.end - 1)}) {
     const double farther =
         context_.locality.remoteness(candidate.target, end) - context_.locality.remoteness(segment.owner, end);
     candidate.price += context_.tuning.distance_price * share * farther / 2;
@@ -172,4 +174,4 @@ void MoveSearch::accept(const Candidate& candidate) {
   for (const WorkerIndex worker : parties) by_vacancy_.emplace(vacancy_of(worker), worker);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -7,7 +7,7 @@
 #include "partition/locality.hpp"
 #include "partition/thresholds.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// What all the searches for one plan share.
 struct SearchContext {
@@ -48,8 +48,8 @@ struct Candidate {
   Side side = Side::front;
   WorkerIndex target = 0;
   Load load;
-  /// For the bytes that it ships, the ranges that it adds, and its distance from the target. The price is negative if
-  /// the move saves more in ranges and distance than it ships.
+  /// The cost of the move: for the bytes that it ships, the ranges that it adds, and its distance from the target. The
+  /// price is negative if the move saves more in ranges and distance than it ships.
   double price = 0;
 };
 
@@ -83,4 +83,4 @@ class MoveSearch {
   std::set<std::pair<double, WorkerIndex>, std::greater<>> by_vacancy_;  ///< filled when it is first needed
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

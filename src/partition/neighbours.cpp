@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
-bool covers(const Box& box, Square square) {
+bool covers(const grid::Box& box, Square square) {
   return box.x <= square.x && square.x + square.side <= box.x + box.width && box.y <= square.y &&
          square.y + square.side <= box.y + box.height;
 }
@@ -13,10 +13,10 @@ bool covers(const Box& box, Square square) {
 /// Finds the owners under some boxes in one walk down the quadtree, which goes only where a box meets a boundary.
 class OwnerSearch {
  public:
-  OwnerSearch(const Table& table, std::vector<Box> boxes) : rows_(table.rows), boxes_(std::move(boxes)) {}
+  OwnerSearch(const Table& table, std::vector<grid::Box> boxes) : rows_(table.rows), boxes_(std::move(boxes)) {}
 
-  std::vector<WorkerId> owners() && {
-    visit(kAllKeys, rows_, 0);
+  std::vector<ShardId> owners() && {
+    visit(grid::kAllKeys, rows_, 0);
     std::ranges::sort(owners_);
     owners_.erase(std::ranges::unique(owners_).begin(), owners_.end());
     return std::move(owners_);
@@ -32,11 +32,11 @@ class OwnerSearch {
 
   /// `rows` own the node. The boxes that overlap its parent are boxes_[first_box ..].
   void visit(Range node, Rows rows, std::size_t first_box) {
-    const Square square = square_of(node);
+    const Square square = grid::square_of(node);
     const std::size_t end_box = boxes_.size();
     bool all_found = false;
     for (std::size_t i = first_box; i < end_box && !all_found; ++i) {
-      const Box box = boxes_[i];
+      const grid::Box box = boxes_[i];
       if (!box.overlaps(square)) continue;
       all_found = rows.size() == 1 || covers(box, square);
       boxes_.push_back(box);
@@ -54,8 +54,8 @@ class OwnerSearch {
   }
 
   Rows rows_;
-  std::vector<Box> boxes_;  ///< a stack, with one list for each level of the walk
-  std::vector<WorkerId> owners_;
+  std::vector<grid::Box> boxes_;  ///< a stack, with one list for each level of the walk
+  std::vector<ShardId> owners_;
 };
 
 /// The largest node of the quadtree that starts where `range` does and lies inside it.
@@ -66,13 +66,13 @@ Range first_node(Range range) {
 
 }  // namespace
 
-std::vector<WorkerId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach) {
+std::vector<ShardId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach) {
   const i64 margin = std::max<i64>(1, (i64{reach} + kTileSide - 1) / kTileSide) * kTileSide;
-  std::vector<Box> boxes;
+  std::vector<grid::Box> boxes;
   for (Range rest : ranges) {
     while (!rest.empty()) {
       const Range node = first_node(rest);
-      const Square square = square_of(node);
+      const Square square = grid::square_of(node);
       boxes.push_back({square.x - margin, square.y - margin, square.side + 2 * margin, square.side + 2 * margin});
       rest.from = node.end;
     }
@@ -80,9 +80,9 @@ std::vector<WorkerId> owners_within_reach(const Table& table, std::span<const Ra
   return OwnerSearch(table, std::move(boxes)).owners();
 }
 
-std::vector<WorkerId> owners_in(const Table& table, const Box& box) {
+std::vector<ShardId> owners_in(const Table& table, const grid::Box& box) {
   if (box.width <= 0 || box.height <= 0) return {};
   return OwnerSearch(table, {box}).owners();
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -3,14 +3,14 @@
 
 #include "partition/table.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// The workers, in ascending order, that own in `table` a tile which a message from `ranges` can reach, or from which
 /// one can reach `ranges`. `reach` is in cells along each axis; adjacent tiles, diagonal ones too, always count.
 /// The relation is exactly symmetric, so a sender and a receiver that ask from their own ends agree.
-std::vector<WorkerId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach);
+std::vector<ShardId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach);
 
 /// The workers, in ascending order, that own any cell of the box.
-std::vector<WorkerId> owners_in(const Table& table, const Box& box);
+std::vector<ShardId> owners_in(const Table& table, const grid::Box& box);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 Plan::Plan(const Table& table, std::span<const WorkerCapacity> workers, const Forecaster& forecaster,
            const LoadForecast& forecast)
@@ -28,7 +28,7 @@ Plan::Plan(const Table& table, std::span<const WorkerCapacity> workers, const Fo
   for (WorkerLoad& each : workers_) each.joining = each.segments.empty();
 }
 
-WorkerIndex Plan::index_of(WorkerId worker) const {
+WorkerIndex Plan::index_of(ShardId worker) const {
   const auto found =
       std::ranges::partition_point(workers_, [&](const WorkerLoad& each) { return each.capacity.id < worker; });
   if (found == workers_.end() || found->capacity.id != worker) return kNone;
@@ -47,7 +47,7 @@ void Plan::set_load(Segment& segment, const Estimate& estimate) {
   owner.peak_bytes += change.bytes;
   segment.load = forecast_.expect(estimate);
   const Range hull = forecast_.map.hull(segment.range);
-  segment.ends = {origin_of(hull.from), origin_of(hull.empty() ? hull.from : hull.end - 1)};
+  segment.ends = {grid::origin_of(hull.from), grid::origin_of(hull.empty() ? hull.from : hull.end - 1)};
 }
 
 SegmentIndex Plan::segment_at(TileKey key) const {
@@ -72,7 +72,7 @@ SegmentIndex Plan::divide(SegmentIndex segment, TileKey key) {
 
 SegmentIndex Plan::isolate(Range range) {
   for (const TileKey key : {range.from, range.end}) {
-    if (key < kEndKey && segments_[segment_at(key)].range.from != key) divide(segment_at(key), key);
+    if (key < grid::kEndKey && segments_[segment_at(key)].range.from != key) divide(segment_at(key), key);
   }
   return segment_at(range.from);
 }
@@ -103,10 +103,11 @@ void Plan::hand_over(SegmentIndex segment, Range part, Side side, WorkerIndex ta
   to.segments.push_back(segment);
   to.load = to.load + moving.load;
   to.peak_bytes += moving.load.bytes;
+  to.received_bytes += forecast_.shipped_bytes(moving.range);
   moving.owner = target;
   moving.moved = true;
   if (reason == MoveReason::time && to.joining) reason = MoveReason::join;
   transfers_.push_back({{part, from.capacity.id, to.capacity.id, reason}, side});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -5,7 +5,7 @@
 
 #include "partition/forecaster.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
@@ -39,6 +39,9 @@ struct Segment {
   bool empty() const { return load.bytes <= 0 && load.work_ns <= 0; }
 };
 
+/// A plan does not count on shipments that would take more ticks than this, since the load changes meanwhile.
+inline constexpr double kMostShippingTicks = 48;
+
 /// What a worker will hold once the plan has been carried out.
 struct WorkerLoad {
   WorkerCapacity capacity;
@@ -46,6 +49,7 @@ struct WorkerLoad {
   Load load;
   /// Its size with all that it is to receive, and before it has sent anything. Transfers may finish in any order.
   double peak_bytes = 0;
+  double received_bytes = 0;
   std::vector<SegmentIndex> segments;
   bool shedding = false;  ///< an earlier plan began to relieve it, and this one goes on until it is even
   bool joining = false;   ///< it came with nothing, and has not had its share yet
@@ -55,6 +59,15 @@ struct WorkerLoad {
   double work_above(double ns) const { return load.work_ns - speed.work_ns(ns); }
   double capacity_bytes() const { return static_cast<double>(capacity.capacity_bytes); }
   double bytes_above(double fill) const { return load.bytes - fill * capacity_bytes(); }
+  /// How many more bytes its link can carry in time, beyond those that the plan has it send.
+  double shippable_bytes() const {
+    return kMostShippingTicks * static_cast<double>(capacity.slice_bytes) - (peak_bytes - load.bytes);
+  }
+  /// Likewise, beyond those that the plan has it receive. The budget of a healthy link grows with use, and is no limit.
+  double receivable_bytes() const {
+    if (!capacity.slow_link) return kUnlimited;
+    return kMostShippingTicks * static_cast<double>(capacity.slice_bytes) - received_bytes;
+  }
 };
 
 class Plan {
@@ -67,7 +80,7 @@ class Plan {
   const std::vector<WorkerLoad>& workers() const { return workers_; }
   const std::vector<Segment>& segments() const { return segments_; }
   const std::vector<Transfer>& transfers() const { return transfers_; }
-  WorkerIndex index_of(WorkerId worker) const;
+  WorkerIndex index_of(ShardId worker) const;
   SegmentIndex segment_at(TileKey key) const;
 
   /// The workers for which score(WorkerLoad) is positive, the highest first.
@@ -85,7 +98,7 @@ class Plan {
   /// The owner of the keys next to a segment, or kNone at an end of the curve.
   WorkerIndex owner_beside(SegmentIndex segment, Side side) const;
 
-  /// Takes note of a transfer that an earlier plan left unfinished. One that was requested, or that makes a worker more
+  /// Takes over a transfer that an earlier plan left unfinished. One that was requested, or that makes a worker more
   /// compact, is kept if it still fits, because the load gives no reason to plan it again.
   void resume(const Transfer& transfer);
   /// Makes `range` a whole number of segments, and returns the first.
@@ -105,4 +118,4 @@ class Plan {
   std::vector<Transfer> transfers_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

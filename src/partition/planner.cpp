@@ -5,14 +5,14 @@
 #include "partition/compaction.hpp"
 #include "partition/shuffle.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
-/// The most sources that one plan unsticks. Each needs a search of its own.
+/// The most stuck sources (see Planner::unstick) that one plan relieves. Each needs a search of its own.
 constexpr std::size_t kMostUnstuck = 8;
 
-/// The most gaps that an ignition leaves between the segments that it cuts out of one worker's ranges. Each segment can
-/// become a row of the table, which must not grow with the number of places that ignite.
+/// The most gaps that an activation leaves between the segments that it cuts out of one worker's ranges. Each segment
+/// can become a row of the table, which must not grow with the number of places that activate.
 constexpr std::size_t kMostGapsPerWorker = kProfilePieces;
 
 /// No tick gains from a move that was only requested, so it gets this share of the usual budget.
@@ -22,13 +22,13 @@ constexpr double kRequestedUrgency = 0.5;
 Ranges blocks_of(const LoadMap& map) {
   Ranges blocks;
   map.for_each([&](Range range, const Estimate&) {
-    extend(blocks, {block_of(range.from), block_of(range.end - 1) + kBlockTiles});
+    extend(blocks, {grid::block_of(range.from), grid::block_of(range.end - 1) + grid::kBlockTiles});
   });
   return blocks;
 }
 
-/// Joins runs of igniting keys until no worker has too many gaps between them. The gaps that remain are those with the
-/// most known tiles, and then the widest, since those are the likeliest to hold tiles that nobody knows of.
+/// Joins runs of activating keys until no worker has too many gaps between them. The gaps that remain are those with
+/// the most known tiles, and then the widest, since those are the likeliest to hold tiles that nobody knows of.
 Ranges join_close_runs(const Plan& plan, const Ranges& runs) {
   struct Gap {
     std::pair<double, u64> size;
@@ -65,7 +65,7 @@ class Planner {
         context_{plan, locality_, thresholds, tuning} {}
 
   void run() {
-    spread_ignitions();
+    spread_activations();
     if (!goals_.measured) return;
     relieve_memory();
     drain();
@@ -83,7 +83,7 @@ class Planner {
 
   /// Each source in turn sheds excess(its WorkerLoad), for as long as there is an excess and somebody takes it.
   void shed(std::span<const WorkerIndex> sources, Constraints constraints, auto&& excess) {
-    if (constraints.reason == MoveReason::ignition) {
+    if (constraints.reason == MoveReason::activation) {
       constraints.may_move = [&](const Segment& segment) {
         return !plan_.forecast().new_tiles.hull(segment.range).empty();
       };
@@ -99,7 +99,7 @@ class Planner {
   }
 
   void shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason, double ceiling_ns, double fill);
-  void spread_ignitions();
+  void spread_activations();
   void relieve_memory();
   void drain();
   void give_away_empty_segments(WorkerIndex source);
@@ -122,16 +122,16 @@ void Planner::shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason
   });
 }
 
-/// Keys that are still empty move at once and for nothing, so they go before any tile does.
-void Planner::spread_ignitions() {
+/// Keys that are still empty move at once and at no cost, so they go before any tile does.
+void Planner::spread_activations() {
   const LoadMap& new_tiles = plan_.forecast().new_tiles;
-  const Ranges igniting = goals_.measured ? new_tiles.runs_apart_from(plan_.forecast().map) : blocks_of(new_tiles);
-  if (igniting.empty()) return;
-  for (const Range range : join_close_runs(plan_, igniting)) plan_.isolate(range);
-  if (goals_.balance) relieve_time(MoveReason::ignition);
+  const Ranges activating = goals_.measured ? new_tiles.runs_apart_from(plan_.forecast().map) : blocks_of(new_tiles);
+  if (activating.empty()) return;
+  for (const Range range : join_close_runs(plan_, activating)) plan_.isolate(range);
+  if (goals_.balance) relieve_time(MoveReason::activation);
   const double fill = thresholds_.ceiling_fill;
   const auto overfull = plan_.ranked([&](const WorkerLoad& worker) { return worker.bytes_above(fill); });
-  shed_bytes(overfull, MoveReason::ignition, kUnlimited, fill);
+  shed_bytes(overfull, MoveReason::activation, kUnlimited, fill);
 }
 
 void Planner::relieve_memory() {
@@ -143,8 +143,8 @@ void Planner::relieve_memory() {
     const double fill = blocked ? thresholds_.ceiling_fill - 0.01 : thresholds_.alarm_fill;
     return worker.capacity.leaving ? 0 : worker.bytes_above(fill);
   });
-  shed_bytes(sources, MoveReason::memory, thresholds_.above_even_ns(1.5), thresholds_.resting_fill);
-  shed_bytes(sources, MoveReason::memory, kUnlimited, thresholds_.resting_fill);
+  shed_bytes(sources, MoveReason::memory, thresholds_.above_even_ns(1.5), thresholds_.shed_to_fill);
+  shed_bytes(sources, MoveReason::memory, kUnlimited, thresholds_.shed_to_fill);
   shed_bytes(sources, MoveReason::memory, kUnlimited, thresholds_.ceiling_fill);
 }
 
@@ -251,8 +251,8 @@ double urgency_of(const WorkerLoad& source, const Thresholds& thresholds, const 
   return 1 + std::max(time_ns - thresholds.above_even_ns(1), 0.0) / goals.shipping_ns;
 }
 
-/// `workers` are as they were before the plan. An ignition that is spread in time makes its source's other transfers no
-/// more urgent.
+/// `workers` are as they were before the plan. An activation that is spread in time makes its source's other transfers
+/// no more urgent.
 void set_limits(std::vector<Transfer>& transfers, std::vector<WorkerLoad> workers, const Plan& plan,
                 const Thresholds& thresholds, const Goals& goals) {
   for (Transfer& transfer : transfers) {
@@ -263,7 +263,7 @@ void set_limits(std::vector<Transfer>& transfers, std::vector<WorkerLoad> worker
       const WorkerLoad& target = plan.workers()[plan.index_of(transfer.move.target)];
       transfer.target_headroom_ns = std::max(-target.work_above(source.time_ns()), 0.0);
     }
-    if (transfer.move.reason == MoveReason::ignition)
+    if (transfer.move.reason == MoveReason::activation)
       source.load = source.load - plan.forecast().in(transfer.move.range);
   }
 }
@@ -282,7 +282,7 @@ std::vector<Transfer> plan_transfers(Plan& plan, const Goals& goals, std::span<c
   std::vector<WorkerLoad> before = plan.workers();
   // A front can grow into a range while that is being handed over for compactness. The plan would then count on a slow
   // move to relieve its source, and would only pass the overload on to the target.
-  const auto is_overloaded = [&](WorkerId id) {
+  const auto is_overloaded = [&](ShardId id) {
     const WorkerIndex worker = plan.index_of(id);
     return worker != kNone && before[worker].time_ns() > thresholds.above_even_ns(2);
   };
@@ -299,4 +299,4 @@ std::vector<Transfer> plan_transfers(Plan& plan, const Goals& goals, std::span<c
   return transfers;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

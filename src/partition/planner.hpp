@@ -3,7 +3,7 @@
 
 #include "partition/plan.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 enum class Shuffle : u8 { none, forwards, backwards };
 
@@ -11,7 +11,7 @@ enum class Shuffle : u8 { none, forwards, backwards };
 struct Goals {
   u32 reach = 0;  ///< the model's, in cells
   bool balance = true;
-  /// Until a sample has come, any key may hold tiles that nobody knows of, so only those that ignite change owner. If
+  /// Until a sample has come, any key may hold tiles that nobody knows of, so only those that activate change owner. If
   /// they are scattered over very many places, the narrowest gaps between them do too.
   bool measured = true;
   /// A worker is left alone until it is above an even share by this fraction of it, and also by this time.
@@ -29,4 +29,4 @@ struct Goals {
 std::vector<Transfer> plan_transfers(Plan& plan, const Goals& goals, std::span<const Transfer> unfinished,
                                      const Tuning& tuning);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

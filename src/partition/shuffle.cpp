@@ -2,7 +2,7 @@
 
 #include "partition/memory_fit.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 constexpr double kShuffledShare = 0.1;
@@ -14,7 +14,7 @@ std::vector<WorkerIndex> ring_of(const Plan& plan) {
     const auto bytes = [&](SegmentIndex segment) { return plan.segments()[segment].load.bytes; };
     const TileKey place =
         worker.segments.empty() ? 0 : plan.segments()[std::ranges::max(worker.segments, {}, bytes)].range.from;
-    return static_cast<double>(kEndKey - place);
+    return static_cast<double>(grid::kEndKey - place);
   });
 }
 
@@ -57,4 +57,4 @@ void shuffle(const SearchContext& context, bool backwards) {
   pass_round(context, ring, share, wanted_bytes);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

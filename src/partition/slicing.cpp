@@ -1,6 +1,6 @@
 #include "partition/slicing.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// With a smaller budget, a range that is mostly empty would be crossed in too many steps that ship nothing.
@@ -40,7 +40,7 @@ std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const 
     sending.push_back({std::max(static_cast<double>(worker.slice_bytes), kLeastSliceBytes)});
   }
   std::vector<Link> receiving = sending;
-  const auto index_of = [&](WorkerId worker) {
+  const auto index_of = [&](ShardId worker) {
     return std::ranges::lower_bound(workers, worker, {}, &WorkerCapacity::id) - workers.begin();
   };
 
@@ -85,4 +85,4 @@ std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const 
   return moves;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

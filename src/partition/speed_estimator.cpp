@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 constexpr double kUsualSpeedGain = 0.02;
@@ -22,8 +22,8 @@ double median_of(std::span<double> values) {
   return *middle;
 }
 
-// Only the product of slowness and work is ever measured, so slowness would wander off if it were not anchored to
-// Profile::speed, rough as that is.
+// Only the product of slowness and work is ever measured, so slowness would drift if it were not anchored to
+// Profile::speed, although that is only a rough measure.
 std::vector<SpeedEstimator::Scale> SpeedEstimator::observe(const LoadSample& sample, std::span<const double> seen,
                                                            const Tuning& tuning) {
   std::vector<double> speeds;
@@ -79,4 +79,4 @@ WorkerSpeed SpeedEstimator::speed_of(const WorkerCapacity& worker) const {
           record.overhead_ns / worker.threads};
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -6,7 +6,7 @@
 #include "partition/load.hpp"
 #include "partition/tuning.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// How long a worker takes for an amount of work, with all its threads.
 struct WorkerSpeed {
@@ -58,11 +58,11 @@ class SpeedEstimator {
 
   void observe_overheads(const LoadSample& sample);
 
-  std::unordered_map<WorkerId, Record> speeds_;
+  std::unordered_map<ShardId, Record> speeds_;
   Smoothed usual_speed_;  ///< the Profile::speed that goes with slowness 1
   Smoothed noise_;
   /// Messages, and time lost to other processes, grow roughly in proportion to stepping.
   Smoothed busy_per_cost_{1};
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 std::string_view name_of(MoveReason reason) {
   switch (reason) {
@@ -10,7 +10,7 @@ std::string_view name_of(MoveReason reason) {
       return "time";
     case MoveReason::memory:
       return "memory";
-    case MoveReason::ignition:
+    case MoveReason::activation:
       return "ignition";
     case MoveReason::join:
       return "join";
@@ -26,7 +26,7 @@ std::string_view name_of(MoveReason reason) {
 
 bool Table::valid() const {
   const auto out_of_order = [](Row a, Row b) { return a.from >= b.from || a.worker == b.worker; };
-  return !rows.empty() && rows.front().from == 0 && rows.back().from < kEndKey &&
+  return !rows.empty() && rows.front().from == 0 && rows.back().from < grid::kEndKey &&
          std::ranges::adjacent_find(rows, out_of_order) == rows.end();
 }
 
@@ -34,7 +34,7 @@ std::size_t Table::row_at(TileKey key) const {
   return std::ranges::upper_bound(rows, key, {}, &Row::from) - rows.begin() - 1;
 }
 
-Ranges Table::ranges_of(WorkerId worker) const {
+Ranges Table::ranges_of(ShardId worker) const {
   Ranges ranges;
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (rows[row].worker == worker) ranges.push_back(range_of(row));
@@ -47,7 +47,7 @@ Table Table::after(std::span<const Move> moves) const {
   std::ranges::sort(sorted, {}, &Move::range);
   Table next;
   TileKey done = 0;
-  const auto extend = [&](TileKey end, WorkerId worker) {
+  const auto extend = [&](TileKey end, ShardId worker) {
     if (end > done && (next.rows.empty() || next.rows.back().worker != worker)) next.rows.push_back({done, worker});
     done = end;
   };
@@ -66,4 +66,4 @@ Table Table::after(std::span<const Move> moves) const {
   return next;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

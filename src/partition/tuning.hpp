@@ -2,7 +2,7 @@
 
 #include "base/basics.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 
 /// The balancer's trade-offs. bench/balancer varies them, and journal/balancer.md has the numbers behind each.
 struct Tuning {
@@ -40,4 +40,4 @@ struct Tuning {
   double most_size = 1.75;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -3,13 +3,13 @@
 
 #include <vector>
 
-#include "grid/tally.hpp"
+#include "grid/tick_summary.hpp"
 #include "partition/load.hpp"
 #include "protocol/ids.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// A chunk is meant to have this many copies, on different machines, and counts once a majority of them is synced.
+/// A chunk should have kCopies copies, on different machines. It is durable once kQuorum of them are synced.
 inline constexpr std::size_t kCopies = 3;
 inline constexpr std::size_t kQuorum = 2;
 /// Only the messages for a single tile can make a chunk larger than this. A store takes in one such chunk at a time.
@@ -22,7 +22,7 @@ struct ChunkName {
   /// The entry that ordered the checkpoint, or the last entry in the archive.
   LogIndex entry{};
   WorkerId worker{};
-  u32 part = 0;
+  u32 part = 0;  ///< numbers the chunks that this worker writes for this entry
 
   friend auto operator<=>(const ChunkName&, const ChunkName&) = default;
 };
@@ -31,7 +31,7 @@ struct ChunkRef {
   ChunkName name;
   u64 size = 0;
   u64 hash = 0;
-  /// Where it belongs. When it counted, these were up to kCopies stores, of which at least kQuorum had synced it.
+  /// The stores that should hold it, up to kCopies. At least kQuorum had synced it when it was written to the log.
   std::vector<StoreId> stores;
 };
 
@@ -41,6 +41,7 @@ struct StoreLocation {
   std::string machine;
   /// Otherwise its machine may vanish at any time, together with all others of that kind.
   bool is_lasting = true;
+  std::string zone;
 
   friend bool operator==(const StoreLocation&, const StoreLocation&) = default;
 };
@@ -58,9 +59,9 @@ struct CheckpointChunk {
 struct Manifest {
   LogIndex order{};
   Tick tick = kNoTick;
-  Tally tally;
+  grid::TickSummary summary;
   std::vector<CheckpointChunk> chunks;
   Epoch epoch{};  ///< in which the tick ran
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -10,7 +10,7 @@
 #include "base/hash.hpp"
 #include "protocol/essentials.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 template <class T, template <class...> class Template>
@@ -64,7 +64,7 @@ class Writer {
   std::string text_;
 };
 
-/// Trusts nothing in its bytes, and allocates only for elements that are really there.
+/// Treats its input as untrusted, and allocates memory only for elements that are really present.
 class Reader {
  public:
   explicit Reader(std::string_view bytes) : at_(bytes.data()), end_(at_ + bytes.size()) {}
@@ -167,6 +167,10 @@ class Reader {
     boost::pfr::for_each_field(value, [&](auto& member, std::size_t index) {
       if (index < stored) this->read(member);
     });
+    // Version 9 had one shard for each worker, with the same number.
+    if constexpr (std::is_same_v<T, Member>) {
+      if (stored < kMembers) value.shard = ShardId{raw(value.id)};
+    }
   }
 
   const char* at_;
@@ -180,12 +184,12 @@ Bytes* body_of(Message& message) {
     return frame != nullptr ? &frame->batches : nullptr;
   }
   if (auto* frame = std::get_if<Frame>(&message)) return &frame->batches;
-  if (auto* bulletin = std::get_if<Bulletin>(&message)) return &bulletin->news;
+  if (auto* update = std::get_if<ScheduleUpdate>(&message)) return &update->delta;
   if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* probe = std::get_if<Probe>(&message)) return &probe->padding;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;
-  if (auto* piece = std::get_if<Piece>(&message)) return &piece->bytes;
+  if (auto* piece = std::get_if<PieceReply>(&message)) return &piece->bytes;
   return nullptr;
 }
 
@@ -215,16 +219,25 @@ std::optional<Message> decode_message(std::string_view head, Bytes body) {
   return message;
 }
 
-Bytes encode_news(const ScheduleNews& news) {
+WrappedMessage wrap(Message message) {
+  EncodedMessage encoded = encode_message(std::move(message));
+  return {std::move(encoded.head), std::string(encoded.body.text())};
+}
+
+std::optional<Message> unwrap(const WrappedMessage& wrapped) {
+  return decode_message(wrapped.head, wrapped.body.empty() ? Bytes{} : Bytes::copy_of(wrapped.body));
+}
+
+Bytes encode_delta(const ScheduleDelta& delta) {
   Writer writer;
-  writer.write(news);
+  writer.write(delta);
   const auto text = std::make_shared<const std::string>(writer.take());
   return {text, std::as_bytes(std::span(*text))};
 }
 
-ScheduleNews decode_news(const Bytes& bytes) {
+ScheduleDelta decode_delta(const Bytes& bytes) {
   if (bytes.empty()) return {};
-  return Reader(bytes.text()).next<ScheduleNews>().value_or(ScheduleNews{});
+  return Reader(bytes.text()).next<ScheduleDelta>().value_or(ScheduleDelta{});
 }
 
 template <class Stored>
@@ -265,4 +278,4 @@ TICKGRID_STORED(Manifest);
 TICKGRID_STORED(Lineage);
 TICKGRID_STORED(History);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -7,10 +7,10 @@
 
 #include "protocol/messages.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 14;
+inline constexpr u32 kWireVersion = 15;
 /// Raised with every change to what is kept in etcd or in a chunk.
 inline constexpr u32 kStorageVersion = 10;
 /// Since this version, stored structs have only gained members at their ends, and variants alternatives.
@@ -25,8 +25,8 @@ struct Head {
   Term term{};
   CoordinatorId leader{};
   Incarnation incarnation{};
-  /// Counts the term's writes, so that no two heads are alike, and a standby can see that the leader lives.
-  u64 beat = 0;
+  /// Counts the writes of this term. So no two heads are equal, and a standby can see that the leader is alive.
+  u64 writes = 0;
   /// How many processes the leader hears. A standby that hears more takes over.
   u32 heard = 0;
   /// The size of the base and the entries together, by which a standby chooses how to read them.
@@ -47,13 +47,17 @@ struct EncodedMessage {
   Bytes body;
 };
 
+WrappedMessage wrap(Message message);
+std::optional<Message> unwrap(const WrappedMessage& wrapped);
+
 EncodedMessage encode_message(Message message);
 /// Nothing if the bytes are not a message.
 std::optional<Message> decode_message(std::string_view head, Bytes body);
 
-/// The body of a Bulletin. Decoding gives no news if the bytes are empty or damaged, as if the bulletin had been lost.
-Bytes encode_news(const ScheduleNews& news);
-ScheduleNews decode_news(const Bytes& bytes);
+/// The body of a ScheduleUpdate. Bytes that are empty or damaged decode to an empty delta, as if the update had been
+/// lost.
+Bytes encode_delta(const ScheduleDelta& delta);
+ScheduleDelta decode_delta(const Bytes& bytes);
 
 /// For the types that the end of codec.cpp lists. The encoding starts with kStorageVersion.
 template <class Stored>
@@ -63,4 +67,4 @@ std::string encode(const Stored& value);
 template <class Stored>
 Stored decode(std::string_view bytes);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -7,7 +7,7 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kLinkBytes = sizeof(u64);
@@ -97,4 +97,4 @@ std::vector<Input> unpack_inputs(std::string_view text) {
   return inputs;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -8,7 +8,7 @@
 
 #include "protocol/messages.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Who confirms the log, and who wrote it. From this, stores' folders show whether they are enough, and of one log.
 struct Lineage {
@@ -47,4 +47,4 @@ std::string pack_inputs(std::span<const Input> inputs);
 /// Throws a Violation if the text ends within an input.
 std::vector<Input> unpack_inputs(std::string_view text);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -5,8 +5,9 @@
 #include "base/basics.hpp"
 #include "partition/table.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
+enum class WorkerId : u32 {};
 enum class CoordinatorId : u32 {};
 enum class StoreId : u32 {};
 
@@ -49,4 +50,10 @@ using Address = std::string;
 /// Stands for "before tick 0": nothing is published, saved or sealed yet.
 inline constexpr Tick kNoTick = -1;
 
+}  // namespace tickgrid::protocol
+
+// Every layer above uses these names, so they need no qualifier.
+namespace tickgrid {
+using protocol::Address;
+using protocol::kNoTick;
 }  // namespace tickgrid

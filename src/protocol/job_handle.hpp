@@ -1,17 +1,17 @@
 #pragma once
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// A job that part of a state machine has started and still cares about. Destroying the handle cancels the job.
+/// A job that part of a state machine has started and still needs. Destroying the handle cancels the job.
 class JobHandle {
  public:
   explicit JobHandle(Effects& effects) : effects_(effects) {}
   JobHandle(const JobHandle&) = delete;
   ~JobHandle() { cancel(); }
 
-  /// Cancels the job before, if that is still running.
+  /// Cancels the previous job, if that is still running.
   void start(Job job) {
     cancel();
     id_ = effects_.start(std::move(job));
@@ -39,4 +39,4 @@ class JobHandle {
   std::optional<JobId> id_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 
 #include "protocol/schedule.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A published tick.
 struct TickRecord {
@@ -12,20 +12,22 @@ struct TickRecord {
   Generation generation{};
   bool replay = false;
   Tick saved_tick = kNoTick;
-  Tally tally;
+  grid::TickSummary summary;
   u64 cross_worker = 0;
   u64 moved_bytes = 0;
 };
 
-/// Ticks that were published since the entry before, in order, each in the generation that it names.
+/// The ticks on which all replicas have agreed since the previous entry, in order. Each record names its own
+/// generation.
 struct Records {
   std::vector<TickRecord> records;
 };
 
-/// A stretch of the log that has left etcd for the stores. Its chunk holds an encoded Archive.
+/// A part of the log that has been moved from etcd to the stores. Its chunk holds an encoded Archive.
 struct ArchiveRef {
   ChunkRef chunk;
-  /// It holds the first record of each tick, and the start of each epoch, above the archive before and up to these.
+  /// The archive holds the original record of each tick and the start of each epoch, from the end of the previous
+  /// archive up to these.
   Tick last_tick = kNoTick;
   Epoch last_epoch{};
 };
@@ -79,18 +81,20 @@ struct Commanded {
   friend bool operator==(const Commanded&, const Commanded&) = default;
 };
 
-/// A promise was about to be broken. The run stays halted until all its processes are started again.
+/// A check has failed, and going on would break one of the guarantees in docs/promises.md. The run stays halted until
+/// all its processes are started again.
 struct Alarm {
   std::string reason;
 };
 
 /// The horizon may go this far once the entry is witnessed. A new leader cannot know whether etcd has lost the last few
-/// entries, but it knows that they sealed nothing beyond the ceiling.
-struct Ceiling {
+/// entries, but it knows that they sealed nothing beyond the seal limit.
+struct SealLimit {
   Tick tick = kNoTick;
 };
 
-/// Goes with a Restart. Entries that etcd has lost may have let the ticks through here be published.
+/// Accompanies a Restart. The ticks through `through` may have been published under entries that etcd has since lost,
+/// so they count as replays.
 struct Replay {
   Tick through = kNoTick;
 };
@@ -103,8 +107,8 @@ struct Impasse {
 /// What a majority of the stores has witnessed, so that etcd cannot lose it unnoticed. Clients are told only this.
 struct Witnessed {
   Tick saved_tick = kNoTick;
-  u64 inputs = 0;  ///< how many of the schedule's
-  Tick ceiling = kNoTick;
+  u64 inputs = 0;  ///< how many of the schedule's inputs
+  Tick seal_limit = kNoTick;
   /// The order of the saved tick's checkpoint, since a tick can be saved twice.
   LogIndex checkpoint{};
 
@@ -113,9 +117,10 @@ struct Witnessed {
   friend bool operator==(const Witnessed&, const Witnessed&) = default;
 };
 
-/// A build of the program takes charge of the run. No other may compute its ticks until it has taken over in turn.
+/// Records which build of the program computes the run from now on. No other build may compute a tick until it has such
+/// a record of its own.
 struct Build {
-  /// Why it was allowed to.
+  /// Why this build was allowed to take over.
   enum class Basis : u8 {
     first,     ///< it began the run
     verified,  ///< it has computed all the published ticks again, and they were the same
@@ -127,8 +132,8 @@ struct Build {
   Basis basis = Basis::first;
 };
 
-/// Room for the tiles that a live input ignites in this tick, and for their messages. Until they exist, no other input
-/// is accepted for it.
+/// Room for the tiles that a live input activates in this tick, and for their messages. Until the tiles exist, this
+/// memory is not available to other inputs.
 struct Reservation {
   Tick tick = 0;
   u64 bytes = 0;
@@ -167,7 +172,8 @@ enum class SlowCause : u8 {
   leader_unheard,
   reports_lost,
   /// Only in a status. No quarantine follows from it.
-  etcd
+  etcd,
+  lag
 };
 
 /// A machine that is in quarantine.
@@ -193,16 +199,16 @@ struct Repartition {
 };
 
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using BookChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                Commanded, Alarm, Ceiling, Replay, Witnessed, Build, Reservation, RefusedInput,
-                                FailedAttempts, SlowMachines, Repartition, Impasse>;
+using MetadataChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
+                                    Commanded, Alarm, SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput,
+                                    FailedAttempts, SlowMachines, Repartition, Impasse>;
 
 struct Entry {
   LogIndex index{};
   Term term{};
   u64 previous_hash = 0;
   /// Applied first, so that ticks are recorded in their generation before a restart ends it.
-  std::vector<BookChange> books;
+  std::vector<MetadataChange> metadata;
   std::vector<ScheduleChange> schedule;
   Author author{};
   /// Set if the entry was read in an older format. Its hash is that of the bytes that were stored, which encode() would
@@ -217,30 +223,30 @@ struct Tenure {
 };
 
 /// What the leader and the gateways know beyond the schedule.
-struct Books {
+struct RunMetadata {
   std::optional<Manifest> saved;
   std::optional<Manifest> previous;
   std::vector<GivenUp> given_up;
-  /// The tally of the schedule's recorded tick, against which the next tick's ledger must balance.
-  Tally last_tally;
+  /// The summary of the last recorded tick. The next tick must apply exactly the messages that this one sent.
+  grid::TickSummary last_summary;
   /// The highest tick with a record, in any generation. A tick is published first, so clients may have later ones.
   Tick highest_recorded = kNoTick;
   /// The highest tick that an earlier generation may have published.
   Tick replay_through = kNoTick;
-  /// Fingerprints of the tallies of the ticks up to highest_recorded that a rollback may run again.
+  /// Fingerprints of the summaries of the ticks up to highest_recorded that a rollback may run again.
   std::vector<u64> originals;
   std::vector<ArchiveRef> archives;
   std::vector<StoreLocation> stores;
   Intent intent = Intent::run;
   Commanded commanded;
   std::string alarm;
-  Tick ceiling = kNoTick;
+  Tick seal_limit = kNoTick;
   Witnessed witnessed;
   /// Oldest first. They reach back to the first entry, since a store may return from any time.
   std::vector<Tenure> tenures;
-  /// Oldest first. The last is in charge.
+  /// Oldest first. The last one is the current build.
   std::vector<Build> builds;
-  /// Those for ticks after the saved one.
+  /// The reservations for ticks after the saved one.
   std::vector<Reservation> reservations;
   /// The latest, oldest first.
   std::vector<RefusedInput> refused_inputs;
@@ -256,7 +262,7 @@ struct Books {
 struct RunImage {
   LogPosition position;
   ScheduleImage schedule;
-  Books books;
+  RunMetadata metadata;
 };
 
 /// The contents of an archive's chunk. Manifests, which nobody needs again, are left out, and the image has only what
@@ -266,9 +272,9 @@ struct Archive {
   std::vector<Entry> entries;
 };
 
-u64 fingerprint(const Tally& tally);
+u64 fingerprint(const grid::TickSummary& summary);
 
-/// The log, folded.
+/// The state that results from applying the log's entries in order.
 class RunState {
  public:
   RunState() = default;
@@ -280,16 +286,18 @@ class RunState {
 
   LogPosition position() const { return position_; }
   const Schedule& schedule() const { return schedule_; }
-  const Books& books() const { return books_; }
+  const RunMetadata& metadata() const { return metadata_; }
 
-  Tick saved_tick() const { return books_.saved ? books_.saved->tick : kNoTick; }
-  LogIndex saved_order() const { return books_.saved ? books_.saved->order : LogIndex{}; }
+  Tick saved_tick() const { return metadata_.saved ? metadata_.saved->tick : kNoTick; }
+  LogIndex saved_order() const { return metadata_.saved ? metadata_.saved->order : LogIndex{}; }
   /// The last tick that this generation can publish, unless more is sealed.
-  Tick last_reachable_tick() const { return std::min(schedule_.horizon(), books_.impasse.tick) - 1; }
+  Tick last_reachable_tick() const { return std::min(schedule_.horizon(), metadata_.impasse.tick) - 1; }
+  /// The highest tick that any generation has been able to publish. A client may have seen it, even without a record.
+  Tick highest_runnable() const { return std::max(metadata_.replay_through, last_reachable_tick()); }
   /// What will have been witnessed once position() is.
-  Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), books_.ceiling, saved_order()}; }
+  Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), metadata_.seal_limit, saved_order()}; }
   std::span<const Input> witnessed_inputs() const {
-    return std::span(schedule_.inputs()).first(books_.witnessed.inputs);
+    return std::span(schedule_.inputs()).first(metadata_.witnessed.inputs);
   }
   /// Who wrote the entry, which must not be beyond position().
   Author author_of(LogIndex index) const;
@@ -297,7 +305,7 @@ class RunState {
   std::optional<u64> original(Tick tick) const;
 
  private:
-  void apply(const BookChange& change);
+  void apply(const MetadataChange& change);
   void record(const TickRecord& record);
   void save(const Manifest& manifest);
   void restore_previous();
@@ -309,7 +317,7 @@ class RunState {
 
   LogPosition position_;
   Schedule schedule_;
-  Books books_;
+  RunMetadata metadata_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,4 +1,4 @@
-// Everything that processes say to each other.
+// All the messages that processes send to each other.
 //
 // A link delivers in order while it lasts, and tells the sender when it has broken. Nothing more is assumed: any
 // message may be lost, repeated, or arrive a generation late, and each is safe to handle when it does.
@@ -8,9 +8,10 @@
 
 #include "base/bytes.hpp"
 #include "grid/window.hpp"
+#include "protocol/halt_reason.hpp"
 #include "protocol/log.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Each lane to a peer is a link of its own, so that small urgent messages never queue behind large ones.
 enum class Lane : u8 { control, tick, bulk };
@@ -20,11 +21,20 @@ enum class Lane : u8 { control, tick, bulk };
 /// What an end-of-tick marker carries so that its transit can be timed. See LinkMeter.
 struct MarkerStamp {
   Duration sent_at{};  ///< by the sender's clock
-  /// The arrival of the receiver's last marker by the sender's clock, less that marker's `sent_at`.
+  /// The apparent transit time of the last marker in the other direction: its arrival by this sender's clock, less its
+  /// `sent_at`.
   std::optional<Duration> echo;
 };
 
-/// Part of what one worker sends another in one tick: messages, and tiles that change owner.
+/// A small frame that travels inside markers, by way of a forwarder. It holds all that one shard sends another in one
+/// tick. See partition/forwarding.hpp.
+struct Subframe {
+  ShardId from{};
+  ShardId to{};
+  std::string batches;
+};
+
+/// Part of what one shard sends another in one tick: messages, and tiles that change owner.
 struct Frame {
   Generation generation{};
   Epoch epoch{};  ///< of tick+1, by whose table it is addressed
@@ -36,9 +46,37 @@ struct Frame {
   bool ships_tiles = false;
   Bytes batches;
   std::optional<MarkerStamp> stamp;
+  ShardId shard{};  ///< the sender's
+  /// Set only in a marker. A subframe whose `from` is this marker's `shard` is on its first hop, and the receiver must
+  /// forward it. Any other is on its second hop, and is for the receiver itself.
+  std::vector<Subframe> subframes;
+
+  u64 payload_bytes() const {
+    u64 bytes = batches.size();
+    for (const Subframe& subframe : subframes) bytes += subframe.batches.size();
+    return bytes;
+  }
 };
 
-/// A frame that ships tiles has arrived. It serves only to time the link.
+/// A worker sends its markers when it has stepped. If it is a forwarder, those for its group follow in a second hop.
+enum class Hop : u8 { first, second };
+
+/// From a replica to its partner, after the markers of each hop.
+struct TickFinished {
+  Generation generation{};
+  Tick tick = 0;
+  WorkerId sender{};
+  Hop hop = Hop::first;
+};
+
+/// Asks a replica on the other side for its frames of this tick and the next few.
+struct FrameRequest {
+  Generation generation{};
+  Tick tick = 0;
+  WorkerId sender{};
+};
+
+/// Acknowledges a frame that ships tiles. It serves only to measure the link's speed.
 struct Receipt {
   Generation generation{};
   Tick tick = 0;
@@ -51,6 +89,7 @@ struct Delivery {
   WorkerId target{};
   u64 bytes = 0;
   Duration took{};
+  ShardId target_shard{};
 };
 
 /// The transit times of two markers, one each way, added up.
@@ -77,18 +116,20 @@ struct WorkerTick {
   u64 cells = 0;
   u64 memory_bytes = 0;
   Duration busy{};
-  /// When it began and finished, after the tick was due or, in an unpaced run, after it finished the tick before.
+  /// When it began and finished, measured from when the tick was due or, in an unpaced run, from when it finished the
+  /// tick before.
   Duration began{};
   Duration finished{};
   /// What it was still waiting for when it could otherwise have begun.
-  enum class Wait : u8 { nothing, neighbour, seal, inputs } waited_for = Wait::nothing;
+  enum class Wait : u8 { nothing, neighbour, seal, inputs, replica } waited_for = Wait::nothing;
   WorkerId neighbour{};  ///< the one whose marker came last
   std::vector<Delivery> deliveries;
-  /// The parts of `busy` in which its mean thread had tiles to step and was not being run, and in which it stepped
-  /// them.
+  /// Two parts of `busy`, as means over its threads: the time for which a thread had tiles to step but was descheduled,
+  /// and the time for which it was stepping them.
   Duration stolen{};
   Duration work{};
   LinkUse link;
+  ShardId shard{};
 };
 
 /// What a worker holds, for a gateway that has no WorkerTick to tell it.
@@ -107,30 +148,45 @@ struct Coverage {
   friend bool operator==(Coverage, Coverage) = default;
 };
 
-/// One tick, added up over a branch of the tree. It goes to the parent, which for the top level is the leader.
+/// What a shard has computed in one tick. It is the same for both replicas.
+struct ShardResult {
+  grid::TickSummary summary;
+  Coverage coverage;
+  /// The digest of the tiles that the tick began with. It reveals a shipped or loaded tile that was lost or duplicated,
+  /// as the ledger does for messages.
+  u64 inherited_digest = 0;
+  u64 cross_worker = 0;
+  u64 moved_bytes = 0;
+
+  friend bool operator==(const ShardResult&, const ShardResult&) = default;
+};
+
+struct ReplicaReport {
+  ShardResult result;
+  WorkerTick timing;
+};
+
+/// One tick's reports from a branch of the tree. It goes to the parent or, from the top level, to the leader and the
+/// gateways.
 struct Report {
   Generation generation{};
   Tick tick = 0;
   WorkerId sender{};
-  Tally tally;
-  Coverage coverage;
-  /// Of the tiles that the tick began with. It does for shipped and loaded tiles what the ledger does for messages.
-  u64 inherited_digest = 0;
-  u64 cross_worker = 0;
-  u64 moved_bytes = 0;
-  std::vector<WorkerTick> workers;
+  std::vector<ReplicaReport> replicas;
 };
 
 struct ProfileReport {
   Generation generation{};
   Tick tick = 0;
-  Profile profile;
+  partition::Profile profile;
+  WorkerId sender{};
 };
 
 /// It has no effect, but sending it makes the link, or keeps it from being closed as idle.
 struct Ping {};
 
-/// For any worker to pass on. A link between two machines can stall for a second while their other links are well.
+/// Asks a worker to forward a message. The link between two machines can stall for a second while their other links
+/// work.
 struct Relay {
   Address to;
   std::variant<Frame, Report, ProfileReport> message;
@@ -138,47 +194,51 @@ struct Relay {
 
 // ---- Worker and coordinator ----
 
-/// The fixed schedule, told without a common clock: when this was sent, tick 0 had been due for `elapsed`.
+/// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
+/// `elapsed`.
 struct Pace {
-  LogIndex id{};  ///< a schedule with a higher one replaces this
+  LogIndex id{};  ///< a pace with a higher id replaces this one
   Duration elapsed{};
   Duration period{};
-  /// The schedule began with this tick. Earlier ticks are replays, and are all due together with it.
+  /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
   Tick first_tick = 0;
 };
 
-struct ScheduleUpdate {
+struct ScheduleEntry {
   LogPosition position;
   std::vector<ScheduleChange> changes;
   u64 previous_hash = 0;
 };
 
-/// What a worker lacks of the schedule.
-struct ScheduleNews {
+/// The changes to the schedule that a worker has not received yet.
+struct ScheduleDelta {
   /// If present, the schedule at `image_position`, for a worker that is too far behind for updates.
   std::optional<ScheduleImage> image;
   LogPosition image_position;
-  std::vector<ScheduleUpdate> updates;
+  std::vector<ScheduleEntry> entries;
 };
 
 /// From the leader, down the tree or directly.
-struct Bulletin {
+struct ScheduleUpdate {
   Term term{};
   Address leader;
-  /// An encoded ScheduleNews. It may hold every input of the run, so all the copies of a bulletin share it.
-  Bytes news;
+  /// An encoded ScheduleDelta. It may hold every input of the run, so all the copies of a schedule update share it.
+  Bytes delta;
   bool paced = false;
   std::optional<Pace> pace;
-  Tick survey_every = 1;
+  Tick sample_every = 1;
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
   bool pass_down = false;
   /// The machines that are evicted because their links are full. The hand-over needs all that such a link can carry.
   std::vector<std::string> slow_links;
+  /// The gateways to which workers send their reports, so that ticks can be published while there is no leader.
+  /// It is empty in an unpaced run.
+  std::vector<Address> gateways;
 };
 
-/// What a worker is doing or waiting for. If the tick stands still, the leader tells the operator that of the worker
-/// that is furthest behind.
+/// What a worker is doing or waiting for. If the tick stands still, the leader shows the operator the activity of the
+/// worker that is furthest behind.
 struct Activity {
   /// It has sent all its frames and its report for the ticks through this one.
   Tick stepped = kNoTick;
@@ -194,12 +254,21 @@ struct Activity {
   u64 received = 0;
   /// Its children in the tree, if it has stepped a tick and cannot pass the report on without theirs.
   std::vector<WorkerId> awaited_reporters;
+  /// The data is to come from a forwarder, which may itself be waiting for it.
+  bool awaits_forwarder = false;
+  /// It has passed on the frames of others for the ticks through this one.
+  Tick forwarded = stepped;
+
+  /// Whether it has sent what a worker that waits for it needs. Until then the path between them is not to blame.
+  bool has_sent_to(const Activity& waiter) const {
+    return (waiter.awaits_forwarder ? forwarded : stepped) >= waiter.stepped;
+  }
 };
 
 /// To every coordinator, four times a second, and to the leader at once when there is news.
-struct WorkerBeat {
+struct WorkerHeartbeat {
   Member member;
-  /// How much it may be given of tiles, and how much it holds.
+  /// The bytes of tiles that it may be given, and that it holds.
   u64 capacity_bytes = 0;
   u64 tile_bytes = 0;
   /// How much more of its capacity the latest tick's messages took.
@@ -210,7 +279,7 @@ struct WorkerBeat {
   u64 most_input_bytes = 0;
   Term term{};
   LogPosition position;
-  bool missed_bulletin = false;
+  bool missed_update = false;
   Generation generation{};
   enum class Phase : u8 { idle, loading, stepping } phase = Phase::idle;
   /// The last tick of which it has held the whole state of its ranges, messages included.
@@ -237,9 +306,15 @@ struct WorkerBeat {
   /// While loading: whether it needs a fresh LoadOrder, and whether all stores of some chunk deny having it.
   bool needs_load_order = false;
   bool chunk_lost = false;
-  /// It has no room for the tick after `whole_tick`, which would add this load. Nothing of it has been timed, so a
-  /// piece's cost is its bytes of tiles.
+  /// Set if the tick after `whole_tick` does not fit in its memory. This is the load that the tick would add. None of
+  /// it has been timed, so each range's cost is given as its bytes of tiles.
   std::optional<std::vector<RangeLoad>> overflow;
+  /// It has no room to keep more frames for the replicas that are behind, and is waiting for them.
+  bool waits_for_replicas = false;
+  /// Its part of `latest_order` is stored, and it has said so.
+  bool part_stored = false;
+  /// Numbers its heartbeats, since those that go through an aggregator can arrive out of order.
+  u64 sequence = 0;
   /// The first tick that it will then never report. It has reported one that it has stepped, but cannot hold whole.
   Impasse impasse;
   WorkerFigures figures;
@@ -247,28 +322,37 @@ struct WorkerBeat {
   bool is_receiving(Lane lane) const { return std::ranges::count(receiving_lanes, lane) > 0; }
 };
 
+/// Asks a worker for a heartbeat at once. A rollback waits until it knows which workers are alive.
+struct HeartbeatRequest {};
+
 struct LoadOrder {
   Generation generation{};
   std::vector<ChunkRef> chunks;
   std::vector<StoreLocation> stores;
+  /// The stores that the leader has not heard lately, as when a store was lost together with a worker.
+  std::vector<StoreId> silent_stores;
 };
 
-/// Every chunk of this worker's part of a checkpoint counts.
+/// Every chunk of this worker's part of a checkpoint is durable.
 struct PartStored {
   LogIndex order{};
   WorkerId worker{};
   std::vector<CheckpointChunk> chunks;
-  /// Of the tiles and messages in them, to be checked against the published tick.
+  /// The digest of the chunks' tiles and the ledger of their messages. The leader checks both against the published
+  /// tick.
   u64 digest = 0;
-  Ledger pending;
+  grid::Ledger pending;
 };
+
+/// The leader has not received a worker's PartStored, which may have been lost, or have gone to an earlier leader.
+struct PartRequest {};
 
 /// The leader asks a worker to drain, and later tells it, or a store that is leaving, that it may exit.
 struct Leave {
   Incarnation incarnation{};
-  bool now = false;
-  /// A worker that follows a later term does not begin to drain, since that leader may count on it to stay.
+  /// The sender's term. A worker that has heard of a later one ignores this, since the new leader may count on it.
   Term term{};
+  bool now = false;
 };
 
 /// From the leader to an evicted worker, which sends it back. It tests the worker's link without risking a tick.
@@ -298,21 +382,21 @@ struct Shortfall {
 };
 
 /// To every coordinator, four times a second, and to the leader at once when `witnessed` advances on request.
-struct StoreBeat {
+struct StoreHeartbeat {
   StoreLocation location;
   Incarnation incarnation{};
   /// The furthest log position that it has synced to its disk. etcd must never be behind it.
   LogPosition witnessed;
-  /// The Keep that it follows, and how many of those chunks it does not hold yet.
-  LogIndex keep{};
+  /// The ChunkAssignment that it follows, and how many of those chunks it does not hold yet.
+  LogIndex assignment{};
   u64 missing_chunks = 0;
   /// Why it cannot write just now, such as a full disk. Empty if it can.
-  std::string trouble;
+  std::string problem;
   /// For how long its oldest request to the disk has been waiting, to within a heartbeat.
   Duration disk_backlog{};
   /// The chunks that `missing_chunks` counts.
   std::vector<Shortfall> shortfalls;
-  /// The last Keep::inspection that it has begun. What it has not read again since is unchecked.
+  /// The last ChunkAssignment::inspection that it has begun. What it has not read again since is unchecked.
   u64 inspection = 0;
   /// It has been asked to drain, and waits for a Leave.
   bool leaving = false;
@@ -325,11 +409,14 @@ struct StoreBeat {
   /// Its disk is not known to hold the Essentials of `witnessed`, so it can contradict a log but not witness one.
   bool lacks_essentials = false;
   bool keeps_catalogue = false;
+  u64 sequence = 0;  ///< as in a WorkerHeartbeat
 };
 
-/// Asks a store for a beat at once. Any other beat may have been on its way since before the leader was cut off.
+/// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.
 struct RollCall {
   u64 number = 0;
+  /// The leader is waiting, so an aggregator must not hold the answer back.
+  bool urgent = true;
 };
 
 /// What a store keeps of the log, each as the hash of the last piece of a chain (essentials.hpp), or 0 for none.
@@ -344,7 +431,7 @@ struct Essentials {
   friend bool operator==(const Essentials&, const Essentials&) = default;
 };
 
-/// The leader's answer to a StoreBeat. Unless it is urgent, a store syncs it within a beat or so.
+/// From the leader to a store. Unless it is urgent, a store syncs it within a heartbeat or so.
 struct Witness {
   LogPosition position;
   bool urgent = false;
@@ -366,16 +453,16 @@ struct PieceRequest {
   u64 known_bytes = 0;
 };
 
-struct Piece {
+struct PieceReply {
   u64 hash = 0;
   /// If not 0, `bytes` follow those of this piece.
   u64 goes_on_from = 0;
   Bytes bytes;
 };
 
-/// What a store should hold. It states only facts from the log, so a stale one does no harm, and the saved tick that
-/// was last witnessed is always among the live.
-struct Keep {
+/// What a store should hold. It states only facts from the log, so a stale assignment does no harm. The last witnessed
+/// checkpoint is always in `live`.
+struct ChunkAssignment {
   LogIndex version{};
   /// The store fetches from the others any of these that it lacks or finds damaged.
   std::vector<ChunkRef> chunks;
@@ -387,9 +474,11 @@ struct Keep {
   u64 inspection = 0;
   /// A store follows it only after a Witness of this run.
   RunId run{};
+  /// The stores on machines that are in quarantine. The ticks need all of a slow link, so repairs avoid them.
+  std::vector<StoreId> slow_stores;
 };
 
-/// Part of a chunk on its way to a store, or on its way from one in answer to a ChunkRequest.
+/// Some bytes of a chunk on their way to a store, or on their way from one in answer to a ChunkRequest.
 struct ChunkPart {
   ChunkName name;
   u64 size = 0;
@@ -398,7 +487,8 @@ struct ChunkPart {
   Bytes bytes;
 };
 
-/// A store has the chunk's first `received` bytes in memory, or has more to say.
+/// Acknowledges a ChunkPart. The store has the chunk's first `received` bytes in memory, or has synced the chunk, or
+/// has failed to.
 struct ChunkAck {
   enum class State : u8 { receiving, synced, failed };
 
@@ -424,10 +514,59 @@ struct ChunkMissing {
   bool unreadable = false;
 };
 
+// ---- Aggregators ----
+
+/// An encoded Message, which an aggregator passes on unread.
+struct WrappedMessage {
+  std::string head;
+  std::string body;
+};
+
+/// From a worker or a store, in place of a message to a coordinator.
+struct ToAggregator {
+  Address coordinator;  ///< empty for all of them
+  bool urgent = false;
+  WrappedMessage message;
+};
+
+/// From an aggregator to a coordinator.
+struct HeartbeatBatch {
+  struct Item {
+    Address from;
+    /// For how long the aggregator has held it.
+    Duration age{};
+    WrappedMessage message;
+  };
+
+  std::vector<Item> items;
+};
+
+/// From a coordinator to an aggregator. Even an empty reply shows that batches are getting through.
+struct BatchReply {
+  struct Item {
+    Address to;
+    WrappedMessage message;
+  };
+
+  std::vector<Item> items;
+  /// The processes that should use this aggregator from now on.
+  std::vector<Address> invited;
+};
+
+/// From an aggregator to a worker or a store.
+struct FromAggregator {
+  /// The coordinators that have lately answered the aggregator.
+  std::vector<Address> reached;
+  /// The coordinator that sends the invitation or the messages, if there are any.
+  Address origin;
+  bool invites = false;
+  std::vector<WrappedMessage> messages;
+};
+
 // ---- Gateways ----
 
-/// To every coordinator, four times a second, and to the leader at once after a gap in its feed.
-struct GatewayBeat {
+/// To every coordinator, four times a second, and to the leader at once after a gap in its log update.
+struct GatewayHeartbeat {
   Incarnation incarnation{};
   LogPosition position;
   Term term{};
@@ -451,7 +590,7 @@ struct Status {
   };
 
   RunPhase phase = RunPhase::starting;
-  std::string reason;
+  HaltReason reason;
   /// The last tick published in the current generation or, until there is one, the tick that it started from.
   Tick tick = kNoTick;
   /// No later tick can ever have been published, by this leader or another.
@@ -465,7 +604,7 @@ struct Status {
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
   std::vector<Spare> spare;
-  /// The endpoints of the members that the leader has found damaged, and reads around.
+  /// The endpoints of the members that the leader has found damaged, and whose answers it ignores.
   std::vector<Address> damaged_etcd_members;
   /// Those that have long served none of its requests: they are down, cut off, or have no vote.
   std::vector<Address> missing_etcd_members;
@@ -481,26 +620,33 @@ struct Status {
   /// Every store and worker that is up has been asked to drain, so there is nowhere to drain to.
   bool everyone_is_leaving = false;
   LogCredit credit = LogCredit::confirmed;
+  /// How many replicas each shard should have.
+  u32 replicas = 1;
+  /// The leader has raised an alarm, or has seen evidence that etcd lost part of the log, so the gateways must not
+  /// publish by themselves either.
+  bool withholds_ticks = false;
 
   friend bool operator==(const Status&, const Status&) = default;
 };
 
-/// From the leader: after each entry, when the status changes, and in answer to each beat. A leader feeds a gateway
-/// only after it has written to etcd since first hearing of that incarnation, so the first feed is never out of date.
-struct Feed {
+/// From the leader: after each entry, when the status changes, and in answer to each heartbeat. A leader sends the
+/// first update to a gateway's incarnation only after its next write to etcd. That write proves that it still leads, so
+/// the first update is never out of date.
+struct LogUpdate {
   Incarnation gateway{};
   Term term{};
   CoordinatorId leader{};
   /// If present, `entries` follow this, and all that came before it is in archives: those that it and the entries list.
   std::optional<RunImage> image;
   std::vector<Entry> entries;
-  /// Where the log ends. A gateway that cannot reach it with `entries` has missed a feed.
+  /// Where the log ends. A gateway that cannot reach it with `entries` has missed a log update.
   LogPosition position;
   Status status;
   RunId run{};
-  /// The sender still led after it had heard this GatewayBeat::question.
+  /// The sender still led after it had heard this GatewayHeartbeat::question.
   u64 answered = 0;
-  /// Only in answer to a beat that lacks them.
+  std::optional<Pace> pace;
+  /// Only in answer to a heartbeat that lacks them.
   std::vector<WorkerFigures> figures;
 };
 
@@ -510,13 +656,24 @@ struct CannotLead {
   std::vector<Address> damaged_etcd_members;
 };
 
-/// From the leader, the moment that a tick is whole. A later entry repeats the record, but not the timings.
+/// A tick for which every shard has reported. The leader sends it to the gateways, in case their own copies of the
+/// reports are delayed. A later entry repeats the record, but not the timings.
 struct Published {
   Term term{};
   TickRecord record;
   /// How long after it was due; 0 in an unpaced run.
   Duration lateness{};
+  /// The timings from each shard's first report.
   std::vector<WorkerTick> workers;
+  /// The timings from the second replicas' reports that have arrived since the previous tick was published. Most belong
+  /// to that previous tick.
+  std::vector<WorkerTick> partners;
+
+  std::vector<WorkerTick> all_reports() const {
+    std::vector<WorkerTick> all = workers;
+    all.insert(all.end(), partners.begin(), partners.end());
+    return all;
+  }
 };
 
 struct Command {
@@ -552,7 +709,7 @@ struct Command {
     /// It is a TrustLog too, for which those machines need not be heard.
     bool trusts_log = false;
   };
-  /// An Alarm says that the gateway saw a tick published twice with different tallies.
+  /// An Alarm comes from the gateway itself, when one of its own checks has failed.
   using Action =
       std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog, Suspend, Forget>;
 
@@ -560,6 +717,8 @@ struct Command {
   Action action;
   /// How far the gateway had the log when it sent this.
   LogIndex log_end{};
+  /// The last tick that the gateway had published then. Its reports may not have reached the leader yet.
+  Tick published = kNoTick;
 };
 
 inline constexpr std::size_t kMaxInputBytes = 64 * KiB;
@@ -587,14 +746,14 @@ struct CommandReply {
   std::string detail;
 };
 
-/// Asks an owner *in tick+1* for its cells as they are after `tick`. It answers when it holds that state whole, which
-/// is from the arrival of the tick's last marker until it begins the next tick. It holds a query that comes early.
+/// Asks an owner *in tick+1* for its cells as they are after `tick`. The owner can answer from the arrival of the
+/// tick's last marker until it begins the next tick. It keeps a query that comes early.
 struct Query {
   u64 request = 0;
   Generation generation{};
   Tick tick = 0;
-  Window window;
-  u64 most_cells = kMaxWindowCells;  ///< an owner that has more copies none, and answers `too_large`
+  grid::Window window;
+  u64 most_cells = grid::kMaxWindowCells;  ///< an owner that has more copies none, and answers `too_large`
   /// Among the small or the large windows of one tick, an owner answers the highest first.
   Duration priority{};
 };
@@ -603,7 +762,7 @@ struct QueryPart {
   enum class Outcome : u8 { rows, late, too_large, no_room };
 
   u64 request = 0;
-  WorkerId worker{};
+  ShardId shard{};
   Outcome outcome = Outcome::rows;
   /// With `rows`: the epoch of tick+1. With `late`: the earliest tick that it could still answer for.
   Epoch epoch{};
@@ -637,9 +796,11 @@ struct Ending {
   Leavers leavers = Leavers::none;
 };
 
-using Message = std::variant<Frame, Receipt, Report, Bulletin, WorkerBeat, LoadOrder, ProfileReport, PartStored, Leave,
-                             StoreBeat, Witness, Keep, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing, GatewayBeat,
-                             Feed, Published, Command, CommandReply, Query, QueryPart, Ping, Relay, Probe, PageRequest,
-                             PageReply, CannotLead, AskEnding, Ending, RollCall, PieceRequest, Piece>;
+using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport,
+                             PartStored, Leave, StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck,
+                             ChunkRequest, ChunkMissing, GatewayHeartbeat, LogUpdate, Published, Command, CommandReply,
+                             Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead, AskEnding,
+                             Ending, RollCall, TickFinished, FrameRequest, ToAggregator, HeartbeatBatch, BatchReply,
+                             FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply>;
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -5,10 +5,11 @@
 #include <memory>
 
 #include "grid/scenario.hpp"
-#include "protocol/machine.hpp"
+#include "partition/forwarding.hpp"
 #include "protocol/memory/budget.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 struct WorkerOptions {
   /// Its jobs must run on `self.threads` threads.
@@ -16,8 +17,11 @@ struct WorkerOptions {
   std::vector<Address> coordinators;
   /// The process's resident size stays below this.
   u64 memory_bytes = 0;
+  /// The memory that each of its connections takes.
+  u64 connection_bytes = 0;
   /// How many processes share this machine's budget for bulk bytes.
   u32 bulk_sharers = 1;
+  partition::ForwardingOptions forwarding;
   /// Measurements, on which no answer depends: the clock that times tiles, which jobs read too; the time for which the
   /// calling thread has not been running, by the kernel's count; and the process's resident size.
   Stopwatch stopwatch;
@@ -27,7 +31,7 @@ struct WorkerOptions {
   std::function<void(u64 bytes)> expect_memory;
 };
 
-std::unique_ptr<Machine> make_worker(const Scenario& scenario, WorkerOptions options);
+std::unique_ptr<StateMachine> make_worker(const Scenario& scenario, WorkerOptions options);
 
 enum class CutoverMode : u8 { pause, slices };
 
@@ -41,9 +45,10 @@ struct CoordinatorOptions {
   std::string build;
   /// The endpoints of etcd's members, in the order in which the host has them.
   std::vector<Address> etcd_members = {"etcd"};
-  /// A start from cold waits for this many workers if the grid could use them, but not for long once they stop
-  /// arriving.
+  /// A cold start waits for this many workers if the grid could use them, but not for long once they stop arriving.
   u32 expected_workers = 1;
+  /// How many workers step each shard: 1 or 2.
+  u32 replicas = 1;
   Tick ticks = 0;
   Duration period = 100ms;  ///< 0: as fast as possible
   CutoverMode cutover = CutoverMode::slices;
@@ -56,13 +61,17 @@ struct CoordinatorOptions {
   u32 always_used_workers = 8;
   /// The log's old entries move from etcd to the stores once there are this many.
   u32 archive_every = 1024;
+  /// With more workers and stores than this, they send their heartbeats through aggregators, with `aggregator_group`
+  /// processes for each aggregator.
+  u32 most_direct_senders = 128;
+  u32 aggregator_group = 32;
   /// If not empty, the run is known to have begun, and this tells the operator why an empty etcd gets no new log.
   std::string refusal_to_begin;
 };
 
-/// One each for vetting inputs, finding ignitions and planning, so that none of these waits for another.
+/// One each for vetting inputs, finding activations and planning, so that none of these waits for another.
 inline constexpr u32 kCoordinatorThreads = 3;
 
-std::unique_ptr<Machine> make_coordinator(const Scenario& scenario, CoordinatorOptions options);
+std::unique_ptr<StateMachine> make_coordinator(const Scenario& scenario, CoordinatorOptions options);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

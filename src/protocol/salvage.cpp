@@ -8,7 +8,7 @@
 #include "protocol/witness_quorum.hpp"
 #include "tickgrid/settings.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// Empty if its inputs and its lineage can be read.
@@ -34,7 +34,7 @@ void require_one_run(std::span<const Testimony> testimonies) {
 
 /// An author writes each index once, and only on top of the one log that it has read.
 void require_one_log(const Testimony& later, const Lineage& lineage, std::span<const Testimony> earlier) {
-  const RunState log({.books = {.tenures = lineage.tenures}});
+  const RunState log({.metadata = {.tenures = lineage.tenures}});
   std::vector<std::string> forked;
   for (const Testimony& other : earlier) {
     if (log.author_of(other.position.index) != other.provenance.author) forked.push_back(other.folder);
@@ -83,4 +83,4 @@ Salvage salvage_inputs(std::vector<Testimony> testimonies, const Pieces& pieces)
   return salvage;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 
 #include "protocol/essentials.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A folder's sound file `witness`.
 struct Testimony {
@@ -27,4 +27,4 @@ std::string describe_missing_piece(const Testimony& testimony, u64 hash);
 /// Throws a UserError if the folders are not all of one log, or if none has its inputs whole.
 Salvage salvage_inputs(std::vector<Testimony> testimonies, const Pieces& pieces);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -7,40 +7,36 @@
 #include <variant>
 
 #include "protocol/chunks.hpp"
+#include "protocol/roster.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-struct Member {
-  WorkerId id{};
-  Incarnation incarnation{};
-  Address address;
-  std::string machine;
-  u32 threads = 1;  ///< how many threads step its tiles
-};
-
-/// The workers that step an epoch's ticks, by ascending id. Some may own nothing.
-using Roster = std::vector<Member>;
-
-const Member* find_member(const Roster& roster, WorkerId id);
-
-/// Starts a generation, from the tick after the saved one. Every epoch and order of the generation before is void.
+/// Starts a generation, from the tick after the saved one. Every epoch and checkpoint order of the previous generation
+/// is void.
 struct Restart {
   Generation generation{};
   Epoch epoch{};
   Tick first_tick = 0;
-  Table table;
+  partition::Table table;
   Roster roster;
 };
 
-/// The next epoch, as a change to the one before. Its first tick is beyond the horizon.
+/// The next epoch, as a change to the one before. Its first tick must not be sealed yet; the same entry seals it.
 struct Cutover {
   Epoch epoch{};
   Tick first_tick = 0;
-  std::vector<Move> moves;
+  std::vector<partition::Move> moves;
   std::vector<Member> joining;
-  std::vector<WorkerId> leaving;
-  /// The horizon stays at `first_tick` until every worker holds its new tiles and their messages.
+  std::vector<ShardId> leaving;
+  /// Set only with `--cutover pause`. The horizon then stays at `first_tick` until every worker holds its new tiles and
+  /// their messages.
   bool pauses = false;
+};
+
+/// A replica is no longer waited for, and becomes a spare. This applies to ticks that are sealed already, which is safe
+/// because its partner computes the same. It is never a shard's last replica.
+struct Drop {
+  WorkerId worker{};
 };
 
 /// A live input. It keeps its tick for ever.
@@ -50,13 +46,16 @@ struct Input {
   std::string json;
 };
 
-/// Asks the owners in tick+1 to store the state after `tick`. It replaces any order before it.
+/// Asks one replica of each shard to store the state after `tick`. Tiles that move have been shipped by then, so the
+/// shards and their ranges are those of tick+1. It replaces any order before it.
 struct CheckpointOrder {
   LogIndex id{};
   Tick tick = 0;
   std::vector<Copyset> copysets;
-  /// Its chunks leave evenly over this time. Sent all at once, they would crowd the ticks for no gain.
+  /// The uploads are spread evenly over this time, so that they do not compete with the ticks' messages.
   Duration spread{};
+  /// Ascending. The replicas of a shard cut their chunks differently, so its whole part comes from one of them.
+  std::vector<WorkerId> writers;
 
   /// One on the worker's machine if there is any: a copy then costs no network, and a reload is likely to find it
   /// there.
@@ -66,24 +65,30 @@ struct CheckpointOrder {
 /// Nothing about the ticks through `horizon` will change in this generation. Tick t may run once t+1 is sealed.
 struct Seal {
   Tick horizon = kNoTick;
-  /// This generation's ticks through here are published and in the log, so nobody needs their frames or reports.
+  /// The results of this generation's ticks through here are in the log. Every replica has reported them, and they
+  /// agree, so nobody needs their reports, or the frames that led to them. Later ticks may be published already.
   Tick recorded = kNoTick;
 };
 
-/// The workers that may be called into the roster, so that links to them can be made beforehand. No tick depends on it.
+/// The workers that may join the roster later, so that links to them can be dialled beforehand. No tick depends on it.
 struct Spares {
   Roster workers;
 };
 
-using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal, Spares>;
+using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal, Spares, Drop>;
 
-/// One epoch in full.
+/// One epoch's table and roster.
 struct Layout {
   Epoch epoch{};
   Tick first_tick = 0;
-  Table table;
+  partition::Table table;
   std::shared_ptr<const Roster> roster;
+  /// The same members, by their shards.
+  std::shared_ptr<const ReplicaSets> shards;
 
+  void set_roster(Roster members);
+  /// Throws a Violation if the roster has no such shard.
+  const ReplicaSet& replicas_of(ShardId shard) const;
   Layout after(const Cutover& cutover) const;
 };
 
@@ -123,14 +128,20 @@ class Schedule {
 
   /// The epochs from that of the recorded tick on. References last until the next apply().
   const std::deque<Layout>& layouts() const { return layouts_; }
+  /// Whether the newest epoch takes ranges from this shard because it is leaving.
+  bool is_draining(ShardId shard) const;
   const Layout& newest() const { return layouts_.back(); }
   const Layout& layout_at(Tick tick) const;
-  /// Those of the layouts, oldest first. Most epochs share theirs with the one before, and it is listed once.
+  /// The rosters of the layouts, oldest first. Most epochs share a roster with the previous one, and such a roster is
+  /// listed once.
   std::vector<const Roster*> rosters() const;
+  /// The replicas of the shard that this worker steps in any of the layouts, or null.
+  const ReplicaSet* replicas_with(WorkerId worker) const;
   /// Whether the horizon is held at the first tick of a cutover that pauses.
   bool awaits_commit() const;
 
  private:
+  void drop(WorkerId worker);
   void count_bytes(const Input& input);
 
   Generation generation_{};
@@ -145,4 +156,4 @@ class Schedule {
   Spares spares_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

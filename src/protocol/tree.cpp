@@ -2,35 +2,41 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-/// The members below a node are cut into branches of this size, each headed by its first.
-std::size_t branch_size(std::span<const Member> below) { return (below.size() + kTreeFanOut - 1) / kTreeFanOut; }
+/// The shards below a node are cut into branches of this size, each headed by its first.
+std::size_t branch_size(std::span<const ReplicaSet> below) { return (below.size() + kTreeFanOut - 1) / kTreeFanOut; }
 
-std::vector<const Member*> heads_of(std::span<const Member> below) {
-  std::vector<const Member*> heads;
+std::vector<const ReplicaSet*> heads_of(std::span<const ReplicaSet> below) {
+  std::vector<const ReplicaSet*> heads;
   for (std::size_t at = 0; at < below.size(); at += branch_size(below)) heads.push_back(&below[at]);
   return heads;
 }
 
 }  // namespace
 
-std::vector<const Member*> top_of_tree(const Roster& roster) { return heads_of(roster); }
+std::vector<const ReplicaSet*> top_of_tree(const ReplicaSets& shards) { return heads_of(shards); }
 
-TreePlace place_in_tree(const Roster& roster, const Member& member) {
-  const std::vector<const Member*> heads = heads_of(roster);
-  const std::size_t branch = (&member - roster.data()) / branch_size(roster);
-  const Member* opposite = heads.size() > 1 ? heads[(branch + heads.size() / 2) % heads.size()] : nullptr;
-  const Member* parent = nullptr;
-  for (std::span<const Member> below = roster;;) {
+TreePlace place_in_tree(const ReplicaSets& shards, ShardId shard) {
+  const ReplicaSet* self = find_shard(shards, shard);
+  ensure(self != nullptr, "a shard has no place in the tree");
+  const std::vector<const ReplicaSet*> heads = heads_of(shards);
+  const std::size_t branch = (self - shards.data()) / branch_size(shards);
+  const ReplicaSet* opposite = heads.size() > 1 ? heads[(branch + heads.size() / 2) % heads.size()] : nullptr;
+  const ReplicaSet* parent = nullptr;
+  for (std::span<const ReplicaSet> below = shards;;) {
     const std::size_t size = branch_size(below);
-    const std::size_t start = (&member - below.data()) / size * size;
-    const Member* head = &below[start];
+    const std::size_t start = (self - below.data()) / size * size;
+    const ReplicaSet* head = &below[start];
     below = below.subspan(start + 1, std::min(size, below.size() - start) - 1);
-    if (head == &member) return {parent, heads_of(below), opposite};
+    if (head == self) return {parent, heads_of(below), opposite};
     parent = head;
   }
+}
+
+bool are_linked(const ReplicaSet& a, const Member& of_a, const ReplicaSet& b, const Member& of_b) {
+  return of_a.side == of_b.side || !a.is_pair() || !b.is_pair();
 }
 
 Coverage coverage_of(std::span<const Range> ranges) {
@@ -43,18 +49,4 @@ Coverage coverage_of(std::span<const Range> ranges) {
   return coverage;
 }
 
-void ReportSum::add(Report report) {
-  if (has(report.sender)) return;
-  senders_.push_back(report.sender);
-  sum_.generation = report.generation;
-  sum_.tick = report.tick;
-  sum_.tally += report.tally;
-  sum_.coverage.keys += report.coverage.keys;
-  sum_.coverage.hash += report.coverage.hash;
-  sum_.inherited_digest += report.inherited_digest;
-  sum_.cross_worker += report.cross_worker;
-  sum_.moved_bytes += report.moved_bytes;
-  std::ranges::move(report.workers, std::back_inserter(sum_.workers));
-}
-
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

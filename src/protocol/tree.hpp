@@ -1,41 +1,32 @@
-// The tree up which reports are added, and down which bulletins are passed. The leader is its root. It follows from a
-// roster alone, so nobody builds or repairs it; workers with close ids, which share machines, share branches.
+// The tree of shards up which reports are bundled, and down which schedule updates are passed. The leader is its root.
+// It follows from a roster alone, so nobody builds or repairs it. Each side has a copy of it, so that no single replica
+// holds a branch up.
 #pragma once
 
 #include "protocol/messages.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-inline constexpr std::size_t kTreeFanOut = 48;
+/// The leader exchanges two messages a tick with each replica of this many shards.
+inline constexpr std::size_t kTreeFanOut = 24;
 
 struct TreePlace {
-  const Member* parent = nullptr;  ///< null: the leader
-  std::vector<const Member*> children;
-  /// The head of a top branch far from its own, and so on another machine: for a head, a second way down.
-  const Member* opposite = nullptr;
+  const ReplicaSet* parent = nullptr;  ///< null: the leader
+  std::vector<const ReplicaSet*> children;
+  /// Set for the head of a top branch: the head of a distant top branch, which is on another machine. Schedule updates
+  /// are passed to it too, so that each branch gets them by two routes.
+  const ReplicaSet* opposite = nullptr;
 };
 
 /// The leader's children.
-std::vector<const Member*> top_of_tree(const Roster& roster);
-/// `member` is an element of the roster.
-TreePlace place_in_tree(const Roster& roster, const Member& member);
+std::vector<const ReplicaSet*> top_of_tree(const ReplicaSets& shards);
+/// `shard` is one of the shards.
+TreePlace place_in_tree(const ReplicaSets& shards, ShardId shard);
+
+/// Whether two replicas, of a parent and of its child, are linked in the tree. They are if they are on the same side,
+/// or if either has no partner.
+bool are_linked(const ReplicaSet& a, const Member& of_a, const ReplicaSet& b, const Member& of_b);
 
 Coverage coverage_of(std::span<const Range> ranges);
 
-/// One tick's reports from the branches below some node.
-class ReportSum {
- public:
-  /// A second report from the same sender is ignored.
-  void add(Report report);
-  bool has(WorkerId sender) const { return std::ranges::count(senders_, sender) > 0; }
-  bool has_all(std::span<const Member* const> senders) const {
-    return std::ranges::all_of(senders, [&](const Member* member) { return has(member->id); });
-  }
-  const Report& sum() const { return sum_; }
-
- private:
-  std::vector<WorkerId> senders_;
-  Report sum_;
-};
-
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -9,11 +9,11 @@
 #include "base/pages.hpp"
 #include "runtime/threads.hpp"
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 namespace {
 
 constexpr auto kLookEvery = std::chrono::milliseconds(1);
-/// About what a worker may take between two looks, besides what each of its threads may.
+/// About how much a worker may allocate between two checks, in addition to what each of its threads may.
 constexpr u64 kLeastMarginBytes = 14 * MiB;
 constexpr u64 kMarginBytesPerThread = 4 * MiB;
 constexpr u64 kStepBytes = 3 * MiB;
@@ -70,4 +70,4 @@ void SpareMemory::keep_warming() {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

@@ -8,7 +8,7 @@
 
 #include "base/basics.hpp"
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 
 /// Looks after a worker's unused memory. Freed memory is kept for reuse in two pools, the heap and the spare pages, and
 /// neither can serve the other, so together they could take the process past its limit. And a virtual machine can take
@@ -22,7 +22,8 @@ class SpareMemory {
   /// Returns both pools to the system if the limit is near. Any thread may call it as often as it likes: it looks
   /// once a millisecond.
   void shed();
-  /// Has spare pages touched until they and those in use come to this much, unless the limit is near.
+  /// Prefaults spare pages in the background until they and the pages in use add up to this much, unless the limit is
+  /// near.
   void expect(u64 total_bytes);
 
  private:
@@ -43,4 +44,4 @@ class SpareMemory {
   std::thread warming_thread_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

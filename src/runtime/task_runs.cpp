@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 
 void TaskRuns::reset(std::size_t tasks, bool backwards) {
   ensure(tasks <= UINT32_MAX, "a stage has too many tasks");
@@ -47,4 +47,4 @@ bool TaskRuns::empty() const {
   return std::ranges::all_of(runs_, [](const SharedRun& shared) { return shared.run.load().size() == 0; });
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

@@ -6,7 +6,7 @@
 
 #include "base/basics.hpp"
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 
 /// The tasks of one stage that no thread has taken yet, as a run of consecutive numbers for each thread. A thread works
 /// from one end of its own run. When that is empty, it steals the far half of the longest run, so that both threads go
@@ -44,4 +44,4 @@ class TaskRuns {
   bool backwards_ = false;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

@@ -7,7 +7,7 @@
 
 #include "runtime/threads.hpp"
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 namespace {
 
 constexpr int kTriesBeforeBlocking = 200;
@@ -89,7 +89,7 @@ void ThreadPool::cancel(JobId id) {
   const auto found = std::ranges::find(jobs_, id, &Running::id);
   if (found == jobs_.end()) return;
   found->stopped = true;
-  // It may hold much memory, so it does not wait its turn to end.
+  // A cancelled job may hold much memory, so it is ended at once, ahead of earlier jobs.
   jobs_.splice(jobs_.begin(), jobs_, found);
 }
 
@@ -195,4 +195,4 @@ JobRunner blocking_pool(u32 threads) {
   return {threads, [pool = std::make_shared<BlockingPool>(threads)](const Job& job) { return pool->run(job); }};
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

@@ -10,7 +10,7 @@
 #include "base/job.hpp"
 #include "runtime/task_runs.hpp"
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 
 /// Runs jobs on a fixed number of threads, with work stealing. There is no barrier: a stage ends when its tasks have
 /// ended, so a thread that is descheduled while it has no task holds up nothing.
@@ -77,4 +77,4 @@ class ThreadPool {
 /// Runs one job at a time on a pool of its own, for programs that have nothing else to do meanwhile.
 JobRunner blocking_pool(u32 threads);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <ctime>
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 
 std::thread start_background_thread(std::function<void()> work) {
   sigset_t all;
@@ -30,4 +30,4 @@ void lower_thread_priority(int niceness) {
   ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::gettid()) + niceness);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

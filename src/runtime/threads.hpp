@@ -5,7 +5,7 @@
 
 #include "base/basics.hpp"
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 
 /// Starts a thread to which no signal is ever delivered.
 std::thread start_background_thread(std::function<void()> work);
@@ -17,4 +17,4 @@ Duration time_not_running();
 /// Lowers the priority of the calling thread alone, by so many steps of `nice`.
 void lower_thread_priority(int niceness);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

@@ -15,12 +15,12 @@ TINY = SCENARIOS / "tiny.toml"
 VALLEYS_8M = SCENARIOS / "valleys-8m.toml"
 CUTOVERS = ["pause", "slices"]
 # Only a hang takes this long, even on two busy cores.
-PATIENCE_S = 240
+TIMEOUT_S = 240
 
 
 def tickgrid(*words, **how):
     command = [TICKGRID, *map(str, words)]
-    return subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=PATIENCE_S, **how)
+    return subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=TIMEOUT_S, **how)
 
 
 def golden_records(scenario):
@@ -37,7 +37,7 @@ def flags(**options):
 
 def eventually(what, probe):
     """The first true value that `probe` returns."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while time.monotonic() < deadline:
         if value := probe():
             return value
@@ -61,7 +61,7 @@ class Cluster(LocalCluster):
         marks = {name: f"{os.environ.get(name, '')} log_path={folder}/sanitizer" for name in sanitizers}
         marks["TICKGRID_TEST"] = str(folder)
         super().__init__(scenario, workers, folder, flags(json=True, **options), program, marks | (environment or {}))
-        self.gateway.patience_s = PATIENCE_S
+        self.gateway.timeout_s = TIMEOUT_S
 
     def records(self):
         """What `up` has printed so far, replays included."""
@@ -101,7 +101,7 @@ class Cluster(LocalCluster):
         printed = None
         while printed != (printed := (self.folder / "stdout").stat().st_size):
             with suppress(subprocess.TimeoutExpired):
-                assert self.up.wait(PATIENCE_S) == 0, self.complaints()
+                assert self.up.wait(TIMEOUT_S) == 0, self.complaints()
                 assert not self.survivors(), "up left processes behind"
                 return self.records()
         raise TimeoutError("the run has stalled")

@@ -13,7 +13,7 @@ class OwnersClient(Gateway):
     """Has the run's own credentials. `member` is an entry of processes.json."""
 
     def __init__(self, member, credentials=None):
-        super().__init__(f"https://{member['address']}", patience_s=1)
+        super().__init__(f"https://{member['address']}", timeout_s=1)
         self.own = Path(member["data_dir"]).parent / "credentials"
         self.presented = credentials or self.own
 
@@ -36,7 +36,7 @@ class SocketClient(OwnersClient):
         file = os.open(self.socket_file, os.O_PATH)
         with socket.socket(socket.AF_UNIX) as link:
             try:
-                link.settimeout(self.patience_s)
+                link.settimeout(self.timeout_s)
                 link.connect(f"/proc/self/fd/{file}")
             finally:
                 os.close(file)

@@ -5,7 +5,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, eventually, flags, processes_in, tickgrid
+from cluster import TIMEOUT_S, Cluster, eventually, flags, processes_in, tickgrid
 from harness.gateway import Gateway
 from harness.local import TICKGRID
 
@@ -36,7 +36,7 @@ class Machines:
         self.folder, self.cluster, self.nodes = folder, folder / "cluster", {}
         self.count = count
         names = ",".join(map(machine_name, range(count)))
-        options = {"machines": names, "base_port": BASE_PORT, "workers_per_machine": 1} | options
+        options = {"machines": names, "base_port": BASE_PORT, "workers_per_machine": 1, "replicas": 1} | options
         # One gateway, unless a test names others, or asks with None for those that `init` chooses.
         if options.setdefault("gateways", machine_name(0)) is None:
             del options["gateways"]
@@ -45,10 +45,10 @@ class Machines:
         self.address = f"{machine_name(0)}:{BASE_PORT}"
         self.credentials = self.cluster / "credentials"
         if options.get("insecure"):
-            self.gateway = Gateway(f"http://{self.address}", patience_s=PATIENCE_S)
+            self.gateway = Gateway(f"http://{self.address}", timeout_s=TIMEOUT_S)
         else:
             authority = str(self.credentials / "authority.pem")
-            self.gateway = Gateway(f"https://{self.address}", authority, self.token("operator"), PATIENCE_S)
+            self.gateway = Gateway(f"https://{self.address}", authority, self.token("operator"), TIMEOUT_S)
 
     def token(self, kind):
         return (self.credentials / f"{kind}.token").read_text().strip()
@@ -81,7 +81,7 @@ class Machines:
 
     def await_exit(self, *numbers):
         for number in numbers or list(self.nodes):
-            assert self.nodes[number].wait(PATIENCE_S) == 0, self.said(number)
+            assert self.nodes[number].wait(TIMEOUT_S) == 0, self.said(number)
             del self.nodes[number]
 
     def forget_disks(self, *numbers):

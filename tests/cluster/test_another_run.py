@@ -5,7 +5,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import tickgrid as client
-from cluster import PATIENCE_S, tickgrid
+from cluster import TIMEOUT_S, tickgrid
 from fires import CALM, write_scenario
 
 
@@ -70,9 +70,9 @@ def test_an_order_that_is_repeated_does_not_reach_another_run(address):
 
 
 def test_python_neither_reads_nor_changes_another_run(address):
-    run = client.Run(address.url, patience_s=PATIENCE_S)
+    run = client.Run(address.url, patience_s=TIMEOUT_S)
     with pytest.raises(client.Refused, match="another run"):
         run.window()
     with pytest.raises(client.Refused, match="another run"):
         run.ignite(20, 20)
-    assert address.second.gateway.insist("GET", "/v1/inputs").body == b""
+    assert address.second.gateway.request_with_retries("GET", "/v1/inputs").body == b""

@@ -10,7 +10,7 @@ import tomllib
 
 import numpy as np
 import pytest
-from cluster import PATIENCE_S, tickgrid
+from cluster import TIMEOUT_S, tickgrid
 from fires import CALM, Landscape, exported, write_scenario
 from harness import golden
 from harness.local import ROOT
@@ -53,10 +53,10 @@ def is_refused_with_a_bad_sector(land, failures, padding_bytes=0, driver="ENVI")
     middle = raster.stat().st_size // 2
     os.truncate(raster, raster.stat().st_size + padding_bytes)
     command = ["sh", "-c", '"$@" 3>/dev/null', "sh", sys.executable, IMPORTER, f"fuel={raster}"]
-    subprocess.run(command, check=True, timeout=PATIENCE_S)
+    subprocess.run(command, check=True, timeout=TIMEOUT_S)
     source = "#define _GNU_SOURCE" + BAD_SECTOR % (failures, raster.stat().st_ino, middle, middle)
     fault = {"LD_PRELOAD": str(compile_library(land.folder / "bad-sector.so", source))}
-    return subprocess.run(command, env=os.environ | fault, timeout=PATIENCE_S).returncode == 2
+    return subprocess.run(command, env=os.environ | fault, timeout=TIMEOUT_S).returncode == 2
 
 
 @pytest.fixture
@@ -73,7 +73,7 @@ def imported_ground(land, layers, **environment):
     output = land.folder / "records"
     words = [sys.executable, IMPORTER, *map("=".join, layers.items())]
     command = ["sh", "-c", f'"$@" 3>{output}', "sh", *words]
-    subprocess.run(command, cwd=land.folder, env=os.environ | environment, check=True, timeout=PATIENCE_S)
+    subprocess.run(command, cwd=land.folder, env=os.environ | environment, check=True, timeout=TIMEOUT_S)
     records = []
     with output.open("rb") as file:
         while length := file.read(4):
@@ -196,7 +196,7 @@ def test_elevations_that_are_too_flat_everywhere_do_not_make_degrees_percent(lan
 def test_elevations_in_feet_do_not_make_percent_degrees(land):
     """A slope of 60% is one of 63 degrees if its heights are taken for metres."""
     percent = land.write("percent.tif", np.full_like(land.values["fuel"], 60))
-    feet = land.write("feet.tif", hillside_m(30) * 0.6 / np.tan(np.radians(20)) / 0.3048)
+    feet = land.write("tall.tif", hillside_m(30) * 0.6 / np.tan(np.radians(20)) / 0.3048 - 800)
     layers = {"fuel": land.layers()["fuel"], "elevation": feet, "slope": percent}
     assert "could be in either unit" in refusal(land.scenario(layers))
 
@@ -350,7 +350,7 @@ def test_a_vrt_is_not_read_from_the_overviews_of_its_sources(land, steps, is_ref
     gdal.Open(str(land.folder / source)).BuildOverviews("AVERAGE", [2, 3])
     for number, step in enumerate(steps):
         words = step.format(source=source, out=f"{number}.vrt").split()
-        subprocess.run(words, cwd=land.folder, check=True, timeout=PATIENCE_S)
+        subprocess.run(words, cwd=land.folder, check=True, timeout=TIMEOUT_S)
         source = f"{number}.vrt"
     layers = {key: land.layers()[key] for key in ("fuel", "slope")} | {"slope_unit": "degrees", "aspect": source}
     if is_refused:
@@ -424,7 +424,7 @@ def test_an_erdas_raster_may_keep_only_its_overviews_in_a_file_of_pixels(land):
     fuel = land.layers()["fuel"]
     gdal.Translate(str(land.folder / "sound.img"), str(land.folder / fuel), format="HFA")
     command = ["gdaladdo", "--config", "USE_SPILL", "YES", "sound.img", "2"]
-    subprocess.run(command, cwd=land.folder, check=True, timeout=PATIENCE_S)
+    subprocess.run(command, cwd=land.folder, check=True, timeout=TIMEOUT_S)
     assert (land.folder / "sound.ige").exists()
     assert (imported_ground(land, {"fuel": "sound.img"}) == imported_ground(land, {"fuel": fuel})).all()
 

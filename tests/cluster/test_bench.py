@@ -4,13 +4,13 @@ import json
 import subprocess
 import sys
 
-from cluster import PATIENCE_S, ROOT, TINY
+from cluster import TIMEOUT_S, ROOT, TINY
 from harness.golden import golden_file
 
 
 def measure(folder, *options):
     out = folder / "figures.json"
-    command = [sys.executable, ROOT / "bench/measure.py", TINY, "--out", out, "--patience", PATIENCE_S, *options]
+    command = [sys.executable, ROOT / "bench/measure.py", TINY, "--out", out, "--timeout", TIMEOUT_S, *options]
     status = subprocess.run([str(word) for word in command]).returncode
     return status, json.loads(out.read_text())["figures"]
 
@@ -23,6 +23,14 @@ def test_a_run_with_load_inputs_and_a_fault(tmp_path):
     assert figures["rollbacks"] >= 1
     assert figures["queries"]["answered_per_s"] > 0
     assert figures["usage"].keys() == {"worker", "coordinator", "store", "gateway", "etcd"}
+
+
+def test_faults_by_rule_while_two_gateways_are_followed(tmp_path):
+    faults = ["freeze:etcd_leader@40+0.5", "freeze:gateway@60", "kill:leader@100"]
+    options = ["--gateways", 2, "--forecasters", *(f"--fault={fault}" for fault in faults)]
+    status, figures = measure(tmp_path, "--workers", 2, "--tick-ms", 40, *options)
+    assert (status, figures["totals"]["checked"]) == (0, 200)
+    assert [fault["victims"][0].split("-")[0] for fault in figures["faults"]] == ["etcd", "gateway", "coordinator"]
 
 
 def test_a_wrong_total_fails_it(up, tmp_path):

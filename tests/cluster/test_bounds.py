@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, eventually
+from cluster import TIMEOUT_S, eventually
 from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
 from test_http_overload import is_closed
@@ -45,7 +45,7 @@ def ports_with(*guards):
 
 def connect(offset):
     link = strangers_socket()
-    link.settimeout(PATIENCE_S)
+    link.settimeout(TIMEOUT_S)
     link.connect((machine_name(0), BASE_PORT + offset))
     return link
 
@@ -73,7 +73,7 @@ def serves_metrics(offset):
 
 
 def status_for(request):
-    with trusting().wrap_socket(socket.create_connection((machine_name(0), BASE_PORT), PATIENCE_S)) as link:
+    with trusting().wrap_socket(socket.create_connection((machine_name(0), BASE_PORT), TIMEOUT_S)) as link:
         with suppress(OSError):
             link.sendall(request.encode())
         return int(link.recv(12)[9:])

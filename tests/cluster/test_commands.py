@@ -4,7 +4,7 @@ import json
 import signal
 import subprocess
 
-from cluster import PATIENCE_S, TINY, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, eventually, tickgrid
 from fires import CALM, write_scenario
 from harness.local import TICKGRID
 from hotspot import steady_fire
@@ -16,7 +16,7 @@ ENDLESS = 500_000
 def test_a_run_cannot_end_before_a_tick_that_it_has_published(up):
     up(TINY, 1, tick_ms=0, ticks=60).finish()
     refused = up(TINY, 1, tick_ms=0, ticks=59)
-    assert refused.up.wait(PATIENCE_S) == 2 and "--ticks 60 or more" in refused.complaints()
+    assert refused.up.wait(TIMEOUT_S) == 2 and "--ticks 60 or more" in refused.complaints()
     assert [record["tick"] for record in up(TINY, 1, tick_ms=0, ticks=62).finish()] == [60, 61]
 
 
@@ -44,7 +44,7 @@ def test_a_stop_before_any_worker_has_come_ends_the_launch_and_no_later_one(mach
 def test_a_holder_lifts_only_a_pause_that_is_its_own(up, tmp_path):
     def intent_after(*commands):
         for command in commands:
-            assert cluster.gateway.insist("POST", "/v1/" + command).status == 200
+            assert cluster.gateway.request_with_retries("POST", "/v1/" + command).status == 200
         return cluster.gateway.status()["intent"]
 
     cluster = up(steady_fire(ENDLESS, radius=30).write(tmp_path), 1, tick_ms=20)
@@ -59,9 +59,9 @@ def test_ctrl_c_does_not_undo_a_pause_that_has_not_come_to_rest(up, tmp_path):
     scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
     cluster = up(scenario, 1, tick_ms=500)
     cluster.await_tick(0)
-    tick = cluster.gateway.insist("POST", "/v1/pause").json()["tick"]
+    tick = cluster.gateway.request_with_retries("POST", "/v1/pause").json()["tick"]
     cluster.up.send_signal(signal.SIGINT)
-    cluster.up.wait(PATIENCE_S)
+    cluster.up.wait(TIMEOUT_S)
     status = up(scenario, 1, tick_ms=20).await_status(
         "it to rest or go on", lambda now: "paused" in now["reason"] or now["intent"] == "run" and now["tick"]
     )
@@ -77,10 +77,10 @@ def test_a_paused_run_that_is_started_again_still_counts_its_cells(up, tmp_path)
     scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
     cluster = up(scenario, 1, tick_ms=20)
     cluster.await_tick(1)
-    cluster.gateway.insist("POST", "/v1/pause")
+    cluster.gateway.request_with_retries("POST", "/v1/pause")
     before = cells_at_rest(cluster)
     cluster.up.send_signal(signal.SIGINT)
-    cluster.up.wait(PATIENCE_S)
+    cluster.up.wait(TIMEOUT_S)
     assert cells_at_rest(up(scenario, 1, tick_ms=20)) == before != "0"
 
 
@@ -98,7 +98,7 @@ def test_an_export_does_not_undo_the_operators_pause(up, tmp_path):
             export.send_signal(signal.SIGSTOP)
             assert tickgrid("pause", "--dir", cluster.run_dir).returncode == 0
             export.send_signal(signal.SIGCONT)
-            assert export.wait(PATIENCE_S) == 0
+            assert export.wait(TIMEOUT_S) == 0
         finally:
             export.kill()
     assert cluster.gateway.status()["intent"] == "pause"
@@ -137,8 +137,8 @@ def test_a_stop_ends_a_finished_run_that_stays_and_not_its_next_launch(up):
         cluster = up(TINY, 1, tick_ms=0, ticks=20, stay=True)
         cluster.await_status("the end", lambda now: now["state"] == "finished" and now["intent"] == "run")
         assert cluster.gateway.get("/v1/cells", x=0, y=0, width=4, height=4).json()["tick"] == 19
-        cluster.gateway.insist("POST", "/v1/stop")
-        assert cluster.up.wait(PATIENCE_S) == 0
+        cluster.gateway.request_with_retries("POST", "/v1/stop")
+        assert cluster.up.wait(TIMEOUT_S) == 0
 
 
 def test_a_stop_ends_the_nodes_that_stay(machines):

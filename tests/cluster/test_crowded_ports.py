@@ -7,7 +7,7 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
-from cluster import PATIENCE_S, TINY
+from cluster import TIMEOUT_S, TINY
 from machines import BASE_PORT, machine_name
 from test_other_users import NOBODY
 
@@ -56,14 +56,14 @@ def test_the_ports_that_all_workers_dial_keep_hundreds_of_handshakes(machines):
         with ExitStack() as stack:
 
             def shake_hands(source):
-                plain = socket.create_connection((machine_name(0), BASE_PORT + offset), PATIENCE_S, (source, 0))
+                plain = socket.create_connection((machine_name(0), BASE_PORT + offset), TIMEOUT_S, (source, 0))
                 return stack.enter_context(tls.wrap_socket(plain))
 
             # A handshake counts until the hello has come, and one byte begins one.
             slow = shake_hands("127.0.67.1")
             for number in range(250):
                 address, source = (machine_name(0), BASE_PORT + offset), (f"127.0.68.{number + 1}", 0)
-                stack.enter_context(socket.create_connection(address, PATIENCE_S, source)).sendall(b"\x16")
+                stack.enter_context(socket.create_connection(address, TIMEOUT_S, source)).sendall(b"\x16")
             assert is_answered(shake_hands("127.0.67.2"))
             assert is_answered(slow), offset
 
@@ -80,7 +80,7 @@ def test_another_user_cannot_use_up_the_share_of_the_owners_address(up):
         try:
             assert flood.stdout.readline() == b"refused\n"
             for _ in range(20):
-                with tls.wrap_socket(socket.create_connection((host, int(port)), PATIENCE_S)) as link:
+                with tls.wrap_socket(socket.create_connection((host, int(port)), TIMEOUT_S)) as link:
                     assert is_answered(link)
         finally:
             flood.kill()

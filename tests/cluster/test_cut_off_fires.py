@@ -9,6 +9,10 @@ from fires import Landscape, exported
 
 pytestmark = pytest.mark.usefixtures("own_cache")
 
+WITHOUT_MARGIN = """#!/bin/bash
+exec /usr/bin/python3 "${@/'"margin": margin'/}"
+"""
+
 
 def scenario(folder, fuel, **more):
     land = Landscape(folder)
@@ -57,3 +61,19 @@ def test_sampled_exports_of_a_run_see_a_slanting_margin(up, tmp_path):
     assert reached_edge_s(exported(tmp_path, "--url", cluster.gateway.url, "--step", 7)) == first_s > 0
     cluster.stop()
     assert reached_edge_s(exported(tmp_path, "--dir", cluster.run_dir, "--step", 7)) == first_s
+
+
+def test_the_margin_of_an_import_that_lists_none_is_found(tmp_path, monkeypatch):
+    """Earlier releases made such imports, and their runs keep them."""
+    fuel = np.full((130, 60), 102)
+    fuel[:, 46:] = -9999
+    path = scenario(tmp_path, fuel)
+    first_s = reached_edge_s(exported(tmp_path, "--scenario", path))
+    earlier = tmp_path / "earlier"
+    earlier.write_text(WITHOUT_MARGIN)
+    earlier.chmod(0o755)
+    monkeypatch.setenv("TICKGRID_PYTHON", str(earlier))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "earlier-cache"))
+    assert reached_edge_s(exported(tmp_path, "--scenario", path)) == first_s > 0
+    [index] = (tmp_path / "earlier-cache").rglob("*.index")
+    assert b"steepest" in index.read_bytes() and b"margin" not in index.read_bytes()

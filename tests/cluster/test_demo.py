@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S
+from cluster import TIMEOUT_S
 from harness.gateway import Gateway
 from harness.local import ROOT, TICKGRID, TIED_TO_US, private_address
 
@@ -25,7 +25,7 @@ def demo(request, tmp_path):
     listen = private_address()
     command = [*TIED_TO_US, "taskset", "--cpu-list", cores, tmp_path / "tools/demo"]
     with subprocess.Popen(command, env=os.environ | {"LISTEN": listen}) as script:
-        yield script, Gateway(f"http://{listen}", patience_s=PATIENCE_S)
+        yield script, Gateway(f"http://{listen}", timeout_s=TIMEOUT_S)
         script.terminate()
 
 

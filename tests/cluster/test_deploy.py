@@ -1,6 +1,7 @@
 """The packages, a model built against them, and the files for systemd, Prometheus and Grafana."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -8,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, TINY, assert_undisturbed, eventually
+from cluster import TIMEOUT_S, TINY, assert_undisturbed, eventually
 from harness import golden
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import ROOT, TICKGRID, private_address
@@ -19,7 +20,7 @@ BUILD = Path(TICKGRID).parents[1]
 
 
 def run(*words, exit_status=0, **how):
-    result = subprocess.run(list(map(str, words)), capture_output=True, text=True, timeout=3 * PATIENCE_S, **how)
+    result = subprocess.run(list(map(str, words)), capture_output=True, text=True, timeout=3 * TIMEOUT_S, **how)
     assert result.returncode == exit_status, result.stdout + result.stderr
     return result
 
@@ -69,6 +70,24 @@ def test_the_tarball_needs_nothing_installed_and_builds_an_outside_model(scratch
         assert "beyond the model's reach of 1" in result.stdout + result.stderr
 
 
+def test_the_tarball_has_the_licence_notices_of_what_it_contains(scratch):
+    run("tar", "xf", pack("TGZ", scratch, "*.tar.gz"), "--strip-components=1", "--wildcards", "*/licences", cwd=scratch)
+    notices = scratch / "share/doc/tickgrid/licences"
+    names = {notice.name for notice in notices.iterdir()}
+    assert names >= {"etcd-server", "libssl-dev", "libboost1.81-dev", "libstdc++-12-dev", "npm-inter"}
+    assert "Apache License" in (notices / "common-licenses/Apache-2.0").read_text()
+
+    built_using = run("dpkg-query", "--show", "--showformat=${Built-Using}", "etcd-server").stdout
+    noticed = re.findall(r"^======== (\S+) ========$", (notices / "etcd-server-libraries").read_text(), re.MULTILINE)
+    assert "golang-google-grpc" in noticed
+    assert set(re.findall(r"(\S+) \(", built_using)) <= set(noticed), "run tools/etcd_notices.py again"
+
+    inputs = json.loads((BUILD / "web/bundle.json").read_text())["outputs"]["map.js"]["inputs"]
+    used = " ".join(path for path, part in inputs.items() if part["bytesInOutput"])
+    bundled = {f"npm-{name}" for name in re.findall(r"node_modules/(?:@[^/]+/)?([^/]+)", used)}
+    assert "npm-ol" in bundled and bundled <= names
+
+
 def test_the_debian_package_and_its_units(scratch):
     package, root = pack("DEB", scratch, "*.deb"), scratch / "root"
     assert run("dpkg-deb", "--field", package, "Depends").stdout.startswith("libc6")
@@ -78,6 +97,40 @@ def test_the_debian_package_and_its_units(scratch):
     for unit in units:
         unit.write_text(unit.read_text().replace("=/usr/bin/", f"={root}/usr/bin/"))
     assert "tickgrid-" not in run("systemd-analyze", "verify", *units).stderr
+
+
+def run_batch_script(folder, disk, exit_status):
+    """Runs the Slurm script with stand-ins for Slurm's commands and the program, and says whether a node was started."""
+    commands = {
+        "sinfo": "echo node1",
+        "scontrol": "echo node1",
+        "srun": 'while [ "$1" != bash ]; do shift; done; exec "$@"',
+        "tickgrid": 'echo "ran $1"',
+    }
+    for name, script in commands.items():
+        (folder / name).write_text(f"#!/bin/bash\n{script}\n")
+        (folder / name).chmod(0o755)
+    (folder / "cluster.toml").write_text('name = "test"\n')
+    (folder / "slurm-nodes").write_text("node1\n")
+    env = {"PATH": f"{folder}:/usr/bin:/bin", "SLURMD_NODENAME": "node1", "TICKGRID_DISK": str(disk)}
+    result = run("bash", DEPLOY / "slurm/tickgrid.sbatch", TINY, folder, exit_status=exit_status, env=env)
+    assert (str(disk) in result.stderr) == (exit_status != 0)
+    return "ran node" in result.stdout
+
+
+@pytest.mark.parametrize("flaw", ["a link", "writable by others", "somebody else's"])
+def test_the_slurm_script_uses_only_a_private_folder(tmp_path, flaw):
+    disk = tmp_path / "disk"
+    assert run_batch_script(tmp_path, disk, 0)
+    if flaw == "a link":
+        disk.symlink_to(disk.rename(tmp_path / "elsewhere"))
+    elif flaw == "writable by others":
+        disk.chmod(0o777)
+    elif os.geteuid() == 0:
+        os.chown(disk, 12345, 12345)
+    else:
+        disk = Path("/usr")
+    assert not run_batch_script(tmp_path, disk, 2)
 
 
 def test_alert_rules():
@@ -95,7 +148,7 @@ def test_prometheus_scrapes_every_role_and_has_all_that_dashboard_and_alerts_ask
     run("promtool", "check", "config", scratch / "prometheus.yml")
 
     address = private_address()
-    prometheus = Gateway(f"http://{address}", patience_s=PATIENCE_S)
+    prometheus = Gateway(f"http://{address}", timeout_s=TIMEOUT_S)
 
     def query(expression):
         with suppress(*UNREACHABLE):
@@ -106,7 +159,7 @@ def test_prometheus_scrapes_every_role_and_has_all_that_dashboard_and_alerts_ask
     words = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
     with subprocess.Popen(["prometheus", *words], cwd=scratch, stderr=subprocess.DEVNULL) as server:
         try:
-            eventually("a gateway, 2 coordinators and 3 of each other role", lambda: len(query("up == 1") or []) == 12)
+            eventually("2 gateways, 2 coordinators and 3 of each other role", lambda: len(query("up == 1") or []) == 13)
             for expression in expressions:
                 eventually(expression, lambda: query(expression.replace("$__rate_interval", "1m")))
             for metric in set(re.findall(r"tickgrid_\w+", (scratch / "alerts.yml").read_text())):

@@ -78,7 +78,7 @@ def test_it_stays_out_and_keeps_its_data(cluster, tmp_path, remembers_its_disk):
 def call(number, path, body="{}"):
     """The member's answer, or None."""
     with suppress(*UNREACHABLE):
-        member = Gateway(f"http://{machine_name(number)}:{BASE_PORT + ETCD_CLIENT_PORT}", patience_s=2)
+        member = Gateway(f"http://{machine_name(number)}:{BASE_PORT + ETCD_CLIENT_PORT}", timeout_s=2)
         reply = member.request("POST", f"/v3/{path}", body)
         return reply.json() if reply.status == 200 else None
 

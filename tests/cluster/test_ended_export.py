@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from http.server import ThreadingHTTPServer
 
 import pytest
-from cluster import PATIENCE_S, TICKGRID, eventually, processes_in
+from cluster import TIMEOUT_S, TICKGRID, eventually, processes_in
 from fires import CALM, write_scenario
 from test_brief_outages import HeldRun
 
@@ -42,7 +42,7 @@ class StuckRun(HeldRun):
     def is_stuck(self):
         if self.server.orders and self.path.startswith(self.server.stuck_on) and not self.server.freed.is_set():
             self.server.waited_for.set()
-            return self.server.freed.wait(PATIENCE_S)
+            return self.server.freed.wait(TIMEOUT_S)
         return False
 
     def do_GET(self):
@@ -64,7 +64,7 @@ def stuck_export(folder, *stuck_on):
         threading.Thread(target=gateway.serve_forever, args=[0.02], daemon=True).start()
         try:
             with exporting(folder, "--url", f"http://127.0.0.1:{gateway.server_port}") as export:
-                assert gateway.waited_for.wait(PATIENCE_S)
+                assert gateway.waited_for.wait(TIMEOUT_S)
                 yield gateway, export
         finally:
             gateway.freed.set()

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 
 import pytest
-from cluster import PATIENCE_S, TINY, eventually
+from cluster import TIMEOUT_S, TINY, eventually
 from harness.local import listed_processes
 from hotspot import steady_fire
 from machines import machine_name
@@ -56,7 +56,7 @@ def test_a_signal_to_every_node_saves_without_a_gateway(machines, endless):
     for node in cluster.nodes.values():
         node.terminate()
     for number, node in cluster.nodes.items():
-        assert node.wait(PATIENCE_S) == 0, cluster.said(number)
+        assert node.wait(TIMEOUT_S) == 0, cluster.said(number)
         assert int(re.search(r"saved through tick (\d+)", cluster.said(number))[1]) >= 20
 
 
@@ -150,7 +150,7 @@ def test_a_node_that_is_restarted_just_after_a_stop_does_not_undo_it(machines, e
     eventually("the others to see it", lambda: all("this machine stops" in cluster.said(each) for each in range(3)))
     cluster.nodes[3].terminate()
     cluster.nodes[3].send_signal(signal.SIGCONT)
-    cluster.nodes[3].wait(PATIENCE_S)
+    cluster.nodes[3].wait(TIMEOUT_S)
     cluster.start(3)
     eventually("the gateway's node to decide", lambda: "goes on" in cluster.said(0) or cluster.nodes[0].poll() == 0)
     assert "goes on" not in cluster.said(0)

@@ -9,7 +9,7 @@ import time
 from contextlib import ExitStack, suppress
 
 import pytest
-from cluster import PATIENCE_S, TINY, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, eventually, tickgrid
 from harness.gateway import UNREACHABLE, Gateway
 from local_etcd import OwnersClient
 from test_http_overload import is_closed
@@ -38,7 +38,7 @@ class Anonymous(Gateway):
 
 
 def is_served(client, path):
-    client.patience_s = 30
+    client.timeout_s = 30
     with suppress(*UNREACHABLE):
         return client.request("POST", f"/v3/kv/{path}", EVERY_KEY, WEB_PAGE).status == 200
     return False
@@ -85,7 +85,7 @@ def test_it_listens_on_no_port_itself(etcd):
 
 def test_a_stranger_is_not_waited_for_with_a_long_hello(etcd):
     host, _, port = etcd.members()[0]["address"].rpartition(":")
-    with socket.create_connection((host, int(port)), PATIENCE_S) as link:
+    with socket.create_connection((host, int(port)), TIMEOUT_S) as link:
         link.sendall(b"\x16\x03\x01\x00\x04\x01" + (60000).to_bytes(3, "big"))
         time.sleep(3)  # any handshake is given up after 10 s
         assert is_closed(link)

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import numpy as np
 import tickgrid as client
-from cluster import PATIENCE_S, tickgrid
+from cluster import TIMEOUT_S, tickgrid
 from fires import CALM, write_scenario
 from harness.local import ROOT
 from osgeo import gdal
@@ -36,7 +36,7 @@ def test_a_field_that_has_no_layer_is_exported(tmp_path):
     records = [json.dumps(model).encode(), np.array([1, 2, 77], "<u4").tobytes(), b""]
     command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, ROOT / "src/cli/write_rasters.py", "0", "1"]
     framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
-    subprocess.run(command, input=framed, cwd=tmp_path, check=True, timeout=PATIENCE_S)
+    subprocess.run(command, input=framed, cwd=tmp_path, check=True, timeout=TIMEOUT_S)
     assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
 
 
@@ -50,7 +50,7 @@ def test_a_perimeter_that_cannot_be_written_whole_replaces_nothing(tmp_path):
     command = ["sh", "-c", 'ulimit -f 64; "$@" 3<&0', "sh", sys.executable, ROOT / "src/cli/write_rasters.py", "0", "1"]
     framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
     (tmp_path / "perimeter.geojson").write_text("{}")
-    done = subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=PATIENCE_S)
+    done = subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
     assert done.returncode == 2 and b"cannot write the files" in done.stderr
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"perimeter.geojson": "{}"}
 
@@ -76,7 +76,7 @@ def test_two_exports_into_one_folder_leave_the_files_of_one(tmp_path):
             with suppress(subprocess.TimeoutExpired):
                 second.wait(3)
             first.stdin.close()
-            assert first.wait(PATIENCE_S) == second.wait(PATIENCE_S) == 0
+            assert first.wait(TIMEOUT_S) == second.wait(TIMEOUT_S) == 0
     assert [gdal.Open(str(out / f"{name}.tif")).ReadAsArray()[0, 0] for name in "ab"] == [2, 2]
 
 
@@ -86,7 +86,7 @@ def test_the_smoke_is_labelled_with_the_time_that_it_shows(up, tmp_path):
     assert tickgrid("export", "--scenario", scenario, "--out", tmp_path / "out").returncode == 0
     times = {name: gdal.Open(str(tmp_path / f"out/{name}.tif")).GetMetadataItem("time_s") for name in ("fire", "pm25")}
     assert {name: float(time) for name, time in times.items()} == {"fire": 120, "pm25": 60}
-    window = client.Run(up(scenario, 1, stay=True).gateway.url, patience_s=PATIENCE_S).window(min_tick=1)
+    window = client.Run(up(scenario, 1, stay=True).gateway.url, patience_s=TIMEOUT_S).window(min_tick=1)
     assert (window.time_s, window.pm25.time_s) == (120, 60)
 
 
@@ -95,7 +95,7 @@ def test_a_raster_is_whole_and_synced_before_it_replaces_another(tmp_path):
         tracer = ["strace", "-qq", "-o", trace, "-e", "trace=write,fsync,/^rename", *faults]
         writer = [sys.executable, "-B", ROOT / "src/cli/write_rasters.py", "0", "1"]
         command = ["sh", "-c", '"$@" 3<&0', "sh", *tracer, *writer]
-        return subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=PATIENCE_S)
+        return subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
 
     place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=600, height=4)
     model = dict(place=place, fields=[dict(name="depth", type="uint32", unit="m")], layers=[], tick_s=None)

@@ -31,7 +31,7 @@ WRITE = json.dumps({"key": encode("test")})
 class MemberClient(Gateway):
     def __init__(self, cluster, number):
         scheme = cluster.gateway.url.split(":")[0]
-        super().__init__(f"{scheme}://{machine_name(number)}:{BASE_PORT + ETCD_CLIENT}", patience_s=2)
+        super().__init__(f"{scheme}://{machine_name(number)}:{BASE_PORT + ETCD_CLIENT}", timeout_s=2)
         self.context = None
         if scheme == "https":
             self.ca_file = cluster.gateway.ca_file

@@ -7,7 +7,7 @@ import subprocess
 
 import numpy as np
 import pytest
-from cluster import PATIENCE_S, TINY, assert_published, tickgrid
+from cluster import TIMEOUT_S, TINY, assert_published, tickgrid
 from fires import exported
 from harness import golden
 from harness.local import ROOT
@@ -102,7 +102,7 @@ def test_a_folder_of_up_opens_and_goes_on(folder, up, tmp_path, archive):
 
     if "killed" in archive.name:
         refused = up(scenario, 2)
-        assert refused.up.wait(PATIENCE_S) == 2 and "--force-upgrade" in refused.complaints()
+        assert refused.up.wait(TIMEOUT_S) == 2 and "--force-upgrade" in refused.complaints()
     force = {"force_upgrade": True} if needs_force(archive) else {}
     assert_goes_on(up(scenario, 2, tick_ms=20, **force), scenario, archive, told)
     assert_sound("--dir", run)

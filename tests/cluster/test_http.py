@@ -15,7 +15,7 @@ from urllib.parse import urlencode, urlsplit
 import jsonschema
 import pytest
 
-from cluster import PATIENCE_S, TINY, assert_undisturbed, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, assert_undisturbed, eventually, tickgrid
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import TICKGRID, private_address
 from hotspot import steady_fire
@@ -40,7 +40,7 @@ def events_in(body):
 
 def connect(gateway):
     url = urlsplit(gateway.url)
-    return socket.create_connection((url.hostname, url.port), PATIENCE_S)
+    return socket.create_connection((url.hostname, url.port), TIMEOUT_S)
 
 
 def test_the_server_does_what_its_openapi_document_says(burning):
@@ -75,7 +75,7 @@ def test_a_stream_resumes_and_ends_with_the_run(up, reference):
     cluster = up(TINY, 2, tick_ms=0, stay=True)
     cluster.await_state("finished")
     assert_undisturbed(events_in(cluster.gateway.get("/v1/ticks", **{"from": 0}).body), reference(TINY))
-    resumed = cluster.gateway.insist("GET", "/v1/ticks?from=0", headers={"Last-Event-ID": "196"}).body
+    resumed = cluster.gateway.request_with_retries("GET", "/v1/ticks?from=0", headers={"Last-Event-ID": "196"}).body
     assert re.findall(rb"^id: (\d+)$", resumed, re.MULTILINE) == [b"197", b"198", b"199"]
     assert [record["tick"] for record in events_in(cluster.gateway.get("/v1/ticks").body)] == [199]
     assert cluster.gateway.request("GET", "/v1/cells?x=0&y=0&width=1&height=1&min_tick=200").status == 400
@@ -170,7 +170,7 @@ def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path):
     assert tickgrid("init", TINY, "--dir", tmp_path / "cluster", "--machines", f"{host},b,c").returncode == 0
     credentials = next(tmp_path.rglob("read.token")).parent
     options = ["--id", "0", "--credentials", credentials, "--coordinators", "127.0.0.1:1"]
-    stranger = Gateway(f"https://{address}", str(credentials / "authority.pem"), patience_s=PATIENCE_S)
+    stranger = Gateway(f"https://{address}", str(credentials / "authority.pem"), timeout_s=TIMEOUT_S)
     reader, operator = (
         replace(stranger, token=(credentials / f"{name}.token").read_text().strip()) for name in ("read", "operator")
     )

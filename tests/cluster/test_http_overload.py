@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from cluster import PATIENCE_S, TINY, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, eventually, tickgrid
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import TICKGRID, private_address
 from harness.usage import MIB, status_bytes
@@ -31,7 +31,7 @@ def operator(tmp_path):
     options = ["--id", "0", "--credentials", folder, "--coordinators", "127.0.0.1:1", "--http", address]
     with subprocess.Popen([TICKGRID, "gateway", TINY, *options]) as process:
         try:
-            gateway = Gateway(f"https://{address}", str(folder / "authority.pem"), token, PATIENCE_S)
+            gateway = Gateway(f"https://{address}", str(folder / "authority.pem"), token, TIMEOUT_S)
             gateway.status()
             yield gateway
         finally:
@@ -48,7 +48,7 @@ def burning(up, tmp_path):
 
 def connect(gateway, source="127.0.0.1"):
     url, link = urlsplit(gateway.url), socket.socket()
-    link.settimeout(PATIENCE_S)
+    link.settimeout(TIMEOUT_S)
     # Linux's IP_BIND_ADDRESS_NO_PORT. Without it, thousands of ports that other tests are about to listen on would be taken.
     link.setsockopt(socket.IPPROTO_IP, 24, 1)
     link.bind((source, 0))

@@ -5,7 +5,7 @@ import math
 
 import pytest
 import tickgrid as client
-from cluster import PATIENCE_S, tickgrid
+from cluster import TIMEOUT_S, tickgrid
 from fires import CALM, Landscape, exported, write_scenario
 
 pytestmark = pytest.mark.usefixtures("own_cache")
@@ -96,7 +96,7 @@ def test_every_output_has_its_date(up, tmp_path):
     assert files["arrival_s"].GetMetadataItem("start") == start
     [patch] = json.loads((files["folder"] / "perimeter.geojson").read_text())["features"]
     assert patch["properties"]["time"] == fire
-    run = client.Run(up(path, 1, stay=True).gateway.url, patience_s=PATIENCE_S)
+    run = client.Run(up(path, 1, stay=True).gateway.url, patience_s=TIMEOUT_S)
     window = run.window(min_tick=1)
     assert (run.model["start"], window.start, window.time, window.pm25.time) == (start, start, fire, smoke)
 
@@ -127,7 +127,7 @@ def test_positions_that_are_not_cells_are_refused(in_catalonia, tmp_path, shape,
 
 
 def test_a_live_run_refuses_degrees_and_takes_the_same_cell_in_whole_numbers(up, in_catalonia):
-    run = client.Run(up(in_catalonia, 1, tick_ms=100).gateway.url, patience_s=PATIENCE_S)
+    run = client.Run(up(in_catalonia, 1, tick_ms=100).gateway.url, patience_s=TIMEOUT_S)
     with pytest.raises(client.Refused, match="longitude and latitude"):
         run.ignite(2.99, 42.1)
     assert run.ignite(2, 42) >= 0

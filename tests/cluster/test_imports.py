@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import zipfile
 
 import numpy as np
@@ -42,6 +43,22 @@ def test_a_page_that_rots_during_the_run_halts_it_with_a_reason_until_it_is_rest
     expected = golden.reference(scenario, "--ticks", len(records), "--inputs", land.folder / "inputs.jsonl")
     assert_complete(records, expected)
     assert records[-1]["totals"]["burnt_cells"] > 0
+
+
+def test_a_worker_keeps_its_pages_through_a_rollback(up, land):
+    scenario = land.scenario(land.layers(), ticks=100_000)
+    cluster = up(scenario, 2, tick_ms=20)
+    cluster.await_tick(20)
+    # From now on the coordinators cannot send any page. The whole landscape is near enough to have been fetched.
+    pages = cluster.run_dir / "scenario-copy" / "imported.pages"
+    overwrite(pages, bytes(byte ^ 1 for byte in pages.read_bytes()))
+    emptiest = min(cluster.gateway.status()["workers"], key=lambda worker: worker["cells"])
+    os.kill(next(each["pid"] for each in cluster.processes("worker") if each["id"] == emptiest["id"]), signal.SIGSTOP)
+
+    status = cluster.await_status("a rollback", lambda now: len(now["workers"]) == 1 and now["state"] == "running")
+    records = cluster.stream(status["tick"] + 20)
+    assert records[-1]["generation"] > 1
+    assert_complete(records, golden.reference(scenario, "--ticks", len(records)))
 
 
 def flip_a_bit(path):
@@ -110,7 +127,16 @@ def test_a_raster_in_an_archive_changes(land):
     assert_noticed(land, {"fuel": "/vsizip/download.zip/fuel.tif"}, lambda: pack(all_grass(land)))
 
 
-@pytest.mark.parametrize("suffix", ["pages", "index", "sources"])
+def test_the_importers_notes_are_shown_again_when_its_output_comes_from_the_cache(land):
+    scenario = land.scenario({"fuel": land.write("fuel.tif", land.values["fuel"])}, ticks=1)
+    imported = tickgrid("reference", scenario)
+    assert "so the land is level" in imported.stderr
+    cached = tickgrid("reference", scenario, env=os.environ | {"TICKGRID_PYTHON": "/none"})
+    assert cached.returncode == 0 and cached.stderr == imported.stderr
+    assert tickgrid("check", scenario).stderr.count("so the land is level") == 1
+
+
+@pytest.mark.parametrize("suffix", ["pages", "index", "sources", "notes"])
 def test_a_damaged_cache_is_imported_again(land, suffix):
     scenario = land.scenario(land.layers(), ticks=30)
     expected = golden.reference(scenario)

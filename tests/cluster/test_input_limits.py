@@ -60,7 +60,7 @@ def test_a_burst_of_intricate_inputs_rolls_nothing_back(up, tmp_path):
     assert_published(records, reference_with_logged_inputs(cluster, path, len(records)))
 
 
-def test_thousands_of_strikes_before_the_first_survey_depose_no_leader(up, tmp_path, reference):
+def test_thousands_of_strikes_before_the_first_sample_depose_no_leader(up, tmp_path, reference):
     dice = random.Random(1)
     strikes = [dict(x=dice.randrange(99_000), y=dice.randrange(99_000), time_s=2) for _ in range(5000)]
     landscape = dict(generate="uniform", fuel=102, side_m=100_000)

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from cluster import PATIENCE_S, TINY, eventually
+from cluster import TIMEOUT_S, TINY, eventually
 from harness.local import TICKGRID
 
 
@@ -27,7 +27,7 @@ def interrupt(process, scratch, once_there_is, how):
     with process:
         eventually("its copy", lambda: has(scratch, once_there_is) or process.poll() is not None)
         process.send_signal(how)
-        assert process.wait(PATIENCE_S) in (0, -how)
+        assert process.wait(TIMEOUT_S) in (0, -how)
 
 
 def has(scratch, pattern):
@@ -45,4 +45,4 @@ def test_an_interrupted_verify_leaves_no_temporary_files(verify, scratch):
 
 def test_the_next_verify_removes_the_files_of_one_that_was_killed(verify, scratch):
     interrupt(verify(), scratch, "*/etcd", signal.SIGKILL)
-    eventually("the files to go", lambda: verify().wait(PATIENCE_S) == 0 and not any(scratch.iterdir()))
+    eventually("the files to go", lambda: verify().wait(TIMEOUT_S) == 0 and not any(scratch.iterdir()))

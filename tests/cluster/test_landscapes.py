@@ -1,4 +1,4 @@
-"""One's own landscape loads, however it was made, or is refused with the mend."""
+"""One's own landscape loads, however it was made, or is refused with advice that works."""
 
 import json
 
@@ -106,11 +106,11 @@ def test_what_cannot_be_used_is_refused_with_the_mend(land):
         "has no coordinate system; add one": {"fuel": land.write("bare.tif", fuel, crs=None)},
         "landscape.slope: far.tif has no values under": layers | {"slope": land.write("far.tif", fuel, margin=900)},
         'set slope_unit = "degrees" or "percent"': {key: layers[key] for key in ("fuel", "slope", "aspect")},
-        "could be in either unit": layers | {"elevation": land.write("feet.tif", land.values["elevation"] / 0.3048)},
+        "could be in either unit": layers | {"elevation": land.write("tall.tif", land.values["elevation"] / 0.3048)},
         "does not agree with the elevations": layers
         | {"aspect": land.write("x.tif", (90 - land.values["aspect"]) % 360)},
         'set canopy_height_unit = "m"': layers
-        | {"canopy_height": land.write("m.tif", land.values["canopy_height"] / 10)},
+        | {"canopy_height": land.write("low.tif", land.values["canopy_height"] / 10)},
         "landscape.slope_unit: must be one of": layers | {"slope_unit": "radians"},
         "landscape.fuels: unknown key": layers | {"fuels": "x"},
     }
@@ -119,6 +119,27 @@ def test_what_cannot_be_used_is_refused_with_the_mend(land):
     assert "outside the landscape, which spans" in refusal(land.scenario(layers, point=[33.8, -17.5]))
     lenient = layers | {"fuel": custom, "unknown_fuel": "unburnable"}
     assert last_record(land.scenario(lenient)) == last_record(land.scenario(layers))
+
+
+def test_the_advice_for_a_missing_crs_works_when_it_is_followed(land):
+    expected = last_record(land.scenario(land.write("placed.tif", land.values["fuel"])))
+    scenario = land.scenario(land.write("bare.tif", land.values["fuel"], crs=None))
+    advised = refusal(scenario).split(", as in ")[1].replace("EPSG:5070", land.CRS)
+    scenario.write_text(scenario.read_text().replace('landscape = "bare.tif"\n', advised))
+    assert last_record(scenario) == expected
+
+
+def test_an_ignition_that_lights_only_water_gets_a_warning(land):
+    def warnings(**ignitions):
+        result = tickgrid("reference", land.scenario(land.layers(), ticks=1, **ignitions))
+        assert result.returncode == 0, result.stderr
+        return [line for line in result.stderr.splitlines() if ": ignition " in line]
+
+    [in_geojson] = warnings(point=land.lon_lat(72.5, 61.5))
+    assert "ignition 1, around cell (217, 184), starts no fire" in in_geojson
+    to_the_shore, in_the_lake = dict(line=[[215, 180], [240, 180]]), dict(line=[[215, 180], [222, 190]])
+    [listed] = warnings(ignitions=[to_the_shore, in_the_lake])
+    assert "ignition 2" in listed and "starts no fire" in listed
 
 
 def test_level_ground_needs_no_aspect(land):

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from cluster import PATIENCE_S, TINY, assert_published, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, assert_published, eventually, tickgrid
 from harness import golden
 from harness.local import listed_processes
 from hotspot import steady_fire
@@ -147,7 +147,7 @@ def test_a_cluster_does_not_begin_again_on_empty_disks(machines, endless):
     cluster.start(*LISTED)
     cluster.await_tick(0)
     cluster.start(3)
-    assert cluster.nodes[3].wait(PATIENCE_S) == 2 and "has begun again" in cluster.said(3)
+    assert cluster.nodes[3].wait(TIMEOUT_S) == 2 and "has begun again" in cluster.said(3)
 
 
 def test_up_does_not_begin_again_on_empty_disks(tmp_path):

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, assert_complete, assert_published, eventually
+from cluster import TIMEOUT_S, assert_complete, assert_published, eventually
 from harness import golden
 from harness.local import TICKGRID
 from hotspot import steady_fire
@@ -20,7 +20,7 @@ PROGRAM = str(Path(TICKGRID).with_name("library_model"))
 
 
 def run(*words, program=PROGRAM):
-    return subprocess.run([program, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
+    return subprocess.run([program, *map(str, words)], capture_output=True, text=True, timeout=TIMEOUT_S)
 
 
 def build_id():
@@ -147,7 +147,7 @@ def test_a_library_that_is_opened_during_a_step_halts_the_run_before_that_tick(u
     plugin = physics(tmp_path / "late.so", 5)
     scenario = write_scenario(tmp_path, plugin=plugin, open_in_tick=20)
     cluster = up(scenario, 1, tick_ms=0, program=PROGRAM)
-    assert cluster.up.wait(PATIENCE_S) == 1 and f"the library {plugin} was loaded" in cluster.complaints()
+    assert cluster.up.wait(TIMEOUT_S) == 1 and f"the library {plugin} was loaded" in cluster.complaints()
     assert all(record["tick"] < 20 for record in cluster.records())
     result = run("check", scenario)
     assert result.returncode == 1 and f"the library {plugin} was loaded" in result.stderr

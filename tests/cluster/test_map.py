@@ -9,20 +9,21 @@ from pathlib import Path
 import pytest
 from PIL import Image
 
-from cluster import PATIENCE_S
+from cluster import TIMEOUT_S, tickgrid
 from fires import CALM, write_scenario
 from harness import golden
-from harness.local import ROOT, TICKGRID
+from harness.gateway import Gateway
+from harness.local import ROOT, TICKGRID, frozen
 from hotspot import steady_fire
 
 WILDFIRE = ROOT / "examples/wildfire.toml"
 
 
-def visit(cluster, script="visit.cjs", *arguments, state="running"):
+def visit(cluster, script="visit.cjs", *words, state="running"):
     modules = Path(TICKGRID).parents[1] / "web/node_modules"
     cluster.await_state(state)
-    command = ["node", ROOT / "web/test" / script, cluster.gateway.url, *arguments]
-    subprocess.run(command, env={**os.environ, "NODE_PATH": str(modules)}, check=True, timeout=2 * PATIENCE_S)
+    command = ["node", ROOT / "web/test" / script, cluster.gateway.url, *map(str, words)]
+    subprocess.run(command, env={**os.environ, "NODE_PATH": str(modules)}, check=True, timeout=2 * TIMEOUT_S)
 
 
 def test_the_page_finds_and_shows_any_model(up, tmp_path):
@@ -55,6 +56,34 @@ def test_the_page_shows_what_is_so(up, tmp_path, case):
     landscape = dict(generate="uniform", fuel=102, side_m=30_000)
     settings = dict(landscape=landscape, weather=CALM, ignitions=[dict(x=500, y=500)], tick_s=1)
     visit(up(write_scenario(tmp_path, 1_000_000, **settings), 1), "truthful.cjs", case)
+
+
+@pytest.mark.parametrize("check", ["firebreaks", "longIds", "phone"])
+def test_the_page_is_legible(up, check):
+    visit(up(WILDFIRE, 2), "appearance.cjs", check)
+
+
+@pytest.mark.parametrize("signal", ["SIGKILL", "SIGSTOP"])
+def test_the_page_outlives_the_gateway_that_served_it(up, signal):
+    cluster = up(WILDFIRE, 2, gateways=2)
+    cluster.await_state("running")
+    first, second = cluster.processes("gateway")
+    # With `up` frozen, a gateway that is killed stays away.
+    with frozen([cluster.up.pid]):
+        visit(cluster, "failover.cjs", first["pid"], signal)
+    assert len(Gateway(second["url"]).get("/v1/inputs").body.splitlines()) == 1
+
+
+def test_the_page_and_the_commands_show_an_unprotected_shard(up):
+    cluster = up(WILDFIRE, 2, replicas=2)
+    status = cluster.await_tick(0)
+    assert (status["replicas"], status["unprotected_shards"]) == (2, 0)
+    assert status["workers"][0]["shard"] == status["workers"][1]["shard"]
+    with frozen([cluster.processes("worker")[0]["pid"]]):
+        cluster.await_status("a shard to be unprotected", lambda status: status["unprotected_shards"] == 1)
+        assert b"\ntickgrid_run_unprotected_shards 1\n" in cluster.gateway.get("/metrics").body
+        assert "2 replicas, 1 shard unprotected\n" in tickgrid("status", "--dir", cluster.run_dir).stdout
+        visit(cluster, "protection.cjs")
 
 
 def test_map_tiles_show_a_small_fire_where_it_is_at_any_zoom(up):

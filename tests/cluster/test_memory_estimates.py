@@ -112,6 +112,6 @@ def test_a_bystander_of_a_move_stays_within_its_limit(up, tmp_path):
         status = cluster.await_status("all have tiles", lambda now: cells(now).get(1, 0) > 2e7 and cells(now).get(2))
         cluster.await_tick(status["tick"] + 15)
         subprocess.run(["tc", "-batch", "-"], input=SLOW_PORT, text=True, check=True)
-        cluster.gateway.insist("POST", "/v1/workers/0/drain", "")
+        cluster.gateway.request_with_retries("POST", "/v1/workers/0/drain", "")
         cluster.await_status("the drain", lambda now: not cells(now).get(0))
         assert status_bytes(small.pid, "VmHWM") <= 48 * MIB

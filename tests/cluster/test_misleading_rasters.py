@@ -7,7 +7,6 @@ import pytest
 from fires import Landscape
 from harness.local import ROOT
 from osgeo import gdal
-from test_awkward_rasters import with_unit
 from test_landscapes import last_record, refusal
 
 pytestmark = pytest.mark.usefixtures("own_cache")

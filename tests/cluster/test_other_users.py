@@ -7,7 +7,7 @@ import subprocess
 from contextlib import suppress
 
 import pytest
-from cluster import PATIENCE_S, TINY, eventually
+from cluster import TIMEOUT_S, TINY, eventually
 
 NOBODY = 65534
 # Sends its second argument to the address in its first, and prints the answer's status unless it is to hang up.
@@ -37,7 +37,7 @@ def states_of(pid):
 def ask(cluster, user, line, *more):
     request = f"{line} HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
     command = ["/usr/bin/python3", "-c", CLIENT, cluster.gateway.url.removeprefix("http://"), request, *more]
-    done = subprocess.run(command, user=user, cwd="/", capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+    done = subprocess.run(command, user=user, cwd="/", capture_output=True, text=True, timeout=TIMEOUT_S, check=True)
     return done.stdout.strip()
 
 
@@ -48,7 +48,7 @@ def test_no_link_answers_a_hello_without_the_runs_certificate(up):
     assert {member["role"] for member in members} == {"coordinator", "store", "gateway", "worker"}
     for member in members:
         host, port = member["address"].split(":")
-        with socket.create_connection((host, int(port)), PATIENCE_S) as link, suppress(ConnectionError):
+        with socket.create_connection((host, int(port)), TIMEOUT_S) as link, suppress(ConnectionError):
             link.sendall(b"tickgrid 0\n")
             assert not link.recv(512).startswith(b"tickgrid"), member["role"]
 
@@ -80,7 +80,7 @@ def test_no_other_user_can_listen_in_the_place_of_a_dead_gateway(up):
         os.kill(gateway, signal.SIGKILL)
         eventually("the gateway to die", lambda: states_of(gateway) <= {"Z"})
         command = ["/usr/bin/python3", "-c", SQUATTER, cluster.gateway.url.removeprefix("http://")]
-        squatter = subprocess.run(command, user=NOBODY, cwd="/", capture_output=True, text=True, timeout=PATIENCE_S)
+        squatter = subprocess.run(command, user=NOBODY, cwd="/", capture_output=True, text=True, timeout=TIMEOUT_S)
     finally:
         cluster.up.send_signal(signal.SIGCONT)
     assert "Address already in use" in squatter.stderr

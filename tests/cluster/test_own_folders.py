@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, TINY, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, eventually, tickgrid
 from fires import Landscape
 from harness.local import TICKGRID
 
@@ -32,7 +32,7 @@ def make(folder, mode=0o755, owner=-1, group=-1):
 
 def init(folder, program=TICKGRID, **how):
     command = [program, "init", TINY, "--dir", folder, "--machines", "127.0.0.1,127.0.0.2,127.0.0.3"]
-    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, **how)
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, **how)
 
 
 def short_run(folder):

@@ -11,7 +11,7 @@ from urllib.parse import parse_qs, urlsplit
 import numpy as np
 import pytest
 import tickgrid as client
-from cluster import PATIENCE_S
+from cluster import TIMEOUT_S
 from fires import CALM, Landscape, write_scenario
 from hotspot import steady_fire
 from osgeo import osr
@@ -236,7 +236,7 @@ def test_a_longitude_and_latitude_is_placed_on_the_largest_made_up_landscape(up,
     cluster = up(write_scenario(tmp_path, 100_000, landscape=landscape, weather=CALM, ignitions=[], tick_s=1), 1)
     land = Landscape(tmp_path)
     point = osr.CoordinateTransformation(land.crs("EPSG:3857"), land.crs("EPSG:4326")).TransformPoint(3e5, -3e5)
-    run = client.Run(cluster.gateway.url, patience_s=PATIENCE_S)
+    run = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S)
     assert run.cell_at_lon_lat(*point[:2]) == pytest.approx((10_000, 10_000), abs=0.01)
 
 
@@ -246,7 +246,7 @@ def test_silent_gateways_do_not_stretch_the_patience(gateway, monkeypatch, place
 
     def wait_in_vain(request, timeout):
         if request.full_url.startswith(leaderless):
-            return really_open(request, timeout=PATIENCE_S)
+            return really_open(request, timeout=TIMEOUT_S)
         clock.sleep(timeout)
         raise TimeoutError
 

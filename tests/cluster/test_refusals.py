@@ -1,6 +1,7 @@
 """Mistakes get one clear message, never a crash or half a cluster."""
 
 import json
+import re
 import socket
 
 import pytest
@@ -86,7 +87,7 @@ def assert_refused(result, *words):
 
 
 def assert_not_started(cluster, *words):
-    assert cluster.up.wait(cluster.gateway.patience_s) in (1, 2)
+    assert cluster.up.wait(cluster.gateway.timeout_s) in (1, 2)
     assert not cluster.survivors()
     for word in words:
         assert word in cluster.complaints()
@@ -177,3 +178,60 @@ def test_bad_requests_change_nothing(up, tmp_path):
         assert json.loads(reply.body)["detail"]
     records = cluster.stream(cluster.gateway.status()["tick"] + 60)
     assert_undisturbed(records, golden.reference(scenario, "--ticks", len(records)))
+
+
+def test_a_run_cannot_be_resumed_to_end_before_its_saved_tick(up, reference):
+    up(TINY, 2, tick_ms=0, ticks=40).finish()
+    refused = up(TINY, 2, tick_ms=0, ticks=39)
+    assert refused.up.wait(refused.gateway.timeout_s) == 2
+    assert "published tick 39 already, so it cannot end sooner; start it with --ticks 40 or" in refused.complaints()
+    assert not refused.survivors()
+    assert_undisturbed(up(TINY, 2, tick_ms=0, ticks=50).finish(), reference(TINY)[40:50])
+
+
+def test_nor_can_it_end_before_a_tick_that_was_published_but_not_saved(up, tmp_path):
+    scenario = steady_fire(ticks=1_000_000, radius=30).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=10, checkpoint_every=0)
+    cluster.await_tick(200)
+    cluster.crash()
+    refused = up(scenario, 2, tick_ms=0, ticks=20)
+    assert refused.up.wait(refused.gateway.timeout_s) == 2
+    assert "may have published tick" in refused.complaints()
+
+
+def test_the_earliest_end_that_is_allowed_after_a_crash_answers_queries(up, tmp_path):
+    """A crashed run has sealed ticks beyond its last record, and a client may have seen those too."""
+    scenario = steady_fire(ticks=1_000_000, radius=30).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=10, checkpoint_every=0)
+    cluster.await_tick(200)
+    cluster.crash()
+
+    def least_ticks_advised(ticks):
+        refused = up(scenario, 2, tick_ms=0, ticks=ticks)
+        assert refused.up.wait(refused.gateway.timeout_s) == 2
+        return int(re.findall(r"--ticks (\d+) or more", refused.complaints())[-1])
+
+    least = least_ticks_advised(20)
+    assert least_ticks_advised(least - 1) == least
+    resumed = up(scenario, 2, tick_ms=0, ticks=least, stay=True)
+    resumed.await_state("finished")
+    assert resumed.gateway.get("/v1/cells", x=0, y=0, width=1, height=1).json()["tick"] == least - 1
+
+
+def test_nodes_halt_if_the_cluster_file_ends_the_run_before_its_saved_tick(machines):
+    cluster = machines(TINY, 3, tick_ms=0, ticks=40)
+    cluster.start(0, 1, 2)
+    cluster.await_exit()
+    file = cluster.cluster / "cluster.toml"
+    file.write_text(file.read_text().replace("ticks = 40", "ticks = 20"))
+    cluster.start(0, 1, 2, stay=True)
+    status = cluster.await_status("the saved tick", lambda now: now["saved_tick"] == 39 and now["last_tick"] == 19)
+    assert status["state"] == "halted" and "--ticks 40 or more" in status["reason"]
+
+
+def test_only_a_node_is_limited_to_990_workers(tmp_path):
+    """The options are checked first, so a complaint about the missing file shows that they were accepted."""
+    missing = tmp_path / "missing"
+    assert_refused(tickgrid("up", missing, "--dir", tmp_path, "--workers", 1000), str(missing))
+    assert_refused(tickgrid("scale", "--dir", missing, "--workers", 1000), str(missing))
+    assert_refused(tickgrid("node", missing, "--workers", 1000), "from 0 to 990")

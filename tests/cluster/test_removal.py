@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 
-from cluster import PATIENCE_S, assert_published, eventually, tickgrid
+from cluster import TIMEOUT_S, assert_published, eventually, tickgrid
 from harness import golden
 from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
@@ -110,7 +110,7 @@ def test_a_head_is_drained_though_each_call_to_etcd_takes_over_a_second(machines
     with monkeypatch.context() as environment:
         environment.setenv("LD_PRELOAD", str(slow_calls))
         environment.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + " verify_asan_link_order=0")
-        cluster.start(0, grace=PATIENCE_S)
+        cluster.start(0, grace=TIMEOUT_S)
     await_seated(cluster.data(number) / "etcd" for number in range(3))
     eventually("a leader", lambda: "running" in tickgrid("status", "--cluster", cluster.cluster, "--json").stdout)
     cluster.nodes[0].terminate()
@@ -159,5 +159,5 @@ def test_the_last_coordinator_is_not_drained(machines, tmp_path):
 def assert_is_needed(cluster, number, why=""):
     node = cluster.nodes.pop(number)
     node.terminate()
-    assert node.wait(PATIENCE_S) == 1
+    assert node.wait(TIMEOUT_S) == 1
     assert f"{why}; keep its disk" in cluster.said(number) and "drained;" not in cluster.said(number)

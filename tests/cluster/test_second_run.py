@@ -4,7 +4,7 @@ import subprocess
 from contextlib import ExitStack, suppress
 
 import pytest
-from cluster import PATIENCE_S, eventually
+from cluster import TIMEOUT_S, eventually
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import TICKGRID
 from hotspot import steady_fire
@@ -22,7 +22,7 @@ class Runs:
     def __init__(self, folder, stack):
         self.folder, self.stack = folder, stack
         self.scenario = steady_fire(ticks=1_000_000, radius=20).write(folder)
-        self.gateway = Gateway(f"http://{address(FIRST, 3)}", patience_s=PATIENCE_S)
+        self.gateway = Gateway(f"http://{address(FIRST, 3)}", timeout_s=TIMEOUT_S)
         urls = [f"--{kind}-client-urls=http://{address(FIRST, 0)}" for kind in ("listen", "advertise")]
         self.start(FIRST, "etcd", *urls, f"--listen-peer-urls=http://{address(FIRST, 1)}", f"--data-dir={folder}/etcd")
 

@@ -7,13 +7,15 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, ROOT, TINY, eventually, processes_in
+from cluster import TIMEOUT_S, ROOT, TINY, eventually, processes_in
 from harness.golden import golden_file
 from harness.local import TICKGRID, listed_processes
+from harness.network import Network
 from harness.series.neighbours import neighbours
 from harness.series.plan import Plan, read_results
 from machines import machine_name
@@ -27,17 +29,25 @@ FIRE = {"scenario": str(ROOT / "scenarios/valleys-8m.toml")}
 def as_toml(value):
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key} = {as_toml(each)}" for key, each in value.items()) + "}"
+    if isinstance(value, list):
+        return f"[{', '.join(map(as_toml, value))}]"
     return json.dumps(value)
 
 
 class Series:
-    def __init__(self, folder, runs, clients=1):
+    def __init__(self, folder, runs, clients=1, network=None):
+        """With a `network`, each machine is a namespace in it."""
         self.clients = clients
         self.folder, self.copy = folder, folder / "copy"
         self.hosts = [machine_name(index) for index in range(clients + HEADS + WORKER_MACHINES)]
+        self.prefixes = [[] for _ in self.hosts]
+        if network:
+            self.hosts, self.prefixes = zip(
+                *((each.address, each.prefix) for each in [network.add_machine() for _ in self.hosts])
+            )
         self.processes = []
-        defaults = {"program": TICKGRID, "scenario": str(TINY), "init": ["--workers-per-machine", "1"]}
-        limits = {"limit_s": PATIENCE_S, "patience_s": PATIENCE_S}
+        defaults = {"program": TICKGRID, "scenario": str(TINY), "replicas": 1, "init": ["--workers-per-machine", "1"]}
+        limits = {"limit_s": TIMEOUT_S, "timeout_s": TIMEOUT_S}
         lines = []
         for keys in [defaults | limits, *runs]:
             lines += [*(f"{key} = {as_toml(value)}" for key, value in keys.items()), "[[runs]]"]
@@ -58,15 +68,17 @@ class Series:
         shutil.move(self.folder / "prepared", self.copy)
         for index in range(len(self.hosts)):
             folders = ["--data", self.folder / f"data/{index}", "--out", self.folder / f"out/{index}"]
-            words = ["-S", self.copy / "series.py", "run", self.copy, "--index", index, *folders, "--wait", PATIENCE_S]
+            words = ["-S", self.copy / "series.py", "run", self.copy, "--index", index, *folders, "--wait", TIMEOUT_S]
             environment = {"PATH": "", "TICKGRID_TEST": str(self.folder)}
-            self.processes.append(subprocess.Popen([sys.executable, *map(str, [*words, *options])], env=environment))
+            prefix = [shutil.which(word) or word for word in self.prefixes[index]]
+            command = [*prefix, sys.executable, *map(str, [*words, *options])]
+            self.processes.append(subprocess.Popen(command, env=environment))
 
     def statuses(self):
-        return [process.wait(4 * PATIENCE_S) for process in self.processes]
+        return [process.wait(4 * TIMEOUT_S) for process in self.processes]
 
     def report(self, *options):
-        options = ["--each-machine", "--late", "--notes", "tick_loop_begun", *options]
+        options = ["--each-machine", "--late", "--log-events", "tick_loop_begun", *options]
         done = self.tool("report", self.folder / "out", *options, "--json", self.folder / "figures.json")
         print(done.stdout, done.stderr)
         return done.returncode, json.loads((self.folder / "figures.json").read_text())
@@ -128,7 +140,6 @@ def test_other_clients_share_the_forecasters_load(series):
     status, (loaded, quiet) = made.report()
     assert status == 0
     assert set(loaded["queries"]["by_kind"]) == {"point", "64x64", "256x256", "overview"}
-    # The first gateway has no forecasters, so these figures come from the other two.
     phases = loaded["query_phases"]["p90_p99_within_ms"]
     assert list(phases) == ["binding", "publication", "owners", "rendering", "sending"]
     assert [client["host"] for client in loaded["clients"]] == made.hosts[1:3]
@@ -153,7 +164,7 @@ def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
     (run,) = made.report()[1]
     assert any(f"all were waiting for worker {worker['id']}" in line for line in run["late"])
     assert any(f": {worker['id']} ({made.hosts[last]})" in line for line in run["late"])
-    assert run["notes"]["tick_loop_begun"] == WORKER_MACHINES
+    assert run["log_events"]["tick_loop_begun"] == WORKER_MACHINES
     (results,) = read_results([made.folder / "out"]).values()
     assert results[made.hosts[0]]["statuses"][0]["state"] == "running"
     assert "tickgrid_gateway_gap_seconds" in results[made.hosts[1]]["gateway_metrics"]
@@ -165,7 +176,8 @@ def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
 
 def test_a_fault_lasts_from_its_tick_to_the_end_of_the_run(series):
     last = HEADS + WORKER_MACHINES
-    made = series({"tick_ms": 100, "ticks": 80, "fault": {"tick": 40, "machine": last, "processor_share": 0.5}})
+    fault = {"kind": "steal", "tick": 40, "victims": last, "processor_share": 0.5}
+    made = series({"tick_ms": 100, "ticks": 80, "faults": [fault]})
     start_at = time.time() + 5
     made.start("--start-at", start_at)
     core = min(os.sched_getaffinity(0))
@@ -173,7 +185,9 @@ def test_a_fault_lasts_from_its_tick_to_the_end_of_the_run(series):
 
     def cores_of_busy_processes():
         pid = made.processes[last].pid
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        children = [
+            child for each in Path(f"/proc/{pid}/task").glob("*/children") for child in each.read_text().split()
+        ]
         busy = [int(child) for child in children if b"while True" in Path(f"/proc/{child}/cmdline").read_bytes()]
         return [os.sched_getaffinity(child) for child in busy]
 
@@ -184,8 +198,51 @@ def test_a_fault_lasts_from_its_tick_to_the_end_of_the_run(series):
     (results,) = read_results([made.folder / "out"]).values()
     ticks = results[made.hosts[0]]["ticks"]
     assert ticks[0]["unix_s"] - ticks[0]["at_s"] > start_at - 0.01
-    assert made.report()[1][0]["fault"]["tick"] >= 40
-    assert made.report("--fault-at", ticks[20]["unix_s"] - 0.0001)[1][0]["fault"]["tick"] < 20
+    assert made.report()[1][0]["faults"][0]["tick"] >= 40
+    assert made.report("--fault-at", ticks[20]["unix_s"] - 0.0001)[1][0]["faults"][0]["tick"] < 20
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+def test_faults_find_their_victims_and_leave_nothing_behind_for_the_next_run(series):
+    faults = [
+        {"kind": "cap", "tick": 40, "mbit": 200, "for_s": 1},
+        {"kind": "freeze", "tick": 60, "victims": "etcd_leader", "for_s": 1},
+        {"kind": "drop_outgoing", "tick": 100, "victims": "zone", "for_s": 1},
+        {"kind": "cut_off", "tick": 140, "for_s": 1},
+        {"kind": "destroy", "tick": 180, "victims": "gateway"},
+    ]
+    init = ["--workers-per-machine", "1", "--use-all-workers"]
+    load = {"forecasters": True, "input_every_s": 1, "tick_ms": 100, "ticks": 220, "init": init, **FIRE}
+    with closing(Network()) as network:
+        made = series({"zones": 2, "faults": faults, **load}, {"ticks": 40}, clients=2, network=network)
+        made.start()
+        assert made.statuses() == [0] * len(made.hosts)
+    status, (struck, _) = made.report()
+    assert status == 0 and not struck["remarks"]
+    capped, frozen, dropped, cut_off, destroyed = struck["faults"]
+    heads, workers = made.hosts[2:5], made.hosts[5:]
+    assert frozen["victims"][0] in heads and destroyed["victims"] == [heads[0]]
+    assert all(fault["victims"][0] in workers for fault in (capped, dropped, cut_off))
+    # With one replica, every tick waits for a worker that is not heard.
+    assert min(dropped["worst_gap_ms"], cut_off["worst_gap_ms"]) > 800
+    assert any(fault["worst_input_delay_ms"] for fault in struck["faults"]) and struck["queries"]["went_back"] == 0
+
+
+def test_a_fault_that_cannot_be_imposed_fails_its_run(series):
+    made = series({"tick_ms": 60_000, "faults": [{"kind": "cut_off", "tick": 100}]})
+    made.start()
+    assert made.statuses()[0] == 1
+    assert "no network interface of its own" in made.report()[1][0]["outcome"]
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=["reset", "silent"])
+def test_a_run_may_outlast_a_machine_that_vanishes(series, how):
+    made = series({"tick_ms": 50, "machines_may_vanish": True})
+    made.start()
+    next(Plan.read(made.copy).gateway(1).ticks(first=40))
+    made.processes[1].send_signal(how)
+    assert made.processes[0].wait(TIMEOUT_S) == 0
+    assert made.report()[1][0]["remarks"] == [f"{made.hosts[1]} had vanished by the end"]
 
 
 def test_a_bad_run_is_ended_and_the_next_goes_ahead(series, tmp_path):
@@ -237,9 +294,11 @@ def test_machines_end_their_roles_when_the_client_is_gone(series):
         ({"init": ["--no-such-option"]}, "init refuses"),
         ({"forecasters": True}, "--clients 2"),
         ({"env": {"A": [1]}}, "env must be"),
-        ({"fault": {"tick": 50, "machine": 3}}, "machine must be from 4 to 7"),
-        ({"fault": {"machine": 4}}, "needs either a tick"),
-        ({"fault": {"tick": 50, "machine": 4, "processor_share": 0.7}}, "processor_share must be"),
+        ({"faults": [{"kind": "freeze", "tick": 50, "victims": 0}]}, "machine must be from 1 to 7"),
+        ({"faults": [{"kind": "freeze", "victims": 4}]}, "needs either a tick"),
+        ({"faults": [{"kind": "steal", "tick": 50, "processor_share": 0.7}]}, "processor_share must be"),
+        ({"faults": [{"kind": "cut_off", "tick": 50, "victims": "zone"}]}, "needs `zones`"),
+        ({"replicas": 2, "zones": 1}, "at least two zones"),
     ],
 )
 def test_a_mistake_is_found_before_any_machine_is_needed(series, keys, complaint):

@@ -6,7 +6,7 @@ import socket
 import subprocess
 
 import pytest
-from cluster import PATIENCE_S, TINY, tickgrid
+from cluster import TIMEOUT_S, TINY, tickgrid
 from harness.gateway import Gateway
 from harness.local import TICKGRID
 from hotspot import steady_fire
@@ -28,9 +28,9 @@ def test_up_outlives_a_scrape_of_etcd_for_which_it_has_no_descriptor(up):
     cluster.await_state("finished")
     host, _, port = cluster.processes("etcd")[0]["metrics"].rpartition(":")
     limits = resource.prlimit(cluster.up.pid, resource.RLIMIT_NOFILE)
-    with socket.create_connection((host, int(port)), PATIENCE_S) as scrape:
+    with socket.create_connection((host, int(port)), TIMEOUT_S) as scrape:
         # Connections are accepted in order, so the first has its descriptor once the second has been answered.
-        assert Gateway(f"http://{host}:{port}", patience_s=PATIENCE_S).request("GET", "/").status == 404
+        assert Gateway(f"http://{host}:{port}", timeout_s=TIMEOUT_S).request("GET", "/").status == 404
         resource.prlimit(cluster.up.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
         scrape.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
         assert scrape.recv(12) == b"HTTP/1.1 503"
@@ -48,7 +48,7 @@ def test_strangers_at_all_of_its_ports_leave_up_descriptors_of_its_own(up, socke
     for stranger in range(limit // 4):
         for host, _, port in addresses:
             source = f"127.0.1.{1 + stranger % 250}", 0
-            sockets.enter_context(socket.create_connection((host, int(port)), PATIENCE_S, source))
+            sockets.enter_context(socket.create_connection((host, int(port)), TIMEOUT_S, source))
     assert len(os.listdir(f"/proc/{cluster.up.pid}/fd")) < 0.9 * limit
 
 
@@ -60,5 +60,5 @@ def test_a_node_on_a_full_disk_exits_so_that_systemd_tries_again(machines, tmp_p
     script = 'mount -t tmpfs -o size=4k,mode=700 small "$0" && echo full > "$0/filler" && exec "$@"'
     node = [TICKGRID, "node", cluster.cluster, "--name", machine_name(0), "--data", disk / "data"]
     command = ["unshare", "--mount", "sh", "-c", script, disk, *node]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert "No space left" in result.stderr and result.returncode == 1

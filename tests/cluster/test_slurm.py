@@ -9,7 +9,7 @@ import subprocess
 import time
 
 import pytest
-from cluster import PATIENCE_S, eventually
+from cluster import TIMEOUT_S, eventually
 from harness import golden
 from harness.local import ROOT, TICKGRID
 from hotspot import steady_fire
@@ -58,7 +58,7 @@ def slurm(tmp_path):
 
         def inside(*words):
             command = ["nsenter", f"--net=/proc/{daemons.pid}/ns/net", *map(str, words)]
-            return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, **how).stdout.strip()
+            return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S, **how).stdout.strip()
 
         try:
             eventually("the namespaces", (tmp_path / "ready").exists)
@@ -73,7 +73,7 @@ def slurm(tmp_path):
 
 def test_a_job_saves_and_resumes_when_out_of_time_and_when_preempted(slurm, tmp_path):
     scenario = steady_fire(ticks=1_000_000).write(tmp_path)
-    options = ["--tick-ms=20", "--workers-per-machine=1", "--checkpoint-every=0"]
+    options = ["--tick-ms=20", "--workers-per-machine=1", "--replicas=1", "--checkpoint-every=0"]
     job = slurm("sbatch", "--parsable", ROOT / "deploy/slurm/tickgrid.sbatch", scenario, "cluster", *options)
 
     def hurry():

@@ -4,7 +4,7 @@ import os
 import subprocess
 
 import pytest
-from cluster import PATIENCE_S
+from cluster import TIMEOUT_S
 from harness.local import ROOT
 
 STAND_INS = {
@@ -21,7 +21,7 @@ def submit(folder, stand_ins=None, **settings):
         (folder / name).chmod(0o755)
     command = ["bash", ROOT / "deploy/slurm/tickgrid.sbatch", "fire.toml", folder]
     settings |= {"PATH": f"{folder}:{os.environ['PATH']}", "SLURM_JOB_NODELIST": "node1"}
-    return subprocess.run(command, env=settings, cwd=folder, capture_output=True, text=True, timeout=PATIENCE_S)
+    return subprocess.run(command, env=settings, cwd=folder, capture_output=True, text=True, timeout=TIMEOUT_S)
 
 
 @pytest.mark.parametrize("noted", ["/disks/of-the-run\n", "", None])

@@ -7,7 +7,7 @@ import subprocess
 from contextlib import suppress
 
 import pytest
-from cluster import PATIENCE_S, TINY, eventually
+from cluster import TIMEOUT_S, TINY, eventually
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import TICKGRID, TIED_TO_US, kill_with_children, private_address
 
@@ -31,7 +31,7 @@ def test_a_signal_ends_the_wait_for_the_reader_and_up_says_what_is_missing(tmp_p
             reader.close()
         else:
             up.send_signal(cause)
-        assert b"the reader has not taken all" in up.communicate(timeout=PATIENCE_S)[1]
+        assert b"the reader has not taken all" in up.communicate(timeout=TIMEOUT_S)[1]
         assert up.returncode == 128 + cause
     finally:
         kill_with_children(up, run)

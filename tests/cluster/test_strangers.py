@@ -10,7 +10,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
-from cluster import PATIENCE_S, assert_published, eventually
+from cluster import TIMEOUT_S, assert_published, eventually
 from harness import golden
 from harness.gateway import Gateway
 from hotspot import steady_fire
@@ -113,7 +113,7 @@ def test_every_port_bounds_a_strangers_connections(machines, endless, sockets):
         with sockets:
             links = [sockets.enter_context(strangers_socket()) for _ in range(MORE_THAN_FIT)]
             for link in links:
-                link.settimeout(PATIENCE_S)
+                link.settimeout(TIMEOUT_S)
                 link.connect((machine_name(0), BASE_PORT + offset))
             eventually(
                 f"the port at offset {offset} to close some",

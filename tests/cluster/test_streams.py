@@ -7,7 +7,7 @@ import time
 from contextlib import closing
 
 import pytest
-from cluster import PATIENCE_S, eventually
+from cluster import TIMEOUT_S, eventually
 from hotspot import steady_fire
 
 
@@ -31,7 +31,7 @@ def test_a_gateway_without_a_leader_breaks_its_streams_off_and_refuses_new_ones(
         try:
             for pid in coordinators:
                 os.kill(pid, signal.SIGSTOP)
-            deadline = time.monotonic() + PATIENCE_S
+            deadline = time.monotonic() + TIMEOUT_S
             with pytest.raises(http.client.IncompleteRead):
                 while time.monotonic() < deadline and stream.read(1):
                     pass

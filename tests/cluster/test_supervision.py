@@ -9,7 +9,7 @@ import subprocess
 from contextlib import ExitStack, suppress
 
 import pytest
-from cluster import PATIENCE_S, TINY, assert_published, assert_undisturbed, eventually, processes_in, tickgrid
+from cluster import TIMEOUT_S, TINY, assert_published, assert_undisturbed, eventually, processes_in, tickgrid
 from harness import golden
 from harness.local import TICKGRID
 from hotspot import steady_fire
@@ -112,7 +112,7 @@ def test_ctrl_c_at_a_terminal_saves_and_stops(tmp_path):
         with suppress(OSError):
             while True:
                 screen += os.read(terminal, 4096)
-        assert process.wait(PATIENCE_S) == 128 + signal.SIGINT
+        assert process.wait(TIMEOUT_S) == 128 + signal.SIGINT
     finally:
         process.kill()
         os.close(terminal)

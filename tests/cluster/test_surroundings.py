@@ -9,7 +9,7 @@ import termios
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import PATIENCE_S, eventually
+from cluster import TIMEOUT_S, eventually
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import TICKGRID, TIED_TO_US, kill_with_children, listed_processes, private_address
 from hotspot import steady_fire
@@ -46,7 +46,7 @@ def test_a_terminal_that_takes_no_output_holds_nothing_up(tmp_path):
         os.kill(first, signal.SIGKILL)
         eventually("another worker", lambda: workers() - {first})
         up.terminate()
-        assert up.wait(PATIENCE_S) == 128 + signal.SIGTERM
+        assert up.wait(TIMEOUT_S) == 128 + signal.SIGTERM
     finally:
         kill_with_children(up, run)
         os.close(keyboard)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, TINY, VALLEYS_8M, assert_complete, assert_moved, assert_undisturbed, tickgrid
+from cluster import TIMEOUT_S, TINY, VALLEYS_8M, assert_complete, assert_moved, assert_undisturbed, tickgrid
 from harness import golden
 from harness.local import ROOT, TICKGRID
 from test_life import SPACEFILLER
@@ -27,10 +27,10 @@ def scenario_of(model, folder):
     return scenario
 
 
-def faulty_scenario(folder, throws=False, stall_s=0):
+def faulty_scenario(folder, throws=False, stall_s=0, uses_pid=False, ticks=40):
     scenario = folder / "faulty.toml"
-    settings = f"throws = {str(throws).lower()}\nstall_s = {stall_s}\n"
-    scenario.write_text(f'model = "faulty"\nseed = 0\nticks = 40\n[faulty]\n{settings}')
+    settings = f"throws = {str(throws).lower()}\nuses_pid = {str(uses_pid).lower()}\nstall_s = {stall_s}\n"
+    scenario.write_text(f'model = "faulty"\nseed = 0\nticks = {ticks}\n[faulty]\n{settings}')
     return scenario
 
 
@@ -104,7 +104,7 @@ def test_threads_keep_to_the_memory_limit_and_say_when_the_fire_does_not_fit(up,
 def test_an_exception_on_one_thread_halts_the_run_with_its_message(up, tmp_path):
     scenario = faulty_scenario(tmp_path, throws=True)
     cluster = up(scenario, 2, threads=4, tick_ms=0, program=FAULTY)
-    assert cluster.up.wait(PATIENCE_S) == 1
+    assert cluster.up.wait(TIMEOUT_S) == 1
     assert "the fuel table has no such row" in (cluster.folder / "stderr").read_text()
     assert all(record["tick"] < 20 for record in cluster.records())
 

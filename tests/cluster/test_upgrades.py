@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, TINY, assert_complete, assert_published, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, assert_complete, assert_published, eventually, tickgrid
 from harness import golden
 from harness.local import TICKGRID
 from hotspot import Hotspot, spot, steady_fire
@@ -30,7 +30,7 @@ class Build:
         path.chmod(0o755)
 
     def __call__(self, *words):
-        return subprocess.run([self.path, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
+        return subprocess.run([self.path, *map(str, words)], capture_output=True, text=True, timeout=TIMEOUT_S)
 
     def history(self, first_tick, basis):
         return [
@@ -52,7 +52,7 @@ same_model, other_model = build_fixture(False), build_fixture(True)
 
 
 def assert_refused(cluster, tick):
-    assert cluster.up.wait(PATIENCE_S) == 2 and f"computes tick {tick} differently" in cluster.complaints()
+    assert cluster.up.wait(TIMEOUT_S) == 2 and f"computes tick {tick} differently" in cluster.complaints()
     assert not cluster.records() and not cluster.survivors()
 
 
@@ -85,7 +85,7 @@ def test_a_difference_that_shows_only_after_a_live_input_is_found(up, tmp_path, 
     cluster.crash()
     # The log may lack the record of that tick, and then the build is refused for that reason.
     refused = up(scenario, 2, tick_ms=10, program=other_model.path)
-    assert refused.up.wait(PATIENCE_S) == 2 and not refused.records() and not refused.survivors()
+    assert refused.up.wait(TIMEOUT_S) == 2 and not refused.records() and not refused.survivors()
     assert re.search(f"computes tick {lit} differently|without a record", refused.complaints())
 
     stop(up(scenario, 2, tick_ms=10))
@@ -131,7 +131,7 @@ def test_a_forced_model_never_contradicts_a_published_tick(up, tmp_path, other_m
     cluster.await_tick(200)
     cluster.crash()
     cluster = up(scenario, 2, tick_ms=10, force_upgrade=True, program=other_model.path)
-    assert cluster.up.wait(PATIENCE_S) == 1 and "differs from the original" in cluster.complaints()
+    assert cluster.up.wait(TIMEOUT_S) == 1 and "differs from the original" in cluster.complaints()
     assert not cluster.records()
 
 
@@ -140,7 +140,7 @@ def test_an_interrupt_that_saves_leaves_no_tick_to_replay(up, tmp_path):
     cluster = up(scenario, 2, tick_ms=10, checkpoint_every=0)
     cluster.await_tick(20)
     cluster.up.send_signal(signal.SIGINT)
-    cluster.up.wait(PATIENCE_S)
+    cluster.up.wait(TIMEOUT_S)
     # On a busy machine it may give up before the save.
     if saved := re.search(r"resumes after tick (\d+)", cluster.complaints()):
         assert cluster.records()[-1]["tick"] <= int(saved[1])
@@ -193,3 +193,23 @@ def test_a_stop_ends_nodes_that_wait_for_an_upgrade_with_ticks_to_replay(machine
 
     cluster.start(0, 1, 2)
     cluster.await_tick(stopped + 100)
+
+
+def test_one_node_of_another_build_says_so(machines, tmp_path, same_model):
+    """Machine 0 has the first gateway and no coordinator. The other machines have the original build."""
+    cluster = machines(steady_fire(ENDLESS, radius=30).write(tmp_path), 3)
+    cluster.start(0, program=same_model.path)
+    cluster.start(1, 2)
+    difference = f"its build is {same_model.first_id}, and ours is {same_model.id}"
+    assert cluster.await_status("the reason", lambda now: difference in now["reason"])["state"] == "halted"
+    eventually("its node to name both builds", lambda: same_model.first_id in cluster.said(0))
+    assert same_model.id in cluster.said(0)
+
+
+def test_a_node_of_another_build_says_so_even_if_it_has_no_gateway(machines, tmp_path, same_model):
+    cluster = machines(steady_fire(ENDLESS, radius=30).write(tmp_path), 3)
+    cluster.start(0, 1, 2)
+    cluster.start(3, program=same_model.path)
+    eventually("the warning", lambda: f"this machine runs build {same_model.id}" in cluster.said(3))
+    assert f"runs build {same_model.first_id}" in cluster.said(3)
+    assert "this machine runs build" not in cluster.said(0)

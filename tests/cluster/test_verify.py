@@ -57,3 +57,16 @@ def test_a_live_run_that_keeps_deleting_checkpoints_is_sound(up, tmp_path):
     for _ in range(20):
         result = tickgrid("verify", "--dir", cluster.run_dir)
         assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_a_stopped_cluster_is_unsound_only_if_a_file_is_damaged(machines):
+    cluster = machines(TINY, 3, tick_ms=0, ticks=60)
+    cluster.start(0, 1, 2)
+    cluster.await_exit()
+    command = ["verify", "--cluster", cluster.cluster, "--data", *map(cluster.data, range(3))]
+    result = tickgrid(*command)
+    assert result.returncode == 3 and result.stdout.splitlines()[-1] == "UNKNOWN", result.stdout
+
+    flip_a_bit(max(cluster.folder.glob("data-*/store/*"), key=lambda path: path.stat().st_size))
+    result = tickgrid(*command)
+    assert result.returncode == 1 and result.stdout.endswith("NOT SOUND\n"), result.stdout

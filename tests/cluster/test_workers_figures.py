@@ -4,7 +4,7 @@ import os
 import signal
 
 import pytest
-from cluster import PATIENCE_S
+from cluster import TIMEOUT_S
 from hotspot import steady_fire
 
 
@@ -26,7 +26,7 @@ def test_the_workers_of_a_paused_run_show_their_cells(up, tmp_path, what):
     at_rest(cluster)
     if what == "the run restarts":
         cluster.up.send_signal(signal.SIGINT)
-        cluster.up.wait(PATIENCE_S)
+        cluster.up.wait(TIMEOUT_S)
         cluster = up(scenario, 2, tick_ms=50)
     elif what == "the gateway restarts":
         gateway = cluster.processes("gateway")

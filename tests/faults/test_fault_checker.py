@@ -180,6 +180,32 @@ def an_alarm(history):
     history.answers("status")[-1]["alarm"] = "tick 5 differs from its first run"
 
 
+def doctor_the_shards(history, workers, **more):
+    """`workers` has the shard and the machine of each."""
+    workers = [{"shard": shard, "machine": machine} for shard, machine in workers]
+    history.answers("status")[-1].update(state="running", replicas=2, workers=workers, **more)
+
+
+@caught_by(checker.replicas_are_apart)
+def two_replicas_on_one_machine(history):
+    doctor_the_shards(history, [(1, "a"), (1, "a")])
+
+
+@caught_by(checker.replicas_are_apart)
+def a_third_replica(history):
+    doctor_the_shards(history, [(1, "a"), (1, "b"), (1, "c")])
+
+
+@caught_by(checker.unprotected_shards_are_counted_and_explained)
+def an_unprotected_shard_that_is_not_counted(history):
+    doctor_the_shards(history, [(1, "a"), (1, "b"), (2, "c")], unprotected_shards=0, reason="a reason")
+
+
+@caught_by(checker.unprotected_shards_are_counted_and_explained)
+def an_unprotected_shard_without_a_reason(history):
+    doctor_the_shards(history, [(1, "a"), (1, "b"), (2, "c")], unprotected_shards=1, reason="")
+
+
 @caught_by(checker.the_run_rests_and_is_read_back)
 def a_record_that_was_never_closed(history):
     history.entries.remove(history.answered("final_input_log")[0])
@@ -196,12 +222,14 @@ def test_every_check_has_a_doctored_history():
 
 def test_each_doctored_history_is_caught(tmp_path):
     with under_load(tmp_path, layout=TOGETHER) as trial:
-        with trial.fault("a worker is killed while nothing can be saved", may_roll_back=True):
+        with trial.fault("a shard is killed while nothing can be saved", may_roll_back=True):
             stores = trial.having("store")
             with stores[1].paused("store"), stores[2].paused("store"), stores[3].paused("store"):
                 trial.wait_for("there are ticks to replay", lambda status: status["tick"] > status["saved_tick"] + 2)
-                trial.machines[0].kill("worker")
-    assert_caught(History.read(tmp_path / "history.jsonl"), set(checker.CHECKS) - OF_FURTHER_CLIENTS)
+                trial.kill_shard(trial.machines[0])
+    history = History.read(tmp_path / "history.jsonl")
+    assert history.repeated_ticks(2), "a rollback would pass for a new generation that replays nothing"
+    assert_caught(history, set(checker.CHECKS) - OF_FURTHER_CLIENTS)
 
 
 def assert_caught(good, checks):

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from faultlab.machine import crash_together, wait_until
-from faultlab.trial import PORT, in_each_mode, under_load
+from faultlab.trial import PORT, WITH_ONE_REPLICA, in_each_mode, under_load
 from local_etcd import flip_a_bit_after
 
 
@@ -18,9 +18,10 @@ def test_it_halts_without_a_quorum(tmp_path, mode):
             trial.halts("etcd", "leader")
         with trial.fault("each member is alone"), trial.isolated(a), trial.isolated(b):
             trial.halts("etcd", "leader")
-        with trial.fault("two members are paused, and a worker is killed", may_roll_back=True), b.paused(), c.paused():
-            trial.having("worker")[0].kill("worker")
-            trial.halts("etcd", "leader")
+        with trial.fault("two members are paused, and a worker is killed", may_roll_back=WITH_ONE_REPLICA):
+            with b.paused(), c.paused():
+                trial.having("worker")[0].kill("worker")
+                trial.halts("etcd", "leader")
 
 
 def test_a_leader_whose_large_packets_reach_no_follower_steps_down(tmp_path):

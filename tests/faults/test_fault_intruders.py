@@ -18,7 +18,7 @@ from faultlab.machine import LIMIT_S, crash_together, wait_until
 from faultlab.network import HUB_ADDRESS, Namespace
 from faultlab.program import HOTSPOT, TICKGRID, json_lines
 from faultlab.recorder import Gateway
-from faultlab.trial import PORT, TOGETHER, in_each_mode, under_load
+from faultlab.trial import PORT, TOGETHER, WITH_ONE_REPLICA, in_each_mode, under_load
 from faultlab.unreliable import Unreliable
 
 STRANGER = 999999
@@ -30,7 +30,7 @@ def test_clock_jumps_change_nothing(tmp_path, jump_s):
     with under_load(tmp_path, layout=TOGETHER) as trial:
         offset, jumping = Unreliable(tmp_path, "CLOCK_OFFSET_S"), trial.machines[1:3]
         for machine in jumping:
-            with trial.fault(f"{machine} gets a clock of its own", may_roll_back=True):
+            with trial.fault(f"{machine} gets a clock of its own", may_roll_back=WITH_ONE_REPLICA):
                 machine.restart(**offset.environment)
                 trial.wait_for_etcd()
         with trial.fault(f"their clocks jump by {jump_s} s"):
@@ -38,7 +38,7 @@ def test_clock_jumps_change_nothing(tmp_path, jump_s):
             time.sleep(4)
         with trial.fault("the leader is killed"):
             trial.leader().kill("coordinator")
-        with trial.fault("a worker is killed", may_roll_back=True):
+        with trial.fault("a worker is killed", may_roll_back=WITH_ONE_REPLICA):
             jumping[0].kill("worker")
         latest_log = max(jumping[0].disk.glob("logs/worker-*.log"), key=lambda log: log.stat().st_mtime)
         logged_hour = json_lines(latest_log.read_text())[-1]["time"][:13]
@@ -83,8 +83,9 @@ def test_strangers_are_refused(tmp_path):
                 with trial.fault(f"a {role} with {difference}"), stranger(trial, role, **difference) as log:
                     wait_until("it is refused", lambda: "link_refused" in log.read_text(), log.read_text)
                     assert not has_joined(trial.goes_on())
-        with trial.fault("a worker with no difference does join", may_roll_back=True), stranger(trial, "worker"):
-            trial.wait_for("it has joined", has_joined)
+        with trial.fault("a worker with no difference does join", may_roll_back=WITH_ONE_REPLICA):
+            with stranger(trial, "worker"):
+                trial.wait_for("it has joined", has_joined)
 
 
 def test_tokens_are_demanded(tmp_path):
@@ -128,8 +129,9 @@ def test_garbage_at_every_port(tmp_path, mode):
         version = talk((trial.leader().address, PORT + 2), tls, b"tickgrid 99999 0 0 0 control a:1\n")
         assert version.startswith(b"tickgrid ")
         hello = wire.hello_like(version, f"control {HUB_ADDRESS}:9")
-        offsets = {"gateway": (0, 1), "coordinator": (2,), "store": (3,), "etcd": (4, 5), "worker": (10,)}
+        offsets = {"gateway": (0, 1), "coordinator": (2,), "store": (3,), "etcd": (4, 5)}
         for machine in trial.machines:
+            offsets["worker"] = range(10, 10 + machine.workers)
             with trial.fault(f"{machine} gets garbage"):
                 for address in [(machine.address, PORT + offset) for role in machine.roles for offset in offsets[role]]:
                     silent.enter_context(socket.create_connection(address))

@@ -2,13 +2,24 @@
 
 import re
 
+from faultlab.configuration import CONFIGURATION
 from faultlab.machine import read_proc
 from faultlab.program import SHOWERS
 from faultlab.trial import TOGETHER, in_each_mode, under_load
 
 LIMIT_MIB = 64
+LEAST_LIMIT_MIB = 48  # that `tickgrid init` accepts. It leaves half as much room beside a worker's fixed 32 MiB
 TWO_WORKERS = [roles if "gateway" in roles else roles[:-1] for roles in TOGETHER]
-FIRE = [[tick, 1050000, 1048560, radius, 0] for tick, radius in ((0, 100), (40, 650), (70, 650), (71, 0))]
+FIRE_TICKS = 71
+# The fire has three times the area where a configuration adds workers. A larger map would not fit in one answer.
+FIRE_SCALE = 3 if CONFIGURATION.has_spares or CONFIGURATION.replicas == 2 else 1
+
+
+def light_fire(trial, scale=FIRE_SCALE):
+    """Returns the tick in which it begins."""
+    peak = round(650 * scale**0.5)
+    radii = (0, 100), (40, peak), (FIRE_TICKS - 1, peak), (FIRE_TICKS, 0)
+    return trial.send_input({"spot": {"rounds": 1, "keys": [[tick, 1050000, 1048560, r, 0] for tick, r in radii]}})
 
 
 def workers_asked_for(status):
@@ -25,27 +36,29 @@ def assert_within_memory(trial, limit_mib=LIMIT_MIB):
 
 @in_each_mode
 def test_a_full_cluster_saves_halts_and_goes_on_when_workers_join(tmp_path, mode):
-    def workers():
-        return sum(machine.workers for machine in trial.machines)
+    """The first workers are full at 60% of the fire in `defaults`, and at 40% or less in the other configurations.
+
+    Exactly as many join as the halt asks for, which shows that this number is enough.
+    """
 
     def is_short(status):
-        return workers_asked_for(status) > workers()
+        return workers_asked_for(status) > trial.workers()
 
     def has_saved(status):
         return is_short(status) and status["saved_tick"] >= (status["current_tick"] or 0) - 1
 
     def is_past_the_fire(status):
-        return (status["tick"] or 0) > first_tick + FIRE[-1][0]
+        return (status["tick"] or 0) > first_tick + FIRE_TICKS
 
-    more = {"options": [f"--worker-memory={LIMIT_MIB}MiB"], "keeps_its_workers": True}
-    with under_load(tmp_path, mode, TWO_WORKERS, SHOWERS, 100, **more) as trial:
-        with trial.fault("the fire outgrows two workers, and everything is killed in the halt", may_roll_back=True):
-            first_tick = trial.send_input({"spot": {"rounds": 1, "keys": FIRE}})
+    options = [f"--worker-memory={LEAST_LIMIT_MIB}MiB"]
+    with under_load(tmp_path, mode, TWO_WORKERS, SHOWERS, 100, options=options) as trial:
+        with trial.fault("the fire outgrows the workers, and everything is killed in the halt", may_roll_back=True):
+            first_tick = light_fire(trial)
             print(trial.wait_for("it has saved, and asks for workers", has_saved))
-            assert_within_memory(trial)
+            assert_within_memory(trial, LEAST_LIMIT_MIB)
             trial.restart_everything()
             while is_short(now := trial.wait_for("it asks or goes on", lambda s: is_short(s) or is_past_the_fire(s))):
                 print(now["reason"])
-                assert workers_asked_for(now) <= 12, "it asks for far more than docs/operating.md says that it needs"
-                trial.add_machine(workers_asked_for(now) - workers())
-        assert_within_memory(trial)
+                assert workers_asked_for(now) <= 24 * FIRE_SCALE, "it asks for far more than the documents say"
+                trial.add_machine(workers_asked_for(now) - trial.workers())
+        assert_within_memory(trial, LEAST_LIMIT_MIB)

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 from faultlab.machine import cut
-from faultlab.trial import FIVE_TOGETHER, TOGETHER, in_each_mode, under_load
+from faultlab.trial import FIVE_TOGETHER, TOGETHER, WITH_ONE_REPLICA, in_each_mode, under_load
 
 
 @in_each_mode
@@ -14,7 +14,7 @@ def test_a_role_is_deaf_or_mute(tmp_path, mode):
             for defect in ("deaf", "mute"):
                 machine = trial.leader() if role == "coordinator" else trial.having(role)[0]
                 sides = [machine], trial.all_but(machine)
-                with trial.fault(f"{machine} is {defect}", may_roll_back=role == "worker"):
+                with trial.fault(f"{machine} is {defect}", may_roll_back=role == "worker" and WITH_ONE_REPLICA):
                     with cut(*(sides if defect == "mute" else sides[::-1]), one_way=True):
                         trial.goes_on()
 
@@ -29,11 +29,12 @@ def test_some_links_fail_while_the_rest_work(tmp_path, mode):
 
     with under_load(tmp_path, mode) as trial:
         workers, stores = trial.having("worker"), trial.having("store")
-        with trial.fault("one worker's packets miss the others", may_roll_back=True):
+        with trial.fault("one worker's packets miss the others", may_roll_back=WITH_ONE_REPLICA):
             with cut(workers[:1], workers[1:], one_way=True):
                 keeps_saving()
-        with trial.fault("a worker cannot reach the leader", may_roll_back=True), cut(workers[:1], [trial.leader()]):
-            keeps_saving()
+        with trial.fault("a worker cannot reach the leader", may_roll_back=WITH_ONE_REPLICA):
+            with cut(workers[:1], [trial.leader()]):
+                keeps_saving()
         with trial.fault("the leader cannot reach etcd"), cut([trial.leader()], trial.having("etcd")):
             trial.goes_on()
         with trial.fault("the coordinators cannot reach each other"), cut([trial.leader()], [trial.standby()]):
@@ -42,7 +43,7 @@ def test_some_links_fail_while_the_rest_work(tmp_path, mode):
             leader = trial.leader()
             with cut([leader], trial.all_but(leader, *trial.having("etcd"))):
                 keeps_saving()
-        with trial.fault("a worker cannot reach the stores", may_roll_back=True), cut(workers[:1], stores):
+        with trial.fault("a worker cannot reach the stores", may_roll_back=WITH_ONE_REPLICA), cut(workers[:1], stores):
             keeps_saving()
         trial.wait_for("all are trusted again", lambda status: all(slow["share"] for slow in status["slow_machines"]))
         with trial.fault("a worker cannot reach the stores in a rollback", may_roll_back=True):

@@ -10,7 +10,7 @@ import time
 from faultlab.history import History
 from faultlab.machine import LIMIT_S, wait_until
 from faultlab.program import WILDFIRE, tickgrid
-from faultlab.trial import TOGETHER, under_load
+from faultlab.trial import TOGETHER, WITH_ONE_REPLICA, under_load
 from test_fault_checker import OF_FURTHER_CLIENTS, assert_caught
 
 
@@ -33,10 +33,10 @@ def test_a_stopped_run_resumes_in_any_order(tmp_path):
 
 
 def break_a_few_things(trial):
-    with trial.fault("a worker and a gateway are killed", may_roll_back=True):
+    with trial.fault("a worker and a gateway are killed", may_roll_back=WITH_ONE_REPLICA):
         trial.machines[0].kill("worker")
         trial.machines[3].kill("gateway")
-    with trial.fault("the leader's machine is cut off", may_roll_back=True), trial.isolated(trial.leader()):
+    with trial.fault("the leader's machine is cut off", may_roll_back=WITH_ONE_REPLICA), trial.isolated(trial.leader()):
         trial.goes_on()
     with trial.fault("everything is killed at once", may_roll_back=True):
         trial.restart_everything()

@@ -6,8 +6,9 @@ import time
 import pytest
 
 from faultlab.machine import LIMIT_S, crash_together
+from faultlab.network import send
 from faultlab.program import HOTSPOT, WILDFIRE
-from faultlab.trial import TOGETHER, in_each_mode, under_load
+from faultlab.trial import TOGETHER, WITH_ONE_REPLICA, in_each_mode, under_load
 
 
 def outages(trial):
@@ -37,13 +38,13 @@ def test_a_standby_takes_over_without_a_rollback(tmp_path, mode):
 def test_the_other_workers_carry_on(tmp_path, mode):
     with under_load(tmp_path, mode) as trial:
         for worker, (name, outage) in zip(trial.having("worker"), outages(trial).items()):
-            with trial.fault(f"a worker is {name}", may_roll_back=True), outage(worker):
+            with trial.fault(f"a worker is {name}", may_roll_back=WITH_ONE_REPLICA), outage(worker):
                 trial.goes_on()
-        with trial.fault("a worker is killed, and back at once", may_roll_back=True):
+        with trial.fault("a worker is killed, and back at once", may_roll_back=WITH_ONE_REPLICA):
             trial.having("worker")[0].kill("worker")
         with trial.fault("every worker is killed", may_roll_back=True):
-            for worker in trial.having("worker"):
-                worker.kill("worker")
+            for machine in trial.having("worker"):
+                send(machine.pids("worker"), signal.SIGKILL)
 
 
 @in_each_mode
@@ -65,7 +66,7 @@ def test_gateways_never_go_back(tmp_path, mode):
             with trial.fault(f"a gateway is {name}"), outage(gateway):
                 trial.goes_on()
             with trial.fault(f"a gateway is {name} during a rollback", may_roll_back=True), outage(gateway):
-                worker.kill("worker")
+                trial.kill_shard(worker)
                 trial.wait_for("it recovers", lambda status: status["generation"] > 1)
                 time.sleep(1)
         with trial.fault("a gateway starts again while it is cut off"), trial.isolated(gateway):
@@ -78,7 +79,7 @@ def test_gateways_never_go_back(tmp_path, mode):
 def test_whole_machines(tmp_path, mode, scenario):
     with under_load(tmp_path, mode, TOGETHER, scenario) as trial:
         for name, outage in outages(trial).items():
-            with trial.fault(f"the leader's machine is {name}", may_roll_back=True), outage(trial.leader()):
+            with trial.fault(f"the leader's machine is {name}", may_roll_back=WITH_ONE_REPLICA), outage(trial.leader()):
                 trial.goes_on()
         with trial.fault("everything is killed at once", may_roll_back=True):
             trial.restart_everything()

@@ -10,7 +10,7 @@ import time
 
 from faultlab import checker, chunks
 from faultlab.machine import crash_together, wait_until
-from faultlab.trial import in_each_mode, under_load
+from faultlab.trial import WITH_ONE_REPLICA, in_each_mode, under_load
 from faultlab.unreliable import Unreliable
 
 
@@ -44,7 +44,7 @@ def test_it_halts_without_a_majority_of_stores(tmp_path, mode):
         lost = trial.having("store")[1:]
         with trial.fault("three of four stores are cut off"), trial.isolated(*lost):
             trial.halts("stores")
-        with trial.fault("three of four stores and a worker are killed", may_roll_back=True):
+        with trial.fault("three of four stores and a worker are killed", may_roll_back=WITH_ONE_REPLICA):
             with lost[0].down(), lost[1].down(), lost[2].down():
                 trial.halts("stores")
                 trial.having("worker")[0].kill("worker")
@@ -58,9 +58,9 @@ def test_stores_come_back_empty_or_old(tmp_path, mode):
         old_disks = [store.copy_disk("old") for store in stores]
         for index, store in enumerate(stores):
             disk = old_disks[index] if index % 2 else None
-            with trial.fault(f"{store} gets disk {disk}, as a worker is killed", may_roll_back=True), store.down():
+            with trial.fault(f"{store} gets disk {disk}, as a shard is killed", may_roll_back=True), store.down():
                 store.replace_disk(disk)
-                trial.having("worker")[0].kill("worker")
+                trial.kill_shard(trial.having("worker")[0])
 
 
 def test_the_saved_tick_outlives_every_disk_that_held_it(tmp_path):
@@ -72,7 +72,7 @@ def test_the_saved_tick_outlives_every_disk_that_held_it(tmp_path):
             empty_in_turn(stores, contents)
             with stores[0].down():
                 wait_for_copies(stores[1:], contents)
-                trial.having("worker")[0].kill("worker")
+                trial.kill_shard(trial.having("worker")[0])
                 trial.command("resume")
                 trial.goes_on()
 
@@ -211,9 +211,9 @@ def test_full_disks(tmp_path, mode):
             trial.goes_on()
         with trial.fault("three of four disks are full"), full(a), full(b), full(c):
             trial.halts("stores")
-        with trial.fault("stores and a worker are killed on full disks", may_roll_back=True), full(a), full(b), full(c):
+        with trial.fault("stores and a shard are killed on full disks", may_roll_back=True), full(a), full(b), full(c):
             trial.halts("stores")
             for store in (a, b, c):
                 store.kill("store")
-            trial.having("worker")[0].kill("worker")
+            trial.kill_shard(trial.having("worker")[0])
             time.sleep(4)

@@ -1,6 +1,8 @@
 """Workers that no longer help go back to being spares."""
 
-from test_fault_spares import ALWAYS_USED, SMALL_WORKERS, in_use, light_growing_fire, wait_for_eight_in_use, with_spares
+from faultlab.configuration import ALWAYS_USED
+from faultlab.trial import in_use
+from test_fault_spares import SMALL_WORKERS, light_growing_fire, wait_for_eight_in_use, with_spares
 
 
 def test_takeovers_while_spares_join_and_leave_cost_no_rollback(tmp_path):

@@ -8,11 +8,11 @@ import time
 import pytest
 
 from faultlab.history import History
-from faultlab.machine import LIMIT_S, crash_together, cut, read_proc
+from faultlab.machine import LIMIT_S, crash_together, cut, id_of, read_proc
 from faultlab.network import libc, succeed
 from faultlab.program import BROAD, HOTSPOT, SHOWERS, VALLEY, WILDFIRE
-from faultlab.trial import under_load
-from test_fault_memory import FIRE, assert_within_memory, workers_asked_for
+from faultlab.trial import WITH_ONE_REPLICA, in_use, under_load
+from test_fault_memory import FIRE_SCALE, FIRE_TICKS, assert_within_memory, light_fire, workers_asked_for
 from test_fault_strikes import struck
 
 THREE_WORKERS_APART = [
@@ -37,7 +37,7 @@ def assert_threads(trial, counts):
 
 @contextlib.contextmanager
 def threaded(folder, scenario, mode, tick_ms, *options, threads=THREADS):
-    more = {"threads": threads, "options": options, "clients": ["large", "patches", "saves"], "keeps_its_workers": True}
+    more = {"threads": threads, "options": options, "clients": ["large", "patches", "saves"]}
     with under_load(folder, mode, THREE_WORKERS_APART, scenario, tick_ms, **more) as trial:
         assert_threads(trial, threads)
         yield trial
@@ -50,7 +50,7 @@ def test_threaded_workers_are_struck_in_moves_and_checkpoints(tmp_path, scenario
     strikes += [("tiles_shipped:2", "stop")]
     with threaded(tmp_path, scenario, mode, tick_ms) as trial:
         for machine, (event, action) in zip(2 * trial.having("worker"), strikes):
-            with trial.fault(f"{action} {machine} at {event}", may_roll_back=True):
+            with trial.fault(f"{action} {machine} at {event}", may_roll_back=WITH_ONE_REPLICA):
                 with struck(trial, machine, event, action):
                     pass
 
@@ -58,7 +58,7 @@ def test_threaded_workers_are_struck_in_moves_and_checkpoints(tmp_path, scenario
 @in_runs((HOTSPOT, "slices", 50), (BROAD, "pause", 0), (VALLEY, "pause", 0))
 def test_threaded_workers_stall_split_drain_and_resume_with_other_counts(tmp_path, scenario, mode, tick_ms):
     with threaded(tmp_path, scenario, mode, tick_ms) as trial:
-        first, second, third = workers = trial.having("worker")
+        first, second, third = workers = trial.having("worker")[:3]
         with trial.fault("each worker stalls in turn"):
             for machine in workers:
                 with machine.paused("worker"):
@@ -69,7 +69,7 @@ def test_threaded_workers_stall_split_drain_and_resume_with_other_counts(tmp_pat
             assert first.node.wait(LIMIT_S) == 0
             first.set_threads(1)
             first.start()
-        with trial.fault("a worker is cut off", may_roll_back=True), trial.isolated(third):
+        with trial.fault("a worker is cut off", may_roll_back=WITH_ONE_REPLICA), trial.isolated(third):
             trial.goes_on()
         with trial.fault("a worker is deaf to the others, and one of those is killed", may_roll_back=True):
             with cut([first, third], [second], one_way=True):
@@ -102,14 +102,17 @@ def test_a_worker_whose_threads_hang_is_named(tmp_path):
     with threaded(tmp_path, BROAD, "slices", 50) as trial:
         for machine in trial.having("worker")[:2]:
             pid = machine.pid("worker")
-            name = "worker " + read_proc(pid, "cmdline").split("\0--id=")[1].split("\0")[0]
+            name = f"worker {id_of(pid)}"
             generation = trial.wait_for("it answers")["generation"]
 
             def is_named_or_dropped(status):
+                if trial.replicas == 2:
+                    return id_of(pid) not in [worker["id"] for worker in in_use(status)]
                 return name in status["reason"] or status["generation"] > generation
 
-            with trial.fault(f"the threads of {name} hang", may_roll_back=True), all_but_the_first_thread_frozen(pid):
-                print(trial.wait_for(f"{name} is named or dropped", is_named_or_dropped)["reason"])
+            with trial.fault(f"the threads of {name} hang", may_roll_back=WITH_ONE_REPLICA):
+                with all_but_the_first_thread_frozen(pid):
+                    print(trial.wait_for(f"{name} is named or dropped", is_named_or_dropped)["reason"])
 
 
 def test_threaded_workers_keep_to_a_tight_memory_limit(tmp_path):
@@ -117,19 +120,19 @@ def test_threaded_workers_keep_to_a_tight_memory_limit(tmp_path):
     limit_mib, threads = 80, (4, 2, 3)
 
     def is_short(status):
-        return workers_asked_for(status) > sum(machine.workers for machine in trial.machines)
+        return workers_asked_for(status) > trial.workers()
 
     def is_short_or_past_the_fire(status):
-        return is_short(status) or (status["tick"] or 0) > first_tick + FIRE[-1][0]
+        return is_short(status) or (status["tick"] or 0) > first_tick + FIRE_TICKS
 
     with threaded(tmp_path, SHOWERS, "slices", 100, f"--worker-memory={limit_mib}MiB", threads=threads) as trial:
         with trial.fault("the fire outgrows the workers, and one is killed meanwhile", may_roll_back=True):
-            first_tick = trial.send_input({"spot": {"rounds": 1, "keys": FIRE}})
+            first_tick = light_fire(trial)
             print(trial.wait_for("it asks for workers", is_short)["reason"])
             assert_within_memory(trial, limit_mib)
             trial.having("worker")[1].kill("worker")
             while is_short(now := trial.wait_for("it asks or goes on", is_short_or_past_the_fire)):
                 print(now["reason"])
-                assert workers_asked_for(now) <= 16, "it asks for far more than docs/operating.md says that it needs"
-                trial.add_machine(workers_asked_for(now) - sum(machine.workers for machine in trial.machines), 3)
+                assert workers_asked_for(now) <= 16 * FIRE_SCALE, "it asks for far more than the documents say"
+                trial.add_machine(workers_asked_for(now) - trial.workers(), 3)
         assert_within_memory(trial, limit_mib)

@@ -1,4 +1,4 @@
-"""Unpaced runs with three workers to a machine, so that some links stay inside a machine."""
+"""Unpaced runs with three or more workers to a machine, so that some links stay inside a machine."""
 
 import contextlib
 import random
@@ -14,7 +14,7 @@ from faultlab import wire
 from faultlab.machine import LIMIT_S, wait_until
 from faultlab.network import send
 from faultlab.program import HEAVY, tickgrid
-from faultlab.trial import PORT, in_each_mode, under_load
+from faultlab.trial import PORT, WITH_ONE_REPLICA, in_each_mode, under_load
 from test_fault_intruders import talk
 
 TWO_WITH_WORKERS = [
@@ -27,18 +27,18 @@ TWO_WITH_WORKERS = [
 
 @contextlib.contextmanager
 def unpaced(folder, mode="slices"):
-    with under_load(folder, mode, TWO_WITH_WORKERS, HEAVY, tick_ms=0, workers=3, keeps_its_workers=True) as trial:
+    with under_load(folder, mode, TWO_WITH_WORKERS, HEAVY, tick_ms=0, workers=3) as trial:
         yield trial
 
 
 @in_each_mode
 def test_one_end_of_a_link_inside_a_machine_fails(tmp_path, mode):
     with unpaced(tmp_path, mode) as trial:
-        first, second = trial.having("worker")
+        first, second, *_ = trial.having("worker")
         with trial.fault("a worker of each machine is killed", may_roll_back=True):
             first.kill("worker")
             second.kill("worker")
-        with trial.fault("a worker is paused until it is taken for dead, and wakes", may_roll_back=True):
+        with trial.fault("a worker is paused until it is taken for dead, and wakes", may_roll_back=WITH_ONE_REPLICA):
             sleeper = second.pid("worker")
             send([sleeper], signal.SIGSTOP)
             trial.goes_on()
@@ -50,12 +50,13 @@ def test_one_end_of_a_link_inside_a_machine_fails(tmp_path, mode):
                 send([pid], signal.SIGCONT)
                 time.sleep(0.3)
         for machine in (first, second):
+            last_port = PORT + 9 + machine.workers
             with trial.fault(f"{machine} resets its links to itself, twice"):
                 for _ in range(2):
-                    own_links = f"iifname lo tcp dport {PORT + 10}-{PORT + 12} tcp flags & rst == 0"
+                    own_links = f"iifname lo tcp dport {PORT + 10}-{last_port} tcp flags & rst == 0"
                     machine.network.filter([f"{own_links} reject with tcp reset"])
                     with machine.network.entered():  # an idle link has no packet to reject
-                        command = f"ss --kill dst {machine.address} dport ge {PORT + 10} dport le {PORT + 12}"
+                        command = f"ss --kill dst {machine.address} dport ge {PORT + 10} dport le {last_port}"
                         subprocess.run(command.split(), capture_output=True)
                     time.sleep(0.2)
                     machine.network.filter([])
@@ -64,20 +65,21 @@ def test_one_end_of_a_link_inside_a_machine_fails(tmp_path, mode):
 
 def test_workers_that_share_machines_leave_and_join(tmp_path):
     with unpaced(tmp_path) as trial:
-        first, second = trial.having("worker")
-        with trial.fault("one worker of three is drained"):
+        first, second, *_ = trial.having("worker")
+        workers_each = first.workers
+        with trial.fault("one worker of a machine is drained"):
             leaving = 1000  # the first worker of machine 1
             tickgrid("drain", "--cluster", trial.cluster, leaving)
             trial.wait_for("it has left", lambda status: leaving not in [each["id"] for each in status["workers"]])
             first.workers -= 1
         with trial.fault("a machine joins, as another is told to leave"):
-            trial.add_machine(workers=3)
+            trial.add_machine(workers_each)
             second.node.send_signal(signal.SIGTERM)
             assert second.node.wait(LIMIT_S) == 0
             second.workers = 0
         with trial.fault("everything is killed at once", may_roll_back=True):
             trial.restart_everything()
-            first.workers = second.workers = 3
+            first.workers = second.workers = workers_each
 
 
 def test_a_hostile_member_breaks_only_its_own_link(tmp_path):
@@ -92,7 +94,8 @@ def test_a_hostile_member_breaks_only_its_own_link(tmp_path):
 
         def connect():
             with machine.network.entered():
-                plain = socket.create_connection((machine.address, PORT + 10 + chance.randrange(3)), LIMIT_S)
+                port = PORT + 10 + chance.randrange(machine.workers)
+                plain = socket.create_connection((machine.address, port), LIMIT_S)
             return tls.wrap_socket(plain)
 
         def await_hang_up(link):

@@ -7,11 +7,23 @@ import subprocess
 import time
 
 from faultlab import network
+from faultlab.configuration import CONFIGURATION
 from faultlab.hotspot import Hotspot
 from faultlab.machine import LIMIT_S, wait_until
 from faultlab.program import HOTSPOT, TICKGRID, json_lines, tickgrid
 from faultlab.recorder import Gateway
-from faultlab.trial import in_each_mode, recording, skip_without_rights
+from faultlab.trial import in_each_mode, recording, skip_without_rights, spares
+
+
+def up_command(folder, mode, workers):
+    command = [TICKGRID, "up", HOTSPOT, "--dir", folder / "run", f"--workers={CONFIGURATION.workers_for_up(workers)}"]
+    command += [f"--replicas={CONFIGURATION.replicas}", f"--cutover={mode}", f"--tick-ms={CONFIGURATION.tick_ms}"]
+    return command + list(CONFIGURATION.options)
+
+
+def has_spares(gateway):
+    code, _, body = gateway.request("GET", "/v1/status")
+    return code == 200 and spares(json.loads(body))
 
 
 def saved_tick(gateway):
@@ -22,9 +34,7 @@ def saved_tick(gateway):
 @in_each_mode
 def test_up_resumes_on_any_number_of_workers(tmp_path, mode):
     def up(workers):
-        command = [TICKGRID, "up", HOTSPOT, "--dir", tmp_path / "run", f"--workers={workers}", f"--cutover={mode}"]
-        command += ["--tick-ms=50", "--repartition-every=0.1", "--checkpoint-every=1"]
-        command += [f"--listen={machine.address}:8700", "--insecure"]
+        command = up_command(tmp_path, mode, workers) + [f"--listen={machine.address}:8700", "--insecure"]
         with machine.entered(), open(tmp_path / "up.log", "a") as log:
             return subprocess.Popen(command, stdout=log, stderr=log)
 
@@ -42,6 +52,8 @@ def test_up_resumes_on_any_number_of_workers(tmp_path, mode):
                     kill_everything()
                     supervisor = up(workers)
                     wait_until(f"a tick after {mark + 40} is saved", lambda: saved_tick(gateway) > mark + 40)
+                    if CONFIGURATION.has_spares:
+                        wait_until("there are spares", lambda: has_spares(gateway))
                     mark = saved_tick(gateway)
             supervisor.terminate()
             supervisor.wait(LIMIT_S)
@@ -53,8 +65,7 @@ def test_up_resumes_on_any_number_of_workers(tmp_path, mode):
 
 @in_each_mode
 def test_up_prints_every_tick_and_ends_though_any_process_is_killed(tmp_path, mode):
-    command = [TICKGRID, "up", HOTSPOT, "--dir", tmp_path / "run", "--workers=3", f"--cutover={mode}", "--ticks=400"]
-    command += ["--tick-ms=50", "--repartition-every=0.1", "--checkpoint-every=1", "--listen=127.0.0.1:0", "--json"]
+    command = up_command(tmp_path, mode, 3) + ["--ticks=400", "--listen=127.0.0.1:0", "--json"]
     listing, printed, chance = tmp_path / "run/processes.json", tmp_path / "ticks.jsonl", random.Random(5)
     with printed.open("w") as output, subprocess.Popen(command, stdout=output) as up:
         try:

@@ -15,7 +15,7 @@ const std::vector<Scenario>& scenarios() {
 }
 
 Scenario scenario_of(std::string_view text) {
-  return read_scenario("fuzz.toml", std::string(text), models::bundled(), [](const std::string& path) {
+  return grid::read_scenario("fuzz.toml", std::string(text), models::bundled(), [](const std::string& path) {
     return path == "glider.rle" ? std::optional<std::string>(kGlider) : std::nullopt;
   });
 }

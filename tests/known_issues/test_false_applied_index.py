@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from cluster import PATIENCE_S, TINY, eventually
+from cluster import TIMEOUT_S, TINY, eventually
 from local_etcd import SocketClient
 from test_etcd_members import call, encode, freeze, kill_unnoticed
 from test_etcd_votes import FaultyEtcd, await_seated, raise_applied_index
@@ -29,7 +29,7 @@ def etcd(start, tmp_path):
 def write_fillers(member):
     """Over one connection, since a handshake takes far longer than a write."""
     with closing(SocketClient(member).connect()) as connection:
-        connection.sock.settimeout(PATIENCE_S)
+        connection.sock.settimeout(TIMEOUT_S)
         for _ in range(WRITES_EACH):
             connection.request("POST", "/v3/kv/put", json.dumps({"key": encode("filler")}))
             connection.getresponse().read()

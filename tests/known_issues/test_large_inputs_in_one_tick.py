@@ -28,12 +28,14 @@ def test_large_wildfire_inputs_hold_up_no_tick(start, tmp_path):
     )
     cluster = start(scenario.read_text(), 2, tick_ms=100, threads=1)
     cluster.await_tick(1)
-    cluster.gateway.insist("POST", "/v1/pause", "")
+    cluster.gateway.request_with_retries("POST", "/v1/pause", "")
     chance = random.Random(1)
     for _ in range(10):
         body = json.dumps({"kind": "ignite", "perimeter": [ragged_ring(chance)]}, separators=(",", ":"))
-        tick = cluster.gateway.insist("POST", "/v1/inputs", body, {"Content-Type": "application/json"}).json()["tick"]
-    cluster.gateway.insist("POST", "/v1/resume", "")
+        tick = cluster.gateway.request_with_retries(
+            "POST", "/v1/inputs", body, {"Content-Type": "application/json"}
+        ).json()["tick"]
+    cluster.gateway.request_with_retries("POST", "/v1/resume", "")
     cluster.await_tick(tick - 1)
     began = time.monotonic()
     cluster.await_tick(tick)

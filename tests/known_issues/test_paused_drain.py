@@ -9,8 +9,8 @@ def test_a_drain_of_a_paused_run_keeps_the_generation(start):
     cluster = start(TINY.read_text(), 2, tick_ms=200, threads=1)
     cluster.await_workers(2)
     cluster.await_tick(1)
-    cluster.gateway.insist("POST", "/v1/pause", "")
+    cluster.gateway.request_with_retries("POST", "/v1/pause", "")
     paused = cluster.await_status("the rest", lambda now: now["at_rest"] and now["saved_tick"] == now["tick"])
-    cluster.gateway.insist("POST", "/v1/workers/0/drain", "")
+    cluster.gateway.request_with_retries("POST", "/v1/workers/0/drain", "")
     drained = cluster.await_status("the drain", lambda now: [worker["id"] for worker in now["workers"]] == [1])
     assert drained["generation"] == paused["generation"]

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, eventually
+from cluster import TIMEOUT_S, eventually
 from harness.gateway import UNREACHABLE
 from harness.local import ROOT, TICKGRID
 from test_etcd_votes import await_seated
@@ -55,7 +55,7 @@ def test_a_node_can_be_stopped_and_started_while_another_is_down(three_machines)
     cluster.kill(2)
     tick = await_saving(cluster)
     cluster.nodes[0].terminate()
-    cluster.nodes.pop(0).wait(PATIENCE_S)
+    cluster.nodes.pop(0).wait(TIMEOUT_S)
     cluster.start(0)
     assert_saves_beyond(cluster, tick)
 
@@ -78,7 +78,7 @@ def test_new_stores_are_listed_once_a_crashed_one_of_three_is_back(tmp_path):
     story = (stories / "57-new-stores.txt").read_text().replace("kill store1", "crash store1")
     (tmp_path / "story.txt").write_text(story.replace("scenarios/", f"{stories}/scenarios/"))
     command = [Path(TICKGRID).with_name("transcripts"), tmp_path / "story.txt"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 0, result.stdout[-200:]
 
 

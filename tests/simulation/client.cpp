@@ -15,8 +15,8 @@ constexpr u64 kMostLargeInputs = 120;
 
 }  // namespace
 
-Client::Client(World& world, Cluster& cluster, Referee& referee, const Plan& plan, Post& post)
-    : world_(world), cluster_(cluster), referee_(referee), plan_(plan), post_(post) {
+Client::Client(World& world, Cluster& cluster, Checker& checker, const Plan& plan, Post& post)
+    : world_(world), cluster_(cluster), checker_(checker), plan_(plan), post_(post) {
   post.process.after_advance = [this] { collect(); };
   post.process.on_end = [this, restart = post.process.on_end](bool finished) {
     asked_.clear();
@@ -27,7 +27,7 @@ Client::Client(World& world, Cluster& cluster, Referee& referee, const Plan& pla
   act();
 }
 
-std::string Client::grievance() const {
+std::string Client::outstanding_answers() const {
   if (next_record_ < plan_.run.ticks) return fmt::format("lacks the record of tick {}", next_record_);
   if (plan_.clients && highest_answered_ < plan_.run.ticks - 1) return "has no answer from the last tick";
   return inputs_.empty() ? "" : "does not know the fate of input " + inputs_.begin()->first;
@@ -49,7 +49,7 @@ void Client::act() {
     draw_inputs(random.one_in(5) ? random.between(2, kLargestBurst) : 1);
   for (const auto& [key, json] : inputs_) send_input({key, json});
   if (winding_down_) {
-    if (referee_.state().books().intent != Intent::run) ask(Intent::run, [](const Result&) {});
+    if (checker_.state().metadata().intent != Intent::run) ask(Intent::run, [](const Result&) {});
     return;
   }
   if (random.one_in(6)) look_up_table();
@@ -79,7 +79,7 @@ void Client::collect() {
 
 void Client::see_publication(const Publication& publication) {
   const Tick tick = publication.record.tick;
-  referee_.see_record(publication.record);
+  checker_.see_streamed(publication.record);
   if (publication.repeat) return;
   demand(tick > last_streamed_, "in-order", "the stream has tick {} after {}", tick, last_streamed_);
   last_streamed_ = tick;
@@ -97,7 +97,7 @@ void Client::catch_up() {
     Tick expected = from;
     for (const TickRecord& record : found->records) {
       demand(record.tick == expected, "in-order", "the records have tick {} in place of {}", record.tick, expected);
-      referee_.see_record(record);
+      checker_.see_record(record);
       ++expected;
     }
     next_record_ = std::max(next_record_, expected);
@@ -106,8 +106,9 @@ void Client::catch_up() {
 
 void Client::query() {
   Random& random = world_.random;
-  const Box& land = plan_.land;
-  Window window{{land.x - land.width, land.y - land.height, 3 * land.width, 3 * land.height}, random.pick({3, 7, 16})};
+  const grid::Box& land = plan_.land;
+  grid::Window window{{land.x - land.width, land.y - land.height, 3 * land.width, 3 * land.height},
+                      random.pick({3, 7, 16})};
   if (random.one_in(2)) {
     const i64 side = random.between(1, 130);
     window = {{land.x + random.between(-side, land.width), land.y + random.between(-side, land.height), side, side}, 1};
@@ -120,9 +121,9 @@ void Client::query() {
     world_.timeline.trace(post_.process.name(), "answers a query from tick {}", cells->tick);
     demand(cells->tick >= floor, "in-order", "{} answers from tick {}, after {}", post_.process.name(), cells->tick,
            floor);
-    demand(cells->tick <= referee_.highest_published(), "whole-answer", "tick {} is not published", cells->tick);
-    if (const LogChecker* log = referee_.log()) log->check_epoch(cells->epoch, cells->tick);
-    referee_.truth().claim_cells(cells->tick, window, cells->parts);
+    demand(cells->tick <= checker_.highest_published(), "whole-answer", "tick {} is not published", cells->tick);
+    if (const LogChecker* log = checker_.log()) log->check_epoch(cells->epoch, cells->tick);
+    checker_.truth().claim_cells(cells->tick, window, cells->parts);
     highest_seen_ = std::max(highest_seen_, cells->tick);
     highest_answered_ = std::max(highest_answered_, cells->tick);
   });
@@ -131,28 +132,28 @@ void Client::query() {
 /// An input that is listed binds the run just as one that is acknowledged.
 void Client::look_at_run() {
   const Overview overview = post_.gateway->overview();
-  referee_.see_called_saved(overview.saved_tick);
+  checker_.see_called_saved(overview.saved_tick);
   demand(overview.tick == kNoTick || overview.tick >= highest_seen_, "in-order", "the status has tick {} after {}",
          overview.tick, highest_seen_);
-  for (const Input& input : referee_.state().schedule().inputs())
+  for (const Input& input : checker_.state().schedule().inputs())
     demand(!refused_.contains(input.key), "inputs", "input {} was refused, and is in the log", input.key);
   const auto listed = post_.gateway->inputs();
   if (const auto* inputs = std::get_if<std::span<const Input>>(&listed); inputs != nullptr && !inputs->empty())
-    referee_.truth().claim_input(inputs->back());
+    checker_.truth().claim_input(inputs->back());
 }
 
 void Client::look_up_table() {
-  const Schedule& schedule = referee_.state().schedule();
+  const Schedule& schedule = checker_.state().schedule();
   if (schedule.layouts().empty()) return;
   const Epoch epoch{world_.random.between(u64{1}, raw(schedule.newest().epoch))};
   ask(AskTable{epoch}, [this, epoch](const Result& result) {
     const auto* found = std::get_if<EpochTable>(&result);
-    if (found != nullptr && referee_.log()) referee_.log()->check_table(epoch, found->first_tick, found->table);
+    if (found != nullptr && checker_.log()) checker_.log()->check_table(epoch, found->first_tick, found->table);
   });
 }
 
 void Client::draw_inputs(int count) {
-  if (count > 1) world_.on_note(post_.process, {Note::Level::debug, "input_burst"});
+  if (count > 1) world_.on_log_event(post_.process, {LogEvent::Level::debug, "input_burst"});
   for (; count > 0; --count) {
     std::optional<std::string> json = draw_input(world_.random, plan_);
     if (!json) continue;
@@ -165,7 +166,7 @@ void Client::draw_inputs(int count) {
 void Client::send_input(const Command::AddInput& input) {
   ask(input, [this, sent = input](const Result& result) {
     if (const auto* done = std::get_if<Done>(&result)) {
-      referee_.see_acknowledged({done->tick, sent.key, sent.json});
+      checker_.see_acknowledged({done->tick, sent.key, sent.json});
     } else if (std::get<Refusal>(result).kind == Refusal::Kind::unavailable) {
       return;
     } else {
@@ -182,10 +183,10 @@ void Client::operate() {
   Random& random = world_.random;
   const auto ignore = [](const Result&) {};
   const std::vector<Post*> workers = cluster_.staying_workers();
-  if (referee_.state().books().intent != Intent::run && !referee_.is_kept_paused && !random.one_in(3)) {
+  if (checker_.state().metadata().intent != Intent::run && !checker_.is_kept_paused && !random.one_in(3)) {
     ask(Intent::run, ignore);
   } else if (random.one_in(6)) {
-    referee_.ticks_may_be_late = true;
+    checker_.ticks_may_be_late = true;
     ask(Intent::pause, ignore);
   } else if (random.one_in(5) && workers.size() > 1) {
     Post& worker = *random.pick_from(workers);
@@ -200,7 +201,7 @@ void Client::operate() {
       const auto* done = std::get_if<Done>(&result);
       if (done == nullptr) return;
       demand(done->tick >= floor, "in-order", "a save names tick {}, after {}", done->tick, floor);
-      referee_.see_called_saved(done->tick);
+      checker_.see_called_saved(done->tick);
     });
   }
 }

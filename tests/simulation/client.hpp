@@ -2,21 +2,21 @@
 
 #include <set>
 
-#include "checkers/referee.hpp"
+#include "checkers/checker.hpp"
 
 namespace tickgrid::sim {
 
-/// A forecaster and operator at one gateway, across that gateway's restarts. It follows the tick stream, queries,
-/// sends inputs and commands, and checks that what it is told comes in order.
+/// A client of one gateway, across that gateway's restarts. It follows the tick stream, queries, sends inputs and
+/// commands, and checks that what it is told comes in order.
 class Client {
  public:
-  Client(World& world, Cluster& cluster, Referee& referee, const Plan& plan, Post& post);
+  Client(World& world, Cluster& cluster, Checker& checker, const Plan& plan, Post& post);
 
-  /// From now on it asks only for what it needs to be content, and for the run to go on if it is paused.
+  /// From now on it asks only for what outstanding_answers() lists, and for the run to go on if it is paused.
   void wind_down() { winding_down_ = true; }
   /// What it still waits for: every tick's record, an answer from the last tick, the fate of its inputs. Empty if
   /// nothing.
-  std::string grievance() const;
+  std::string outstanding_answers() const;
   void trust_log();
 
  private:
@@ -37,7 +37,7 @@ class Client {
 
   World& world_;
   Cluster& cluster_;
-  Referee& referee_;
+  Checker& checker_;
   const Plan& plan_;
   Post& post_;
   bool winding_down_ = false;
@@ -47,8 +47,8 @@ class Client {
   /// The first tick whose record it lacks.
   Tick next_record_ = 0;
   bool catching_up_ = false;
-  Tick last_streamed_ = kNoTick;  ///< in this life of the gateway
-  Tick highest_seen_ = kNoTick;   ///< in any life, in the stream or in an answer
+  Tick last_streamed_ = kNoTick;  ///< from this incarnation of the gateway
+  Tick highest_seen_ = kNoTick;   ///< from any incarnation, in the stream or in an answer
   Tick highest_answered_ = kNoTick;
   /// By key. Each is sent again until it is acknowledged or refused for good.
   std::map<std::string, std::string> inputs_;

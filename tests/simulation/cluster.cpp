@@ -27,15 +27,16 @@ Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
     coordinators_.push_back(add(Role::coordinator, id, kFirstCoordinatorNode + id).process.name());
   for (u32 id = 0; id < plan.stores; ++id) stores_.push_back(&add(Role::store, id, id / plan.stores_per_node));
   for (u32 id = 0; id < plan.gateways; ++id) add(Role::gateway, id, kFirstGatewayNode + id);
-  while (workers_added_ < plan.workers) add_worker(false);
+  while (workers_.size() < plan.workers) add_worker(false);
 }
 
 void Cluster::add_worker(bool ample_memory) {
-  const u32 id = workers_added_++;
+  const auto id = u32(workers_.size());
   const bool ample = ample_memory || plan_.scarce_memory_bytes == 0;
   const u32 threads = plan_.most_threads > 1 ? world_.random.between(1u, plan_.most_threads) : 1;
   const u64 bytes = ample ? kAmpleMemoryBytes : worker_headroom_bytes(threads) + plan_.scarce_memory_bytes;
   Post& post = add(Role::worker, id, id / plan_.workers_per_node);
+  workers_.push_back(&post);
   post.process.threads.count = threads;
   // A sixteenth of the whole goes to imported pages.
   post.memory_bytes = bytes + (plan_.scenario.kernel->imported ? bytes / 15 : 0);
@@ -87,22 +88,25 @@ Post& Cluster::add(Role role, u32 id, NodeId node) {
 
 void Cluster::start(Post& post) {
   if (post.retired) return;
-  // Only coordinators must come back at the same port. For the rest, either has its dangers.
+  // Only coordinators must come back at the same port. For the other roles, the same port and a new port are both worth
+  // testing.
   if (post.role != Role::coordinator && world_.random.one_in(2)) ++post.port;
   const Address address = post.process.name() + (post.port > 0 ? fmt::format(":{}", post.port) : "");
   post.process.start(address, make_machine(post, address));
 }
 
-std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& address) {
+std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& address) {
   const Incarnation incarnation{world_.random.next()};
   const std::string node = fmt::format("node{}", post.process.node());
+  const std::string zone = plan_.zones > 0 ? fmt::format("zone{}", post.process.node() % plan_.zones) : "";
   switch (post.role) {
     case Role::worker:
       return make_worker(plan_.scenario,
-                         {.self = {WorkerId{post.id}, incarnation, address, node, post.process.threads.count},
+                         {.self = {WorkerId{post.id}, incarnation, address, node, post.process.threads.count, zone},
                           .coordinators = coordinators_,
                           .memory_bytes = post.memory_bytes,
                           .bulk_sharers = plan_.workers_per_node,
+                          .forwarding = plan_.forwarding,
                           .stopwatch = [&post] { return post.process.stopwatch(); },
                           .time_not_running = [&post] { return post.process.stolen_time(); },
                           .resident_bytes = [] { return worker_headroom_bytes(1); }});
@@ -118,7 +122,7 @@ std::unique_ptr<Machine> Cluster::make_machine(Post& post, const Address& addres
       return make_coordinator(scenario, options);
     }
     case Role::store:
-      return make_store({{StoreId{post.id}, address, node, is_lasting(StoreId{post.id})},
+      return make_store({{StoreId{post.id}, address, node, is_lasting(StoreId{post.id}), zone},
                          incarnation,
                          coordinators_,
                          post.drive->open(),

@@ -8,7 +8,7 @@ namespace tickgrid::sim {
 
 enum class Role : u8 { worker, coordinator, store, gateway };
 
-/// A place in the cluster, which one process after another fills.
+/// A slot for one role in the cluster. When its process dies, a new one takes its place.
 struct Post {
   Post(World& world, Role its_role, u32 its_id, NodeId node);
 
@@ -16,7 +16,7 @@ struct Post {
   u32 id;
   std::unique_ptr<Drive> drive;  ///< a store's
   Process process;
-  /// A gateway's machine, while the process is alive.
+  /// A gateway's state machine, while the process is alive.
   gateway::Gateway* gateway = nullptr;
   u64 memory_bytes = 0;
   /// What a store's supervisor remembers for it.
@@ -28,7 +28,7 @@ struct Post {
   bool leaving = false;
 };
 
-/// The production machines, under a supervisor that starts again whatever dies.
+/// The production state machines, under a supervisor that restarts any process that dies.
 class Cluster {
  public:
   Cluster(World& world, const Plan& plan);
@@ -40,10 +40,11 @@ class Cluster {
   void replace_lost_stores();
 
   std::deque<Post>& posts() { return posts_; }
-  /// Those that are not retired.
+  /// The posts of this role that are not retired.
   std::vector<Post*> posts_of(Role role);
   /// The workers that can be counted on to stay.
   std::vector<Post*> staying_workers();
+  Post& worker(WorkerId id) { return *workers_.at(raw(id)); }
   const Drive& drive_of(StoreId store) const { return *stores_.at(raw(store))->drive; }
   bool is_retired(StoreId store) const { return stores_.at(raw(store))->retired; }
   bool is_lasting(StoreId store) const { return raw(store) < plan_.stores - plan_.spot_stores; }
@@ -55,14 +56,14 @@ class Cluster {
 
  private:
   Post& add(Role role, u32 id, NodeId node);
-  std::unique_ptr<Machine> make_machine(Post& post, const Address& address);
+  std::unique_ptr<StateMachine> make_machine(Post& post, const Address& address);
 
   World& world_;
   const Plan& plan_;
   std::deque<Post> posts_;
   std::vector<Post*> stores_;
   std::vector<Address> coordinators_;
-  u32 workers_added_ = 0;
+  std::vector<Post*> workers_;
 };
 
 }  // namespace tickgrid::sim

@@ -1,94 +1,116 @@
 #include "control_plane.hpp"
 
+#include <unordered_set>
+
+#include "base/hash.hpp"
 #include "checkers/promise.hpp"
+#include "protocol/coordinator/log_copy.hpp"
 #include "simulation.hpp"
 
 namespace tickgrid::sim {
 namespace {
 
-/// What a process has sent and received on the control lane, and how many links it has dialled on any.
-struct Use {
-  double messages_in = 0;
-  double bytes_in = 0;
-  double messages_out = 0;
-  double bytes_out = 0;
-  double links = 0;
-};
+constexpr Tick kWarmUpTicks = 40;
 
-std::vector<Use> uses_of(Cluster& cluster, Role role) {
-  std::vector<Use> uses;
-  for (Post* post : cluster.posts_of(role)) {
-    const Endpoint& endpoint = post->process.endpoint();
-    const Traffic in = endpoint.received[raw(Lane::control)];
-    const Traffic out = endpoint.sent[raw(Lane::control)];
-    uses.push_back({double(in.messages), double(in.bytes), double(out.messages), double(out.bytes),
-                    double(endpoint.links.size())});
+/// Counts what each process sends and is sent, from its construction until stop().
+class TrafficMeter {
+ public:
+  explicit TrafficMeter(World& world) : world_(world), others_(world.on_send) {
+    world.on_send = [this](Process& process, const Send& send) {
+      others_(process, send);
+      count(process.endpoint().address, send);
+    };
   }
-  return uses;
-}
 
-struct Spread {
-  double mean = 0;
-  double most = 0;
-};
+  void stop() { world_.on_send = others_; }
 
-Spread growth(std::span<const Use> before, std::span<const Use> after, double Use::*measure, double ticks) {
-  Spread spread;
-  for (std::size_t i = 0; i < after.size(); ++i) {
-    const double each = (after[i].*measure - (before.empty() ? 0 : before[i].*measure)) / ticks;
-    spread = {spread.mean + each / double(after.size()), std::max(spread.most, each)};
+  /// The highest of each figure among these processes.
+  ProcessCost most(std::span<Post* const> posts, double seconds) {
+    ProcessCost most;
+    for (const Post* post : posts) {
+      const ProcessCost& total = totals_[post->process.endpoint().address];
+      for (const auto rate :
+           {&ProcessCost::messages_in, &ProcessCost::messages_out, &ProcessCost::bytes_in, &ProcessCost::bytes_out})
+        most.*rate = std::max(most.*rate, total.*rate / seconds);
+      most.links = std::max(most.links, total.links);
+    }
+    return most;
   }
-  return spread;
-}
+
+ private:
+  void count(const Address& from, const Send& send) {
+    ProcessCost& sender = totals_[from];
+    ProcessCost& receiver = totals_[send.to];
+    if (links_.insert(hash_pair(hash_text(from), hash_pair(hash_text(send.to), raw(send.lane)))).second) {
+      ++sender.links;
+      ++receiver.links;
+    }
+    if (send.lane != Lane::control) return;
+    const EncodedMessage encoded = encode_message(send.message);
+    const auto bytes = double(encoded.head.size() + encoded.body.size());
+    ++sender.messages_out;
+    ++receiver.messages_in;
+    sender.bytes_out += bytes;
+    receiver.bytes_in += bytes;
+  }
+
+  World& world_;
+  std::function<void(Process&, const Send&)> others_;
+  std::unordered_map<Address, ProcessCost> totals_;
+  std::unordered_set<u64> links_;
+};
 
 }  // namespace
 
-void print_control_plane_heading() {
-  fmt::print(
-      "For each tick, on the control lane, with checkpoints every 5 s and a forced move every 3 s:\n\n"
-      "| workers | first tick, ms | leader in: messages / KB | leader out: messages / KB | worker out: messages, mean "
-      "/ most "
-      "| worker out: KB, mean / most | links of a worker, mean / most | etcd: writes / KB |\n"
-      "| --- | --- | --- | --- | --- | --- | --- | --- |\n");
-}
-
-void measure_control_plane(u32 workers) {
-  const Plan plan = wide_plan(workers);
+ControlPlaneCost measure_control_plane(const Plan& plan) {
   Simulation simulation(plan, 1, Timeline::Detail::none);
   Cluster& cluster = simulation.cluster();
   World& world = simulation.world();
   const auto run_to = [&](Tick tick) {
-    const auto published = [&] { return simulation.referee().highest_published() >= tick; };
+    const auto published = [&] { return simulation.checker().highest_published() >= tick; };
     demand(world.timeline.run_until(120s, published), "progress", "tick {} is never published", tick);
+    return world.timeline.now();
   };
 
-  run_to(0);
-  const Duration start_up = world.timeline.now();
-  const auto coordinators_before = uses_of(cluster, Role::coordinator);
-  const auto workers_before = uses_of(cluster, Role::worker);
-  const Traffic etcd_before = world.etcd.written();
+  ControlPlaneCost cost{.start_up = run_to(0)};
+  const Duration began = run_to(kWarmUpTicks);
+  const u64 requests_before = world.etcd.requests();
+  const u64 bytes_before = world.etcd.written().bytes;
+  TrafficMeter meter(world);
+  const double seconds = in_ms(run_to(plan.run.ticks - 1) - began) / 1000;
+  meter.stop();
 
-  run_to(plan.run.ticks - 1);
-  const auto ticks = double(plan.run.ticks - 1);
-  const auto coordinators_after = uses_of(cluster, Role::coordinator);
-  const auto workers_after = uses_of(cluster, Role::worker);
-  const auto leader = [&](auto measure) {
-    return growth(coordinators_before, coordinators_after, measure, ticks).most;
-  };
-  const Spread messages = growth(workers_before, workers_after, &Use::messages_out, ticks);
-  const Spread bytes = growth(workers_before, workers_after, &Use::bytes_out, ticks);
-  const Spread links = growth({}, workers_after, &Use::links, 1);
-  const Traffic etcd = world.etcd.written();
-
+  std::vector<Post*> coordinators = cluster.posts_of(Role::coordinator);
+  std::swap(coordinators[0], coordinators.at(raw(head_in(head_of(world.etcd.contents())).value().leader)));
+  cost.leader = meter.most(std::span(coordinators).first(1), seconds);
+  cost.standby = meter.most(std::span(coordinators).subspan(1), seconds);
+  cost.gateway = meter.most(cluster.posts_of(Role::gateway), seconds);
+  cost.worker = meter.most(cluster.posts_of(Role::worker), seconds);
+  cost.store = meter.most(cluster.posts_of(Role::store), seconds);
+  cost.etcd_requests = double(world.etcd.requests() - requests_before) / seconds;
+  cost.etcd_bytes_written = double(world.etcd.written().bytes - bytes_before) / seconds;
   simulation.run();
+  return cost;
+}
+
+void print_control_plane(std::span<const u32> sizes, u32 workers_per_node, u32 replicas) {
   fmt::print(
-      "| {} | {:.0f} | {:.0f} / {:.1f} | {:.0f} / {:.1f} | {:.1f} / {:.1f} | {:.2f} / {:.1f} | {:.0f} / {:.0f} | "
-      "{:.1f} / {:.1f} |\n",
-      workers, in_ms(start_up), leader(&Use::messages_in), leader(&Use::bytes_in) / 1e3, leader(&Use::messages_out),
-      leader(&Use::bytes_out) / 1e3, messages.mean, messages.most, bytes.mean / 1e3, bytes.most / 1e3, links.mean,
-      links.most, double(etcd.messages - etcd_before.messages) / ticks,
-      double(etcd.bytes - etcd_before.bytes) / 1e3 / ticks);
-  std::fflush(stdout);
+      "Messages a second on the control lane, in + out, and links in use on any lane, with checkpoints every 5 s and a "
+      "forced move every 3 s:\n\n"
+      "| workers | first tick, ms | leader | its KB a second | standby | gateway | busiest worker | busiest store "
+      "| etcd: requests, KB written |\n"
+      "| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
+  const auto show = [](const ProcessCost& one) {
+    return fmt::format("{:.0f} + {:.0f}; {:.0f}", one.messages_in, one.messages_out, one.links);
+  };
+  for (const u32 workers : sizes) {
+    const ControlPlaneCost cost = measure_control_plane(wide_plan(workers, workers_per_node, replicas));
+    fmt::print("| {} | {:.0f} | {} | {:.0f} + {:.0f} | {} | {} | {} | {} | {:.0f}, {:.0f} |\n", workers,
+               in_ms(cost.start_up), show(cost.leader), cost.leader.bytes_in / 1e3, cost.leader.bytes_out / 1e3,
+               show(cost.standby), show(cost.gateway), show(cost.worker), show(cost.store), cost.etcd_requests,
+               cost.etcd_bytes_written / 1e3);
+    std::fflush(stdout);
+  }
 }
 
 }  // namespace tickgrid::sim

@@ -11,10 +11,10 @@ class EtcdRot {
  public:
   explicit EtcdRot(World& world) : world_(world), random_(world.random), etcd_(world.etcd) {}
 
-  /// In the base or an entry, on one member or on several.
+  /// Corrupts the base or an entry, on one member or on several.
   bool change_value();
   bool rename_or_lose_key();
-  /// So that it fails its checksum. From then on the member refuses every write.
+  /// Corrupts a member's head, so that it fails its checksum. From then on the member refuses every write.
   bool change_head();
   /// The member has an earlier head again, or none, as etcd does after a restart if a key's last revision has rotted.
   bool turn_member_back(const Etcd::Contents& older);

@@ -5,26 +5,29 @@
 
 namespace tickgrid::sim {
 
-/// How badly a run is treated, and so what may be demanded of it.
-enum class Weather : u8 {
-  calm,     ///< no faults: every tick must be on time
-  gentle,   ///< no fault that excuses a rollback
-  rough,    ///< anything, but for the loss of the last copy of an archive
-  amnesia,  ///< rough, and etcd goes back to an older state: the run may halt with an alarm
+/// How severe a run's faults are, which decides what the checkers may demand.
+enum class Severity : u8 {
+  calm,      ///< no faults: every tick must be on time
+  gentle,    ///< no fault that excuses a rollback
+  rough,     ///< anything except the loss of the last copy of an archive
+  log_loss,  ///< rough, and etcd goes back to an older state: the run may halt with an alarm
 };
 
 /// All that a seed decides before the run begins.
 struct Plan {
-  Weather weather = Weather::calm;
+  Severity severity = Severity::calm;
   Scenario scenario;
   /// Where the scenario's cells are, roughly.
-  Box land;
+  grid::Box land;
   CoordinatorOptions run;
+  partition::ForwardingOptions forwarding;
 
   u32 workers = 1;
   u32 workers_per_node = 1;
   /// Each worker has from one thread to this many.
   u32 most_threads = 1;
+  /// Nodes are assigned to this many zones in turn. 0: the cluster names no zones.
+  u32 zones = 0;
   u32 stores = 3;
   u32 stores_per_node = 1;
   /// The last so many of the stores are not lasting.
@@ -32,15 +35,15 @@ struct Plan {
   u32 coordinators = 2;
   u32 gateways = 1;
   u32 etcd_members = 1;
-  /// 0: ample.
+  /// The workers' memory for tiles, if it is to be scarce. 0 means that it is ample.
   u64 scarce_memory_bytes = 0;
   Duration slowest_step = 100us;
-  /// Of a coordinator's calls into the model. If it is 0, they take no time.
+  /// The longest of a coordinator's calls into the model. If it is 0, they take no time.
   Duration slowest_model_call{};
   Network::Conditions network;
 
-  /// Faults strike until the storm ends.
-  Duration storm{};
+  /// Faults are injected for this long.
+  Duration fault_period{};
   Duration mean_fault_gap = 1s;
   bool clients = true;
   /// The clients send inputs of up to the largest size, until the log has several MiB.
@@ -50,16 +53,21 @@ struct Plan {
 /// What all the seeds of a sweep have in common.
 struct Theme {
   /// etcd goes back in every one.
-  bool amnesia = false;
+  bool log_loss = false;
   /// Each has faults, and a large input log on links of 100 Mbit/s.
   bool large_inputs = false;
+  /// If not 0, each has this many replicas.
+  u32 replicas = 0;
+  /// Each has aggregators and forwarding, however few its workers are.
+  bool indirect = false;
   /// Each has further stores that are not lasting, and that vanish together.
   bool spot_stores = false;
 };
 
 Plan draw_plan(Random& random, Theme theme);
 /// A calm run with one tile or two for each worker, in which the control plane is nearly all there is to measure.
-Plan wide_plan(u32 workers);
+/// Each machine also has a store.
+Plan wide_plan(u32 workers, u32 workers_per_node, u32 replicas);
 /// A calm run of a steady fire, with a store beside each worker. A worker has about this many tiles, and
 /// about 30 ms of work in each tick. The run does not end.
 Plan steady_plan(u32 workers, u32 tiles_each, u32 ember_rate = 2000);
@@ -69,6 +77,9 @@ Plan one_core_plan(u32 workers, u32 neighbours);
 /// A calm run in which sixty workers share six cores, so that all are busy and every shipment is slow. Two fires spread
 /// fast, one of them from almost nothing, until a worker has several hundred tiles.
 Plan crowded_growth_plan();
+/// Like steady_plan(), but embers fly across several workers' regions, and there are only three stores. The workers
+/// that would share their nodes are not expected.
+Plan full_links_plan();
 std::string describe(const Plan& plan);
 
 /// A live input that suits the scenario's model; nothing if it takes none.

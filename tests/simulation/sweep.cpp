@@ -30,7 +30,7 @@ std::string run_seed(u64 seed, Theme theme, Timeline::Detail detail) {
   }
   report += '\n';
   for (const auto& [event, count] : simulation.events()) report += fmt::format("event {} {}\n", count, event);
-  for (const auto& [fault, count] : simulation.storm().fired()) report += fmt::format("fault {} {}\n", count, fault);
+  for (const auto& [fault, count] : simulation.injector().fired()) report += fmt::format("fault {} {}\n", count, fault);
   return report;
 }
 
@@ -91,7 +91,7 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
   std::map<pid_t, Child> children;
   Reaches events;
   Reaches faults;
-  for (const std::string_view name : Storm::fault_names()) faults.emplace(name, Reach{});
+  for (const std::string_view name : FaultInjector::fault_names()) faults.emplace(name, Reach{});
   u64 begun = 0;
   u64 failures = 0;
   while (true) {
@@ -103,9 +103,10 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
     std::istringstream report(read_report(child, status));
     std::string line;
     if (std::getline(report, line); !line.empty()) {
-      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}\n", child.seed, line, program,
-                 sweep.theme.amnesia ? " --amnesia" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
-                 sweep.theme.spot_stores ? " --spot-stores" : "");
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}{6}{7}\n", child.seed, line, program,
+                 sweep.theme.log_loss ? " --log-loss" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
+                 sweep.theme.indirect ? " --indirect" : "", sweep.theme.spot_stores ? " --spot-stores" : "",
+                 sweep.theme.replicas > 0 ? fmt::format(" --only-replicas {}", sweep.theme.replicas) : "");
       ++failures;
     }
     std::string name;

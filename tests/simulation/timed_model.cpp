@@ -23,8 +23,8 @@ class TimedModel final : public Kernel {
 
   /// The time of a whole search is taken at its first question, which is about the whole map.
   bool ignites(Square square, Tick tick) override {
-    // No tick can be sealed until its ignitions are known, so they must be quick where ticks have to be on time.
-    const bool may_be_slow = plan_.weather != Weather::calm || plan_.run.period == Duration{};
+    // No tick can be sealed until its activations are known, so they must be quick where ticks have to be on time.
+    const bool may_be_slow = plan_.severity != Severity::calm || plan_.run.period == Duration{};
     if (square.side == kMapSide) take_time(10us, may_be_slow && world_.random.one_in(500));
     return model_->ignites(square, tick);
   }
@@ -35,13 +35,13 @@ class TimedModel final : public Kernel {
 
  private:
   void take_time(Duration usual, bool slow) {
-    slow &= world_.timeline.now() < plan_.storm;
+    slow &= world_.timeline.now() < plan_.fault_period;
     const Duration time = slow ? world_.random.scale(usual, plan_.slowest_model_call) : usual;
-    // A note may get its process killed, which must not happen in the middle of a call.
-    const auto note = [&world = world_, &process = process_] {
-      if (process.alive()) world.on_note(process, {Note::Level::debug, "model_took_seconds"});
+    // A log event may get its process killed, which must not happen in the middle of a call.
+    const auto log_slow_call = [&world = world_, &process = process_] {
+      if (process.alive()) world.on_log_event(process, {LogEvent::Level::debug, "model_took_seconds"});
     };
-    if (time > 1s) world_.timeline.after(0ms, note);
+    if (time > 1s) world_.timeline.after(0ms, log_slow_call);
     process_.spend(time);
   }
 
@@ -56,9 +56,9 @@ class TimedModel final : public Kernel {
 Duration planning_time(std::string_view job, const Plan& plan, World& world) {
   if (plan.slowest_model_call == Duration{} || (job != "plan_moves" && job != "sum_load" && job != "cut_table"))
     return {};
-  // A tick with a large ignition waits for its plan, so plans must be quick where ticks have to be on time.
+  // A tick with a large activation waits for its plan, so plans must be quick where ticks have to be on time.
   const bool may_be_slow =
-      (plan.weather != Weather::calm || plan.run.period == Duration{}) && world.timeline.now() < plan.storm;
+      (plan.severity != Severity::calm || plan.run.period == Duration{}) && world.timeline.now() < plan.fault_period;
   return world.random.scale(50us, may_be_slow && world.random.one_in(8) ? plan.slowest_model_call : 30ms);
 }
 

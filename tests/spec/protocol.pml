@@ -30,7 +30,7 @@
 #define GENERATIONS 2
 #define NONE 0
 
-/* The log, folded. Only one leader writes in a term, so the term stands for the log's end in a compare-and-swap. */
+/* The state that the log's entries add up to. Only one leader writes in a term, so the term stands for the log's end in a compare-and-swap. */
 typedef Schedule {
   byte term;
   byte generation;
@@ -45,7 +45,7 @@ typedef Schedule {
   byte restarted_after
 }
 
-/* A worker's tick, as its frames and its report tell it. */
+/* What a worker's frames and report say about one tick. */
 typedef Step {
   bit done;
   bit stepped_range;
@@ -252,12 +252,12 @@ inline load() {
   phase = WHOLE
 }
 
-inline hear(bulletin) {
+inline hear(update) {
   if
-  :: bulletin.generation != view.generation -> copy(view, bulletin); load()
+  :: update.generation != view.generation -> copy(view, update); load()
   :: else ->
-     assert(bulletin.order <= view.order || tick <= bulletin.checkpoint_tick);
-     copy(view, bulletin)
+     assert(update.order <= view.order || tick <= update.checkpoint_tick);
+     copy(view, update)
   fi
 }
 
@@ -298,9 +298,9 @@ inline receive(frame) {
 
 /* The highest term wins. A worker hears of later seals only once it is stuck, so it acts on the oldest view it could. */
 #define stuck (phase == WHOLE && tick < TICKS && !sealed(tick + 1))
-#define news(bulletin) (bulletin.term >= view.term && bulletin.horizon > bulletin.restarted_after && \
-                        (bulletin.generation != view.generation || \
-                         stuck && (bulletin.horizon > view.horizon || bulletin.order > view.order)))
+#define news(update) (update.term >= view.term && update.horizon > update.restarted_after && \
+                        (update.generation != view.generation || \
+                         stuck && (update.horizon > view.horizon || update.order > view.order)))
 
 proctype worker(bit me) {
   Schedule view;
@@ -327,7 +327,7 @@ end:
   od
 }
 
-/* Once the faults are spent and nothing can move, every tick must have been published in the last generation. */
+/* Once no more faults may happen and nothing can move, every tick must have been published in the last generation. */
 init {
   atomic {
     etcd.generation = 1;

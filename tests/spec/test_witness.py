@@ -1,12 +1,10 @@
 """Has spin visit every state of witness.pml at a few sizes, and find each mistake that is planted in it."""
 
 import re
-from pathlib import Path
 
 import pytest
 from test_protocol import verify
 
-MODEL = Path(__file__).with_name("witness.pml")
 MISTAKES = {
     "BUG_ANY_MAJORITY": "acknowledged",
     "BUG_NO_ROLL_CALL": "acknowledged",
@@ -25,12 +23,12 @@ SIZES += ["STORES=3 ENTRIES=2 SALVAGE", "STORES=4 ENTRIES=1 SALVAGE"]
 
 @pytest.mark.parametrize("size", SIZES)
 def test_no_acknowledged_entry_is_lost_unnoticed(tmp_path, size):
-    printed = verify(tmp_path, size, MODEL)
+    printed = verify(tmp_path, "witness", size, "-O1")
     assert "errors: 0" in printed, printed
     assert not re.search("Search not completed|depth too small", printed), printed
 
 
 @pytest.mark.parametrize("mistake", MISTAKES)
 def test_a_planted_mistake_is_found(tmp_path, mistake):
-    printed = verify(tmp_path, mistake if "ENTRIES" in mistake else f"ENTRIES=1 {mistake}", MODEL)
+    printed = verify(tmp_path, "witness", mistake if "ENTRIES" in mistake else f"ENTRIES=1 {mistake}", "-O1")
     assert re.search(f"assertion violated.*({MISTAKES[mistake]})", printed), printed

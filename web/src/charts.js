@@ -1,12 +1,11 @@
-// The recent ticks: working time against the budget, and how far saving is behind.
+// Charts of the recent ticks: the workers' busy time against the budget, and the age of the last checkpoint.
 import uPlot from "uplot";
 
 import { byId, element } from "./dom.js";
-import { followTicks, repeat } from "./gateway.js";
+import { repeat } from "./gateway.js";
 
-const TICKS_SHOWN = 600;
+export const TICKS_SHOWN = 600;
 const REDRAW_MS = 250;
-const STARVED_MS = 2000;
 const AXIS = {
   stroke: "#8b96a8",
   font: "11px Inter, sans-serif",
@@ -37,7 +36,8 @@ function createChart(id, height, lines, unit) {
   return (records) => chart.setData([({ tick }) => tick, ...lines.map(({ of }) => of)].map((of) => records.map(of)));
 }
 
-export function showCharts(model, run) {
+/** Returns the function to call with each tick's record. */
+export function showCharts(model) {
   const times = [
     { label: "busiest", stroke: "#ff8a3d", fill: "#ff8a3d1f", of: ({ busy_ms }) => busy_ms?.max ?? null },
     { label: "mean", stroke: "#6cb6ff", of: ({ busy_ms }) => busy_ms?.mean ?? null },
@@ -51,10 +51,8 @@ export function showCharts(model, run) {
   const charts = [createChart("tick-time", 160, times, " ms"), createChart("unsaved", 100, [unsaved], "")];
 
   const records = [];
-  const isStarved = () => performance.now() - run.heardAt > STARVED_MS;
-  const firstWanted = () => run.tick - TICKS_SHOWN;
-  followTicks(firstWanted, isStarved, (record) => {
-    if (records.push(record) > TICKS_SHOWN) records.shift();
-  });
   repeat(REDRAW_MS, () => charts.forEach((show) => show(records)));
+  return (record) => {
+    if (records.push(record) > TICKS_SHOWN) records.shift();
+  };
 }

@@ -1,4 +1,5 @@
-// A frame is all that is on the screen, from one query, and so of one tick.
+// Fetches and draws frames. A frame holds all the cells on the screen, and comes from one query, so it shows one tick.
+// It has one value for each patch, which is a square of step x step cells.
 import { byId, whole } from "./dom.js";
 import { getCells, repeat, sleep } from "./gateway.js";
 import { canvasLayer, drawOnGrid, viewportOf, worldOf } from "./grid.js";
@@ -35,7 +36,7 @@ async function fetchFrame(window) {
   return frame;
 }
 
-/** Keeps the map's picture current. `onFrame` may fetch more to draw with a frame, which is shown only after that. */
+/** Keeps the map's picture current. A frame is shown only after `onFrame` has fetched what goes with it. */
 export function showFrames(map, model, layers, run, onFrame) {
   let frame, picture, glow;
   const layer = canvasLayer((context, viewport) => {

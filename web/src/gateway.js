@@ -7,6 +7,17 @@ const RETRY_MS = 1000;
 const LONGEST_ANSWER_MS = 130_000;
 const STREAM_CHECK_MS = 500;
 const STREAM_REST_MS = 10_000;
+const BRIEF_STATUS = "v1/status?workers=false";
+/** Both the time between probes of a gateway and the time that each may take. */
+const PROBE_INTERVAL_MS = 200;
+/** A gateway sends something on a quiet stream every 2 s, unless it is waiting for a store. */
+const STREAM_SILENCE_MS = 15_000;
+const STREAMS_FOLLOWED = 2;
+
+/** The gateways' base URLs. The one that answered last is first. */
+let gateways = [""];
+/** The highest tick that a window has shown. No gateway may answer with an earlier one. */
+let minTick = 0;
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -26,11 +37,11 @@ export function askForToken() {
 /** The first run that answered. An order names it, so that a run which has taken its address refuses the order. */
 let run = null;
 
-export async function request(path, { headers, signal = AbortSignal.timeout(LONGEST_ANSWER_MS), ...options } = {}) {
+async function requestFrom(gateway, path, { headers, ...options } = {}) {
   const token = sessionStorage.getItem("token");
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
   const meantFor = run && options.method === "POST" ? { "Tickgrid-Run": run } : {};
-  const response = await fetch(path, { ...options, signal, headers: { ...headers, ...credentials, ...meantFor } });
+  const response = await fetch(gateway + path, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
   run ??= response.headers.get("Tickgrid-Run");
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
@@ -38,11 +49,78 @@ export async function request(path, { headers, signal = AbortSignal.timeout(LONG
   throw new Problem(response.status, (await response.json()).detail);
 }
 
+/** Resolves when the gateway leaves a probe unanswered, or once `signal` is aborted. */
+async function untilSilent(gateway, signal) {
+  for (;;) {
+    await sleep(PROBE_INTERVAL_MS);
+    if (signal.aborted) return;
+    const answer = requestFrom(gateway, BRIEF_STATUS, { signal }).then((response) => response.json());
+    if (!(await Promise.race([answer.catch(() => false), sleep(PROBE_INTERVAL_MS)]))) return;
+  }
+}
+
+/**
+ * A valid answer may take minutes, so no timeout can tell a slow request from a dead gateway. While a request waits,
+ * its gateway is therefore probed with a cheap one. If the request fails or a probe goes unanswered, the next gateway
+ * gets the request as well, and the first whole answer counts.
+ */
+export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options } = {}) {
+  const over = new AbortController();
+  const { signal } = over;
+  const timer = setTimeout(() => over.abort(new Error("no gateway has answered in time")), timeoutMs);
+  const ask = async ([gateway, ...others]) => {
+    const own = requestFrom(gateway, path, { ...options, signal }).then(async (response) => {
+      const whole = new Response(await response.blob(), response);
+      gateways = [gateway, ...gateways.filter((other) => other !== gateway)];
+      return whole;
+    });
+    if (!others.length) return own;
+    // After a 503 a command may have been carried out, and only an input is safe to send twice.
+    const isRepeatable = options.method !== "POST" || options.headers?.["Idempotency-Key"];
+    let hasFailed = false;
+    const passing = own.catch((error) => {
+      if (error.status < 500 || (error.status && !isRepeatable)) throw error;
+      hasFailed = true;
+    });
+    const answer = await Promise.race([passing, untilSilent(gateway, signal)]);
+    if (answer) return answer;
+    signal.throwIfAborted();
+    // A gateway that seems silent may only be far away, so keep waiting for it while the others are unreachable.
+    const askOthers = () =>
+      ask(others).catch((error) =>
+        error.status || hasFailed || signal.aborted ? Promise.reject(error) : sleep(RETRY_MS).then(askOthers),
+      );
+    const next = askOthers().catch((error) => {
+      const mayHaveActed = options.method === "POST" && !VERDICTS.includes(error.status);
+      throw mayHaveActed ? new Problem(503, error.message) : error;
+    });
+    return Promise.race([next, passing.then((late) => late ?? next)]);
+  };
+  try {
+    return await ask(gateways);
+  } finally {
+    clearTimeout(timer);
+    over.abort();
+  }
+}
+
 export const getJson = async (path, options) => (await request(path, options)).json();
 
+/** Resolves to the status of the page's own gateway, which names the others. */
+export async function discoverGateways() {
+  const status = await getJson(BRIEF_STATUS);
+  gateways = ["", ...status.other_gateways.map((url) => `${url}/`)];
+  return status;
+}
+
+/** For a run that has gone back, as when it is restored from a backup. */
+export const forgetTicksAfter = (tick) => (minTick = Math.min(minTick, tick));
+
 export async function getCells(window) {
-  const response = await request(`v1/cells?${new URLSearchParams({ ...window, reduce: "max", format: "npy" })}`);
+  const query = new URLSearchParams({ ...window, reduce: "max", format: "npy", min_tick: minTick });
+  const response = await request(`v1/cells?${query}`);
   const [tick, epoch] = ["Tick", "Epoch"].map((name) => Number(response.headers.get(`Tickgrid-${name}`)));
+  minTick = Math.max(minTick, tick);
   return { window, tick, epoch, ...parseNpy(await response.arrayBuffer()) };
 }
 
@@ -54,7 +132,7 @@ export async function getInputLog() {
 export const post = async (path, options) => (await request(path, { method: "POST", ...options })).json();
 
 /** Resolves to what `attempt` gives when it first succeeds. */
-export async function insist(attempt, onFailure = () => {}) {
+export async function retry(attempt, onFailure = () => {}) {
   for (;;) {
     try {
       return await attempt();
@@ -67,17 +145,21 @@ export async function insist(attempt, onFailure = () => {}) {
 
 export async function repeat(restMs, attempt, onFailure) {
   for (;;) {
-    await insist(attempt, onFailure);
+    await retry(attempt, onFailure);
     await sleep(restMs);
   }
 }
 
-/** EventSource cannot send a token, so this reads the stream itself. */
-async function readTicks(from, signal, onRecord) {
-  const { body } = await request(`v1/ticks?from=${from}`, { signal });
-  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+/** EventSource cannot send a token, so this reads the stream itself, until it ends, breaks or falls silent. */
+async function readTicks(gateway, from, stream, onRecord) {
+  const unlessSilent = (promise) => {
+    const timer = setTimeout(() => stream.abort(), STREAM_SILENCE_MS);
+    return promise.finally(() => clearTimeout(timer));
+  };
+  const response = await unlessSilent(requestFrom(gateway, `v1/ticks?from=${from}`, { signal: stream.signal }));
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let unfinished = "";
-  for (let chunk; !(chunk = await reader.read()).done;) {
+  for (let chunk; !(chunk = await unlessSilent(reader.read())).done; ) {
     const lines = (unfinished + chunk.value).split("\n");
     unfinished = lines.pop();
     for (const line of lines.filter((one) => one.startsWith("data:"))) onRecord(JSON.parse(line.slice("data:".length)));
@@ -85,23 +167,31 @@ async function readTicks(from, signal, onRecord) {
 }
 
 /**
- * A browser has six connections to a gateway for all of its tabs, and a stream keeps one. So the stream gives way
+ * Passes on each tick once and in order, from whichever of two gateways sends it first.
+ *
+ * A browser has six connections to a gateway for all of its tabs, and a stream keeps one. So the streams give way
  * while the tab is hidden, and whenever `isStarved` says that other requests are waiting.
  */
 export function followTicks(firstWanted, isStarved, onRecord) {
+  const unfollowed = [...gateways];
   let next = 0;
-  repeat(RETRY_MS, async () => {
+  const take = (record) => {
+    if (record.tick < next) return;
+    next = record.tick + 1;
+    onRecord(record);
+  };
+  const followNext = async () => {
     if (document.hidden) return;
+    const gateway = unfollowed.shift();
     const stream = new AbortController();
     const watch = setInterval(() => (document.hidden || isStarved()) && stream.abort(), STREAM_CHECK_MS);
     try {
-      await readTicks(Math.max(next, firstWanted()), stream.signal, (record) => {
-        next = record.tick + 1;
-        onRecord(record);
-      });
+      await readTicks(gateway, Math.max(next, firstWanted()), stream, take);
     } finally {
       clearInterval(watch);
+      unfollowed.push(gateway);
       if (stream.signal.aborted && !document.hidden) await sleep(STREAM_REST_MS);
     }
-  });
+  };
+  for (let stream = 0; stream < Math.min(STREAMS_FOLLOWED, gateways.length); stream++) repeat(RETRY_MS, followNext);
 }

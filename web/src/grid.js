@@ -11,7 +11,7 @@ export const cellAt = ([x, y]) => [x, -y];
 export const coordinateOf = ([x, y]) => [x, -y];
 export const extentOf = ({ x, y, width, height }) => [x, -y - height, x + width, -y];
 
-/** Everywhere that a cell could be. */
+/** The box in which cells can exist. */
 export const worldOf = ({ place }) => ({
   x: 0,
   y: 0,
@@ -21,7 +21,7 @@ export const worldOf = ({ place }) => ({
 
 const wrapped = (degrees) => degrees - 360 * Math.round(degrees / 360);
 
-/** Interpolated in the place's square mesh of points. */
+/** A cell's longitude and latitude, interpolated in the model's square mesh of control points. */
 export function lonLatOf({ lon_lat: mesh, width, height }, [x, y]) {
   const side = Math.sqrt(mesh.length);
   const [east, south] = [x / width, y / height].map((share) => share * (side - 1));
@@ -58,7 +58,7 @@ export function createMap(model) {
   return map;
 }
 
-/** The part of the grid on the screen: its corner in cells, its size in pixels, and cells to a pixel. */
+/** The part of the grid on the screen: its corner in cells, its size in pixels, and the cells per pixel. */
 export function viewportOf({ center, resolution }, [columns, rows]) {
   const [x, y] = cellAt(center);
   return { x: x - (columns * resolution) / 2, y: y - (rows * resolution) / 2, columns, rows, resolution };
@@ -72,7 +72,7 @@ export function canvasLayer(draw) {
       [canvas.width, canvas.height] = size.map((pixels) => pixels * pixelRatio);
       Object.assign(canvas.style, { position: "absolute", width: "100%", height: "100%" });
       const context = canvas.getContext("2d");
-      // OpenLayers may draw the next layer on this canvas, and expects to find it as new.
+      // OpenLayers may draw the next layer on this same canvas, where it would inherit a filter or a scale.
       context.save();
       context.scale(pixelRatio, pixelRatio);
       draw(context, viewportOf(viewState, size));

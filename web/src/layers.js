@@ -1,8 +1,8 @@
-// How fields are coloured, and the legend that says so.
+// How fields are coloured, and the legend.
 import { brief, byId, clock, element } from "./dom.js";
 import { canvasOf } from "./grid.js";
 
-/** For a model that does not say how to draw its fields. It is stretched over the values on the screen. */
+/** The colours for a model that describes no layers. They are stretched over the range of values on the screen. */
 const RAMP = [0x4338a8ff, 0x7e2f9cff, 0xb5327bff, 0xe0523fff, 0xf58a25ff];
 
 const channels = (rgba) => [24, 16, 8, 0].map((shift) => (rgba >>> shift) & 255);
@@ -54,7 +54,7 @@ export function paint(frame, layers) {
   return canvasOf(pixels, frame.across, frame.down);
 }
 
-/** The same of the categories that are opaque. Blurred, it keeps a line of single cells from being overlooked. */
+/** A canvas with only the opaque categories. It is drawn blurred, so that a line of single cells is easy to see. */
 export function paintGlow(frame, layers) {
   const pixels = new Uint8ClampedArray(4 * frame.across * frame.down);
   for (const { field, stops } of layers.filter(({ shown }) => shown)) {

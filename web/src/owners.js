@@ -1,4 +1,4 @@
-// Who owns what in the frame's epoch, and the ranges that are changing hands.
+// Which shard owns what in the frame's epoch, which shards lack a replica, and the ranges that are being moved.
 import { byId, isPressed, press } from "./dom.js";
 import { patchAt } from "./frames.js";
 import { getJson } from "./gateway.js";
@@ -7,21 +7,29 @@ import { MAP_SIDE, canvasLayer, canvasOf, worldOf } from "./grid.js";
 const TILE_SIDE = 64;
 const MOVE_SHOWN_TICKS = 10;
 const LEAST_LABELLED_PIXELS = 28;
+const WARNING_COLOUR = "#f2c14e";
 const NOBODY = -1;
 const OPACITY = { land: 5, hatching: 120, border: 170 };
 const HATCHING = { every: 7, width: 1 };
 
-/** A tile's key, which unlike a cell's fits a Number. */
+/** Converts a cell's Morton key to its tile's, which is small enough for a Number. */
 const tileKey = (hex) => Number(BigInt(`0x${hex}`) >> 12n);
 
-/** Hues a golden angle apart, so that any few workers differ. */
-function channelsOf(worker) {
-  const hue = (200 + worker * 137.508) / 30;
+/** Each shard's number in the order in which this page has met them. */
+const ordinals = new Map();
+
+/**
+ * Consecutive hues are a golden angle apart, which keeps the first few far from each other. That works only for
+ * consecutive numbers, and ids are not: a cluster may have the shards 0, 1000 and 2000.
+ */
+function channelsOf(shard) {
+  if (!ordinals.has(shard)) ordinals.set(shard, ordinals.size);
+  const hue = (200 + ordinals.get(shard) * 137.508) / 30;
   const wave = (turn) => Math.max(-1, Math.min(turn - 3, 9 - turn, 1));
   return [0, 8, 4].map((offset) => Math.round(170 - 70 * wave((offset + hue) % 12)));
 }
 
-export const colourOf = (worker) => `rgb(${channelsOf(worker)})`;
+export const colourOf = (shard) => `rgb(${channelsOf(shard)})`;
 
 /** Calls visit(left, top, side), in pixels, for each visible square of the quadtree within a range of keys. */
 function forEachSquare({ from, end }, viewport, visit) {
@@ -38,8 +46,8 @@ function forEachSquare({ from, end }, viewport, visit) {
   descend(0, 0, 0, MAP_SIDE);
 }
 
-/** For each pixel its owner and whether that is new, and for each owner the roomiest place for a label. */
-function survey(ranges, moved, viewport, world) {
+/** Finds each pixel's owner and whether it has just moved, and for each owner the largest square for a label. */
+function rasterize(ranges, moved, viewport, world) {
   const { columns, rows, resolution } = viewport;
   const owners = new Int32Array(columns * rows).fill(NOBODY);
   const isMoved = new Uint8Array(columns * rows);
@@ -52,20 +60,20 @@ function survey(ranges, moved, viewport, world) {
     const edges = [left, top, left + side, top + side];
     const [west, north, east, south] = edges.map((edge, n) => Math.round(Math.max(0, Math.min(edge, limits[n % 2]))));
     for (let row = north; row < south; row++) raster.fill(value, row * columns + west, row * columns + east);
-    return { at: [(west + east) / 2, (north + south) / 2], room: Math.min(east - west, south - north) };
+    return { at: [(west + east) / 2, (north + south) / 2], size: Math.min(east - west, south - north) };
   };
   for (const range of ranges) {
     forEachSquare(range, viewport, (...square) => {
-      const label = fill(owners, range.worker, ...square);
-      if (label.room > (labels.get(range.worker)?.room ?? LEAST_LABELLED_PIXELS)) labels.set(range.worker, label);
+      const label = fill(owners, range.shard, ...square);
+      if (label.size > (labels.get(range.shard)?.size ?? LEAST_LABELLED_PIXELS)) labels.set(range.shard, label);
     });
   }
   for (const range of moved) forEachSquare(range, viewport, (...square) => fill(isMoved, 1, ...square));
   return { owners, isMoved, labels };
 }
 
-/** Empty land changes hands for nothing, so only the frame's active patches are hatched. */
-function draw(context, viewport, frame, { owners, isMoved, labels }) {
+/** Moving a range with no cells costs nothing, so only the frame's active patches are hatched. */
+function draw(context, viewport, frame, { owners, isMoved, labels }, unprotected) {
   const { columns, rows, resolution } = viewport;
   const isActive = new Uint8Array(frame.across * frame.down);
   for (const patch of frame.patches) isActive[patch] = 1;
@@ -89,10 +97,11 @@ function draw(context, viewport, frame, { owners, isMoved, labels }) {
   context.drawImage(canvasOf(new Uint8ClampedArray(pixels.buffer), columns, rows), 0, 0);
   Object.assign(context, { font: "600 13px Inter, sans-serif", textAlign: "center", textBaseline: "middle" });
   Object.assign(context, { strokeStyle: "#0d1117d0", lineWidth: 3.5, lineJoin: "round" });
-  for (const [worker, { at }] of labels) {
-    context.fillStyle = colourOf(worker);
-    context.strokeText(worker, ...at);
-    context.fillText(worker, ...at);
+  for (const [shard, { at }] of labels) {
+    const label = unprotected.has(shard) ? `shard ${shard} is unprotected` : shard;
+    context.fillStyle = unprotected.has(shard) ? WARNING_COLOUR : colourOf(shard);
+    context.strokeText(label, ...at);
+    context.fillText(label, ...at);
   }
 }
 
@@ -105,7 +114,7 @@ export function showOwners(map, model, run) {
     if (!frame) return;
     const moved = run.moves.filter(isShown).flatMap((move) => move.ranges);
     const keyed = moved.map(({ from, end }) => ({ from: tileKey(from), end: tileKey(end) }));
-    draw(context, viewport, frame, survey(ranges, keyed, viewport, worldOf(model)));
+    draw(context, viewport, frame, rasterize(ranges, keyed, viewport, worldOf(model)), run.unprotected);
   });
   map.addLayer(layer);
   const button = byId("owners");
@@ -117,7 +126,7 @@ export function showOwners(map, model, run) {
     if (next.epoch !== frame?.epoch) {
       const rows = (await getJson(`v1/table?epoch=${next.epoch}`)).ranges;
       const starts = [...rows.map(({ from }) => tileKey(from)), Infinity];
-      ranges = rows.map(({ worker }, index) => ({ worker, from: starts[index], end: starts[index + 1] }));
+      ranges = rows.map(({ worker }, index) => ({ shard: worker, from: starts[index], end: starts[index + 1] }));
     }
     frame = next;
   };

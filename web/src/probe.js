@@ -13,7 +13,7 @@ function whereOnEarth(place, [x, y]) {
   return `${degrees(lat, "NS")}, ${degrees(lon, "EW")}`;
 }
 
-/** A value that its layer does not draw is a dash. */
+/** A value that its layer does not draw is shown as a dash. */
 function describeField({ layers }, { name, type, unit }, value) {
   const { title = name, stops = [] } = layers.find(({ field }) => field === name) ?? {};
   const number = unit === "s" ? clock(value) : `${(type.startsWith("float") ? precise : whole)(value)} ${unit}`;

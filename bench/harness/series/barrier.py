@@ -1,8 +1,9 @@
 """Keeps the machines in step. Each holds one connection to the timing client, which carries lines of JSON.
 
-A machine says `hello` once, `ready` whenever nothing of a run is left on it, and `failed` if its node exits. The client
-says `start` with the number of a run in the plan, and perhaps `fault`. Then it says `measure`, which each machine answers
-with `measured`, then `stop`, and at last `end`. No path or command is ever sent.
+A machine says `hello` once, `ready` whenever nothing of a run is left on it, and `failed` if it cannot do its part. The
+client says `start` with the number of a run in the plan, and `fault` with the place of one of that run's faults. Then it says
+`measure`, which each machine answers with `measuring` and later `measured`, then `stop`, and at last `end`. No path or command
+is ever sent.
 """
 
 import json
@@ -14,6 +15,9 @@ from contextlib import suppress
 
 LOST = {"say": "lost"}
 SEND_TIMEOUT_S = 60
+CONNECTION_LOST = "the connection to it is lost"
+# A machine that has not said `measuring` after this long has vanished.
+ACKNOWLEDGE_WITHIN_S = 10
 
 
 class Connection:
@@ -68,7 +72,7 @@ class Barrier:
         self._connections = {}
         self._ready = set()
         self._given_up_on = set()
-        self._measured = {}
+        self._measuring, self._measured = set(), {}
         threading.Thread(target=self._accept, daemon=True).start()
 
     def await_ready(self, machines, wait_s):
@@ -84,8 +88,12 @@ class Barrier:
 
     def measure(self, machines, wait_s):
         """Has the machines take their last measurements, and returns the answers of those that gave one."""
-        self._measured = {}
+        self._measuring, self._measured = set(), {}
         self.tell(machines, "measure")
+        deadline = time.monotonic() + ACKNOWLEDGE_WITHIN_S
+        while set(machines) - self._measuring - self._given_up_on and time.monotonic() < deadline:
+            self.failure(machines, 0.1)
+        self._given_up_on.update(set(machines) - self._measuring)
         deadline = time.monotonic() + wait_s
         while set(machines) - set(self._measured) - self._given_up_on and time.monotonic() < deadline:
             self.failure(machines, 0.1)
@@ -104,16 +112,24 @@ class Barrier:
             return None
         if self._connections.get(index) is not connection:
             return None
+        if message["say"] == "measuring":
+            self._measuring.add(index)
+            self._given_up_on.discard(index)
+            return None
         if message["say"] == "measured":
             self._measured[index] = message
             return None
         if message is LOST:
             self._ready.discard(index)
             self._given_up_on.add(index)
-        return (index, message.get("reason", "the connection to it is lost")) if index in machines else None
+        return (index, message.get("reason", CONNECTION_LOST)) if index in machines else None
 
     def tell(self, machines, say, **details):
+        """The machines count as busy until they say that they are ready again."""
         self._ready -= set(machines)
+        self.say(machines, say, **details)
+
+    def say(self, machines, say, **details):
         for index in machines:
             self._connections[index].send(say, **details)
 

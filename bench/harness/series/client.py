@@ -7,13 +7,15 @@ from dataclasses import asdict
 from datetime import datetime, timezone
 
 from .. import golden
+from ..faults import FaultInjector
 from ..figures import LAST_STARTUP_TICK
+from ..monitors import InputSender, ProtectionMonitor
 from ..summary import verdict
 from . import pace
-from .barrier import Barrier
+from .barrier import CONNECTION_LOST, Barrier
 from .diagnosis import Diagnosis
-from .fault import Fault
-from .plan import write_result
+from .plan import PORTS_USED, write_result
+from .site import SeriesSite
 
 FINISHED = "finished"
 MEASURING_S = 45
@@ -22,13 +24,13 @@ MEASURING_S = 45
 class TickReader(threading.Thread):
     """Times the tick stream until the last tick, or until it is abandoned."""
 
-    def __init__(self, gateway, last_tick):
+    def __init__(self, gateways, last_tick):
         super().__init__(daemon=True)
         self.ticks = []
         self.outcome = None
         self.abandoned = False
         self.began, self._began_unix_s = time.monotonic(), time.time()
-        self._gateway, self._last_tick = gateway, last_tick
+        self._gateways, self._last_tick = gateways, last_tick
 
     def times(self, monotonic_s):
         at_s = monotonic_s - self.began
@@ -36,7 +38,7 @@ class TickReader(threading.Thread):
 
     def run(self):
         try:
-            for at_s, record in self._gateway.ticks(check=self._check):
+            for at_s, record in self._gateways.ticks(check=self._check):
                 self.ticks.append({**record, **self.times(at_s)})
                 if record["tick"] >= self._last_tick:
                     break
@@ -50,28 +52,22 @@ class TickReader(threading.Thread):
 
 
 def await_outcome(plan, number, barrier, reader):
-    """Returns the outcome, and the times of the run's fault if it came to that."""
     run = plan.run(number)
-    fault, fault_times = run.fault and Fault(**run.fault), None
     while reader.outcome is None:
-        if failure := barrier.failure(plan.taking_part(number), 0.1):
-            return f"failed: {plan.hosts[failure[0]]}: {failure[1]}", fault_times
-        now = time.monotonic()
-        if fault and not fault_times and fault.is_due(len(reader.ticks), now - reader.began):
-            barrier.tell([fault.machine], "fault")
-            fault_times = reader.times(now)
-            print(f"run {number}: Unix time {fault_times['unix_s']}: {fault.describe(plan.hosts)}", flush=True)
-        if now > reader.began + run.limit_s:
-            return f"cut off after {run.limit_s:g} s", fault_times
-    return reader.outcome, fault_times
+        failure = barrier.failure(plan.taking_part(number), 0.1)
+        if failure and not (run.machines_may_vanish and failure[1] == CONNECTION_LOST):
+            return f"failed: {plan.hosts[failure[0]]}: {failure[1]}"
+        if time.monotonic() > reader.began + run.limit_s:
+            return f"cut off after {run.limit_s:g} s"
+    return reader.outcome
 
 
 def merge_queries(plan, answers):
     """None unless every client has answered, since a part of the load says nothing of the whole."""
     from ..forecasters import merge  # This alone needs Python 3.11.
 
-    shares = [answers.get(index, {}).get("tallies") for index in range(1, plan.clients)]
-    return merge([tally for share in shares for tally in share]) if all(shares) else None
+    shares = [answers.get(index, {}).get("query_stats") for index in range(1, plan.clients)]
+    return merge([stats for share in shares for stats in share]) if all(shares) else None
 
 
 def make_run(plan, number, attempt, barrier, wait_s, start_at):
@@ -83,15 +79,27 @@ def make_run(plan, number, attempt, barrier, wait_s, start_at):
             print(f"run {number}: it starts {-early_s:.1f} s later than --start-at asks", flush=True)
         time.sleep(max(0, early_s))
     # Every machine counts time from this message, so their clocks need not agree.
-    reader = TickReader(plan.gateway(number), run.ticks - 1)
+    gateways = plan.gateways(number, "operator" if run.input_every_s else "read")
+    site = SeriesSite(plan, number, barrier)
+    reader = TickReader(gateways, run.ticks - 1)
     barrier.tell(machines, "start", run=number, attempt=attempt)
-    diagnosis = Diagnosis(plan.gateway(number), reader.ticks, reader.began)
+    diagnosis = Diagnosis(gateways, reader.ticks, reader.began)
     reader.start()
     diagnosis.start()
-    outcome, fault_times = await_outcome(plan, number, barrier, reader)
+    injector, protection = FaultInjector(run.all_faults(), site, gateways, reader.ticks), ProtectionMonitor(gateways)
+    sender, over = InputSender(gateways, reader.ticks, run.ticks - 1, run.input_every_s), threading.Event()
+    for helper in (injector, protection, sender):
+        threading.Thread(target=helper.run, args=[over], daemon=True).start()
+    outcome = await_outcome(plan, number, barrier, reader)
     reader.abandoned = True
-    result = {"outcome": outcome, "ticks": list(reader.ticks), "fault": fault_times}
+    over.set()
+    if outcome == FINISHED and injector.waiting:
+        outcome = f"never injected: {', '.join(fault.describe() for fault in injector.waiting)}"
+    result = {"outcome": outcome, "ticks": list(reader.ticks), "faults": injector.struck}
+    result.update(protection=protection.changes, inputs=sender.inputs)
     answers = barrier.measure(machines, MEASURING_S)
+    result["vanished"] = [plan.hosts[index] for index in machines if index not in answers]
+    result["notes"] = [f"{plan.hosts[index]}: {note}" for index in answers for note in answers[index]["notes"]]
     result.update(diagnosis.finish(run.tick_ms))
     barrier.tell(machines, "stop")
     return {**result, "queries": merge_queries(plan, answers) if run.forecasters else None}
@@ -110,6 +118,8 @@ def progress(result):
         words.append(f"{ticks[-1]['at_s'] - ticks[LAST_STARTUP_TICK]['at_s']:.2f} s from tick {LAST_STARTUP_TICK}")
     if result["run"]["tick_ms"] and pace.has_figures(result):
         words += pace.in_words(pace.of_run(result))
+    words += [f"no word from {pace.names(result['vanished'])}"] if result.get("vanished") else []
+    words += result.get("notes", [])
     if result["outcome"] != FINISHED and "status" in result:
         words.append(f"the gateway says {result['status']['state']}: {result['status']['reason']}")
     return "; ".join(words)
@@ -121,7 +131,7 @@ def lead(plan, only, out, wait_s, start_at):
         sys.exit(f"--only: the runs are numbered from 1 to {len(plan.runs)}")
     # A machine's own name may resolve to loopback, where the others could not reach it.
     own = plan.hosts[0]
-    barrier = Barrier((own if own.startswith("127.") else "0.0.0.0", plan.base_port), plan.identity)
+    barrier = Barrier((own if own.startswith("127.") else "0.0.0.0", plan.base_port + PORTS_USED), plan.identity)
     all_count, start_times = True, iter(start_at)
     sys.setswitchinterval(0.0002)
     try:

@@ -6,7 +6,6 @@ import threading
 import time
 from collections import Counter
 from contextlib import suppress
-from dataclasses import replace
 
 from ..figures import LAST_STARTUP_TICK
 from ..gateway import UNREACHABLE
@@ -60,10 +59,10 @@ def rows_by_tick(trace, period_ms):
 class Diagnosis(threading.Thread):
     """During the run it parses only small answers, so that it never keeps the interpreter from the tick reader."""
 
-    def __init__(self, gateway, ticks, began):
+    def __init__(self, gateways, ticks, began):
         """`ticks` is the list to which the reader appends."""
         super().__init__(daemon=True)
-        self._gateway, self._ticks, self._began = replace(gateway, patience_s=5), ticks, began
+        self._gateways, self._ticks, self._began = gateways, ticks, began
         self._over = threading.Event()
         self._statuses, self._slow_ticks, self._traces, self._fetched_in_ticks = [], {}, {}, []
 
@@ -102,7 +101,7 @@ class Diagnosis(threading.Thread):
     def _get(self, target):
         """The body, or None."""
         with suppress(*UNREACHABLE):
-            reply = self._gateway.request("GET", f"/v1/{target}")
+            reply = self._gateways.live(timeout_s=5).request("GET", f"/v1/{target}")
             return reply.body if reply.status == 200 else None
         return None
 

@@ -7,17 +7,17 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack, suppress
+from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
 
 from ..gateway import UNREACHABLE
-from ..local import kill_with_children
+from ..local import kill_with_children, listed_processes
 from .barrier import LOST, Connection
 from .children import adopt_orphans, die_with_parent
-from .fault import Fault
+from .impose import CannotImpose, Victim
 from .meter import Meter, interface_towards
-from .plan import write_result
+from .plan import PORTS_USED, write_result
 
 LOG_BYTES_KEPT = 8192
 COORDINATOR_LOG_BYTES_KEPT = 256 * 1024
@@ -72,6 +72,9 @@ class NodePart:
         self._node = start_node(plan, number, plan.hosts[index], scratch)
         self.kept = {}
 
+    def pids(self):
+        return [self._node.pid, *(process["pid"] for process in listed_processes(self._scratch / "data"))]
+
     def failure(self):
         if self._node.poll() is None:
             return None
@@ -82,7 +85,7 @@ class NodePart:
         """Returns what the timing client is to know."""
         if (head := self._index - self._plan.clients) < self._plan.run(self._number).gateways:
             with suppress(*UNREACHABLE):
-                gateway = replace(self._plan.gateway(self._number, head), patience_s=5)
+                gateway = replace(self._plan.gateway(self._number, head), timeout_s=2)
                 self.kept["gateway_metrics"] = gateway.request("GET", "/metrics").body.decode()
         return {}
 
@@ -98,60 +101,64 @@ class ForecastersPart:
     def __init__(self, plan, number, index, scratch):
         from ..forecasters import Forecasters  # This alone needs Python 3.11.
 
-        gateway = plan.gateway(number, index)
-        self._forecasters = Forecasters(gateway, plan.scenario_file(number), index - 1, plan.clients - 1)
+        gateways = plan.gateways(number).each
+        self._forecasters = Forecasters(gateways, plan.scenario_file(number), index - 1, plan.clients - 1)
         self.kept = {}
 
     def failure(self):
         return "a process of the forecasters exited" if self._forecasters.has_failed() else None
 
     def measure(self):
-        return {"tallies": self._forecasters.tallies(wait_s=10)}
+        return {"query_stats": self._forecasters.query_stats(wait_s=10)}
 
     def close(self):
         self._forecasters.kill()
 
 
-def watch(part, meter, connection, run, wait_s):
+def watch(part, meter, victim, connection, run, wait_s):
     """Measures until the client ends the run, and returns the message with which it did."""
     deadline = time.monotonic() + run.limit_s + wait_s
     reported = False
-    with ExitStack() as faults:
-        while time.monotonic() < deadline:
-            message = connection.receive(meter.until_next_s())
-            if not message:
-                meter.sample()
-                if not reported and (reason := part.failure()):
-                    connection.send("failed", reason=reason)
-                    reported = True
-            elif message["say"] == "fault":
-                faults.enter_context(Fault(**run.fault).imposed())
-            else:
-                return message
+    while time.monotonic() < deadline:
+        message = connection.receive(meter.until_next_s())
+        if not message:
+            meter.sample()
+            if not reported and (reason := part.failure()):
+                connection.send("failed", reason=reason)
+                reported = True
+        elif message["say"] == "fault":
+            victim.suffer(run.all_faults()[message["fault"]], lambda reason: connection.send("failed", reason=reason))
+        else:
+            return message
     return LOST
 
 
 def take_part(plan, index, start, connection, data, out, wait_s):
     """Returns the client's message that ended the run."""
     number, role = start["run"], plan.role(index)
+    interface = interface_towards(plan.hosts[plan.clients + (index == plan.clients)])
+    victim = Victim(plan, interface, lambda: part.pids())
+    try:
+        victim.rehearse(plan.run(number).all_faults() if role != "client" else ())
+    except CannotImpose as error:
+        connection.send("failed", reason=str(error))
     scratch = Path(tempfile.mkdtemp(prefix=f"run{number}-", dir=data))
     try:
         meter = Meter(scratch / "data", index)
         part = (ForecastersPart if role == "client" else NodePart)(plan, number, index, scratch)
-        try:
-            ending = watch(part, meter, connection, plan.run(number), wait_s)
+        with closing(part), closing(victim):
+            ending = watch(part, meter, victim, connection, plan.run(number), wait_s)
+            connection.send("measuring")
             # No machine stops before all have measured, so the final counters show nothing of the cluster's end.
             answer = part.measure()
             meter.finish()
             if ending["say"] == "measure":
-                connection.send("measured", **answer)
+                connection.send("measured", notes=victim.notes, **answer)
                 ending = connection.receive(LONGEST_LAST_LOOK_S + wait_s) or LOST
-        finally:
-            part.close()
         result = {
             "index": index,
             "role": role,
-            "interface": interface_towards(plan.hosts[plan.clients + (index == plan.clients)]),
+            "interface": interface,
             **meter.result(),
             **part.kept,
         }
@@ -167,7 +174,7 @@ def follow(plan, index, data, out, wait_s, start_at):
     adopt_orphans()
     data.mkdir(parents=True, exist_ok=True)
     try:
-        connection = Connection.dial((plan.hosts[0], plan.base_port), wait_s)
+        connection = Connection.dial((plan.hosts[0], plan.base_port + PORTS_USED), wait_s)
     except OSError as error:
         sys.exit(f"the timing client on {plan.hosts[0]} does not answer: {error}")
     connection.send("hello", identity=plan.identity, index=index)
@@ -175,7 +182,8 @@ def follow(plan, index, data, out, wait_s, start_at):
     longest_silence_s = wait_s + sum(run.limit_s + wait_s for run in plan.runs)
     longest_silence_s += max([0, *(unix_s - time.time() for unix_s in start_at)])
     message = {"say": "stop"}
-    while message["say"] == "stop":
+    # A machine that replaces a lost one in the middle of a run ignores the rest of that run.
+    while message is not LOST and message["say"] != "end":
         connection.send("ready")
         message = connection.receive(longest_silence_s) or LOST
         if message["say"] == "start":

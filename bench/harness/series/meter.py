@@ -60,6 +60,12 @@ def scrape(address, timeout_s):
     return {}
 
 
+def is_stopped(pid):
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T")
+    return False
+
+
 class Meter:
     """Keeps the counters as a series in time, so that a report can take any window of ticks from it."""
 
@@ -103,7 +109,7 @@ class Meter:
     def _scrape(self, processes, timeout_s):
         """Adds the workers' neighbours to the latest sample, and returns the metrics by process."""
         metrics, neighbours = {}, {}
-        for process in processes:
+        for process in filter(lambda process: not is_stopped(process["pid"]), processes):
             metrics[f"{process['role']}-{process['id']}"] = found = scrape(process["metrics"], timeout_s)
             if NEIGHBOURS in found:
                 neighbours[process["id"]] = int(found[NEIGHBOURS])

@@ -1,12 +1,10 @@
 """How well a run kept its pace, from the timing client's result alone."""
 
-from .. import figures
+from .. import aftermath, figures
 from ..figures import LAST_STARTUP_TICK, LATE_GAP_MS
 from .plan import WORKER_IDS_PER_MACHINE
 
 UNBALANCED_RATIO, UNBALANCED_ABOVE_MS = 2, 10
-# After a fault, the lag at the first of these times is compared with that at the second.
-LAG_TREND_S = (20, 25)
 WORKERS_SHOWN = 3
 
 PACE_COLUMNS = {
@@ -15,6 +13,8 @@ PACE_COLUMNS = {
     "worst/final lag, ms": "{lag_ms[max]:.0f} / {final_lag_ms:.0f}",
     "oldest saved, s": "{oldest_saved_s:.1f}",
     "rollbacks": "{rollbacks}",
+    "unprotected before faults": "{unprotected_before_faults:d}",
+    "input delay p50/max before faults, ms": "{input_delay_ms[p50]:.0f} / {input_delay_ms[max]:.0f}",
     "named slow": "{slow_names}",
     "evicted": "{evicted_names}",
     "query p50/p99, ms": "{queries[latency_ms][p50]:.0f} / {queries[latency_ms][p99]:.0f}",
@@ -23,12 +23,20 @@ PACE_COLUMNS = {
     "longest imbalance, ticks": "{longest_imbalance}",
 }
 FAULT_COLUMNS = {
-    "fault at tick": "{fault[tick]}",
-    "cells then": "{fault[cells]:,}",
-    "worst gap after it, ms": "{fault[worst_gap_ms]:.0f}",
-    "last late gap after, s": "{fault[last_late_s]:.1f} of {fault[observed_s]:.1f}",
-    "lag after 20 and 25 s, ms": "{fault[lag_ms][0]:.0f} to {fault[lag_ms][1]:.0f}, {fault[lag_trend]}",
-    "oldest saved after it, s": "{fault[oldest_saved_s]:.1f}",
+    "fault": "{what}",
+    "victims": "{victim_names}",
+    "at tick": "{tick}",
+    "Unix time": "{unix_s:.3f}",
+    "cells then": "{cells:,}",
+    f"worst gap in {aftermath.SOON_S} s, ms": "{worst_gap_soon_ms:.0f}",
+    "until the next fault, ms": "{worst_gap_ms:.0f}",
+    "last late gap after, s": "{last_late_s:.1f} of {observed_s:.1f}",
+    "rollbacks": "{rollbacks}",
+    "most unprotected": "{most_unprotected}",
+    "protection": "{protection}",
+    "worst input delay, ms": "{worst_input_delay_ms:.0f}",
+    "lag after 20 and 25 s, ms": "{lag_ms[0]:.0f} to {lag_ms[1]:.0f}, {lag_trend}",
+    "oldest saved, s": "{oldest_saved_s:.1f}",
 }
 
 
@@ -56,40 +64,20 @@ def longest_imbalance(ticks):
     return longest
 
 
-def after_fault(ticks, unix_s, period_ms):
-    """From annotated records. None unless the fault came while they did."""
-    if not ticks[0]["unix_s"] <= unix_s < ticks[-1]["unix_s"]:
-        return None
-    after = [tick for tick in ticks if tick["unix_s"] > unix_s]
-    found = {
-        "unix_s": unix_s,
-        "tick": after[0]["tick"] - 1,
-        "cells": after[0]["cells"],
-        "observed_s": after[-1]["unix_s"] - unix_s,
-        "worst_gap_ms": max(tick["gap_ms"] for tick in after),
-        "last_late_s": max((tick["unix_s"] - unix_s for tick in after if tick["gap_ms"] > LATE_GAP_MS), default=0),
-        "oldest_saved_s": max(tick["saved_age_s"] for tick in after),
-    }
-    if period_ms and found["observed_s"] >= LAG_TREND_S[1]:
-        first, second = (next(tick["lag_ms"] for tick in after if tick["unix_s"] - unix_s >= s) for s in LAG_TREND_S)
-        trend = "caught up" if second < period_ms else "shrinking" if second < first else "NOT shrinking"
-        found.update(lag_ms=[first, second], lag_trend=trend)
-    return found
-
-
 def names(machines):
     return " ".join(machines[:6]) + f" and {len(machines) - 6} more" * (len(machines) > 6) or "none"
 
 
 def of_run(client, fault_times=()):
-    """A Unix time in `fault_times` that falls within the run takes the place of the time of the run's own fault."""
+    """`fault_times` are the Unix times of faults from outside. Those that fall within the run count as its own."""
     run, ticks, queries = client["run"], client["ticks"], client["queries"]
-    found = figures.of_cluster(ticks, run["tick_ms"], run["cell_bytes"], [], [])
+    found = figures.of_cluster(ticks, run["tick_ms"], run["cell_bytes"], [])
     named = [slow for status in client["statuses"] for slow in status["slow_machines"] or ()]
     slow = sorted({each["machine"] for each in named})
     evicted = sorted({each["machine"] for each in named if each["share"] == 0})
     unforced = found["moved_bytes"] - client.get("moved_by_reason", {}).get("requested", 0)
-    times = [*fault_times, *([client["fault"]["unix_s"]] if client["fault"] else [])]
+    faults = client["faults"] + [{"what": "from outside", "victims": [], "unix_s": unix_s} for unix_s in fault_times]
+    faults = [{**fault, "victim_names": names(fault["victims"]) if fault["victims"] else "-"} for fault in faults]
     return {
         **found,
         "first_tick_s": ticks[0]["at_s"],
@@ -102,13 +90,16 @@ def of_run(client, fault_times=()):
         **({"failed_queries": sum(queries["errors"].values()) + queries["went_back"]} if queries else {}),
         "unforced_over_peak_state": unforced / max(1, found["peak_state_bytes"]),
         "longest_imbalance": longest_imbalance(ticks),
-        "fault": next(filter(None, (after_fault(ticks, each, run["tick_ms"]) for each in times)), None),
+        **aftermath.of_run(ticks, run["tick_ms"], faults, client["protection"], client["inputs"]),
     }
 
 
 def in_words(found):
-    cells = {name: cell(form, found) for name, form in {**PACE_COLUMNS, **FAULT_COLUMNS}.items()}
-    return [f"{name}: {text}" for name, text in cells.items() if text != "-"]
+    cells = {name: cell(form, found) for name, form in PACE_COLUMNS.items()}
+    words = [f"{name}: {text}" for name, text in cells.items() if text != "-"]
+    words += [f"{found['inputs_unseen']} inputs NEVER SHOWED"] * bool(found["inputs_unseen"])
+    form = "{what} at tick {tick}: worst gap {worst_gap_ms:.0f} ms, protection {protection}"
+    return words + [form.format(**fault) for fault in found["faults"]]
 
 
 def longest_in_tick(client, tick):

@@ -2,14 +2,18 @@
 
 import gzip
 import json
+import re
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Optional
 
-from ..gateway import Gateway
+from ..faults import Fault
+from ..gateway import Gateway, Gateways
 
 # Worker 17003 is the fourth on machine 17, where the first head is machine 0.
 WORKER_IDS_PER_MACHINE = 1000
+# The cluster's ports begin at the base port. The machines keep in step on the one after them.
+PORTS_USED = 2000
 
 
 @dataclass
@@ -27,12 +31,19 @@ class Run:
     window: Optional[list] = None
     reach: Optional[int] = None
     limit_s: float = 300
-    patience_s: float = 90
+    timeout_s: float = 90
     env: dict = field(default_factory=dict)
     forecasters: bool = False
-    gateways: int = 1
+    gateways: int = 2
+    replicas: Optional[int] = None
+    zones: int = 0
     cell_bytes: int = 8
-    fault: Optional[dict] = None  # the fields of a fault.Fault
+    input_every_s: Optional[float] = None
+    faults: list = field(default_factory=list)  # each has the fields of a Fault
+    machines_may_vanish: bool = False
+
+    def all_faults(self):
+        return [Fault(**keys) for keys in self.faults]
 
 
 @dataclass
@@ -58,12 +69,25 @@ class Plan:
         """The copy from which the forecasters choose where to look."""
         return self.cluster_folder(number) / "forecasters.toml"
 
-    def gateway(self, number, turn=0):
-        """The run's gateways are on its first heads, and `turn` goes round them."""
+    def gateway(self, number, head=0, right="read"):
+        """The run's gateways are on its first heads."""
         credentials = self.cluster_folder(number) / "credentials"
-        url = f"https://{self.hosts[self.clients + turn % self.run(number).gateways]}:{self.base_port}"
-        token = (credentials / "read.token").read_text().strip()
-        return Gateway(url, str(credentials / "authority.pem"), token, self.run(number).patience_s)
+        url = f"https://{self.hosts[self.clients + head]}:{self.base_port}"
+        token = (credentials / f"{right}.token").read_text().strip()
+        return Gateway(url, str(credentials / "authority.pem"), token, self.run(number).timeout_s)
+
+    def gateways(self, number, right="read"):
+        return Gateways(self.gateway(number, head, right) for head in range(self.run(number).gateways))
+
+    def machines_with(self, number, role):
+        """`role` is a list in the run's cluster file, which `init` writes on one line."""
+        text = (self.cluster_folder(number) / "cluster.toml").read_text()
+        return json.loads(re.search(rf"^{role} = (.*)", text, re.M)[1])
+
+    def zones(self, number):
+        """Each zone's hosts. The heads and the worker machines are dealt out in turn."""
+        count, members = self.run(number).zones, [self.hosts[index] for index in self.members(number)]
+        return {f"zone-{zone}": members[zone::count] for zone in range(count)}
 
     def role(self, index):
         return "client" if index < self.clients else "head" if index < self.clients + self.heads else "worker"

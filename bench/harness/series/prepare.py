@@ -1,6 +1,8 @@
 """Writes one folder with all that a machine needs: this tool, the programs, and a cluster folder for each run."""
 
 import dataclasses
+import os
+import re
 import shutil
 import subprocess
 import sys
@@ -10,7 +12,7 @@ from pathlib import Path
 
 from .. import golden
 from ..local import ROOT
-from .fault import Fault
+from .impose import TOOLS
 from .plan import Plan, Run
 
 LEAST_STORES = 3
@@ -50,8 +52,8 @@ def complete(keys, worker_machines):
         raise ValueError(f"window must be two ascending ticks below {run.ticks}")
     if all(record["tick"] != run.ticks - 1 for record in golden.read(run.golden)):
         raise ValueError(f"{run.golden} lacks the last tick, {run.ticks - 1}")
-    if run.forecasters and "hotspot" not in scenario:
-        raise ValueError("forecasters need a hotspot scenario")
+    if (run.forecasters or run.input_every_s) and "hotspot" not in scenario:
+        raise ValueError("forecasters and inputs need a hotspot scenario")
     if not isinstance(run.env, dict) or not all(type(value) in (str, int, float) for value in run.env.values()):
         raise ValueError("env must be a table of strings and numbers")
     return run
@@ -62,9 +64,15 @@ def check_roles(run, plan):
         raise ValueError("forecasters need --clients 2 or more, since the first client only times the ticks")
     if not 1 <= run.gateways <= plan.heads:
         raise ValueError(f"gateways must be from 1 to {plan.heads}, since each needs a head")
-    if run.fault is not None:
-        first_worker = plan.clients + plan.heads
-        Fault(**run.fault).check(range(first_worker, first_worker + run.machines), run.ticks)
+    if not 0 <= run.zones <= run.machines:
+        raise ValueError(f"zones must be from 0 to {run.machines}, the number of worker machines")
+    members = range(plan.clients, plan.clients + plan.heads + run.machines)
+    for fault in run.all_faults():
+        fault.check(run.ticks)
+        if isinstance(fault.victims, int) and fault.victims not in members:
+            raise ValueError(f"a fault's machine must be from {members[0]} to {members[-1]}")
+        if fault.victims == "zone" and not run.zones:
+            raise ValueError("a fault in a zone needs `zones`")
 
 
 def copy_program(source, target):
@@ -74,6 +82,16 @@ def copy_program(source, target):
         if subprocess.run(["strip", "--strip-debug", "-o", target, source], stderr=subprocess.DEVNULL).returncode == 0:
             return
     shutil.copy(source, target)
+
+
+def copy_tool(name, folder):
+    """With its libraries, other than the C library. A machine that needs one that is missing here will say so."""
+    if program := shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin:/sbin"):
+        folder.mkdir(exist_ok=True)
+        libraries = re.findall(r"=> (/\S+)", subprocess.run(["ldd", program], capture_output=True, text=True).stdout)
+        for file in map(Path, [program, *libraries]):
+            if not file.name.startswith(("libc.so", "libm.so")):
+                shutil.copy(file, folder)
 
 
 def init_cluster(plan, number, run):
@@ -89,6 +107,8 @@ def init_cluster(plan, number, run):
         "--tick-ms": run.tick_ms,
     }
     command = [run.program, "init", run.scenario, *(word for pair in options.items() for word in pair), *run.init]
+    command += ["--replicas", run.replicas] if run.replicas else []
+    command += [f"--zone={zone}={','.join(hosts)}" for zone, hosts in plan.zones(number).items()]
     done = subprocess.run([str(word) for word in command], capture_output=True, text=True)
     if done.returncode:
         sys.exit(f"run {number}: init refuses: {done.stderr.strip()}")
@@ -98,6 +118,8 @@ def fill(plan, etcd):
     shutil.copy(ROOT / "bench/series.py", plan.folder)
     shutil.copytree(ROOT / "bench/harness", plan.folder / "harness", ignore=shutil.ignore_patterns("__pycache__"))
     copy_program(etcd, plan.folder / "programs/etcd")
+    for tool in {tool for run in plan.runs for fault in run.all_faults() for tool in TOOLS.get(fault.kind, ())}:
+        copy_tool(tool, plan.folder / "programs/tools")
     programs = {}
     for number, run in enumerate(plan.runs, 1):
         if run.program not in programs:
@@ -128,7 +150,8 @@ def prepare(options):
         raise
     for number, run in enumerate(plan.runs, 1):
         print(f"{number:3}  {run.name}: {Path(run.scenario).stem}, {run.ticks} ticks on {run.machines} machines")
-        if run.fault:
-            print(f"     {Fault(**run.fault).describe(hosts)}")
+        for fault in run.all_faults():
+            when = f"{fault.after_s:g} s after the start" if fault.tick is None else f"tick {fault.tick}"
+            print(f"     {when}: {fault.describe()}")
     print(f"Copy {folder} to all {len(hosts)} machines, keeping its permissions, and start on each at once:")
     print(f"    python3 {folder}/series.py run {folder} --index I --data FOLDER --out FOLDER")

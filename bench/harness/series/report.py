@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 from statistics import mean, median
 
+from ..aftermath import LONG_GAP_MS, describe_gap, describe_protection
 from ..query_phases import PHASES, query_phases
 from ..usage import MIB
 from . import pace
@@ -85,7 +86,7 @@ def window_figures(ticks):
     return found
 
 
-def note_sums(hosts):
+def event_sums(hosts):
     sums = Counter()
     for metrics in (metrics for host in hosts for metrics in host["metrics"].values()):
         for name, value in metrics.items():
@@ -99,10 +100,12 @@ def run_figures(client, hosts, options):
     found = {key: client[key] for key in ("attempt", "number", "run", "outcome", "totals")}
     answers = [bool(metrics) for host in hosts for metrics in host["metrics"].values()]
     found.update(counts=counts(client), machines=[], heads=[], clients=[], late=[])
-    found.update(notes=note_sums(hosts), scraped=f"{sum(answers)} of {len(answers)}")
+    found.update(log_events=event_sums(hosts), scraped=f"{sum(answers)} of {len(answers)}")
     if not pace.has_figures(client):
         return found
     found.update(pace.of_run(client, options.fault_at))
+    found["remarks"] = client["notes"] + [f"{host} had vanished by the end" for host in client["vanished"]]
+    found["remarks"] += [f"{found['inputs_unseen']} inputs NEVER SHOWED"] * bool(found["inputs_unseen"])
     found["query_phases"] = query_phases([host["gateway_metrics"] for host in hosts if "gateway_metrics" in host])
     found["late"] = list(pace.late_gaps(client))
     first, last = options.window or run["window"] or found["timed_ticks"]
@@ -130,8 +133,9 @@ def table(columns, rows):
 
 def title(found):
     run = found["run"]
+    replicas = f", {run['replicas']} replicas" if (run["replicas"] or 1) > 1 else ""
     pace = f"{run['tick_ms']} ms" if run["tick_ms"] else "unpaced"
-    return f"{run['name']}, {Path(run['scenario']).stem}, {run['machines']} machines, {pace}"
+    return f"{run['name']}, {Path(run['scenario']).stem}, {run['machines']} machines{replicas}, {pace}"
 
 
 def ticks_right(found):
@@ -244,12 +248,21 @@ def print_pace(runs, options):
     if queried := [run for run in runs if run.get("queries")]:
         print(f"\nQueries, with p50 / p99 in ms for each kind:\n\n{queries_table(queried)}")
         print(f"\nTheir phases at the gateways, with bounds on p90 / p99 in ms:\n\n{query_phases_table(queried)}")
-    if faulted := [run for run in runs if run.get("fault")]:
-        print(f"\nFaults:\n\n{figures_table(faulted, FAULT_COLUMNS)}")
-    for unix_s in set(options.fault_at) - {run["fault"]["unix_s"] for run in faulted}:
-        print(f"\nThe fault at {unix_s} is left out: it is not the first one during a run with figures.")
-    if options.notes:
-        columns = {"processes that answered": "{scraped}", **{name: f"{{notes[{name}]}}" for name in options.notes}}
+    faults = [(run, fault) for run in runs for fault in run.get("faults", ())]
+    if faults:
+        rows = [[str(run["number"]), *(cell(form, fault) for form in FAULT_COLUMNS.values())] for run, fault in faults]
+        print(f"\nFaults:\n\n{table(['run', *FAULT_COLUMNS], rows)}")
+    for unix_s in set(options.fault_at) - {fault["unix_s"] for _, fault in faults}:
+        print(f"\nThe fault at {unix_s} is left out: it did not come during a run with figures.")
+    for run in (run for run in paced if "long_gaps" in run):
+        print(f"\nRun {run['number']}, unprotected shards: {describe_protection(run['protection'])}")
+        print(f"Gaps over {LONG_GAP_MS} ms:", *map(describe_gap, run["long_gaps"]), sep="\n  ")
+        print(*run["remarks"], sep="\n", end="\n" * bool(run["remarks"]))
+    if options.log_events:
+        columns = {
+            "processes that answered": "{scraped}",
+            **{name: f"{{log_events[{name}]}}" for name in options.log_events},
+        }
         print(f"\nNotes of all processes:\n\n{figures_table(runs, columns)}")
 
 

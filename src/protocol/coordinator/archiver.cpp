@@ -3,15 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
-#include "protocol/coordinator/checkpoints.hpp"
+#include "protocol/coordinator/copysets.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// A new leader reads all of the log that is in etcd before it can do anything.
 constexpr u64 kMostLogBytes = 2 * MiB;
-/// An upload that makes no progress for this long is begun again, perhaps with other stores.
-constexpr Duration kPatience = 10s;
 
 }  // namespace
 
@@ -25,7 +23,8 @@ void Archiver::handle(Instant now, const ChunkAck& ack) {
 
 Instant Archiver::advance(Instant now) {
   const StoredLog& log = context_.log;
-  if (current_ && !uploader_.all_count() && now - current_->progressed_at > kPatience) current_.reset();
+  // An upload that makes no progress is begun again, perhaps with other stores.
+  if (current_ && !uploader_.all_durable() && now - current_->progressed_at > kArchiveTimeout) current_.reset();
   const bool due = log.links().size() >= context_.options.archive_every || log.bytes_after_base() >= kMostLogBytes;
   if (due && !current_ && !log.writing() && context_.begun()) begin(now);
   return uploader_.advance(now, false, context_.effects);
@@ -41,8 +40,8 @@ void Archiver::begin(Instant now) {
   archive.before.inputs.clear();
   for (const StoredLog::Link& link : context_.log.links()) {
     archive.entries.push_back(link.entry);
-    std::erase_if(archive.entries.back().books,
-                  [](const BookChange& change) { return !std::holds_alternative<Records>(change); });
+    std::erase_if(archive.entries.back().metadata,
+                  [](const MetadataChange& change) { return !std::holds_alternative<Records>(change); });
   }
   const Bytes bytes = Bytes::copy_of(encode(archive));
   ChunkRef chunk{.name = {ChunkName::Kind::archive, end}, .size = bytes.size(), .hash = hash_bytes(bytes.span())};
@@ -51,16 +50,17 @@ void Archiver::begin(Instant now) {
   uploader_.cancel_all();
   uploader_.add(chunk, bytes, copyset);
   current_ = {
-      {chunk, context_.books().highest_recorded, context_.schedule().newest().epoch}, context_.state().image(), now};
+      {chunk, context_.metadata().highest_recorded, context_.schedule().newest().epoch}, context_.state().image(), now};
 }
 
 std::optional<RunImage> Archiver::propose(Entry& entry) {
-  if (!current_ || !uploader_.all_count()) return std::nullopt;
+  if (!current_ || !uploader_.all_durable()) return std::nullopt;
   context_.log.prepare_base(current_->image);
   if (context_.log.preparing_base()) return std::nullopt;
   context_.effects.debug("archived", fmt::format("through entry {}", raw(current_->ref.chunk.name.entry)));
-  entry.books.emplace_back(current_->ref);
+  assign_missing_copies(context_, current_->ref.chunk);
+  entry.metadata.emplace_back(current_->ref);
   return std::move(std::exchange(current_, std::nullopt)->image);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 #include "protocol/coordinator/context.hpp"
 #include "protocol/transfer/uploader.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Keeps etcd small: copies the old part of the log to the stores, and then has it replaced by an image.
 class Archiver {
@@ -36,4 +36,4 @@ class Archiver {
   std::optional<UnderWay> current_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

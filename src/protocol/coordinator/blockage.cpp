@@ -4,13 +4,13 @@
 
 #include "protocol/transfer/bulk_window.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// Relays can take 15 s to find a way round several cut paths, and they cost no rollback.
 constexpr Duration kDeadline = 25s;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
-constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
+constexpr Duration kLongestBeatGap = 4 * kHeartbeatInterval;
 /// While a message is arriving, a wait counts as this much less of a silence. It still counts, since a link that breaks
 /// in the midst of every attempt must not be waited for without end.
 constexpr u32 kPatienceWhileReceiving = 10;
@@ -27,13 +27,14 @@ void Blockage::restart(u32 rounds) {
   turn_ = kDeadline * (1 << std::min(rounds, kMostDoublings));
 }
 
-std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerBeat& beat) const {
+std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerHeartbeat& heartbeat) const {
   std::map<Need, Wait> waits;
-  if (beat.position.index < context_.state().position().index) waits[Need::schedule] = {raw(beat.position.index)};
-  if (beat.generation != context_.schedule().generation()) return waits;
+  if (heartbeat.position.index < context_.state().position().index)
+    waits[Need::schedule] = {raw(heartbeat.position.index)};
+  if (heartbeat.generation != context_.schedule().generation()) return waits;
 
-  const Activity& activity = beat.activity;
-  if ((activity.awaits_stores || beat.needs_load_order) && stores_can_serve())
+  const Activity& activity = heartbeat.activity;
+  if ((activity.awaits_stores || heartbeat.needs_load_order) && stores_serve_)
     waits[activity.awaits_stores ? Need::chunks : Need::load_order] = {activity.received};
   if (activity.awaits_pages) waits[Need::pages] = {activity.received};
 
@@ -41,15 +42,16 @@ std::map<Blockage::Need, Blockage::Wait> Blockage::waits_of(const WorkerBeat& be
   const auto add_debtors = [&](Need need, u64 progress, std::span<const WorkerId> awaited) {
     for (const WorkerId id : awaited) {
       const Member* sender = member_of(id);
-      const WorkerBeat* its = sender != nullptr ? context_.current_beat(*sender) : nullptr;
+      const WorkerHeartbeat* its = sender != nullptr ? context_.current_heartbeat(*sender) : nullptr;
       if (its == nullptr || its->activity.stepped < activity.stepped) continue;
-      if (need == Need::frames || its->activity.awaited_reporters.empty())
+      if (need == Need::frames ? its->activity.has_sent_to(activity) : its->activity.awaited_reporters.empty())
         waits.try_emplace(need, Wait{progress}).first->second.senders.push_back(id);
     }
   };
   add_debtors(Need::frames, activity.received, activity.awaited_workers);
   add_debtors(Need::branch_reports, u64(publisher_.tick()), activity.awaited_reporters);
-  if (activity.stepped > publisher_.tick() && activity.awaited_reporters.empty() && publisher_.awaits(beat.member.id))
+  if (activity.stepped > publisher_.tick() && activity.awaited_reporters.empty() &&
+      publisher_.awaits(heartbeat.member.id))
     waits[Need::own_report] = {u64(publisher_.tick())};
   return waits;
 }
@@ -60,22 +62,30 @@ Lane Blockage::lane_of(Need need) {
   return need == Need::frames || need == Need::pages ? Lane::tick : Lane::control;
 }
 
-void Blockage::hear(Instant now, const WorkerBeat& beat) {
-  const WorkerId id = beat.member.id;
-  std::map<Need, Wait> waits = waits_of(beat);
+void Blockage::hear(Instant now, const WorkerHeartbeat& heartbeat) {
+  const WorkerId id = heartbeat.member.id;
+  if (heartbeat.phase == WorkerHeartbeat::Phase::loading && now >= check_stores_at_) {
+    stores_serve_ = stores_can_serve();
+    check_stores_at_ = now + kHeartbeatInterval / 2;
+  }
+  std::map<Need, Wait> waits = waits_of(heartbeat);
   for (auto at = waits_.lower_bound({id, Need{}}); at != waits_.end() && at->first.first == id;)
     at = waits.contains(at->first.second) ? std::next(at) : waits_.erase(at);
   for (auto& [need, wait] : waits) {
     TimedWait& known = waits_.try_emplace({id, need}, TimedWait{.heard_at = now}).first->second;
     const Duration passed = std::min(now - known.heard_at, kLongestBeatGap);
-    const Duration silent = beat.is_receiving(lane_of(need)) ? passed / kPatienceWhileReceiving : passed;
+    const Duration silent = heartbeat.is_receiving(lane_of(need)) ? passed / kPatienceWhileReceiving : passed;
     // News of the log comes in bursts of any size, and Holdups can tell whose link is too slow for it.
     const Duration counted = lane_of(need) == Lane::control ? silent : passed;
     if (known.wait == wait)
-      known = {beat.member, std::move(wait), now, known.length + counted, known.silence + silent};
+      known = {heartbeat.member, std::move(wait), now, known.length + counted, known.silence + silent};
     else
-      known = {beat.member, std::move(wait), now};
+      known = {heartbeat.member, std::move(wait), now};
   }
+}
+
+void Blockage::forget(WorkerId worker) {
+  waits_.erase(waits_.lower_bound({worker, Need{}}), waits_.upper_bound({worker, Need::own_report}));
 }
 
 const Member* Blockage::member_of(WorkerId worker) const {
@@ -86,8 +96,8 @@ const Member* Blockage::member_of(WorkerId worker) const {
 }
 
 bool Blockage::stores_can_serve() const {
-  const auto serves = [&](StoreId store) { return context_.roll.is_prompt(store); };
-  const std::optional<Manifest>& saved = context_.books().saved;
+  const auto serves = [&](StoreId store) { return context_.detector.is_prompt(store); };
+  const std::optional<Manifest>& saved = context_.metadata().saved;
   return saved && std::ranges::all_of(saved->chunks, [&](const CheckpointChunk& chunk) {
            return chunk.ref.size == 0 || std::ranges::any_of(chunk.ref.stores, serves);
          });
@@ -108,9 +118,9 @@ void Blockage::probe_stores(Instant now) {
 }
 
 const Address* Blockage::holder_of(const Census::Copy& copy) const {
-  const auto heard = context_.roll.stores().find(copy.store);
-  const bool holds = copy.state == Census::State::held && heard != context_.roll.stores().end();
-  return holds ? &heard->second.beat.location.address : nullptr;
+  const auto heard = context_.detector.stores().find(copy.store);
+  const bool holds = copy.state == Census::State::held && heard != context_.detector.stores().end();
+  return holds ? &heard->second.heartbeat.location.address : nullptr;
 }
 
 bool Blockage::stores_are_cleared(Instant now) const {
@@ -151,10 +161,10 @@ Roster Blockage::stuck_for(std::initializer_list<Need> needs) const {
 /// If most workers are stuck, the fault may be the leader's, unless another shows that it can be heard.
 std::optional<Blockage::Verdict> Blockage::judge_links_to_leader(Roster stuck, SlowCause cause) const {
   const auto hears_leader = [&](const auto& worker) {
-    const WorkerBeat& beat = worker.second.beat;
-    return find_member(stuck, worker.first) == nullptr && beat.position == context_.state().position();
+    const WorkerHeartbeat& heartbeat = worker.second.heartbeat;
+    return find_member(stuck, worker.first) == nullptr && heartbeat.position == context_.state().position();
   };
-  if (stuck.empty() || !(are_few(stuck) || std::ranges::any_of(context_.roll.workers(), hears_leader)))
+  if (stuck.empty() || !(are_few(stuck) || std::ranges::any_of(context_.detector.workers(), hears_leader)))
     return std::nullopt;
   return Verdict{cause, {std::move(stuck)}};
 }
@@ -163,8 +173,8 @@ std::optional<Blockage::Verdict> Blockage::judge_loaders(Instant now) const {
   Roster stuck = stuck_for({Need::chunks});
   if (stuck.empty()) return std::nullopt;
   const auto was_served = [&](const Member& member) {
-    const WorkerBeat* beat = context_.current_beat(member);
-    return beat != nullptr && beat->whole_tick && beat->tile_bytes > 0;
+    const WorkerHeartbeat* heartbeat = context_.current_heartbeat(member);
+    return heartbeat != nullptr && heartbeat->whole_tick && heartbeat->tile_bytes > 0;
   };
   const bool blames = are_few(stuck) &&
                       std::ranges::any_of(*context_.schedule().layouts().front().roster, was_served) &&
@@ -202,7 +212,7 @@ void Blockage::note_losses() {
   if (std::exchange(losses_saved_tick_, saved) != saved || losses_.size() > kMostLosses) losses_.clear();
   for (const Roster* roster : context_.schedule().rosters()) {
     for (const Member& member : *roster) {
-      if (context_.roll.is_dead(member)) losses_[member.incarnation].insert(context_.schedule().generation());
+      if (context_.detector.is_dead(member)) losses_[member.incarnation].insert(context_.schedule().generation());
     }
   }
 }
@@ -216,11 +226,11 @@ bool Blockage::catch_flapping(const Member& worker) {
 
 Roster Blockage::whole_machines_of(const Roster& workers) const {
   Roster all;
-  for (const auto& heard : context_.roll.workers() | std::views::values) {
-    const Member& member = heard.beat.member;
+  for (const auto& heard : context_.detector.workers() | std::views::values) {
+    const Member& member = heard.heartbeat.member;
     if (std::ranges::count(workers, member.machine, &Member::machine) > 0) all.push_back(member);
   }
   return all.empty() ? workers : all;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

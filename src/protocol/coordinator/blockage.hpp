@@ -3,7 +3,7 @@
 
 #include "protocol/coordinator/publisher.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 class Blockage {
  public:
@@ -21,7 +21,9 @@ class Blockage {
 
   /// Stores that have answered nobody in so many rounds of turns may just be slow, so each round is twice as long.
   void restart(u32 rounds);
-  void hear(Instant now, const WorkerBeat& beat);
+  void hear(Instant now, const WorkerHeartbeat& heartbeat);
+  /// The worker has left the roster.
+  void forget(WorkerId worker);
   /// While workers have long waited for chunks, the leader asks the stores for a part too, to see whether they serve.
   void probe_stores(Instant now);
   void hear_part(Instant now, const Address& store) { served_at_.try_emplace(store, now); }
@@ -55,7 +57,7 @@ class Blockage {
 
   /// The lane on which a slow message would hold it up.
   static Lane lane_of(Need need);
-  std::map<Need, Wait> waits_of(const WorkerBeat& beat) const;
+  std::map<Need, Wait> waits_of(const WorkerHeartbeat& heartbeat) const;
   const Member* member_of(WorkerId worker) const;
   bool stores_can_serve() const;
   /// Whether every chunk of the saved tick is on a store that has served the leader, well before the workers' time ran
@@ -65,7 +67,7 @@ class Blockage {
   const Address* holder_of(const Census::Copy& copy) const;
   /// Those that have long waited for any of these.
   Roster stuck_for(std::initializer_list<Need> needs) const;
-  bool are_few(const Roster& stuck) const { return 2 * stuck.size() <= context_.roll.workers().size(); }
+  bool are_few(const Roster& stuck) const { return 2 * stuck.size() <= context_.detector.workers().size(); }
   std::optional<Verdict> judge_links_to_leader(Roster stuck, SlowCause cause) const;
   std::optional<Verdict> judge_loaders(Instant now) const;
   std::optional<Verdict> judge_neighbours() const;
@@ -78,6 +80,9 @@ class Blockage {
   /// When each store first answered the probe, since workers have been stuck.
   std::map<Address, Instant> served_at_;
   Instant probe_at_ = Instant::min();
+  /// What stores_can_serve() said last. It reads the whole manifest, which is too much to do for every heartbeat.
+  bool stores_serve_ = false;
+  Instant check_stores_at_ = Instant::min();
   /// How long a worker's turn at loading lasts if nothing arrives.
   Duration turn_{};
   /// The generations that each process was lost in, while this tick was the saved one.
@@ -85,4 +90,4 @@ class Blockage {
   Tick losses_saved_tick_ = kNoTick;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,46 +2,57 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-std::vector<WorkerCapacity> capacities_of(const Roster& roster, const Roll& roll) {
+std::vector<partition::WorkerCapacity> capacities_of(const ReplicaSets& shards, const FailureDetector& detector) {
   std::map<std::string_view, u32> machines;
-  std::vector<WorkerCapacity> capacities;
-  for (const Member& member : roster) {
-    const WorkerBeat* beat = roll.beat_of(member);
-    capacities.push_back({.id = member.id,
-                          .machine = machines.try_emplace(member.machine, machines.size()).first->second,
-                          .capacity_bytes = beat != nullptr ? beat->capacity_bytes : 0,
-                          .slice_bytes = UINT32_MAX,
-                          .leaving = beat == nullptr || beat->leaving,
-                          .threads = std::max(member.threads, 1U)});
+  std::vector<partition::WorkerCapacity> capacities;
+  for (const ReplicaSet& shard : shards) {
+    partition::WorkerCapacity capacity{
+        .id = shard.shard,
+        .machine = machines.try_emplace(shard.members.front()->machine, machines.size()).first->second,
+        .slice_bytes = UINT32_MAX,
+        .threads = UINT32_MAX};
+    std::optional<u64> least_bytes;
+    for (const Member* replica : shard.members) {
+      capacity.threads = std::clamp(replica->threads, 1U, capacity.threads);
+      const WorkerHeartbeat* heartbeat = detector.heartbeat_of(*replica);
+      if (heartbeat == nullptr) continue;
+      least_bytes = std::min(least_bytes.value_or(UINT64_MAX), heartbeat->capacity_bytes);
+      capacity.leaving |= heartbeat->leaving;
+    }
+    capacity.capacity_bytes = least_bytes.value_or(0);
+    capacity.leaving |= !least_bytes;
+    capacities.push_back(capacity);
   }
   return capacities;
 }
 
-u64 total_capacity_bytes(std::span<const WorkerCapacity> capacities) {
+u64 total_capacity_bytes(std::span<const partition::WorkerCapacity> capacities) {
   u64 bytes = 0;
-  for (const WorkerCapacity& worker : capacities) bytes += worker.leaving ? 0 : worker.capacity_bytes;
+  for (const partition::WorkerCapacity& worker : capacities) bytes += worker.leaving ? 0 : worker.capacity_bytes;
   return bytes;
 }
 
-void ration_leaving(std::span<WorkerCapacity> workers, const std::function<bool(WorkerId)>& is_urgent,
+void ration_leaving(std::span<partition::WorkerCapacity> workers, const std::function<bool(ShardId)>& is_urgent,
                     const std::function<bool()>& fits) {
-  const bool somebody_stays = !std::ranges::all_of(workers, &WorkerCapacity::leaving);
-  std::vector<WorkerCapacity*> leavers;
-  for (WorkerCapacity& worker : workers) {
+  const bool somebody_stays = !std::ranges::all_of(workers, &partition::WorkerCapacity::leaving);
+  std::vector<partition::WorkerCapacity*> leavers;
+  for (partition::WorkerCapacity& worker : workers) {
     if (std::exchange(worker.leaving, false) && (somebody_stays || is_urgent(worker.id))) leavers.push_back(&worker);
   }
-  std::ranges::stable_partition(leavers, [&](const WorkerCapacity* worker) { return is_urgent(worker->id); });
-  for (WorkerCapacity* worker : leavers) {
+  std::ranges::stable_partition(leavers,
+                                [&](const partition::WorkerCapacity* worker) { return is_urgent(worker->id); });
+  for (partition::WorkerCapacity* worker : leavers) {
     worker->leaving = true;
     worker->leaving = total_capacity_bytes(workers) > 0 && fits();
   }
 }
 
-std::string describe_shortage(u32 workers_needed, std::size_t workers) {
-  return fmt::format("out of memory: the grid needs {} workers, and has {}; it goes on when they join", workers_needed,
-                     workers);
+HaltReason memory_shortage(u32 workers_needed, std::size_t workers) {
+  return {HaltReason::Kind::out_of_memory,
+          fmt::format("out of memory: the grid needs {} workers, and has {}; it goes on when they join", workers_needed,
+                      workers)};
 }
 
 std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved) {
@@ -51,4 +62,4 @@ std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved) {
   return load;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

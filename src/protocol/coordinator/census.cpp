@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using State = Census::State;
@@ -14,14 +14,14 @@ constexpr Duration kLongestFetch = 45s;
 
 /// What a store has last said.
 struct Testimony {
-  const StoreBeat* beat = nullptr;
+  const StoreHeartbeat* heartbeat = nullptr;
   std::map<ChunkName, Shortfall::Cause> shortfalls;
   Standing standing = Standing::gone;
   std::size_t machine = 0;
 
   State state_of(const ChunkName& name, LogIndex asked_in) const {
-    if (beat == nullptr) return State::out_of_reach;
-    if (beat->keep < asked_in) return State::untold;
+    if (heartbeat == nullptr) return State::out_of_reach;
+    if (heartbeat->assignment < asked_in) return State::untold;
     const auto shortfall = shortfalls.find(name);
     if (shortfall == shortfalls.end()) return State::held;
     if (shortfall->second == Shortfall::Cause::unchecked) return State::untold;
@@ -31,26 +31,28 @@ struct Testimony {
 
 /// No lasting one, if the run could not go on without them. They then count as staying, and help to replace those that
 /// are gone.
-std::set<StoreId> find_leavers(const Books& books, const Roll& roll) {
-  const bool enough_stay = do_enough_stores_stay(books, roll);
+std::set<StoreId> find_leavers(const RunMetadata& metadata, const FailureDetector& detector) {
+  const bool enough_stay = do_enough_stores_stay(metadata, detector);
   std::set<StoreId> leavers;
-  for (const auto& [id, heard] : roll.stores()) {
-    if (roll.is_leaving(id) && (enough_stay || !heard.beat.location.is_lasting)) leavers.insert(id);
+  for (const auto& [id, heard] : detector.stores()) {
+    if (detector.is_leaving(id) && (enough_stay || !heard.heartbeat.location.is_lasting)) leavers.insert(id);
   }
   return leavers;
 }
 
-std::map<StoreId, Testimony> gather(const Books& books, const Roll& roll, const std::set<StoreId>& leavers) {
+std::map<StoreId, Testimony> gather(const RunMetadata& metadata, const FailureDetector& detector,
+                                    const std::set<StoreId>& leavers) {
   std::map<StoreId, Testimony> stores;
-  for (const auto& [id, heard] : roll.stores()) {
-    stores[id].beat = &heard.beat;
-    for (const Shortfall& shortfall : heard.beat.shortfalls) stores[id].shortfalls[shortfall.name] = shortfall.cause;
+  for (const auto& [id, heard] : detector.stores()) {
+    stores[id].heartbeat = &heard.heartbeat;
+    for (const Shortfall& shortfall : heard.heartbeat.shortfalls)
+      stores[id].shortfalls[shortfall.name] = shortfall.cause;
   }
   std::map<std::string_view, std::size_t> machines;
-  for (const StoreLocation& location : books.stores) {
+  for (const StoreLocation& location : metadata.stores) {
     Testimony& store = stores[location.id];
     store.machine = machines.try_emplace(failure_domain(location), machines.size() + 1).first->second;
-    if (roll.has_given_up_on(location.id) || roll.has_dead_disk(location.id)) continue;
+    if (detector.has_given_up_on(location.id) || detector.has_dead_disk(location.id)) continue;
     store.standing = leavers.contains(location.id) ? Standing::leaving : Standing::staying;
   }
   return stores;
@@ -61,13 +63,14 @@ bool may_be_held(const Census::Copy& copy) { return copy.standing != Standing::g
 bool is_proven(const Census::Copy& copy) { return may_be_held(copy) && (copy.state == State::held || copy.is_fresh); }
 
 /// Whom a search for the chunk must hear. A store that was never known to have it is not waited for without end.
-std::set<StoreId> find_awaited(const Census::Chunk& chunk, const Books& books, const Roll& roll) {
+std::set<StoreId> find_awaited(const Census::Chunk& chunk, const RunMetadata& metadata,
+                               const FailureDetector& detector) {
   std::set<StoreId> awaited;
-  for (const StoreLocation& store : books.stores) {
-    if (!roll.stores().contains(store.id) && !roll.has_given_up_on(store.id)) awaited.insert(store.id);
+  for (const StoreLocation& store : metadata.stores) {
+    if (!detector.stores().contains(store.id) && !detector.has_given_up_on(store.id)) awaited.insert(store.id);
   }
-  for (const auto& [id, heard] : roll.stores()) {
-    if (!chunk.search.denials.contains(heard.beat.incarnation) && !roll.has_hung_disk(id)) awaited.insert(id);
+  for (const auto& [id, heard] : detector.stores()) {
+    if (!chunk.search.denials.contains(heard.heartbeat.incarnation) && !detector.has_hung_disk(id)) awaited.insert(id);
   }
   for (const Census::Copy& copy : chunk.copies) awaited.erase(copy.store);
   return awaited;
@@ -108,9 +111,9 @@ void Census::list(const RunState& log, LogIndex counted) {
     if (!manifest) return;
     for (const CheckpointChunk& chunk : manifest->chunks) add(chunk.ref, use);
   };
-  add_all(log.books().saved, Use::saved);
-  add_all(log.books().previous, Use::previous);
-  for (const ArchiveRef& archive : log.books().archives) add(archive.chunk, Use::archive);
+  add_all(log.metadata().saved, Use::saved);
+  add_all(log.metadata().previous, Use::previous);
+  for (const ArchiveRef& archive : log.metadata().archives) add(archive.chunk, Use::archive);
   due_at_ = Instant::min();
 }
 
@@ -119,7 +122,7 @@ void Census::await_inspection(u64 inspection) {
   due_at_ = Instant::min();
 }
 
-void Census::note_answer(const ChunkName& name, const StoreBeat& store, bool has_file) {
+void Census::note_answer(const ChunkName& name, const StoreHeartbeat& store, bool has_file) {
   const auto chunk = chunks_.find(name);
   if (chunk == chunks_.end() || !chunk->second.search.awaited.contains(store.location.id)) return;
   if (has_file)
@@ -128,22 +131,22 @@ void Census::note_answer(const ChunkName& name, const StoreBeat& store, bool has
     chunk->second.search.denials.insert(store.incarnation);
 }
 
-void Census::take(Instant now, const Books& books, const Roll& roll) {
+void Census::take(Instant now, const RunMetadata& metadata, const FailureDetector& detector) {
   if (now < due_at_) return;
-  due_at_ = now + kBeatEvery / 2;
+  due_at_ = now + kHeartbeatInterval / 2;
   ++round_;
-  for (const auto& [id, heard] : roll.stores()) {
+  for (const auto& [id, heard] : detector.stores()) {
     Progress& progress = progress_[id];
-    if (std::exchange(progress.missing_chunks, heard.beat.missing_chunks) > heard.beat.missing_chunks)
+    if (std::exchange(progress.missing_chunks, heard.heartbeat.missing_chunks) > heard.heartbeat.missing_chunks)
       progress.at = now;
   }
-  leavers_ = find_leavers(books, roll);
-  std::map<StoreId, Testimony> stores = gather(books, roll, leavers_);
+  leavers_ = find_leavers(metadata, detector);
+  std::map<StoreId, Testimony> stores = gather(metadata, detector, leavers_);
   for (auto& [name, chunk] : chunks_) {
     for (Copy& copy : chunk.copies) {
       const Testimony& store = stores[copy.store];
       copy.state = store.state_of(name, copy.asked_in);
-      if (copy.state == State::held && store.beat->inspection < inspection_) copy.state = State::untold;
+      if (copy.state == State::held && store.heartbeat->inspection < inspection_) copy.state = State::untold;
       copy.standing = store.standing;
       copy.machine = store.machine;
       copy.is_fresh &= copy.state == State::untold;
@@ -154,10 +157,10 @@ void Census::take(Instant now, const Books& books, const Roll& roll) {
       copy.is_overdue = now - std::max(copy.excused_at, progress_[copy.store].at) > kLongestFetch;
     }
   }
-  sum_up(books, roll);
+  sum_up(metadata, detector);
 }
 
-void Census::sum_up(const Books& books, const Roll& roll) {
+void Census::sum_up(const RunMetadata& metadata, const FailureDetector& detector) {
   missing_copies_ = 0;
   unproven_.clear();
   danger_.clear();
@@ -167,16 +170,16 @@ void Census::sum_up(const Books& books, const Roll& roll) {
     if (chunk.use == Use::previous || std::ranges::any_of(chunk.copies, may_supply))
       chunk.search = {};
     else
-      chunk.search.awaited = find_awaited(chunk, books, roll);
+      chunk.search.awaited = find_awaited(chunk, metadata, detector);
     const std::size_t copies = chunk.machines(may_be_held);
     if (chunk.use != Use::previous) missing_copies_ += kCopies - std::min(copies, kCopies);
     if (chunk.use != Use::archive && chunk.machines(is_proven) < kQuorum) unproven_.insert(name.entry);
     if (chunk.use != Use::saved || copies >= kQuorum) continue;
-    if (danger_.empty()) danger_ = describe_danger(chunk, books.saved.value().tick);
+    if (danger_.empty()) danger_ = describe_danger(chunk, metadata.saved.value().tick);
     const auto is_absent = [](const Copy& copy) { return copy.state == State::absent; };
     const bool is_nowhere_else = chunk.search.awaited.empty() && chunk.search.finders.empty();
     has_lost_saved_tick_ |= std::ranges::all_of(chunk.copies, is_absent) && is_nowhere_else;
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

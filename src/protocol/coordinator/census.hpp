@@ -3,7 +3,7 @@
 
 #include "protocol/coordinator/placement.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Counts the sound copies of every chunk that the log lists, from what the stores say of their disks.
 class Census {
@@ -26,7 +26,7 @@ class Census {
 
   struct Copy {
     StoreId store{};
-    /// The first Keep that asks for it.
+    /// The first ChunkAssignment that asks for it.
     LogIndex asked_in{};
     /// This leader has seen the chunk count, and the store has not spoken of it since.
     bool is_fresh = false;
@@ -72,12 +72,12 @@ class Census {
 
   /// Call when the log has changed the chunks or their stores. `counted` is the order of a manifest that it has added.
   void list(const RunState& log, LogIndex counted = {});
-  /// From now on, a store vouches for the saved tick only once it has carried out this Keep::inspection.
+  /// From now on, a store vouches for the saved tick only once it has carried out this ChunkAssignment::inspection.
   void await_inspection(u64 inspection);
   /// A store's answer in the search for a chunk.
-  void note_answer(const ChunkName& name, const StoreBeat& store, bool has_file);
+  void note_answer(const ChunkName& name, const StoreHeartbeat& store, bool has_file);
   /// Reads the stores' heartbeats, unless it has just done so.
-  void take(Instant now, const Books& books, const Roll& roll);
+  void take(Instant now, const RunMetadata& metadata, const FailureDetector& detector);
 
   const std::map<ChunkName, Chunk>& chunks() const { return chunks_; }
   /// Whether the store has asked to leave, and enough others stay for it to be let go.
@@ -99,7 +99,7 @@ class Census {
     Instant at = Instant::min();
   };
 
-  void sum_up(const Books& books, const Roll& roll);
+  void sum_up(const RunMetadata& metadata, const FailureDetector& detector);
 
   std::map<ChunkName, Chunk> chunks_;
   std::map<StoreId, Progress> progress_;
@@ -113,4 +113,4 @@ class Census {
   bool has_lost_saved_tick_ = false;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// A manifest grows with the cluster, so only this many stores are sent it.
@@ -13,10 +13,10 @@ constexpr u64 kMostBytesUnderWay = 8 * kPieceBytes;
 constexpr u64 kSweepEveryBytes = 2 * MiB;
 
 /// The stores of which a majority must witness an entry.
-std::vector<StoreId> witnesses_of(const Books& books) {
+std::vector<StoreId> witnesses_of(const RunMetadata& metadata) {
   std::vector<StoreId> witnesses;
-  witnesses.reserve(books.stores.size());
-  for (const StoreLocation& store : books.stores) {
+  witnesses.reserve(metadata.stores.size());
+  for (const StoreLocation& store : metadata.stores) {
     if (store.is_lasting) witnesses.push_back(store.id);
   }
   return witnesses;
@@ -39,15 +39,15 @@ void EssentialsSource::follow_log() {
   if (inputs.size() > inputs_)
     newest_.inputs = extend(newest_.inputs, pack_inputs(inputs.subspan(std::exchange(inputs_, inputs.size()))));
 
-  const Books& books = context_.books();
-  std::vector<StoreId> witnesses = witnesses_of(books);
-  if (!lineage_ || lineage_->witnesses != witnesses || lineage_->tenures.size() != books.tenures.size()) {
-    lineage_ = {std::move(witnesses), books.tenures};
+  const RunMetadata& metadata = context_.metadata();
+  std::vector<StoreId> witnesses = witnesses_of(metadata);
+  if (!lineage_ || lineage_->witnesses != witnesses || lineage_->tenures.size() != metadata.tenures.size()) {
+    lineage_ = {std::move(witnesses), metadata.tenures};
     newest_.lineage = extend(0, encode(*lineage_));
   }
-  if (const std::size_t count = books.archives.size() + books.builds.size(); archives_and_builds_ != count) {
+  if (const std::size_t count = metadata.archives.size() + metadata.builds.size(); archives_and_builds_ != count) {
     archives_and_builds_ = count;
-    newest_.history = extend(0, encode(History{books.archives, books.builds}));
+    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds}));
   }
   follow_manifests();
 }
@@ -60,36 +60,36 @@ void EssentialsSource::follow_manifests() {
     const LogIndex order = manifest->order;
     return manifests_[order] = known.contains(order) ? known.at(order) : extend(0, encode(*manifest));
   };
-  newest_.saved = chain(context_.books().saved);
-  newest_.previous = chain(context_.books().previous);
+  newest_.saved = chain(context_.metadata().saved);
+  newest_.previous = chain(context_.metadata().previous);
 }
 
 /// A store that has begun to keep it goes on, so that no copy is dropped before another is made.
-bool EssentialsSource::keeps_catalogue(const StoreBeat& beat) const {
-  return beat.keeps_catalogue || recruits_.contains(beat.location.id) ||
-         context_.roll.stores().size() <= kCatalogueKeepers;
+bool EssentialsSource::keeps_catalogue(const StoreHeartbeat& heartbeat) const {
+  return heartbeat.keeps_catalogue || recruits_.contains(heartbeat.location.id) ||
+         context_.detector.stores().size() <= kCatalogueKeepers;
 }
 
-Essentials EssentialsSource::for_store(const StoreBeat& beat) const {
-  return keeps_catalogue(beat) ? newest_ : Essentials{.inputs = newest_.inputs, .lineage = newest_.lineage};
+Essentials EssentialsSource::for_store(const StoreHeartbeat& heartbeat) const {
+  return keeps_catalogue(heartbeat) ? newest_ : Essentials{.inputs = newest_.inputs, .lineage = newest_.lineage};
 }
 
-bool EssentialsSource::is_wanting(const StoreBeat& beat) const {
-  return beat.lacks_essentials || beat.keeps_catalogue != keeps_catalogue(beat);
+bool EssentialsSource::is_wanting(const StoreHeartbeat& heartbeat) const {
+  return heartbeat.lacks_essentials || heartbeat.keeps_catalogue != keeps_catalogue(heartbeat);
 }
 
 bool EssentialsSource::is_catalogue_kept(LogIndex entry) const {
   const auto has_it = [&](StoreId store) {
-    if (!context_.roll.stores().contains(store)) return false;
-    const StoreBeat& beat = context_.roll.stores().at(store).beat;
-    return beat.keeps_catalogue && !beat.lacks_essentials && beat.witnessed.index >= entry;
+    if (!context_.detector.stores().contains(store)) return false;
+    const StoreHeartbeat& heartbeat = context_.detector.stores().at(store).heartbeat;
+    return heartbeat.keeps_catalogue && !heartbeat.lacks_essentials && heartbeat.witnessed.index >= entry;
   };
   return std::cmp_greater_equal(std::ranges::count_if(lineage_.value().witnesses, has_it), kQuorum);
 }
 
 void EssentialsSource::review() {
   recruit_keepers();
-  std::erase_if(bytes_under_way_, [&](const auto& sent) { return !context_.roll.stores().contains(sent.first); });
+  std::erase_if(bytes_under_way_, [&](const auto& sent) { return !context_.detector.stores().contains(sent.first); });
   answer_requests();
 }
 
@@ -98,11 +98,11 @@ void EssentialsSource::recruit_keepers() {
   // In a scattered order, since neighbours in the list tend to fail together.
   std::map<u64, StoreId> others;
   for (const StoreId id : lineage_.value().witnesses) {
-    const auto heard = context_.roll.stores().find(id);
-    if (heard == context_.roll.stores().end()) continue;
-    const StoreBeat& beat = heard->second.beat;
-    if (beat.leaving || !context_.roll.is_usable(beat.location)) continue;
-    if (!keeps_catalogue(beat))
+    const auto heard = context_.detector.stores().find(id);
+    if (heard == context_.detector.stores().end()) continue;
+    const StoreHeartbeat& heartbeat = heard->second.heartbeat;
+    if (heartbeat.leaving || !context_.detector.is_usable(heartbeat.location)) continue;
+    if (!keeps_catalogue(heartbeat))
       others[hash_pair(raw(context_.log.run()), raw(id))] = id;
     else if (++keepers == kCatalogueKeepers)
       return;
@@ -121,8 +121,8 @@ void EssentialsSource::handle(const PieceRequest& request) {
   answer_requests();
 }
 
-void EssentialsSource::hear(const StoreBeat& beat) {
-  if (bytes_under_way_.erase(beat.location.id) > 0) answer_requests();
+void EssentialsSource::hear(const StoreHeartbeat& heartbeat) {
+  if (bytes_under_way_.erase(heartbeat.location.id) > 0) answer_requests();
 }
 
 void EssentialsSource::answer_requests() {
@@ -132,17 +132,17 @@ void EssentialsSource::answer_requests() {
   for (; !requests_.empty() && under_way < kMostBytesUnderWay; requests_.pop_front()) {
     const PieceRequest& request = requests_.front();
     const Pieces& pieces = pieces_.contains(request.hash) ? pieces_ : older_pieces_;
-    const auto store = context_.roll.stores().find(request.store);
-    if (!pieces.contains(request.hash) || store == context_.roll.stores().end()) continue;
+    const auto store = context_.detector.stores().find(request.store);
+    if (!pieces.contains(request.hash) || store == context_.detector.stores().end()) continue;
     const Bytes& piece = pieces.at(request.hash);
     const bool goes_on =
         request.known_bytes < piece.size() && is_piece(request.known_hash, piece.slice(0, request.known_bytes));
     const u64 skipped = goes_on ? request.known_bytes : 0;
     context_.effects.send(
-        store->second.beat.location.address, Lane::control,
-        Piece{request.hash, goes_on ? request.known_hash : 0, piece.slice(skipped, piece.size() - skipped)});
+        store->second.heartbeat.location.address, Lane::control,
+        PieceReply{request.hash, goes_on ? request.known_hash : 0, piece.slice(skipped, piece.size() - skipped)});
     under_way += bytes_under_way_[request.store] = piece.size() - skipped;
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 #include "protocol/coordinator/context.hpp"
 #include "protocol/essentials.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Cuts the essentials of the committed log into pieces, and hands them to the stores that ask.
 class EssentialsSource {
@@ -13,19 +13,19 @@ class EssentialsSource {
   /// Call after each entry.
   void follow_log();
   /// What this store must hold before it witnesses the end of the log.
-  Essentials for_store(const StoreBeat& beat) const;
+  Essentials for_store(const StoreHeartbeat& heartbeat) const;
   /// Whether the store lacks some of that, even if it has witnessed the end of the log.
-  bool is_wanting(const StoreBeat& beat) const;
+  bool is_wanting(const StoreHeartbeat& heartbeat) const;
   /// Whether kQuorum stores have synced the catalogue of this entry, or of a later one.
   bool is_catalogue_kept(LogIndex entry) const;
 
   void handle(const PieceRequest& request);
-  void hear(const StoreBeat& beat);
+  void hear(const StoreHeartbeat& heartbeat);
   /// Call several times a second, to make up for stores that have gone.
   void review();
 
  private:
-  bool keeps_catalogue(const StoreBeat& beat) const;
+  bool keeps_catalogue(const StoreHeartbeat& heartbeat) const;
   u64 extend(u64 last, std::string_view text);
   void follow_manifests();
   void recruit_keepers();
@@ -51,4 +51,4 @@ class EssentialsSource {
   std::map<StoreId, u64> bytes_under_way_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = TransactionResult::Outcome;
@@ -19,13 +19,14 @@ constexpr Duration kLongestPatience = 600ms;
 
 /// Repeats never ask more than this of a member's link, so that they cannot crowd out the request that they repeat.
 constexpr u64 kRepeatedBytesPerSecond = 256 * KiB;
+constexpr u64 kMostTimedReadBytes = 16 * KiB;
 
 /// A request that reaches etcd as its leader dies is lost without an answer, so a slow one is made again.
 Duration retry_interval(const Transaction& transaction, u64 read_bytes) {
   u64 bytes = read_bytes;
   for (const auto& [key, value] : transaction.puts) bytes += value.size();
   const std::chrono::milliseconds to_carry(1000 * bytes / kRepeatedBytesPerSecond);
-  return std::max(transaction.read_all ? 400ms : 100ms, to_carry);
+  return std::max<Duration>(kEtcdRetryInterval * (transaction.read_all ? 8 : 1), to_carry);
 }
 
 }  // namespace
@@ -38,21 +39,25 @@ EtcdQuorum::EtcdQuorum(const std::vector<Address>& members, Effects& effects) : 
 
 void EtcdQuorum::submit(Instant now, Transaction transaction) { begin(now, std::move(transaction), 0); }
 
-void EtcdQuorum::submit_claim(Instant now, Transaction claim, u64 read_bytes, std::shared_ptr<const LogCopy> known) {
-  begin(now, std::move(claim), read_bytes);
-  pending_->known = std::move(known);
+void EtcdQuorum::submit_and_read(Instant now, Transaction transaction, const Head& after, const Head& through) {
+  if (after.position == through.position) return submit(now, std::move(transaction));
+  transaction.read_after = after.position.index;
+  transaction.read_through = through.position.index;
+  begin(now, std::move(transaction), through.log_bytes - after.log_bytes);
+  pending_->through = through;
 }
 
-void EtcdQuorum::read_ahead(Instant now, u64 id, u32 turn) {
+void EtcdQuorum::read_ahead(Instant now, u64 id, u32 turn, std::optional<LogIndex> after) {
   std::deque<u32> untried;
   for (u32 n = 0; n < members_.size(); ++n) untried.push_back((turn + n) % members_.size());
   // Those that have just answered, and agreed, come first.
   std::ranges::stable_partition(untried, [&](u32 member) { return members_[member].preferred; });
-  pending_ = {.transaction = {.id = id, .expected_head = "", .read_all = true},
+  pending_ = {.transaction = {.id = id, .expected_head = kNoSuchHead, .read_all = !after, .read_after = after},
               .first_request = next_request_,
               .began = now,
               .retry_at = kNever,
               .deadline = kNever,
+              .reads_much = true,
               .untried = std::move(untried)};
   ask_next();
 }
@@ -81,7 +86,8 @@ void EtcdQuorum::begin(Instant now, Transaction transaction, u64 read_bytes) {
   const Duration retry_every =
       std::max(retry_interval(transaction, read_bytes), std::min(2 * usual_answer_time(), kLongestPatience));
   const Instant deadline = now + transaction.timeout();
-  pending_ = {std::move(transaction), next_request_, now, now + retry_every, deadline, {}, retry_every};
+  const bool reads_much = transaction.read_all || read_bytes > kMostTimedReadBytes;
+  pending_ = {std::move(transaction), next_request_, now, now + retry_every, deadline, {}, retry_every, reads_much};
   for (u32 member = 0; member < members_.size(); ++member) {
     const MemberState& state = members_[member];
     if (state.preferred || pending_->transaction.read_all || state.asked_at <= now - kAskEveryMemberEvery)
@@ -89,15 +95,24 @@ void EtcdQuorum::begin(Instant now, Transaction transaction, u64 read_bytes) {
   }
 }
 
+void EtcdQuorum::check_members() {
+  for (u32 member = 0; member < members_.size(); ++member)
+    send({.expected_head = kNoSuchHead, .read_all = true}, member).is_check = true;
+}
+
 void EtcdQuorum::ask(Instant now, u32 member) {
-  Transaction& request = effects_.transactions.emplace_back(pending_->transaction);
+  MemberState& state = members_[member];
+  const Duration pause = now - std::max(state.asked_at, now - kAskEveryMemberEvery);
+  send(pending_->transaction, member).stands_for = pending_->reads_much ? 0ns : pause;
+  state.asked_at = now;
+  if (!state.awaited_since) state.awaited_since = now;
+}
+
+EtcdQuorum::Request& EtcdQuorum::send(const Transaction& transaction, u32 member) {
+  Transaction& request = effects_.transactions.emplace_back(transaction);
   request.id = next_request_++;
   request.member = member;
-  const Duration pause = now - std::max(members_[member].asked_at, now - kAskEveryMemberEvery);
-  requests_[request.id] = {member, request.read_all && request.read_from.empty(), agreed_,
-                           request.read_all ? 0ns : pause};
-  members_[member].asked_at = now;
-  if (!members_[member].awaited_since) members_[member].awaited_since = now;
+  return requests_[request.id] = {member, request.read_all, agreed_};
 }
 
 std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
@@ -107,7 +122,7 @@ std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
   const bool answered = answer.outcome != Outcome::unknown;
   if (answered) examine(request, answer);
   if (answered && request.stands_for > 0ns) note_answer_time(request, answer.took);
-  if (!pending_ || answer.id < pending_->first_request) return std::nullopt;
+  if (!pending_ || request.is_check || answer.id < pending_->first_request) return std::nullopt;
   if (pending_->untried) return read_on(request.member, std::move(answer));
 
   const bool counts = answered && head_in(answer.head).has_value();
@@ -143,9 +158,8 @@ TransactionResult EtcdQuorum::give_up() {
 
 MergedLog EtcdQuorum::merge_votes(const Head& head) const {
   std::vector<const LogCopy*> copies;
-  if (pending_->known) copies.push_back(pending_->known.get());
   for (const auto& [member, vote] : pending_->votes) copies.push_back(&vote.contents);
-  return merge_copies(head, copies);
+  return merge_copies(head, copies, pending_->transaction.read_after);
 }
 
 bool EtcdQuorum::votes_differ() const {
@@ -160,9 +174,10 @@ std::optional<TransactionResult> EtcdQuorum::decide(const TransactionResult& lat
 
   const Head head = head_in(latest.head).value();
   TransactionResult result{pending_->transaction.id, latest.outcome, latest.head};
-  if (pending_->transaction.read_all) {
-    MergedLog merged = merge_votes(head);
-    if (!merged.lost.empty()) return std::nullopt;
+  if (pending_->transaction.read_all || pending_->through) {
+    MergedLog merged = merge_votes(pending_->through.value_or(head));
+    // The entries of an earlier head may have been archived since, so no further vote is awaited for those.
+    if (!merged.lost.empty() && !pending_->through) return std::nullopt;
     result.contents = std::move(merged.values);
   }
   for (MemberState& member : members_) member.preferred = false;
@@ -239,4 +254,4 @@ std::string EtcdQuorum::describe_damage() const {
   return fmt::to_string(fmt::join(sentences, "; "));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

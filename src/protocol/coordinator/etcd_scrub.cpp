@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 bool goes_back(const MemberSample& first, const MemberSample& second) {
@@ -65,4 +65,4 @@ std::optional<std::pair<Head, LogCopy>> readable_log(MemberSamples all) {
   return std::nullopt;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

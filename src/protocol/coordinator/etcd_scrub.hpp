@@ -3,7 +3,7 @@
 
 #include "protocol/coordinator/log_copy.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// What one member answered. Every member is asked for its head once before any is asked again, so that heads can be
 /// compared although a leader keeps changing them: between sound members, no second head is older than a first.
@@ -29,4 +29,4 @@ std::optional<std::size_t> choose_donor(MemberSamples all, std::size_t damaged);
 /// A head that the other members do not contradict, with a sound copy of every value that it refers to.
 std::optional<std::pair<Head, LogCopy>> readable_log(MemberSamples all);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -4,7 +4,7 @@
 
 #include "partition/speed_estimator.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr Duration kLeastWindow = 750ms;
@@ -70,7 +70,7 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
   Window& window = *window_;
   ++window.ticks;
   window.longest_gap = std::max(window.longest_gap, now - std::exchange(window.last_tick_at, now));
-  for (const WorkerTick& report : published.workers) {
+  for (const WorkerTick& report : published.all_reports()) {
     const Member* worker = find_member(roster, report.worker);
     if (worker == nullptr) continue;
     window.thread_time += report.busy * worker->threads;
@@ -95,12 +95,12 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
 double HealthMonitor::median_over_machines(auto&& measure) const {
   std::vector<double> values;
   for (const auto& [machine, sums] : window_->machines) values.push_back(measure(sums));
-  return median_of(values);
+  return partition::median_of(values);
 }
 
 void HealthMonitor::describe_machines(ClusterHealth& health) const {
   std::set<std::string_view> with_workers;
-  for (const auto& [id, heard] : roll_.workers()) with_workers.insert(heard.beat.member.machine);
+  for (const auto& [id, heard] : detector_.workers()) with_workers.insert(heard.heartbeat.member.machine);
   health.machines_with_workers = with_workers.size();
   health.usual_link_bytes =
       u64(median_over_machines([](const Sums& sums) { return double(sums.bytes); }) / window_->ticks);
@@ -114,11 +114,11 @@ void HealthMonitor::describe_machines(ClusterHealth& health) const {
 
 void HealthMonitor::examine_disks(ClusterHealth& health) const {
   std::vector<double> backlogs_ms;
-  for (const auto& [id, heard] : roll_.stores()) backlogs_ms.push_back(in_ms(heard.beat.disk_backlog));
-  const double limit_ms = std::max(kOutlier * median_of(backlogs_ms), in_ms(kLeastDiskBacklog));
-  for (const auto& [id, heard] : roll_.stores()) {
-    if (in_ms(heard.beat.disk_backlog) >= limit_ms)
-      health.machines[heard.beat.location.machine].symptom = SlowCause::disk;
+  for (const auto& [id, heard] : detector_.stores()) backlogs_ms.push_back(in_ms(heard.heartbeat.disk_backlog));
+  const double limit_ms = std::max(kOutlier * partition::median_of(backlogs_ms), in_ms(kLeastDiskBacklog));
+  for (const auto& [id, heard] : detector_.stores()) {
+    if (in_ms(heard.heartbeat.disk_backlog) >= limit_ms)
+      health.machines[heard.heartbeat.location.machine].symptom = SlowCause::disk;
   }
 }
 
@@ -138,8 +138,8 @@ void HealthMonitor::examine_processors(ClusterHealth& health) const {
   }
 }
 
-/// A slow round trip is the fault of the end that has slow round trips with more machines. If each end has trouble only
-/// with the other, the fault is the path's, which relays go round.
+/// A slow round trip is the fault of the end that has slow round trips with more machines. If each end is slow only
+/// with the other, the path between them is at fault, and relays avoid it.
 std::map<std::string, HealthMonitor::Delays> HealthMonitor::blame_round_trips(Duration longer_than) const {
   std::map<std::string, std::set<std::string>> slow_peers;
   // Packet loss strikes one connection at a time, so the window before counts as evidence too.
@@ -188,7 +188,7 @@ void HealthMonitor::examine_links(ClusterHealth& health) const {
     const double took_ms = sums.mean_ms(&Sums::busy) + in_ms(delay);
     MachineHealth& machine = health.machines[name];
     machine.link_bytes_per_ms = bytes_per_tick(sums) / std::min(took_ms, in_ms(health.tick_interval));
-    // A machine that merely has much to send is as quick over each byte as the others.
+    // A machine that merely has much to send takes about as little time for each byte as the others.
     if (2 * double(sums.bytes + sums.overdue_bytes) / window_->ticks / took_ms > usual_rate) continue;
     machine.symptom = SlowCause::link;
     // The markers of a machine that is busy all the time are slow too, and it is the balancer that relieves that one.
@@ -232,4 +232,4 @@ void HealthMonitor::confirm(ClusterHealth& health) {
   bad_windows_ = std::move(counts);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,11 +3,11 @@
 
 #include <set>
 
-#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/failure_detector.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// What has now lasted for long enough to act on. If it goes on, the verdict is repeated some windows later.
+/// A symptom that has lasted for long enough to act on. If it continues, the verdict is repeated some windows later.
 enum class Verdict : u8 { none, slow, delays_ticks };
 
 /// One machine in one window.
@@ -51,7 +51,7 @@ struct ClusterHealth {
 class HealthMonitor {
  public:
   /// `period` is 0 in an unpaced run.
-  HealthMonitor(const Roll& roll, Duration period) : roll_(roll), period_(period) {}
+  HealthMonitor(const FailureDetector& detector, Duration period) : detector_(detector), period_(period) {}
 
   /// Returns a result when the tick ends a window. `roster` is the tick's.
   std::optional<ClusterHealth> observe(Instant now, const Published& published, const Roster& roster);
@@ -108,11 +108,11 @@ class HealthMonitor {
   void examine_size(ClusterHealth& health, Duration lateness);
   void confirm(ClusterHealth& health);
 
-  const Roll& roll_;
+  const FailureDetector& detector_;
   Duration period_;
   std::optional<Window> window_;
   std::map<std::string, BadWindows> bad_windows_;
   u32 overloaded_windows_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

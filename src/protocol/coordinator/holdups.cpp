@@ -4,7 +4,7 @@
 
 #include "partition/speed_estimator.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// A culprit has been waited for this many times as long as any path between the others, and as much longer again as it
@@ -18,7 +18,7 @@ static_assert(kLongestPart < kOutlier * kUsualWait);
 constexpr Duration kLeastTimeToHandOver = 10s;
 constexpr u32 kMostDoublings = 10;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
-constexpr Duration kLongestBeatGap = 4 * kBeatEvery;
+constexpr Duration kLongestBeatGap = 4 * kHeartbeatInterval;
 
 }  // namespace
 
@@ -35,18 +35,19 @@ void Holdups::forget() {
   culprits_.clear();
 }
 
-const WorkerBeat* Holdups::beat_of(WorkerId worker) const {
-  const auto heard = context_.roll.workers().find(worker);
-  return heard != context_.roll.workers().end() ? context_.current_beat(heard->second.beat.member) : nullptr;
+const WorkerHeartbeat* Holdups::heartbeat_of(WorkerId worker) const {
+  const auto heard = context_.detector.workers().find(worker);
+  return heard != context_.detector.workers().end() ? context_.current_heartbeat(heard->second.heartbeat.member)
+                                                    : nullptr;
 }
 
 bool Holdups::stores_are_prompt() const {
-  return std::ranges::all_of(context_.books().stores,
-                             [&](const StoreLocation& store) { return context_.roll.is_prompt(store.id); });
+  return std::ranges::all_of(context_.metadata().stores,
+                             [&](const StoreLocation& store) { return context_.detector.is_prompt(store.id); });
 }
 
 /// If nothing arrives at all, it takes Blockage to find out whether the stores serve anybody.
-bool Holdups::is_being_served(Instant now, const WorkerBeat& loader) {
+bool Holdups::is_being_served(Instant now, const WorkerHeartbeat& loader) {
   Arrival& last = arrivals_[loader.member.id];
   const bool has_more = std::exchange(last.count, loader.activity.received) != loader.activity.received;
   if (has_more || loader.is_receiving(Lane::bulk)) last.at = now;
@@ -62,29 +63,28 @@ void Holdups::note_saved_tick(Instant now) {
   if (culprits_.empty()) drops_ = 0;
 }
 
-void Holdups::hear(Instant now, const WorkerBeat& beat) {
+void Holdups::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   note_saved_tick(now);
-  if (beat.generation != context_.schedule().generation()) return;
-  Instant& heard_at = heard_at_.try_emplace(beat.member.id, now).first->second;
+  if (heartbeat.generation != context_.schedule().generation()) return;
+  Instant& heard_at = heard_at_.try_emplace(heartbeat.member.id, now).first->second;
   const Duration passed = std::min(now - std::exchange(heard_at, now), kLongestBeatGap);
   if (checkpoints_.arrears(now) == Duration{}) return;
 
-  const Member& self = beat.member;
-  const bool uploads = beat.upload_lags && checkpoints_.awaits(self.id);
-  if (beat.position.index < context_.state().position().index && beat.is_receiving(Lane::control)) {
+  const Member& self = heartbeat.member;
+  const bool uploads = heartbeat.upload_lags && checkpoints_.awaits(self.id);
+  if (heartbeat.position.index < context_.state().position().index && heartbeat.is_receiving(Lane::control)) {
     Wait& wait = waits_[{self.id, self.id}];
     wait = {{self.machine}, wait.length + passed, wait.blamed + passed};
   }
-  if (uploads || beat.activity.awaits_stores) {
+  if (uploads || heartbeat.activity.awaits_stores) {
     // A fault of the stores is never blamed on the workers, not even after it is over.
-    const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now) : is_being_served(now, beat);
+    const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now) : is_being_served(now, heartbeat);
     Wait& wait = waits_[{self.id, std::nullopt}];
     wait = {{self.machine}, wait.length + passed, wait.blamed + (stores_are_sound ? passed : 0s)};
   }
-  for (const WorkerId id : beat.activity.awaited_workers) {
-    // A neighbour that has not stepped the tick owes nothing yet.
-    const WorkerBeat* sender = beat_of(id);
-    if (sender == nullptr || sender->activity.stepped < beat.activity.stepped) continue;
+  for (const WorkerId id : heartbeat.activity.awaited_workers) {
+    const WorkerHeartbeat* sender = heartbeat_of(id);
+    if (sender == nullptr || !sender->activity.has_sent_to(heartbeat.activity)) continue;
     if (sender->member.machine == self.machine) continue;
     Wait& wait = waits_[{self.id, id}];
     wait = {{self.machine, sender->member.machine}, wait.length + passed, wait.blamed + passed};
@@ -93,8 +93,9 @@ void Holdups::hear(Instant now, const WorkerBeat& beat) {
 
 std::map<std::string, Holdups::Suspect> Holdups::suspects() const {
   std::map<std::string, Suspect> machines;
-  for (const auto& heard : context_.roll.workers() | std::views::values) {
-    if (context_.is_needed(heard.beat.member)) machines[heard.beat.member.machine].tile_bytes += heard.beat.tile_bytes;
+  for (const auto& heard : context_.detector.workers() | std::views::values) {
+    if (context_.is_needed(heard.heartbeat.member))
+      machines[heard.heartbeat.member.machine].tile_bytes += heard.heartbeat.tile_bytes;
   }
   for (const Wait& wait : waits_ | std::views::values) {
     for (const std::string& end : wait.ends) {
@@ -133,7 +134,7 @@ Holdups::Machines Holdups::find_culprits() const {
   std::ranges::stable_sort(ranked, std::greater{}, [](const auto& machine) { return machine.second.total; });
   std::vector<double> sizes;
   for (const auto& [name, suspect] : ranked) sizes.push_back(double(suspect.tile_bytes));
-  const double usual_bytes = median_of(sizes) + 1;
+  const double usual_bytes = partition::median_of(sizes) + 1;
 
   Machines culprits;
   Machines at_fault;
@@ -168,16 +169,17 @@ std::optional<Holdups::Verdict> Holdups::judge(Instant now) {
   }
   if (culprits_.empty()) {
     culprits_ = find_culprits();
-    // However late they are found, their time to hand over begins no later than the saving's deadline.
-    blamed_at_ = now - std::max(checkpoints_.arrears(now) - kSavingDeadline, Duration{});
+    blamed_at_ = now;
+    // Unless a rollback has already been in vain, their time to hand over begins no later than the saving's deadline.
+    if (drops_ == 0) blamed_at_ -= std::max(checkpoints_.arrears(now) - kSavingDeadline, Duration{});
   }
   Verdict verdict{.is_out_of_time = is_out_of_time(now)};
-  for (const auto& heard : context_.roll.workers() | std::views::values) {
-    if (culprits_.contains(heard.beat.member.machine)) verdict.workers.push_back(heard.beat.member);
+  for (const auto& heard : context_.detector.workers() | std::views::values) {
+    if (culprits_.contains(heard.heartbeat.member.machine)) verdict.workers.push_back(heard.heartbeat.member);
   }
   if (std::ranges::any_of(verdict.workers, [&](const Member& one) { return context_.is_needed(one); })) return verdict;
   if (!culprits_.empty()) forget();
   return std::nullopt;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 
 #include "protocol/coordinator/checkpoints.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Adds up, from the heartbeats, how long the run has waited for each path since its last save. It needs no tick to be
 /// published, since on such a link one tick can take a minute.
@@ -21,7 +21,7 @@ class Holdups {
 
   /// A new generation has begun.
   void restart();
-  void hear(Instant now, const WorkerBeat& beat);
+  void hear(Instant now, const WorkerHeartbeat& heartbeat);
   /// Nothing unless the saving is long in arrears, and a few machines are far more to blame than the rest.
   std::optional<Verdict> judge(Instant now);
 
@@ -52,9 +52,9 @@ class Holdups {
   void forget();
   void note_saved_tick(Instant now);
   bool is_out_of_time(Instant now) const;
-  const WorkerBeat* beat_of(WorkerId worker) const;
+  const WorkerHeartbeat* heartbeat_of(WorkerId worker) const;
   bool stores_are_prompt() const;
-  bool is_being_served(Instant now, const WorkerBeat& loader);
+  bool is_being_served(Instant now, const WorkerHeartbeat& loader);
   std::map<std::string, Suspect> suspects() const;
   Machines find_culprits() const;
   Duration longest_wait_without(const Machines& machines) const;
@@ -76,4 +76,4 @@ class Holdups {
   u32 drops_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -8,7 +8,7 @@
 #include "base/utf8.hpp"
 #include "protocol/memory/inputs.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = CommandReply::Outcome;
@@ -25,22 +25,22 @@ u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash
 
 /// Whether refusals are piling up in etcd, because the stores take no archive of the log.
 bool refusals_fill(const StoredLog& log) {
-  const std::vector<RefusedInput>& refusals = log.state().books().refused_inputs;
+  const std::vector<RefusedInput>& refusals = log.state().metadata().refused_inputs;
   return log.bytes_after_base() >= kOverdueLogBytes && refusals.size() > kFewRefusals &&
          refusals.rbegin()[kFewRefusals].entry > log.base().position.index;
 }
 
 }  // namespace
 
-InputQueue::InputQueue(const LeaderContext& context, const Notary& notary, LeaderModel& model)
-    : context_(context), notary_(notary), model_(model), job_(context.effects) {
+InputQueue::InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model)
+    : context_(context), loss_guard_(loss_guard), model_(model), job_(context.effects) {
   for (const Input& input : context.schedule().inputs()) logged_.emplace(input.key, logged_.size());
 }
 
 std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, LogIndex log_end) {
   if (const auto logged = logged_.find(input.key); logged != logged_.end()) {
-    // The stores' witness is what shows it up, should etcd ever lose the entry.
-    if (logged->second >= context_.books().witnessed.inputs) return std::nullopt;
+    // An input is acknowledged only once it is witnessed, so that its loss by etcd would be noticed.
+    if (logged->second >= context_.metadata().witnessed.inputs) return std::nullopt;
     const Input& first = context_.schedule().inputs()[logged->second];
     if (first.json != input.json)
       return CommandReply{.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
@@ -67,7 +67,7 @@ bool InputQueue::is_waiting(const std::string& key) const {
 
 const RefusedInput* InputQueue::find_refusal(const Command::AddInput& input) const {
   const u64 hash = hash_of(input.key, input.json);
-  for (const auto* refusals : {&context_.books().refused_inputs, &refusing_}) {
+  for (const auto* refusals : {&context_.metadata().refused_inputs, &refusing_}) {
     const auto found = std::ranges::find(*refusals, hash, &RefusedInput::hash);
     if (found != refusals->end()) return &*found;
   }
@@ -75,7 +75,7 @@ const RefusedInput* InputQueue::find_refusal(const Command::AddInput& input) con
 }
 
 std::optional<CommandReply> InputQueue::tell(const RefusedInput& refused, LogIndex log_end) const {
-  if (refused.entry == LogIndex{} || !notary_.is_witnessed(refused.entry)) return std::nullopt;
+  if (refused.entry == LogIndex{} || !loss_guard_.is_witnessed(refused.entry)) return std::nullopt;
   CommandReply reply{.outcome = refused.is_invalid ? Outcome::invalid : Outcome::conflict,
                      .detail = refused.reason.empty() ? "the input is refused" : refused.reason};
   if (refused.entry <= log_end) reply.detail += "; this Idempotency-Key keeps that answer, so try again with another";
@@ -86,7 +86,7 @@ void InputQueue::propose_refusals(Entry& entry) {
   std::erase_if(refusing_, [](const RefusedInput& refused) { return refused.entry != LogIndex{}; });
   for (RefusedInput& refused : refusing_) {
     refused.entry = successor(context_.state().position().index);
-    entry.books.emplace_back(refused);
+    entry.metadata.emplace_back(refused);
   }
 }
 
@@ -100,11 +100,11 @@ void InputQueue::vet_next(const Entry& entry) {
   // The room is worked out from the log, so that must first have the inputs of this entry.
   if (waiting_.empty() || batch_ || find_change<Input>(entry.schedule) != nullptr) return;
   const Seal* seal = find_change<Seal>(entry.schedule);
-  if (const std::optional<InputRoom> room = find_input_room(context_))
+  if (const std::optional<InputBudget> room = find_input_budget(context_))
     start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room);
 }
 
-void InputQueue::start_job(Tick earliest, const InputRoom& room) {
+void InputQueue::start_job(Tick earliest, const InputBudget& room) {
   if (batch_ || !model_.newest()) return;
   const Tick last_tick = context_.last_tick();
   const Tick tick = std::max(earliest, std::min(earliest + margin_, last_tick));
@@ -146,7 +146,10 @@ void InputQueue::propose(Entry& entry) {
   // A new generation may have fewer workers, and so less room.
   if (batch.generation != context_.schedule().generation()) return put_back(std::move(batch));
   const Tick earliest = earliest_tick(context_.schedule().horizon());
-  margin_ = batch.tick < earliest || !waiting_.empty() ? 2 * (earliest - batch.earliest) : 0;
+  // One tick may be sealed during even the shortest vetting, so that alone does not show that a margin is needed.
+  const Tick sealed = earliest - batch.earliest;
+  const bool is_slow = sealed + std::exchange(sealed_while_vetting_, sealed) > 1;
+  margin_ = is_slow && (batch.tick < earliest || !waiting_.empty()) ? 2 * sealed : 0;
   if (batch.tick < earliest) return put_back(std::move(batch));
 
   for (Input& input : batch.inputs) {
@@ -154,8 +157,8 @@ void InputQueue::propose(Entry& entry) {
     logged_.emplace(input.key, logged_.size());
     entry.schedule.emplace_back(std::move(input));
   }
-  entry.books.insert(entry.books.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
-  model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->ignitions));
+  entry.metadata.insert(entry.metadata.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
+  model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->activations));
 }
 
 void InputQueue::put_back(Batch batch) {
@@ -164,4 +167,4 @@ void InputQueue::put_back(Batch batch) {
     waiting_.push_front({std::move(input.key), std::move(input.json)});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,10 +3,10 @@
 #include <deque>
 
 #include "protocol/coordinator/leader_model.hpp"
-#include "protocol/coordinator/notary.hpp"
+#include "protocol/coordinator/log_loss_guard.hpp"
 #include "protocol/coordinator/vetting.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Live inputs on their way into the log. Each is vetted by a job, bound to a tick that nobody can have run, and
 /// acknowledged once it cannot be lost. A refusal goes into the log too before it is told, so that no leader accepts
@@ -17,7 +17,7 @@ namespace tickgrid {
 /// for a tick twice as far ahead as the horizon moved meanwhile.
 class InputQueue {
  public:
-  InputQueue(const LeaderContext& context, const Notary& notary, LeaderModel& model);
+  InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model);
 
   /// The answer, or nothing if it takes longer: ask again later. `log_end` is where the log ended at the first asking.
   std::optional<CommandReply> submit(const Command::AddInput& input, LogIndex log_end);
@@ -49,11 +49,11 @@ class InputQueue {
   std::optional<CommandReply> tell(const RefusedInput& refused, LogIndex log_end) const;
   /// The first tick to which an input could be bound once the horizon is this.
   Tick earliest_tick(Tick horizon) const;
-  void start_job(Tick earliest, const InputRoom& room);
+  void start_job(Tick earliest, const InputBudget& room);
   void put_back(Batch batch);
 
   const LeaderContext& context_;
-  const Notary& notary_;
+  const LogLossGuard& loss_guard_;
   LeaderModel& model_;
   /// For each key, its place among the schedule's inputs.
   std::map<std::string, std::size_t> logged_;
@@ -62,8 +62,10 @@ class InputQueue {
   JobHandle job_;
   /// How many ticks beyond the earliest the next batch aims for.
   Tick margin_ = 0;
+  /// How far the horizon moved while the last batch was being vetted.
+  Tick sealed_while_vetting_ = 0;
   /// Refusals that the log did not have when the last entry was drafted. Those that are in no entry name none.
   std::vector<RefusedInput> refusing_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

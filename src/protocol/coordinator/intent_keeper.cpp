@@ -1,6 +1,6 @@
 #include "protocol/coordinator/intent_keeper.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// Far more than an operator gives in the few seconds for which a gateway repeats one.
@@ -16,7 +16,7 @@ bool IntentKeeper::is_outrun(const Command& command) const {
   const bool sets_intent = std::holds_alternative<Intent>(command.action) ||
                            std::holds_alternative<Command::Hold>(command.action) ||
                            std::holds_alternative<Command::Suspend>(command.action);
-  return sets_intent && command.log_end < context_.books().commanded.entry && !has(commanded_, command.request);
+  return sets_intent && command.log_end < context_.metadata().commanded.entry && !has(commanded_, command.request);
 }
 
 bool IntentKeeper::note(u64 request) {
@@ -53,12 +53,12 @@ void IntentKeeper::lift() {
   commanded_.holder = 0;
 }
 
-bool IntentKeeper::has_logged(u64 request) const { return has(context_.books().commanded, request); }
+bool IntentKeeper::has_logged(u64 request) const { return has(context_.metadata().commanded, request); }
 
 bool IntentKeeper::stops_this_launch() const {
   const auto was_there = [&](Incarnation process) { return std::ranges::count(commanded_.launch, process) > 0; };
-  const auto store_was_there = [&](const auto& store) { return was_there(store.second.beat.incarnation); };
-  return was_there(context_.options.incarnation) || std::ranges::any_of(context_.roll.stores(), store_was_there);
+  const auto store_was_there = [&](const auto& store) { return was_there(store.second.heartbeat.incarnation); };
+  return was_there(context_.options.incarnation) || std::ranges::any_of(context_.detector.stores(), store_was_there);
 }
 
 void IntentKeeper::begin_launch() {
@@ -67,18 +67,19 @@ void IntentKeeper::begin_launch() {
 }
 
 void IntentKeeper::propose(Entry& entry, bool may_be_cold) {
-  const Books& books = context_.books();
+  const RunMetadata& metadata = context_.metadata();
   if (!may_be_cold) commanded_.launch.clear();
-  if (commanded_.requests != books.commanded.requests) {
+  if (commanded_.requests != metadata.commanded.requests) {
     commanded_.entry = successor(context_.state().position().index);
     // The stores outlive this leader, but not the launch.
     if (stops_this_launch()) {
       commanded_.launch = {context_.options.incarnation};
-      for (const auto& [id, heard] : context_.roll.stores()) commanded_.launch.push_back(heard.beat.incarnation);
+      for (const auto& [id, heard] : context_.detector.stores())
+        commanded_.launch.push_back(heard.heartbeat.incarnation);
     }
   }
-  if (intent_ != books.intent) entry.books.emplace_back(intent_);
-  if (commanded_ != books.commanded) entry.books.emplace_back(commanded_);
+  if (intent_ != metadata.intent) entry.metadata.emplace_back(intent_);
+  if (commanded_ != metadata.commanded) entry.metadata.emplace_back(commanded_);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

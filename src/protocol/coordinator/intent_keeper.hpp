@@ -2,13 +2,13 @@
 
 #include "protocol/coordinator/context.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Whether the run is to go on, pause or stop. Each command to that effect is obeyed once, by whichever leader.
 class IntentKeeper {
  public:
   explicit IntentKeeper(const LeaderContext& context)
-      : context_(context), intent_(context.books().intent), commanded_(context.books().commanded) {}
+      : context_(context), intent_(context.metadata().intent), commanded_(context.metadata().commanded) {}
 
   /// As it will be in the log.
   Intent intent() const { return intent_; }
@@ -22,7 +22,9 @@ class IntentKeeper {
   void suspend(u64 request, bool may_be_cold);
   bool has_logged(u64 request) const;
   /// Whether the log has every command that has been obeyed.
-  bool is_logged() const { return context_.books().intent == intent_ && context_.books().commanded == commanded_; }
+  bool is_logged() const {
+    return context_.metadata().intent == intent_ && context_.metadata().commanded == commanded_;
+  }
 
   /// Whether the run was told to stop while this very launch was starting.
   bool stops_this_launch() const;
@@ -41,4 +43,4 @@ class IntentKeeper {
   Commanded commanded_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

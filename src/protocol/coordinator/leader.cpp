@@ -2,46 +2,39 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
-namespace {
+#include "protocol/coordinator/copysets.hpp"
 
-/// Fast ticks share entries, to spare etcd.
-constexpr Duration kDraftEvery = 10ms;
-/// With nothing to log, the head is rewritten this often, so that standbys see the leader live.
-constexpr Duration kTouchEvery = 200ms;
-/// Even if nothing happens, silences are looked at this often.
-constexpr Duration kReviewEvery = 50ms;
-
-}  // namespace
+namespace tickgrid::protocol {
 
 Leader::Leader(LeaderContext context, Instant now)
     : context_(std::move(context)),
       publisher_(context_, now),
-      notary_(context_, now),
-      custodian_(context_, context_.census, notary_),
+      loss_guard_(context_, now),
+      placement_(context_, context_.census, loss_guard_),
       model_(context_),
-      inputs_(context_, notary_, model_),
-      sealer_(context_, publisher_, model_, now),
+      inputs_(context_, loss_guard_, model_),
+      replica_monitor_(context_, context_.quarantine, publisher_, now),
+      sealer_(context_, publisher_, model_, protection_, now),
       recovery_(context_, context_.quarantine, publisher_, model_, cutter_),
       rollback_limit_(context_, now),
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
-      herald_(context_, publisher_, sealer_),
-      alarm_(context_.books().alarm),
+      broadcaster_(context_, publisher_, sealer_),
+      alarm_(context_.metadata().alarm),
       next_draft_(now),
       reviewed_at_(now),
       next_review_(now) {
-  if (context_.books().builds.empty()) takes_charge_ = Build::Basis::first;
-  context_.quarantine.adopt(now, context_.books().slow_machines);
-  const Roll& roll = context_.roll;
-  for (const auto& [id, heard] : roll.stores()) cross_check(heard.beat);
+  if (context_.metadata().builds.empty()) takes_charge_ = Build::Basis::first;
+  context_.quarantine.adopt(now, context_.metadata().slow_machines);
+  const FailureDetector& detector = context_.detector;
+  for (const auto& [id, heard] : detector.stores()) cross_check(heard.heartbeat);
   weigh_strangers();
-  for (const auto& [address, heard] : roll.gateways()) herald_.hear(address, heard.beat);
-  for (const auto& [id, heard] : roll.workers()) {
-    cross_check(heard.beat.position);
-    if (heard.beat.pace) publisher_.adopt(heard.beat_at, *heard.beat.pace);
+  for (const auto& [address, heard] : detector.gateways()) broadcaster_.hear(address, heard.heartbeat);
+  for (const auto& [id, heard] : detector.workers()) {
+    cross_check(heard.heartbeat.position);
+    if (heard.heartbeat.pace) publisher_.adopt(heard.heartbeat_at, *heard.heartbeat.pace);
   }
-  if (!doubt_) herald_.introduce(now);
+  if (!conflict_) broadcaster_.introduce(now);
 }
 
 void Leader::handle(Instant now, Received received) {
@@ -51,32 +44,32 @@ void Leader::handle(Instant now, Received received) {
                    publisher_.add(std::move(report));
                    publish(now);
                  },
-                 [&](WorkerBeat& beat) { hear(now, beat); },
-                 [&](ProfileReport& report) { sealer_.observe(std::move(report)); },
+                 [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },
+                 [&](ProfileReport& report) { sealer_.observe(now, std::move(report)); },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
-                 [&](StoreBeat& beat) {
-                   cross_check(beat);
+                 [&](StoreHeartbeat& heartbeat) {
+                   cross_check(heartbeat);
                    weigh_strangers();
-                   if (doubt_ || notary_.keeps_waiting(now, beat)) return;
-                   if (notary_.is_new(beat)) refuse_waiting_trust(beat.location.id);
-                   if (notary_.is_new(beat) && context_.begun()) call_roll(now);
-                   notary_.hear(now, beat);
-                   if (notary_.trusts_log()) custodian_.hear(beat);
+                   if (conflict_ || loss_guard_.keeps_waiting(now, heartbeat)) return;
+                   if (loss_guard_.is_new(heartbeat)) refuse_waiting_trust(heartbeat.location.id);
+                   if (loss_guard_.is_new(heartbeat) && context_.begun()) call_roll(now);
+                   loss_guard_.hear(now, heartbeat);
+                   if (loss_guard_.trusts_log()) placement_.hear(heartbeat);
                  },
-                 [&](PieceRequest& request) { notary_.handle(request); },
+                 [&](PieceRequest& request) { loss_guard_.handle(request); },
                  [&](ChunkAck& ack) {
                    archiver_.handle(now, ack);
                    checkpoints_.handle(now, ack);
                  },
                  [&](ChunkPart& part) {
-                   custodian_.hear(received.from, part.name, true);
+                   placement_.hear(received.from, part.name, true);
                    if (!part.bytes.empty()) recovery_.hear_part(now, received.from);
                  },
-                 [&](ChunkMissing& missing) { custodian_.hear(received.from, missing.name, missing.unreadable); },
+                 [&](ChunkMissing& missing) { placement_.hear(received.from, missing.name, missing.unreadable); },
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
-                 [&](GatewayBeat& beat) {
-                   cross_check(beat.position);
-                   herald_.hear(received.from, beat);
+                 [&](GatewayHeartbeat& heartbeat) {
+                   cross_check(heartbeat.position);
+                   broadcaster_.hear(received.from, heartbeat);
                  },
                  [&](Command& command) { accept(now, received.from, command); },
                  [&](AskEnding&) {
@@ -103,62 +96,65 @@ void Leader::handle(Instant now, const JobDone& done) {
   next_review_ = now;
 }
 
-void Leader::hear(Instant now, const WorkerBeat& beat) {
-  cross_check(beat.position);
-  if (doubt_) return;
-  if (beat.pace) publisher_.adopt(now, *beat.pace);
+void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
+  cross_check(heartbeat.position);
+  if (conflict_) return;
+  const Instant sent_at = context_.detector.workers().at(heartbeat.member.id).heartbeat_at;
+  if (heartbeat.pace) publisher_.adopt(sent_at, *heartbeat.pace);
   // The leader that published the generation's first tick may have died before it told anybody the pace.
-  const bool awaits_pace = beat.generation == context_.schedule().generation() && !publisher_.metronome().running() &&
-                           beat.whole_tick >= context_.schedule().generation_first_tick() &&
+  const bool awaits_pace = heartbeat.generation == context_.schedule().generation() && !publisher_.clock().running() &&
+                           heartbeat.whole_tick >= context_.schedule().generation_first_tick() &&
                            publisher_.tick() >= context_.schedule().generation_first_tick();
   if (awaits_pace && context_.options.period > Duration{}) publisher_.set_pace(now);
-  if (!beat.alarm.empty() && beat.generation == context_.schedule().generation()) {
-    raise(fmt::format("worker {}: {}", raw(beat.member.id), beat.alarm));
+  if (!heartbeat.alarm.empty() && heartbeat.generation == context_.schedule().generation()) {
+    raise(fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm));
   }
-  herald_.answer(now, beat);
-  recovery_.hear(now, beat);
-  holdups_.hear(now, beat);
-  rollback_limit_.hear(beat);
+  broadcaster_.answer(now, heartbeat, sent_at);
+  checkpoints_.hear(heartbeat);
+  recovery_.hear(now, heartbeat);
+  holdups_.hear(now, heartbeat);
+  rollback_limit_.hear(heartbeat);
+  const auto send_leave = [&](bool at_once) {
+    context_.downlink.send(heartbeat.member.address, Leave{heartbeat.member.incarnation, context_.log.term(), at_once});
+  };
   // It is counted on to leave, so it is asked until it has heard.
-  if (!beat.leaving && is_leaving(beat))
-    context_.effects.send(beat.member.address, Lane::control,
-                          Leave{beat.member.incarnation, false, context_.log.term()});
-  const bool free = !context_.log.is_enlisting(beat.member.id) && !context_.is_needed(beat.member) &&
-                    !checkpoints_.awaits(beat.member.id);
-  if (beat.leaving && free && !beat.uploading)
-    context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, true});
+  if (!heartbeat.leaving && is_leaving(heartbeat)) send_leave(false);
+  const bool free = !context_.log.is_enlisting(heartbeat.member.id) && !context_.is_needed(heartbeat.member) &&
+                    !checkpoints_.awaits(heartbeat.member.id);
+  if (heartbeat.leaving && free && !heartbeat.uploading) send_leave(true);
 }
 
 void Leader::cross_check(LogPosition position) {
-  if (!doubt_ && context_.log.contradicts(position)) begin_doubt(position);
+  if (!conflict_ && context_.log.contradicts(position)) begin_doubt(position);
 }
 
-void Leader::cross_check(const StoreBeat& beat) {
-  if (!doubt_ && context_.log.contradicts(beat.witnessed, beat.provenance)) begin_doubt(beat.witnessed);
+void Leader::cross_check(const StoreHeartbeat& heartbeat) {
+  if (!conflict_ && context_.log.contradicts(heartbeat.witnessed, heartbeat.provenance))
+    begin_doubt(heartbeat.witnessed);
 }
 
 /// A few stores of another run are left out. If they are as many as the log lists, it may be the log that is out of
 /// place, as when etcd has lost everything. So one is enough to keep a new run from beginning.
 void Leader::weigh_strangers() {
-  const auto& strangers = context_.roll.strangers();
-  const bool are_few = context_.begun() && strangers.size() < context_.books().stores.size();
-  if (doubt_ || strangers.empty() || are_few) return;
-  begin_doubt(strangers.begin()->second.beat.witnessed);
-  doubt_->is_by_strangers = true;
+  const auto& strangers = context_.detector.strangers();
+  const bool are_few = context_.begun() && strangers.size() < context_.metadata().stores.size();
+  if (conflict_ || strangers.empty() || are_few) return;
+  begin_doubt(strangers.begin()->second.heartbeat.witnessed);
+  conflict_->is_by_strangers = true;
 }
 
 void Leader::begin_doubt(LogPosition position) {
-  doubt_ = {position, context_.log.writes_begun() + 1};
+  conflict_ = {position, context_.log.writes_begun() + 1};
   context_.effects.warn("log_in_doubt",
                         fmt::format("somebody has seen an entry {} that this leader has not", raw(position.index)));
 }
 
 void Leader::publish(Instant now) {
   try {
-    while (!alarmed() && !doubt_ && !context_.awaits_upgrade()) {
+    while (!alarmed() && !conflict_ && !context_.awaits_upgrade()) {
       const std::optional<Published> published = publisher_.take_next(now);
       if (!published) return;
-      herald_.publish(*published);
+      broadcaster_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(published->record);
       if (published->record.replay) context_.quarantine.note_replayed_tick(now);
@@ -178,7 +174,8 @@ void Leader::watch_health(Instant now, const Published& published) {
   for (auto& [name, machine] : health->machines) {
     if (!context_.options.balance) machine.verdict = std::min(machine.verdict, Verdict::slow);
   }
-  context_.quarantine.observe(now, *health, !sealer_.is_short_of_room());
+  context_.quarantine.observe(now, *health, !sealer_.is_short_of_memory());
+  protection_.observe(now, *health);
   health_ = *std::move(health);
 }
 
@@ -194,16 +191,18 @@ bool Leader::handle(Instant now, const TransactionResult& result) {
   if (has_lapsed && progress != StoredLog::Progress::none) call_roll(now);
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
   if (progress != StoredLog::Progress::none) next_review_ = now;
-  if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed && !doubt_) notary_.confirmed();
-  if (doubt_ && doubt_->is_by_strangers && context_.roll.strangers().empty()) return false;
-  // If somebody follows a higher term and this one can still write, etcd has forgotten that term. A claim outbids it.
-  return progress != StoredLog::Progress::deposed && context_.roll.highest_term() <= context_.log.term();
+  if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed && !conflict_)
+    loss_guard_.confirmed();
+  if (conflict_ && conflict_->is_by_strangers && context_.detector.strangers().empty()) return false;
+  // If some process follows a higher term and this leader can still write, etcd has lost that term. Stepping down and
+  // claiming the head again gives a term above it.
+  return progress != StoredLog::Progress::deposed && context_.detector.highest_term() <= context_.log.term();
 }
 
 /// After a lapse, another may have led and etcd have gone back. The clock of a machine that was suspended shows no
 /// lapse, but no majority of the stores will then witness this log without one that has started again, on an old disk.
 void Leader::call_roll(Instant now) {
-  notary_.call_roll(now);
+  loss_guard_.call_roll(now);
   for (auto& [key, request] : requests_) {
     const bool rests_on_log = !std::holds_alternative<Command::Drain>(request.action) &&
                               !std::holds_alternative<Command::TrustLog>(request.action);
@@ -212,33 +211,33 @@ void Leader::call_roll(Instant now) {
 }
 
 Instant Leader::advance(Instant now) {
-  // A tick leaves for the gateways before any time is spent on planning.
+  // A published tick is sent to the gateways before any time is spent on planning.
   if (std::exchange(just_published_, false)) return next_review_ = now;
   const Instant upload = archiver_.advance(now);
   if (now >= next_review_) {
-    next_review_ = now + kReviewEvery;
+    next_review_ = now + kLeaderReviewEvery;
     reviewed_at_ = now;
     weigh_strangers();
-    if (!doubt_) notary_.trusts_log();
-    context_.census.take(now, context_.books(), context_.roll);
+    if (!conflict_) loss_guard_.trusts_log();
+    context_.census.take(now, context_.metadata(), context_.detector);
     if (sealer_.workers_needed() > 0)
       context_.quarantine.note_halt_for_memory();
     else if (checkpoints_.arrears(now) >= kLongArrears)
       context_.quarantine.note_arrears(now);
-    context_.quarantine.review(now, context_.roll, context_.schedule(), sealer_.is_short_of_room());
+    context_.quarantine.review(now, context_.detector, context_.schedule(), sealer_.is_short_of_memory());
     if (const std::optional<Holdups::Verdict> verdict = holdups_.judge(now)) recovery_.do_without(now, *verdict);
-    recovery_.examine(now, sealer_.has_found_room());
+    recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
-    if (!notary_.awaits_answers(now)) {
+    if (!loss_guard_.awaits_answers(now)) {
       serve_requests(now);
       if (!context_.log.writing()) write(now);
-      herald_.feed(status(now));
+      broadcaster_.update_gateways(now, status(now));
     }
   }
   if (context_.log.has_transaction()) {
     // A standby takes over from a leader that hears fewer processes, and to hear is of no use without being heard.
     // One that is in doubt calls no store, and so can expect no answers.
-    const u32 heard = !doubt_ && notary_.is_unheard() ? 0 : context_.roll.heard_lately();
+    const u32 heard = !conflict_ && loss_guard_.is_unheard() ? 0 : context_.detector.heard_lately();
     context_.etcd.submit(now, context_.log.next_transaction(heard).value());
   }
   return std::min(upload, next_review_);
@@ -250,17 +249,40 @@ void Leader::write(Instant now) {
     next_review_ = next_draft_;
     return;
   }
-  if (!doubt_ && notary_.trusts_log()) {
+  if (!conflict_ && loss_guard_.trusts_log()) {
     Entry entry;
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
-    if (!entry.books.empty() || !entry.schedule.empty()) {
+    if (!entry.metadata.empty() || !entry.schedule.empty()) {
       next_draft_ = now + kDraftEvery;
       return log.append(std::move(entry), std::move(new_base));
     }
   }
-  const bool is_awaited = herald_.needs_write() || awaited_write_ > log.writes_begun();
-  if (now - log.confirmed_at() >= kTouchEvery || is_awaited || log.preparing_base()) log.touch();
+  const bool is_awaited = broadcaster_.needs_write() || awaited_write_ > log.writes_begun();
+  const Instant touch_at = log.confirmed_at() + kTouchHeadEvery;
+  if (now >= touch_at || is_awaited || log.preparing_base()) return log.touch();
+  next_review_ = std::min(next_review_, touch_at);
+}
+
+Leader::Phase Leader::phase(Instant now) const {
+  // What an unconfirmed log says of the run may be out of date. Nothing is drafted from one.
+  if (loss_guard_.has_trusted_log()) {
+    if (is_stopped_at_start()) return StoppedAtStart{};
+    if (context_.ends_too_soon()) return BeyondLastTick{};
+    if (context_.awaits_upgrade()) return AwaitingUpgrade{};
+  }
+  // A start of the whole cluster clears an alarm and the count of rollbacks.
+  const bool may_be_cold = recovery_.may_be_cold();
+  if (alarmed() && !may_be_cold) return Alarmed{};
+  if (!recovery_.cause())
+    return InGeneration{started_cold_ && publisher_.tick() < context_.schedule().generation_first_tick()};
+  if (rollback_limit_.halts(now) && !may_be_cold) return AtRollbackLimit{};
+  return Restarting{may_be_cold};
+}
+
+bool Leader::may_compute(const Phase& phase) {
+  return !std::holds_alternative<StoppedAtStart>(phase) && !std::holds_alternative<BeyondLastTick>(phase) &&
+         !std::holds_alternative<AwaitingUpgrade>(phase);
 }
 
 void Leader::draft(Instant now, Entry& entry) {
@@ -272,35 +294,35 @@ void Leader::draft(Instant now, Entry& entry) {
     raise(violation.what());
   }
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
-    entry.books.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
-  const bool may_compute = !context_.awaits_upgrade() && !context_.ends_too_soon() && !is_stopped_at_start();
+    entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
   rollback_limit_.count(now, entry);
-  const bool halted = alarmed() || rollback_limit_.halts(now);
+  const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
-  const bool may_restart = find_change<Manifest>(entry.books) == nullptr && (!halted || recovery_.from_cold());
-  if (may_compute && may_restart && recovery_.propose(now, entry)) {
+  const bool may_restart =
+      std::holds_alternative<Restarting>(current) && find_change<Manifest>(entry.metadata) == nullptr;
+  if (may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {
     std::set<StoreId> receiving = checkpoints_.receiving_stores();
     for (const StoreId store : archiver_.receiving_stores()) receiving.insert(store);
-    custodian_.propose(entry, receiving);
-    if (may_compute && context_.begun()) draft_ticks(now, entry);
+    placement_.propose(entry, receiving);
+    if (may_compute(current) && context_.begun()) draft_ticks(now, entry);
   }
   recovery_.propose_impasse(entry);
   inputs_.propose_refusals(entry);
-  notary_.propose(entry);
-  for (const StoreId store : stores_to_forget_) entry.books.emplace_back(Retirement{store, true});
+  loss_guard_.propose(entry);
+  for (const StoreId store : stores_to_forget_) entry.metadata.emplace_back(Retirement{store, true});
   rollback_limit_.propose(entry);
-  context_.quarantine.propose(context_.books(), entry);
+  context_.quarantine.propose(context_.metadata(), entry);
   intents_.propose(entry, recovery_.may_be_cold());
-  if (sealer_.owes_repartition() != context_.books().owes_repartition)
-    entry.books.emplace_back(Repartition{sealer_.owes_repartition()});
-  if (alarm_ != context_.books().alarm) entry.books.emplace_back(Alarm{alarm_});
+  if (sealer_.owes_repartition() != context_.metadata().owes_repartition)
+    entry.metadata.emplace_back(Repartition{sealer_.owes_repartition()});
+  if (alarm_ != context_.metadata().alarm) entry.metadata.emplace_back(Alarm{alarm_});
 }
 
 void Leader::close_generation() {
   publisher_.close();
-  started_cold_ = recovery_.from_cold();
+  started_cold_ = recovery_.is_cold_start();
   if (!started_cold_) return;
   alarm_.clear();
   rollback_limit_.reset();
@@ -309,40 +331,44 @@ void Leader::close_generation() {
 
 void Leader::draft_ticks(Instant now, Entry& entry) {
   const Schedule& schedule = context_.schedule();
-  Seal seal{schedule.horizon(), publisher_.tick()};
-  const Tick limit = seal_limit();
-  const bool is_sound = !alarmed() && recovery_.cause().empty();
+  Seal seal{schedule.horizon(), publisher_.recorded()};
+  const Tick limit = furthest_horizon();
+  const bool is_sound = !alarmed() && !recovery_.cause();
   if (is_sound) {
+    if (!replica_monitor_.propose(now, entry) && !recovery_.propose_drops(entry)) protection_.propose(now, entry);
     propose_spares(context_, entry);
     inputs_.propose(entry);
     const bool could_go_on = context_.state().saved_tick() == context_.rest_tick() && schedule.horizon() < limit;
     if (could_go_on && sealer_.doubts_forecast(now) && recovery_.next_tick_may_fit().value_or(false))
       sealer_.try_next_tick();
-    // A sealer that is out of room seals nothing, but must go on looking for some.
-    const Tick trusted = sealer_.workers_needed() > 0 ? limit : notary_.highest_horizon(entry);
+    // A sealer that has run out of memory seals nothing, but must keep checking whether there is enough again.
+    const Tick trusted = sealer_.workers_needed() > 0 ? limit : loss_guard_.highest_horizon(entry);
     seal.horizon = sealer_.extend(now, std::min(limit, trusted), entry);
     const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
-    checkpoints_.order(now, comes_to_rest ? std::optional(seal.horizon - 1) : std::nullopt, entry);
+    // Until this entry reaches them, workers can step no further than rest_tick(), so none can miss an order for it.
+    const Tick tick = comes_to_rest ? seal.horizon - 1 : context_.rest_tick();
+    checkpoints_.order(now, tick, comes_to_rest ? sealer_.layout() : schedule.newest(), comes_to_rest, entry);
   }
   const Duration tick = std::max(context_.options.period, publisher_.interval());
-  notary_.move_ceiling(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick, entry);
+  loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick,
+                              entry);
   if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
   if (is_sound) inputs_.vet_next(entry);
 }
 
-bool Leader::stores_have_quorum() const { return !choose_copysets(context_, 0).empty(); }
+bool Leader::stores_have_quorum() const { return can_form_copyset(context_); }
 
 bool Leader::is_stopped_at_start() const {
-  const bool owes_ticks = context_.books().witnessed.saved_tick < context_.last_owed_tick();
+  const bool owes_ticks = context_.metadata().witnessed.saved_tick < context_.last_owed_tick();
   const bool can_replay = !context_.awaits_upgrade() && !context_.ends_too_soon();
   return intents_.stops_this_launch() && recovery_.may_be_cold() && !(owes_ticks && can_replay);
 }
 
-Tick Leader::seal_limit() const {
+Tick Leader::furthest_horizon() const {
   const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));
-  if (!stores_have_quorum()) return context_.schedule().horizon();
+  if (!stores_have_quorum() || protection_.needs_restart()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
-  const Tick rest = std::max(context_.must_reach(), context_.books().promised_rest);
+  const Tick rest = std::max(context_.must_reach(), context_.metadata().promised_rest);
   return intents_.intent() == Intent::run ? end : std::min(end, rest + 1);
 }
 
@@ -352,31 +378,38 @@ void Leader::committed(Instant now, const Entry& entry) {
     effects.info("generation_begun",
                  fmt::format("generation {} starts with tick {}, on {} workers", raw(restart->generation),
                              restart->first_tick, restart->roster.size()));
-    context_.inherited_ceiling = kNoTick;
+    context_.inherited_seal_limit = kNoTick;
     publisher_.restart(now);
-    sealer_.restart(recovery_.load_of_cut());
+    protection_.restart(now, context_.schedule().newest());
     recovery_.restart();
+    sealer_.restart(recovery_.load_of_cut(), recovery_.barrier().has_value());
     rollback_limit_.restart();
     checkpoints_.restart(now);
     holdups_.restart();
   }
-  // A pause is not a delay to be caught up with.
-  const auto* intent = find_change<Intent>(entry.books);
-  if (intent != nullptr && *intent == Intent::run && publisher_.metronome().running()) publisher_.set_pace(now);
-  if (const auto* build = find_change<Build>(entry.books); build != nullptr && build->basis != Build::Basis::first) {
+  // On resuming, the pace starts again, so that the run does not try to make up the time of the pause.
+  const auto* intent = find_change<Intent>(entry.metadata);
+  if (intent != nullptr && *intent == Intent::run && publisher_.clock().running()) publisher_.set_pace(now);
+  if (const auto* build = find_change<Build>(entry.metadata); build != nullptr && build->basis != Build::Basis::first) {
     effects.warn("upgraded",
                  fmt::format("build {} takes over from tick {}, {}", build->id, build->first_tick,
                              build->basis == Build::Basis::forced ? "unchecked" : "having reproduced the run"));
   }
-  if (const auto* manifest = find_change<Manifest>(entry.books))
+  if (const auto* manifest = find_change<Manifest>(entry.metadata))
     effects.info("saved", fmt::format("tick {}", manifest->tick));
   if (const auto* cutover = find_change<Cutover>(entry.schedule)) {
     effects.debug("cutover_sealed", fmt::format("epoch {} at tick {}, {} moves", raw(cutover->epoch),
                                                 cutover->first_tick, cutover->moves.size()));
   }
-  herald_.announce(now);
-  custodian_.committed(entry);
-  notary_.committed(entry);
+  if (const auto* seal = find_change<Seal>(entry.schedule))
+    effects.debug("sealed", fmt::format("through tick {}", seal->horizon));
+  broadcaster_.announce(now);
+  placement_.committed(entry);
+  loss_guard_.committed(entry);
+  if (find_change<Drop>(entry.schedule) == nullptr) return;
+  recovery_.note_drop();
+  // Publishing may have been waiting for the report of the replica that has now been dropped.
+  publish(now);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,15 +2,16 @@
 
 #include "protocol/coordinator/archiver.hpp"
 #include "protocol/coordinator/checkpoints.hpp"
-#include "protocol/coordinator/custodian.hpp"
-#include "protocol/coordinator/herald.hpp"
+#include "protocol/coordinator/chunk_placement.hpp"
 #include "protocol/coordinator/input_queue.hpp"
 #include "protocol/coordinator/intent_keeper.hpp"
-#include "protocol/coordinator/notary.hpp"
+#include "protocol/coordinator/log_broadcaster.hpp"
+#include "protocol/coordinator/log_loss_guard.hpp"
 #include "protocol/coordinator/recovery.hpp"
+#include "protocol/coordinator/replica_monitor.hpp"
 #include "protocol/coordinator/rollback_limit.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A coordinator for one term. Whenever no write is under way it asks its parts what the next entry should hold
 /// (draft), and when etcd has that entry it tells them and everybody else (committed).
@@ -19,11 +20,11 @@ class Leader {
   Leader(LeaderContext context, Instant now);
   Leader(const Leader&) = delete;
 
-  /// Beats are on the roll already.
+  /// The failure detector has already seen any heartbeat that is passed here.
   void handle(Instant now, Received received);
   void handle(Instant now, const LinkBroken& broken) {
     archiver_.handle(now, broken);
-    herald_.handle(broken);
+    broadcaster_.handle(broken);
     if (broken.lane == Lane::control) answer_again(broken.peer);
   }
   void handle(Instant now, JobOutput& output);
@@ -31,7 +32,7 @@ class Leader {
   /// Returns false if the term is over.
   bool handle(Instant now, const TransactionResult& result);
   Instant advance(Instant now);
-  void add_readings(std::vector<Reading>& readings) const;
+  void add_metrics(std::vector<Metric>& metrics) const;
 
  private:
   struct Request {
@@ -50,17 +51,52 @@ class Leader {
     LogIndex retires_in{};
   };
 
-  /// A position that the log contradicts. It may only mean that there is a newer leader, until a later write succeeds.
-  struct Doubt {
+  /// Some process has reported a log position that this log contradicts. That may only mean that there is a newer
+  /// leader. If a later write by this leader succeeds, it means that etcd has lost entries.
+  struct Conflict {
     LogPosition position;
     u64 settled_by_write = 0;
     /// It rests on stores of another run, and lasts only while they are heard.
     bool is_by_strangers = false;
   };
 
-  void hear(Instant now, const WorkerBeat& beat);
+  /// See is_stopped_at_start().
+  struct StoppedAtStart {};
+  /// A client may have seen a later tick than this launch may run to, so it computes none.
+  struct BeyondLastTick {};
+  /// The log was written by another build, so this one computes no tick.
+  struct AwaitingUpgrade {};
+  /// No tick is sealed and no generation starts, until the whole cluster is started again.
+  struct Alarmed {};
+  /// A new generation is needed, but too many in a row have failed.
+  struct AtRollbackLimit {};
+  /// A new generation is needed, and starts as soon as there are workers and a table for it.
+  struct Restarting {
+    /// Whether the whole cluster seems to be starting, rather than recovering from a fault.
+    bool is_cold_start = false;
+  };
+  /// The current generation goes on, though it may be paused, stalled or finished.
+  struct InGeneration {
+    /// Whether the generation began with a start of the whole cluster, and has published no tick yet.
+    bool is_cold_start = false;
+  };
+  /// Where several apply, the phase is the first of them. It is derived whenever it is needed, so it is never stale.
+  using Phase =
+      std::variant<StoppedAtStart, BeyondLastTick, AwaitingUpgrade, Alarmed, AtRollbackLimit, Restarting, InGeneration>;
+
+  /// What the operator is told.
+  struct Diagnosis {
+    RunPhase phase;
+    HaltReason reason;
+  };
+
+  Phase phase(Instant now) const;
+  /// Whether the schedule is this launch's to change.
+  static bool may_compute(const Phase& phase);
+
+  void hear(Instant now, const WorkerHeartbeat& heartbeat);
   void cross_check(LogPosition position);
-  void cross_check(const StoreBeat& beat);
+  void cross_check(const StoreHeartbeat& heartbeat);
   void weigh_strangers();
   void begin_doubt(LogPosition position);
   void publish(Instant now);
@@ -79,7 +115,7 @@ class Leader {
   /// Whether the run was stopped while it was starting, and has nothing that this launch could replay or save.
   bool is_stopped_at_start() const;
   /// The furthest that may be sealed as things stand.
-  Tick seal_limit() const;
+  Tick furthest_horizon() const;
 
   // leader_commands.cpp
   /// No later tick has been published, by this leader or an earlier one.
@@ -99,8 +135,8 @@ class Leader {
   /// The operator's word waits for etcd, and says nothing of a disk on which a store has started since.
   void refuse_waiting_trust(StoreId started);
   std::optional<CommandReply> drain(WorkerId worker);
-  /// Whether the worker says so, or has been asked to and may not have heard yet.
-  bool is_leaving(const WorkerBeat& beat) const;
+  /// Whether it has said that it is leaving, or this leader has asked it to.
+  bool is_leaving(const WorkerHeartbeat& heartbeat) const;
   std::optional<CommandReply> upgrade(const Command::Upgrade& asked);
 
   // leader_forget.cpp
@@ -108,8 +144,14 @@ class Leader {
 
   // leader_status.cpp
   Status status(Instant now) const;
-  std::pair<RunPhase, std::string> diagnose(Instant now) const;
-  std::pair<RunPhase, std::string> diagnose_progress(Instant now) const;
+  Diagnosis diagnose(Instant now) const;
+  Diagnosis diagnose_phase(Instant now, const Phase& current) const;
+  Diagnosis diagnose(Instant now, Restarting restarting) const;
+  Diagnosis diagnose(Instant now, InGeneration generation) const;
+  /// What matters more than the state of the generation: failures of etcd or of the stores.
+  std::optional<Diagnosis> diagnose_common(Instant now, bool is_cold_start) const;
+  /// Why the run stays on its saved tick, if it does.
+  HaltReason explain_rest(Instant now) const;
   /// Whether no further tick is coming as things stand.
   bool rests(RunPhase phase) const;
   /// Whether a run that is told to stop has done all that it can, so that it ends on its saved tick.
@@ -118,15 +160,18 @@ class Leader {
   Ending::Leavers leavers() const;
   LogCredit credit() const;
   std::string describe_strangers() const;
-  std::string describe_health() const;
+  HaltReason describe_health() const;
   std::string describe_unrecorded_ticks() const;
+  HaltReason describe_protection() const;
 
   LeaderContext context_;
   Publisher publisher_;
-  Notary notary_;
-  Custodian custodian_;
+  LogLossGuard loss_guard_;
+  ChunkPlacement placement_;
   LeaderModel model_;
   InputQueue inputs_;
+  ReplicaMonitor replica_monitor_;
+  Protection protection_{context_};
   Sealer sealer_;
   TableCutter cutter_{context_.effects};
   Recovery recovery_;
@@ -134,18 +179,18 @@ class Leader {
   Checkpoints checkpoints_;
   Holdups holdups_{context_, checkpoints_};
   Archiver archiver_;
-  Herald herald_;
-  HealthMonitor health_monitor_{context_.roll, context_.options.period};
-  /// In the last window.
+  LogBroadcaster broadcaster_;
+  HealthMonitor health_monitor_{context_.detector, context_.options.period};
+  /// The health monitor's latest result.
   ClusterHealth health_;
 
   IntentKeeper intents_{context_};
-  /// As it will be in the log.
+  /// As it will be once the next entry is in the log.
   std::string alarm_;
-  /// Why this build may take charge of the run, from when that is known until it is drafted.
+  /// Why this build may take over the run. It is set from when that is known until it is put in an entry.
   std::optional<Build::Basis> takes_charge_;
 
-  std::optional<Doubt> doubt_;
+  std::optional<Conflict> conflict_;
   /// Whether this generation began with the whole cluster, rather than after a fault.
   bool started_cold_ = false;
   bool just_published_ = false;
@@ -153,6 +198,7 @@ class Leader {
   Instant reviewed_at_;
   Instant next_review_;
   std::map<std::pair<Address, u64>, Request> requests_;
+  /// The incarnation of each worker that this leader has asked to leave.
   std::map<WorkerId, Incarnation> asked_to_leave_;
   /// The stores that are gone for good, by the requests that have just been served.
   std::set<StoreId> stores_to_forget_;
@@ -161,7 +207,7 @@ class Leader {
   /// What there was to save when the last worker began to leave.
   std::optional<Tick> parting_tick_;
   /// The highest tick that an earlier leader may have published.
-  const Tick published_before_ = std::max(context_.must_reach(), context_.books().highest_recorded);
+  const Tick published_before_ = std::max(context_.must_reach(), context_.metadata().highest_recorded);
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

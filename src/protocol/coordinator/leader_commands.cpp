@@ -1,15 +1,13 @@
-// What operators and forecasters ask of the leader, through a gateway.
+// The commands that clients send to the leader through a gateway.
 #include <fmt/format.h>
 
 #include "protocol/coordinator/leader.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = CommandReply::Outcome;
 
-/// A gateway repeats a command until it is answered. One that it no longer repeats is forgotten after this long.
-constexpr Duration kRememberFor = 10s;
 constexpr std::size_t kMostRequests = 16'384;
 
 bool is_stop(const Command::Action& action) {
@@ -26,12 +24,12 @@ bool relies_on_saved_tick(const Command::Action& action) {
 /// Before any tick is published, a save waits for the first.
 Tick Leader::tick_to_save() const {
   const Tick before = std::min(published_before_, context_.last_owed_tick());
-  return std::max({publisher_.tick(), context_.books().highest_recorded, before, Tick{0}});
+  return std::max({publisher_.tick(), context_.metadata().highest_recorded, before, Tick{0}});
 }
 
 /// Their supervisors would ask for that save, but there may be no gateway to ask.
 void Leader::save_if_all_workers_leave() {
-  if (!context_.roll.all_workers_are_leaving()) return parting_tick_.reset();
+  if (!context_.detector.all_workers_are_leaving()) return parting_tick_.reset();
   if (!parting_tick_) parting_tick_ = tick_to_save();
   checkpoints_.request(*parting_tick_);
 }
@@ -44,11 +42,11 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     return;
   }
   if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
-  const Tick published = tick_to_save();
+  const Tick published = std::max(tick_to_save(), command.published);
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
-  if (!doubt_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
-    custodian_.inspect();
+  if (!conflict_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
+    placement_.inspect();
   std::visit(Overloaded{
                  [&](const Command::Repartition&) {
                    if (context_.rest_tick() < context_.last_tick()) sealer_.request_repartition();
@@ -67,7 +65,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
 }
 
 void Leader::serve_requests(Instant now) {
-  std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberFor; });
+  std::erase_if(requests_, [&](const auto& entry) { return now - entry.second.asked_at > kRememberCommandFor; });
   stores_to_forget_.clear();
   for (auto& [key, request] : requests_) {
     if (!request.reply) request.reply = serve(now, key.second, request);
@@ -88,16 +86,17 @@ void Leader::answer_again(const Address& gateway) {
 
 std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& request) {
   using Reply = std::optional<CommandReply>;
-  const Tick saved = context_.books().witnessed.saved_tick;
+  const Tick saved = context_.metadata().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
     if (context_.rest_tick() >= context_.last_tick())
       return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
-    const bool is_logged = !context_.log.appending() && context_.books().owes_repartition;
+    const bool is_logged = !context_.log.appending() && context_.metadata().owes_repartition;
     return is_logged || !sealer_.owes_repartition() ? Reply(CommandReply{}) : std::nullopt;
   };
   const auto save = [&](const Command::Save&) -> Reply {
     // A log that has gone back does not know what was published.
-    if (saved < request.tick || doubt_ || !notary_.trusts_log() || !context_.saved_is_held()) return std::nullopt;
+    if (saved < request.tick || conflict_ || !loss_guard_.trusts_log() || !context_.saved_is_held())
+      return std::nullopt;
     return CommandReply{.tick = saved};
   };
   const auto settle = [&](bool is_overruled) -> Reply {
@@ -112,7 +111,7 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
       Overloaded{
           [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
-          [&](const Alarm&) { return context_.books().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
+          [&](const Alarm&) { return context_.metadata().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           [&](const Command::TrustLog&) { return trust_log(request); },
           [&](const Command::Forget& asked) { return forget(request, asked); },
@@ -128,28 +127,28 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
 /// A pause waits for room if a tick does not fit, but a stop ends the run there. So a stop is answered only when its
 /// tick has been computed, or the run has ended short of it. After an alarm no further tick comes.
 std::optional<Tick> Leader::tick_to_name(Instant now, const Request& request) const {
-  if (is_stopped_at_start()) return std::min(context_.last_owed_tick(), context_.books().witnessed.saved_tick);
-  if (alarmed() && !recovery_.may_be_cold()) return std::max(publisher_.tick(), context_.books().highest_recorded);
-  const Tick goal = std::max(context_.last_owed_tick(), context_.books().promised_rest);
+  if (is_stopped_at_start()) return std::min(context_.last_owed_tick(), context_.metadata().witnessed.saved_tick);
+  if (alarmed() && !recovery_.may_be_cold()) return std::max(publisher_.tick(), context_.metadata().highest_recorded);
+  const Tick goal = std::max(context_.last_owed_tick(), context_.metadata().promised_rest);
   if (!is_stop(request.action) || context_.schedule().recorded() >= goal) return goal;
-  return has_stopped(now) ? std::optional(context_.books().witnessed.saved_tick) : std::nullopt;
+  return has_stopped(now) ? std::optional(context_.metadata().witnessed.saved_tick) : std::nullopt;
 }
 
 bool Leader::owes_answer_to_stop() const {
   const auto is_owed = [](const auto& entry) { return is_stop(entry.second.action) && !entry.second.is_told; };
-  return context_.books().intent == Intent::stop && std::ranges::any_of(requests_, is_owed);
+  return context_.metadata().intent == Intent::stop && std::ranges::any_of(requests_, is_owed);
 }
 
 bool Leader::is_intent_witnessed() const {
-  return intents_.is_logged() && !context_.log.appending() && !doubt_ &&
-         notary_.is_witnessed(context_.books().commanded.entry);
+  return intents_.is_logged() && !context_.log.appending() && !conflict_ &&
+         loss_guard_.is_witnessed(context_.metadata().commanded.entry);
 }
 
 std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
   if (!context_.awaits_upgrade()) return CommandReply{};
   // The entry under way may be the upgrade itself.
   if (context_.log.appending()) return std::nullopt;
-  const Tick last = context_.books().highest_recorded;
+  const Tick last = context_.metadata().highest_recorded;
   const auto refuse = [](std::string why) {
     return CommandReply{.outcome = Outcome::conflict, .detail = std::move(why)};
   };
@@ -166,8 +165,8 @@ std::optional<CommandReply> Leader::trust_log(const Request& request, const std:
   if (credit() == LogCredit::contradicted)
     return CommandReply{.outcome = Outcome::conflict, .detail = "etcd has lost an entry, and no word can replace it"};
   // If etcd is away, the lapse with which it returns would undo the word.
-  if (doubt_ || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
-  if (notary_.take_operators_word(lost)) return CommandReply{};
+  if (conflict_ || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
+  if (loss_guard_.take_operators_word(lost)) return CommandReply{};
   return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
 }
 
@@ -180,32 +179,32 @@ void Leader::refuse_waiting_trust(StoreId started) {
   }
 }
 
-/// The wish to leave is kept by the worker itself, so that it outlives this leader.
+/// The worker itself remembers that it is leaving, so that the request outlives this leader.
 std::optional<CommandReply> Leader::drain(WorkerId worker) {
-  const auto& workers = context_.roll.workers();
+  const auto& workers = context_.detector.workers();
   const auto heard = workers.find(worker);
   if (heard == workers.end())
     return CommandReply{.outcome = Outcome::not_found, .detail = fmt::format("there is no worker {}", raw(worker))};
-  const WorkerBeat& beat = heard->second.beat;
-  if (beat.leaving) return CommandReply{};
-  const auto stays = [&](const auto& other) { return other.first != worker && !is_leaving(other.second.beat); };
-  if (!is_leaving(beat) && std::ranges::none_of(workers, stays)) {
+  const WorkerHeartbeat& heartbeat = heard->second.heartbeat;
+  if (heartbeat.leaving) return CommandReply{};
+  const auto stays = [&](const auto& other) { return other.first != worker && !is_leaving(other.second.heartbeat); };
+  if (!is_leaving(heartbeat) && std::ranges::none_of(workers, stays)) {
     return CommandReply{
         .outcome = Outcome::conflict,
         .detail = "it is the last worker that has not been asked to leave; add another, or stop the run"};
   }
   // Until a worker has heard of this term, it may still obey an earlier leader that has asked it to leave.
   const Term term = context_.log.term();
-  const auto surely_stays = [&](const auto& other) { return stays(other) && other.second.beat.term == term; };
-  if (!is_leaving(beat) && std::ranges::none_of(workers, surely_stays)) return std::nullopt;
-  asked_to_leave_[worker] = beat.member.incarnation;
-  context_.effects.send(beat.member.address, Lane::control, Leave{beat.member.incarnation, false, term});
+  const auto surely_stays = [&](const auto& other) { return stays(other) && other.second.heartbeat.term == term; };
+  if (!is_leaving(heartbeat) && std::ranges::none_of(workers, surely_stays)) return std::nullopt;
+  asked_to_leave_[worker] = heartbeat.member.incarnation;
+  context_.effects.send(heartbeat.member.address, Lane::control, Leave{heartbeat.member.incarnation, term});
   return std::nullopt;
 }
 
-bool Leader::is_leaving(const WorkerBeat& beat) const {
-  const auto asked = asked_to_leave_.find(beat.member.id);
-  return beat.leaving || (asked != asked_to_leave_.end() && asked->second == beat.member.incarnation);
+bool Leader::is_leaving(const WorkerHeartbeat& heartbeat) const {
+  const auto asked = asked_to_leave_.find(heartbeat.member.id);
+  return heartbeat.leaving || (asked != asked_to_leave_.end() && asked->second == heartbeat.member.incarnation);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

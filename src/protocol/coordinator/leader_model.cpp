@@ -2,14 +2,14 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 std::shared_ptr<const Kernel> with_inputs(const Kernel& bare, std::span<const Input> inputs) {
   std::unique_ptr<Kernel> model = bare.clone();
   for (const Input& input : inputs) {
     try {
-      add_input(*model, input.json, input.tick);
+      grid::add_input(*model, input.json, input.tick);
     } catch (const std::bad_alloc&) {
       throw;
     } catch (const std::exception&) {
@@ -35,14 +35,14 @@ LeaderModel::LeaderModel(const LeaderContext& context)
   }));
 }
 
-void LeaderModel::adopt(std::shared_ptr<const Kernel> model, IgnitionsByTick ignitions) {
+void LeaderModel::adopt(std::shared_ptr<const Kernel> model, ActivationsByTick activations) {
   newest_ = std::move(model);
-  starting_.revise(ignitions);
-  sealing_.revise(std::move(ignitions));
+  starting_.revise(activations);
+  sealing_.revise(std::move(activations));
 }
 
-std::shared_ptr<const IgnitedTiles> LeaderModel::ignitions(IgnitionLookahead& lookahead, Tick tick) {
-  return newest_ ? lookahead.at(tick, newest_, context_.roll.capacity_bytes()) : nullptr;
+std::shared_ptr<const ActivatedTiles> LeaderModel::activations(ActivationLookahead& lookahead, Tick tick) {
+  return newest_ ? lookahead.at(tick, newest_, context_.detector.capacity_bytes()) : nullptr;
 }
 
 std::string LeaderModel::describe_wait() const {
@@ -51,7 +51,7 @@ std::string LeaderModel::describe_wait() const {
                        context_.schedule().inputs().size());
   }
   const std::optional<Tick> tick = starting_.awaited() ? starting_.awaited() : sealing_.awaited();
-  return tick ? fmt::format("the leader is waiting for the model to say what ignites in tick {}", *tick) : "";
+  return tick ? fmt::format("the leader is waiting for the model to say what activates in tick {}", *tick) : "";
 }
 
 void LeaderModel::handle(JobOutput& output) {
@@ -66,4 +66,4 @@ void LeaderModel::handle(const JobDone& done) {
   starting_.handle(done);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "protocol/coordinator/activation_lookahead.hpp"
 #include "protocol/coordinator/context.hpp"
-#include "protocol/coordinator/ignition_lookahead.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// The leader's copy of the model, with every input that is in the log or on its way there. Model code may take any
 /// time, so only jobs run it, each on a clone. The leader's own thread just holds the copy, and what the jobs found.
@@ -17,15 +17,15 @@ class LeaderModel {
 
   /// Null until that job has ended.
   const std::shared_ptr<const Kernel>& newest() const { return newest_; }
-  /// The model has more inputs, which are bound to the first tick of `ignitions`.
-  void adopt(std::shared_ptr<const Kernel> model, IgnitionsByTick ignitions);
+  /// The model has more inputs, which are bound to the first tick of `activations`.
+  void adopt(std::shared_ptr<const Kernel> model, ActivationsByTick activations);
 
-  /// The tiles that ignite in the next tick to be sealed, and in the first tick of a new generation. Each gives null
+  /// The tiles that activate in the next tick to be sealed, and in the first tick of a new generation. Each gives null
   /// while a job has yet to find them.
-  std::shared_ptr<const IgnitedTiles> ignitions_to_seal(Tick tick) { return ignitions(sealing_, tick); }
-  std::shared_ptr<const IgnitedTiles> ignitions_to_start(Tick tick) { return ignitions(starting_, tick); }
+  std::shared_ptr<const ActivatedTiles> activations_to_seal(Tick tick) { return activations(sealing_, tick); }
+  std::shared_ptr<const ActivatedTiles> activations_to_start(Tick tick) { return activations(starting_, tick); }
   /// The same for a tick after the next to be sealed. Nothing waits for it.
-  std::shared_ptr<const IgnitedTiles> ignitions_ahead(Tick tick) const { return sealing_.known(tick); }
+  std::shared_ptr<const ActivatedTiles> activations_ahead(Tick tick) const { return sealing_.known(tick); }
   /// What sealing or a new generation is waiting for the model to do, if anything.
   std::string describe_wait() const;
 
@@ -33,13 +33,13 @@ class LeaderModel {
   void handle(const JobDone& done);
 
  private:
-  std::shared_ptr<const IgnitedTiles> ignitions(IgnitionLookahead& lookahead, Tick tick);
+  std::shared_ptr<const ActivatedTiles> activations(ActivationLookahead& lookahead, Tick tick);
 
   const LeaderContext& context_;
   std::shared_ptr<const Kernel> newest_;
   JobHandle replay_;
-  IgnitionLookahead sealing_;
-  IgnitionLookahead starting_;
+  ActivationLookahead sealing_;
+  ActivationLookahead starting_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

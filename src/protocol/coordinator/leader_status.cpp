@@ -4,11 +4,16 @@
 #include "protocol/coordinator/leader.hpp"
 #include "protocol/coordinator/stall.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-constexpr Duration kEtcdSilence = 1500ms;
-constexpr const char* kTooFewStores = "too few stores are up and able to write";
+using Kind = HaltReason::Kind;
+
+/// It has the kind of the first, if there is one.
+HaltReason joined(const HaltReason& first, const HaltReason& second) {
+  return first ? HaltReason{first.kind, first.text + "; " + second.text} : second;
+}
+
 constexpr const char* kNearlyFull = "the workers are nearly full, so ticks may have to wait for saves; add workers";
 constexpr const char* kEmptyStores =
     "most stores are empty, and cannot confirm the log that etcd holds; give a new run its own --etcd-prefix, or bring "
@@ -34,33 +39,34 @@ std::string describe_slow_members(const std::vector<Address>& slow) {
 bool is_loading(const LeaderContext& context) {
   const Schedule& schedule = context.schedule();
   const auto has_loaded = [&](const Member& member) {
-    const WorkerBeat* beat = context.current_beat(member);
-    return beat != nullptr && beat->whole_tick;
+    const WorkerHeartbeat* heartbeat = context.current_heartbeat(member);
+    return heartbeat != nullptr && heartbeat->whole_tick;
   };
-  return context.books().saved && schedule.recorded() < schedule.generation_first_tick() &&
+  return context.metadata().saved && schedule.recorded() < schedule.generation_first_tick() &&
          !std::ranges::all_of(*schedule.layouts().front().roster, has_loaded);
 }
 
 std::string describe_replay(const LeaderContext& context) {
   const Tick first = context.schedule().generation_first_tick();
-  const std::string replay = fmt::format("replaying from tick {} to tick {}", first, context.books().replay_through);
+  const std::string replay = fmt::format("replaying from tick {} to tick {}", first, context.metadata().replay_through);
   return is_loading(context) ? fmt::format("loading tick {} from the stores, before {}", first - 1, replay) : replay;
 }
 
 }  // namespace
 
 Status Leader::status(Instant now) const {
-  auto [phase, reason] = diagnose(now);
-  if (context_.saved_is_in_danger() && !alarmed() && notary_.has_witnesses())
-    reason += (reason.empty() ? "" : "; ") + context_.census.danger();
-  if (reason.empty()) reason = context_.etcd.describe_damage();
-  if (reason.empty()) reason = describe_strangers();
-  if (reason.empty() && phase == RunPhase::running) reason = describe_slow_members(context_.etcd.slow_members());
-  Status status{.phase = phase,
+  auto [run_phase, reason] = diagnose(now);
+  if (context_.saved_is_in_danger() && !alarmed() && loss_guard_.has_witnesses())
+    reason = joined(reason, {Kind::copies_lost, context_.census.danger()});
+  if (!reason) reason = reason_if_any(Kind::etcd_damaged, context_.etcd.describe_damage());
+  if (!reason) reason = reason_if_any(Kind::foreign_store, describe_strangers());
+  if (!reason && run_phase == RunPhase::running)
+    reason = reason_if_any(Kind::slow_machine, describe_slow_members(context_.etcd.slow_members()));
+  Status status{.phase = run_phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
-                .caught_up = !doubt_ && notary_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
-                .at_rest = rests(phase) && !owes_answer_to_stop(),
+                .caught_up = !conflict_ && loss_guard_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
+                .at_rest = rests(run_phase) && !owes_answer_to_stop(),
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .period = context_.options.period,
@@ -70,13 +76,18 @@ Status Leader::status(Instant now) const {
                 .cores_needed = health_.too_small ? health_.threads_needed : 0,
                 .missing_copies = context_.census.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),
-                .everyone_is_leaving = context_.roll.everyone_is_leaving(),
-                .credit = credit()};
-  for (const GivenUp& lost : context_.books().given_up)
+                .everyone_is_leaving = context_.detector.everyone_is_leaving(),
+                .credit = credit(),
+                .replicas = context_.options.replicas,
+                .withholds_ticks = alarmed() || conflict_ || context_.awaits_upgrade()};
+  for (const GivenUp& lost : context_.metadata().given_up)
     status.given_up_tick = std::max(status.given_up_tick, lost.tick);
-  for (const auto& [id, heard] : context_.roll.workers()) {
-    if (heard.beat.leaving) status.leaving.push_back(id);
-    if (heard.beat.phase == WorkerBeat::Phase::idle) status.spare.push_back({id, heard.beat.member.machine});
+  for (const auto& [id, heard] : context_.detector.workers()) {
+    if (heard.heartbeat.leaving) status.leaving.push_back(id);
+    // A worker that is about to join has no shard until the published tick reaches its epoch.
+    const bool is_in_use = heard.heartbeat.phase != WorkerHeartbeat::Phase::idle && context_.begun() &&
+                           find_member(*context_.schedule().layouts().front().roster, id) != nullptr;
+    if (!is_in_use) status.spare.push_back({id, heard.heartbeat.member.machine});
   }
   return status;
 }
@@ -84,178 +95,241 @@ Status Leader::status(Instant now) const {
 bool Leader::rests(RunPhase phase) const {
   if (recovery_.may_be_cold()) return is_stopped_at_start() && is_intent_witnessed();
   const bool held =
-      phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= seal_limit();
+      phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= furthest_horizon();
   return (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held;
 }
 
 bool Leader::has_stopped(Instant now) const {
-  const Books& books = context_.books();
-  const bool is_saved = books.witnessed.saved_tick >= publisher_.tick();
+  const RunMetadata& metadata = context_.metadata();
+  const bool is_saved = metadata.witnessed.saved_tick >= publisher_.tick();
   const bool can_save_no_more = is_saved || recovery_.is_out_of_memory() || is_stopped_at_start();
-  if (books.intent != Intent::stop || !can_save_no_more || !context_.saved_is_held()) return false;
-  const RunPhase phase = diagnose(now).first;
+  if (metadata.intent != Intent::stop || !can_save_no_more || !context_.saved_is_held()) return false;
+  const RunPhase phase = diagnose(now).phase;
   return rests(phase) && (phase == RunPhase::halted || phase == RunPhase::finished);
 }
 
 Ending::Leavers Leader::leavers() const {
   using enum Ending::Leavers;
-  if (!context_.roll.all_workers_are_leaving()) {
-    const auto leaves = [](const auto& worker) { return worker.second.beat.leaving; };
-    return std::ranges::any_of(context_.roll.workers(), leaves) ? some : none;
+  if (!context_.detector.all_workers_are_leaving()) {
+    const auto leaves = [](const auto& worker) { return worker.second.heartbeat.leaving; };
+    return std::ranges::any_of(context_.detector.workers(), leaves) ? some : none;
   }
-  const bool is_saved = parting_tick_ && context_.books().witnessed.saved_tick >= *parting_tick_;
+  const bool is_saved = parting_tick_ && context_.metadata().witnessed.saved_tick >= *parting_tick_;
   if (!is_saved || !context_.saved_is_held()) return all;
-  return do_enough_stores_stay(context_.books(), context_.roll) ? all_and_saved : everybody;
+  return do_enough_stores_stay(context_.metadata(), context_.detector) ? all_and_saved : everybody;
 }
 
 std::optional<Ending> Leader::ending(Instant now) const {
-  if (doubt_ || !notary_.has_trusted_log()) return std::nullopt;
-  const Books& books = context_.books();
+  if (conflict_ || !loss_guard_.has_trusted_log()) return std::nullopt;
+  const RunMetadata& metadata = context_.metadata();
   const Term term = context_.log.term();
-  const Tick saved = books.witnessed.saved_tick;
+  const Tick saved = metadata.witnessed.saved_tick;
   const bool is_finished = saved >= context_.last_tick() && !context_.awaits_upgrade() && !context_.ends_too_soon();
-  if (!is_finished && books.intent != Intent::stop) {
+  if (!is_finished && metadata.intent != Intent::stop) {
     const Ending::Leavers who = leavers();
     return Ending{.term = term, .saved_tick = who >= Ending::Leavers::all_and_saved ? saved : kNoTick, .leavers = who};
   }
   if (!context_.saved_is_held()) return std::nullopt;
   // A stop comes first, since it also ends the machines that stay after the last tick.
   if (has_stopped(now) && !owes_answer_to_stop())
-    return Ending{term, Ending::Kind::stopped, saved, books.commanded.holder};
+    return Ending{term, Ending::Kind::stopped, saved, metadata.commanded.holder};
   return is_finished ? std::optional(Ending{term, Ending::Kind::finished, saved}) : std::nullopt;
 }
 
-void Leader::add_readings(std::vector<Reading>& readings) const {
+void Leader::add_metrics(std::vector<Metric>& metrics) const {
   u64 missing_copies = 0;
-  for (const auto& [id, heard] : context_.roll.stores()) missing_copies += heard.beat.missing_chunks;
-  readings.push_back({"tickgrid_leader_sealed_ticks", "How far the horizon is ahead of the published tick.",
-                      double(context_.schedule().horizon() - publisher_.tick())});
-  readings.push_back({"tickgrid_leader_checkpoint_seconds", "How long the checkpoint under way has taken.",
-                      in_ms(checkpoints_.age(reviewed_at_)) / 1000});
-  readings.push_back({"tickgrid_leader_missing_copies", "Copies of chunks that live stores have yet to fetch.",
-                      double(missing_copies)});
+  for (const auto& [id, heard] : context_.detector.stores()) missing_copies += heard.heartbeat.missing_chunks;
+  metrics.push_back({"tickgrid_leader_sealed_ticks", "How far the horizon is ahead of the published tick.",
+                     double(context_.schedule().horizon() - publisher_.tick())});
+  metrics.push_back({"tickgrid_leader_checkpoint_seconds", "How long the checkpoint under way has taken.",
+                     in_ms(checkpoints_.age(reviewed_at_)) / 1000});
+  metrics.push_back({"tickgrid_leader_missing_copies", "Copies of chunks that live stores have yet to fetch.",
+                     double(missing_copies)});
 }
 
 LogCredit Leader::credit() const {
-  if (doubt_ && context_.log.writes_confirmed() >= doubt_->settled_by_write) return LogCredit::contradicted;
-  return notary_.has_trusted_log() ? LogCredit::confirmed : LogCredit::unconfirmed;
+  if (conflict_ && context_.log.writes_confirmed() >= conflict_->settled_by_write) return LogCredit::contradicted;
+  return loss_guard_.has_trusted_log() ? LogCredit::confirmed : LogCredit::unconfirmed;
 }
 
 std::string Leader::describe_strangers() const {
-  if (context_.roll.strangers().empty()) return {};
-  const StoreLocation& store = context_.roll.strangers().begin()->second.beat.location;
+  if (context_.detector.strangers().empty()) return {};
+  const StoreLocation& store = context_.detector.strangers().begin()->second.heartbeat.location;
   return fmt::format("store {} on {} holds the data of another run, and is left out", raw(store.id), store.machine);
 }
 
-std::string Leader::describe_health() const {
+HaltReason Leader::describe_protection() const {
+  const ReplicaSets& shards = *context_.schedule().layouts().front().shards;
+  const u32 unpaired = context_.options.replicas > 1 ? count_unpaired(shards) : 0;
+  if (unpaired == 0) return {};
+  const auto unprotected = [&](Kind kind, std::string_view outlook) {
+    return HaltReason{kind, fmt::format("{} of {} shards have only one replica; {}", unpaired, shards.size(), outlook)};
+  };
+  if (protection_.needs_restart())
+    return unprotected(Kind::pairing, "the run is saving, and will then restart with the workers paired");
+  if (protection_.wants_pairs()) return unprotected(Kind::pairing, "their ranges are moving to shards that have two");
+  return unprotected(Kind::cannot_pair, "there are too few workers, or pairs of them would lack time or memory");
+}
+
+HaltReason Leader::describe_health() const {
   if (health_.too_small) {
-    return fmt::format("the cluster is too small to keep the pace: it needs {} cores, and is stepping on {}",
-                       health_.threads_needed, health_.threads);
+    return {Kind::cluster_too_small,
+            fmt::format("the cluster is too small to keep the pace: it needs {} cores, and is stepping on {}",
+                        health_.threads_needed, health_.threads)};
   }
   if (checkpoints_.arrears(reviewed_at_) > context_.options.checkpoint_every) {
-    const std::string shortage = describe_lasting_shortage(context_.books(), context_.roll);
-    if (!shortage.empty()) return "the saving is late" + shortage;
+    const std::string shortage = describe_lasting_shortage(context_.metadata(), context_.detector);
+    if (!shortage.empty()) return {Kind::waiting_for_stores, "the saving is late" + shortage};
   }
+  if (HaltReason unprotected = describe_protection()) return unprotected;
   const std::vector<SlowMachine> slow = context_.quarantine.list();
-  if (slow.empty()) return sealer_.is_trying() ? kNearlyFull : "";
+  if (slow.empty()) return sealer_.is_trying() ? HaltReason{Kind::nearly_full, kNearlyFull} : HaltReason{};
   const std::string worst = describe(std::ranges::min(slow, {}, &SlowMachine::share));
-  return slow.size() == 1 ? worst : fmt::format("{}; {} more are in quarantine", worst, slow.size() - 1);
+  return {Kind::slow_machine,
+          slow.size() == 1 ? worst : fmt::format("{}; {} more are in quarantine", worst, slow.size() - 1)};
 }
 
 std::string Leader::describe_unrecorded_ticks() const {
   return fmt::format(
       "the run was not stopped, so ticks {} to {} may have been published without a record to compare with; start it "
       "with build {} and stop it first, or use `tickgrid upgrade --force` or `up --force-upgrade`",
-      context_.books().highest_recorded + 1, context_.must_reach(), context_.books().builds.back().id);
+      context_.metadata().highest_recorded + 1, context_.must_reach(), context_.metadata().builds.back().id);
 }
 
-std::pair<RunPhase, std::string> Leader::diagnose(Instant now) const {
+Leader::Diagnosis Leader::diagnose(Instant now) const {
   using enum RunPhase;
   if (credit() == LogCredit::contradicted) {
     const std::string strangers = describe_strangers();
-    return {halted, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk{}",
-                                raw(doubt_->position.index), strangers.empty() ? "" : ". Or else " + strangers)};
+    return {halted,
+            {Kind::log_lost,
+             fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk{}",
+                         raw(conflict_->position.index), strangers.empty() ? "" : ". Or else " + strangers)}};
   }
-  // What an unconfirmed log says of the run may be out of date.
-  const bool is_confirmed = notary_.has_trusted_log();
-  if (is_confirmed && is_stopped_at_start()) return {halted, kStopped};
-  if (is_confirmed && context_.ends_too_soon()) {
-    return {halted, fmt::format("the run may have published tick {0} already, so it cannot end sooner; start it with "
-                                "--ticks {1} or more",
-                                context_.must_reach(), context_.must_reach() + 1)};
-  }
-  if (is_confirmed && context_.awaits_upgrade()) {
-    const std::string mend =
-        context_.lacks_records() ? describe_unrecorded_ticks() : "run `tickgrid upgrade`, or go back to that build";
-    return {halted, fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; {}",
-                                context_.books().builds.back().id, context_.options.build, mend)};
-  }
-  if (alarmed() && !recovery_.may_be_cold()) return {halted, alarm_};
-  if (!is_confirmed || context_.books().witnessed.saved_tick < context_.last_tick()) return diagnose_progress(now);
+  const Phase current = phase(now);
+  const bool is_finished = may_compute(current) && !std::holds_alternative<Alarmed>(current) &&
+                           loss_guard_.has_trusted_log() &&
+                           context_.metadata().witnessed.saved_tick >= context_.last_tick();
+  if (!is_finished) return diagnose_phase(now, current);
   // A finished run answers no query while its last tick cannot be loaded again.
-  const bool can_answer = notary_.has_witnesses() && recovery_.cause().empty() && !recovery_.may_be_cold() &&
+  const bool can_answer = loss_guard_.has_witnesses() && !recovery_.cause() && !recovery_.may_be_cold() &&
                           explain_missing_state(now, context_, publisher_).empty();
-  return {finished, can_answer ? "" : diagnose_progress(now).second};
+  return {finished, can_answer ? HaltReason{} : diagnose_phase(now, current).reason};
 }
 
-std::pair<RunPhase, std::string> Leader::diagnose_progress(Instant now) const {
-  using enum RunPhase;
-  const Schedule& schedule = context_.schedule();
-  const Tick saved = context_.books().witnessed.saved_tick;
-  const bool cold = recovery_.cause().empty() ? started_cold_ && publisher_.tick() < schedule.generation_first_tick()
-                                              : recovery_.may_be_cold();
+Leader::Diagnosis Leader::diagnose_phase(Instant now, const Phase& current) const {
+  const auto halted = [](Kind kind, std::string text) { return Diagnosis{RunPhase::halted, {kind, std::move(text)}}; };
+  return std::visit(
+      Overloaded{
+          [&](StoppedAtStart) { return halted(Kind::requested, kStopped); },
+          [&](BeyondLastTick) {
+            return halted(
+                Kind::past_last_tick,
+                fmt::format("the run may have published tick {} already, so it cannot end sooner; start it with "
+                            "--ticks {} or more",
+                            context_.must_reach(), context_.must_reach() + 1));
+          },
+          [&](AwaitingUpgrade) {
+            const std::string fix = context_.lacks_records() ? describe_unrecorded_ticks()
+                                                             : "run `tickgrid upgrade`, or go back to that build";
+            return halted(
+                Kind::other_build,
+                fmt::format("the run was computed by build {}, and this is build {}, whose model may differ; {}",
+                            context_.metadata().builds.back().id, context_.options.build, fix));
+          },
+          [&](Alarmed) {
+            return Diagnosis{RunPhase::halted, reason_for_alarm(alarm_)};
+          },
+          [&](AtRollbackLimit) {
+            return diagnose_common(now, false).value_or(halted(Kind::rollback_limit, rollback_limit_.describe()));
+          },
+          [&](Restarting restarting) { return diagnose(now, restarting); },
+          [&](InGeneration generation) { return diagnose(now, generation); },
+      },
+      current);
+}
 
-  if (!context_.etcd.obstacle().empty()) return {halted, context_.etcd.obstacle()};
-  if (now - context_.log.confirmed_at() > kEtcdSilence) return {halted, "etcd does not answer, or has no quorum"};
-  if (notary_.finds_stores_empty()) return {halted, kEmptyStores};
-  if (const std::vector<u32> awaited = notary_.stores_awaited(); !awaited.empty()) {
-    return {cold ? starting : halted,
-            fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks "
-                        "(if none was restored, run `tickgrid trust-log`); waiting for store {}",
-                        fmt::join(awaited, ", "))};
+std::optional<Leader::Diagnosis> Leader::diagnose_common(Instant now, bool is_cold_start) const {
+  using enum RunPhase;
+  if (!context_.etcd.obstacle().empty()) return Diagnosis{halted, {Kind::etcd_unavailable, context_.etcd.obstacle()}};
+  if (now - context_.log.confirmed_at() > kReportEtcdSilenceAfter)
+    return Diagnosis{halted, {Kind::etcd_unavailable, "etcd does not answer, or has no quorum"}};
+  if (loss_guard_.finds_stores_empty()) return Diagnosis{halted, {Kind::log_unconfirmed, kEmptyStores}};
+  if (const std::vector<u32> awaited = loss_guard_.stores_awaited(); !awaited.empty()) {
+    return Diagnosis{
+        is_cold_start ? starting : halted,
+        {Kind::log_unconfirmed,
+         fmt::format("too few stores are up to confirm the log, since those that have restarted may have old disks "
+                     "(if none was restored, run `tickgrid trust-log`); waiting for store {}",
+                     fmt::join(awaited, ", "))}};
   }
-  if (!notary_.has_witnesses() || !stores_have_quorum())
-    return {cold ? starting : halted, kTooFewStores + describe_lasting_shortage(context_.books(), context_.roll)};
-  if (!recovery_.cause().empty()) {
-    if (rollback_limit_.halts(now) && !cold) return {halted, rollback_limit_.describe()};
-    const Recovery::Obstacle& obstacle = recovery_.obstacle();
-    if (obstacle.lasting) return {halted, obstacle.reason};
-    if (!cold) return {recovering, recovery_.cause() + (obstacle.reason.empty() ? "" : "; " + obstacle.reason)};
-    return {starting, obstacle.reason.empty() ? "waiting for the workers to report" : obstacle.reason};
+  if (!loss_guard_.has_witnesses() || !stores_have_quorum())
+    return Diagnosis{is_cold_start ? starting : halted,
+                     {Kind::too_few_stores, "too few stores are up and able to write" +
+                                                describe_lasting_shortage(context_.metadata(), context_.detector)}};
+  return std::nullopt;
+}
+
+Leader::Diagnosis Leader::diagnose(Instant now, Restarting restarting) const {
+  using enum RunPhase;
+  if (auto common = diagnose_common(now, restarting.is_cold_start)) return *common;
+  const Recovery::Obstacle& obstacle = recovery_.obstacle();
+  if (obstacle.lasting) return {halted, obstacle.reason};
+  if (restarting.is_cold_start)
+    return {starting,
+            obstacle.reason ? obstacle.reason : HaltReason{Kind::in_progress, "waiting for the workers to report"}};
+  HaltReason cause = recovery_.cause();
+  if (obstacle.reason) cause.text += "; " + obstacle.reason.text;
+  return {recovering, std::move(cause)};
+}
+
+HaltReason Leader::explain_rest(Instant now) const {
+  const Schedule& schedule = context_.schedule();
+  const Tick saved = context_.metadata().witnessed.saved_tick;
+  if (saved != context_.rest_tick()) return {};
+  const bool goes_on = sealer_.is_trying() && recovery_.next_tick_may_fit().value_or(true);
+  if (sealer_.workers_needed() > 0 && !goes_on)
+    return memory_shortage(sealer_.workers_needed(), schedule.newest().roster->size());
+  const std::string missing = explain_missing_state(now, context_, publisher_);
+  if (intents_.intent() != Intent::run && schedule.horizon() >= furthest_horizon()) {
+    const std::string order = intents_.intent() == Intent::pause ? "paused by the operator" : kStopped;
+    return {Kind::requested, missing.empty() ? order : fmt::format("{}; {}", order, missing)};
   }
-  if (recovery_.may_be_cold()) return {starting, "no worker has been heard yet"};
-  if (saved == context_.rest_tick()) {
-    const bool goes_on = sealer_.is_trying() && recovery_.next_tick_may_fit().value_or(true);
-    if (sealer_.workers_needed() > 0 && !goes_on)
-      return {halted, describe_shortage(sealer_.workers_needed(), schedule.newest().roster->size())};
-    const std::string missing = explain_missing_state(now, context_, publisher_);
-    if (intents_.intent() != Intent::run && schedule.horizon() >= seal_limit()) {
-      const std::string order = intents_.intent() == Intent::pause ? "paused by the operator" : kStopped;
-      return {halted, missing.empty() ? order : fmt::format("{}; {}", order, missing)};
-    }
-    if (saved >= context_.last_tick() && !missing.empty()) return {halted, missing};
-  }
-  const std::optional<Stall> stall = find_stall(now, context_, publisher_, notary_, checkpoints_, model_, sealer_);
+  return saved >= context_.last_tick() ? reason_if_any(Kind::stalled, missing) : HaltReason{};
+}
+
+Leader::Diagnosis Leader::diagnose(Instant now, InGeneration generation) const {
+  using enum RunPhase;
+  if (auto common = diagnose_common(now, generation.is_cold_start)) return *common;
+  if (recovery_.may_be_cold()) return {starting, {Kind::in_progress, "no worker has been heard yet"}};
+  const Schedule& schedule = context_.schedule();
+  const Tick saved = context_.metadata().witnessed.saved_tick;
+  if (HaltReason rest = explain_rest(now)) return {halted, std::move(rest)};
+  const std::optional<Stall> stall = find_stall(now, context_, publisher_, loss_guard_, checkpoints_, model_, sealer_);
   const bool is_stuck = stall && stall->is_unusual;
   if (is_stuck && stall->is_blocked) return {halted, stall->reason};
   // A blockage is named only as the reason for a halt. Until then the gateway says that the tick is overdue.
-  const auto stall_or = [&](const std::string& usual) {
-    return is_stuck || (stall && !stall->is_blocked && usual.empty()) ? stall->reason : usual;
+  const auto stall_or = [&](const HaltReason& usual) {
+    return is_stuck || (stall && !stall->is_blocked && !usual) ? stall->reason : usual;
   };
-  const std::string beginning =
-      saved == kNoTick ? "stepping the first tick" : fmt::format("loading tick {} from the stores", saved);
-  if (cold) return {starting, stall_or(beginning)};
-  if (publisher_.tick() < context_.books().replay_through) {
-    return {recovering, stall_or(describe_replay(context_))};
+  const HaltReason beginning{Kind::in_progress, saved == kNoTick
+                                                    ? "stepping the first tick"
+                                                    : fmt::format("loading tick {} from the stores", saved)};
+  if (generation.is_cold_start) return {starting, stall_or(beginning)};
+  if (publisher_.tick() < context_.metadata().replay_through) {
+    return {recovering, stall_or({Kind::in_progress, describe_replay(context_)})};
   }
   // A checkpoint may only be waiting for the tick that stands still.
   if (is_stuck && publisher_.tick() < context_.rest_tick()) return {running, stall->reason};
-  std::string trouble = checkpoints_.trouble(now);
-  const bool begins = publisher_.tick() < schedule.generation_first_tick();
-  if (trouble.empty()) return {running, stall_or(begins ? beginning : describe_health())};
-  trouble += describe_lasting_shortage(context_.books(), context_.roll);
-  return {publisher_.tick() == context_.rest_tick() && schedule.horizon() >= seal_limit() ? halted : running,
-          std::move(trouble)};
+  if (HaltReason unsaved = reason_if_any(Kind::waiting_for_stores, checkpoints_.problem(now))) {
+    unsaved.text += describe_lasting_shortage(context_.metadata(), context_.detector);
+    const bool is_held = publisher_.tick() == context_.rest_tick() && schedule.horizon() >= furthest_horizon();
+    if (stall && stall->reason.kind == Kind::waiting_for_stores) unsaved = joined(unsaved, stall->reason);
+    return {is_held ? halted : running, std::move(unsaved)};
+  }
+  HaltReason health = describe_health();
+  if (checkpoints_.is_far_behind(now))
+    health = joined(health, {Kind::waiting_for_stores, "saving is far behind the ticks"});
+  return {running, stall_or(publisher_.tick() < schedule.generation_first_tick() ? beginning : health)};
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,6 +1,6 @@
 #include "protocol/coordinator/link_probe.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr u32 kProbes = 10;
@@ -19,7 +19,7 @@ void LinkProbe::set_test(u64 bytes, Duration budget) {
   budget_ = budget;
 }
 
-std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, const Roll& roll) {
+std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, const FailureDetector& detector) {
   const bool timed_out = test_ && now - test_->sent_at > time_limit() && test_->awaits_answer;
   // The other machine may have left the quarantine, in which case nobody continues its test.
   if (test_ && test_->machine != machine && now - test_->sent_at < kDeadAfter) return std::nullopt;
@@ -33,9 +33,9 @@ std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, con
   }
   test_->sent_at = now;
   test_->awaits_answer = true;
-  const auto is_there = [&](const auto& worker) { return worker.second.beat.member.machine == machine; };
-  if (const auto worker = std::ranges::find_if(roll.workers(), is_there); worker != roll.workers().end())
-    effects_.send(worker->second.beat.member.address, Lane::tick, Probe{++last_id_, zeros(bytes_)});
+  const auto is_there = [&](const auto& worker) { return worker.second.heartbeat.member.machine == machine; };
+  if (const auto worker = std::ranges::find_if(detector.workers(), is_there); worker != detector.workers().end())
+    effects_.send(worker->second.heartbeat.member.address, Lane::tick, Probe{++last_id_, zeros(bytes_)});
   return std::nullopt;
 }
 
@@ -44,4 +44,4 @@ void LinkProbe::handle(Instant now, const Probe& reply) {
   if (std::exchange(test_->awaits_answer, false)) ++test_->answered;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/failure_detector.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Tests the link of a machine that holds no tiles, so that a link which is still slow delays no tick. The link passes
 /// if it carries a usual tick's bytes, half of them each way, within a tick's budget, several times in a row. One
@@ -14,7 +14,7 @@ class LinkProbe {
   void set_test(u64 bytes, Duration budget);
   /// Begins or continues the machine's test, if no other is under way. Returns whether it has passed, once that is
   /// known.
-  std::optional<bool> test(Instant now, const std::string& machine, const Roll& roll);
+  std::optional<bool> test(Instant now, const std::string& machine, const FailureDetector& detector);
   void handle(Instant now, const Probe& reply);
 
  private:
@@ -35,4 +35,4 @@ class LinkProbe {
   u64 last_id_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -4,7 +4,7 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kChecksumDigits = 16;
@@ -41,11 +41,17 @@ std::optional<Head> decode_head(std::string_view stored) {
 std::optional<Head> head_in(const std::optional<std::string>& answer) { return answer ? decode_head(*answer) : Head{}; }
 
 bool is_older(const Head& a, const Head& b) {
-  return std::tie(a.term, a.beat, a.incarnation) < std::tie(b.term, b.beat, b.incarnation);
+  return std::tie(a.term, a.writes, a.incarnation) < std::tie(b.term, b.writes, b.incarnation);
 }
 
 std::string key_prefix(std::string_view folder, LogIndex index) {
   return fmt::format("{}/{:016x}/", folder, raw(index));
+}
+
+std::pair<std::string, std::string> keys_after(std::string_view folder, LogIndex index,
+                                               std::optional<LogIndex> through) {
+  return {key_prefix(folder, successor(index)),
+          key_prefix(folder, through ? successor(*through) : LogIndex{UINT64_MAX})};
 }
 
 std::string joined_parts(const LogCopy& copy, const std::string& prefix) {
@@ -55,17 +61,17 @@ std::string joined_parts(const LogCopy& copy, const std::string& prefix) {
   return value;
 }
 
-MergedLog merge_copies(const Head& head, std::span<const LogCopy* const> copies) {
+MergedLog merge_copies(const Head& head, std::span<const LogCopy* const> copies, std::optional<LogIndex> after) {
   MergedLog merged;
   u64 hash = head.position.hash;
-  for (u64 index = raw(head.position.index); index > raw(head.base); --index) {
+  for (u64 index = raw(head.position.index); index > raw(std::max(head.base, after.value_or(LogIndex{}))); --index) {
     const std::string prefix = key_prefix("log", LogIndex{index});
     std::optional<std::string> entry = find_value(copies, prefix, hash);
     if (!entry) return {.lost = fmt::format("entry {} of the log", index)};
     hash = decode<Entry>(*entry).previous_hash;
     merged.values[prefix] = *std::move(entry);
   }
-  if (head.base == LogIndex{}) return merged;
+  if (after || head.base == LogIndex{}) return merged;
   const std::string prefix = key_prefix("base", head.base);
   std::optional<std::string> base = find_value(copies, prefix, head.base_hash);
   if (!base) return {.lost = "the log's base image"};
@@ -81,4 +87,4 @@ std::string find_damage(const LogCopy& copy) {
   return lost.empty() ? "" : "has no sound copy of " + lost;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

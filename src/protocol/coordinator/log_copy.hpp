@@ -13,7 +13,7 @@
 
 #include "protocol/codec.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Values by their keys, without the run's prefix.
 using LogCopy = std::map<std::string, std::string>;
@@ -31,6 +31,9 @@ bool is_older(const Head& a, const Head& b);
 
 /// What the keys of a value's parts begin with. `folder` is "base" or "log".
 std::string key_prefix(std::string_view folder, LogIndex index);
+/// The range of the keys of all later values, or of those `through` one: from <= key < end.
+std::pair<std::string, std::string> keys_after(std::string_view folder, LogIndex index,
+                                               std::optional<LogIndex> through = {});
 std::string joined_parts(const LogCopy& copy, const std::string& prefix);
 
 struct MergedLog {
@@ -40,16 +43,16 @@ struct MergedLog {
   std::string lost;
 };
 
-/// Takes each value from any copy in which it has the right hash.
-MergedLog merge_copies(const Head& head, std::span<const LogCopy* const> copies);
+/// Takes each value from any copy in which it has the right hash. With `after`, it takes only the later entries.
+MergedLog merge_copies(const Head& head, std::span<const LogCopy* const> copies, std::optional<LogIndex> after = {});
 
 /// These complete a sentence that begins with a member's name.
 inline constexpr std::string_view kDamagedHead = "has a head that fails its checksum, or is of an older format";
 inline constexpr std::string_view kDivergedHead = "has a different head from the other members";
-/// What is wrong with a copy by the measure of its own head, in the same form. It is empty if nothing is.
+/// What is wrong with a copy when it is checked against its own head, in the same form. It is empty if nothing is.
 std::string find_damage(const LogCopy& copy);
 
 /// How many of etcd's members must give the same answer, so that one of them is sound while a minority is not.
 constexpr std::size_t members_needed(std::size_t members) { return (members + 1) / 2; }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,17 +2,17 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-bool do_enough_stores_stay(const Books& books, const Roll& roll) {
+bool do_enough_stores_stay(const RunMetadata& metadata, const FailureDetector& detector) {
   std::set<std::string_view> machines;
   std::size_t staying = 0;
-  for (const StoreLocation& store : books.stores) {
-    if (!store.is_lasting || !roll.is_usable(store) || roll.stores().at(store.id).beat.leaving) continue;
+  for (const StoreLocation& store : metadata.stores) {
+    if (!store.is_lasting || !detector.is_usable(store) || detector.stores().at(store.id).heartbeat.leaving) continue;
     machines.insert(store.machine);
     ++staying;
   }
-  return machines.size() >= kCopies || (machines.size() >= kQuorum && 2 * staying > count_witnesses(books));
+  return machines.size() >= kCopies || (machines.size() >= kQuorum && 2 * staying > count_witnesses(metadata));
 }
 
 std::vector<Copyset> spread_copysets(std::vector<StoreLocation> stores, u32 rotation) {
@@ -33,11 +33,11 @@ std::vector<Copyset> spread_copysets(std::vector<StoreLocation> stores, u32 rota
   return copysets;
 }
 
-std::string describe_lasting_shortage(const Books& books, const Roll& roll) {
+std::string describe_lasting_shortage(const RunMetadata& metadata, const FailureDetector& detector) {
   std::size_t lasting = 0;
   std::size_t all = 0;
-  for (const StoreLocation& store : books.stores) {
-    if (!roll.is_usable(store)) continue;
+  for (const StoreLocation& store : metadata.stores) {
+    if (!detector.is_usable(store)) continue;
     lasting += store.is_lasting;
     ++all;
   }
@@ -48,4 +48,4 @@ std::string describe_lasting_shortage(const Books& books, const Roll& roll) {
       lasting, all);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,9 +2,9 @@
 // the reasons.
 #pragma once
 
-#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/failure_detector.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Copies count separately only in different failure domains. Each lasting machine is one, and all the others together
 /// are one more. So any two copies that count include a lasting one.
@@ -13,18 +13,18 @@ inline std::string_view failure_domain(const StoreLocation& store) {
 }
 
 /// Only the lasting stores are witnesses of the log.
-inline std::size_t count_witnesses(const Books& books) {
-  return std::ranges::count_if(books.stores, &StoreLocation::is_lasting);
+inline std::size_t count_witnesses(const RunMetadata& metadata) {
+  return std::ranges::count_if(metadata.stores, &StoreLocation::is_lasting);
 }
 
 /// Whether the run could go on without the lasting stores that have asked to leave.
-bool do_enough_stores_stay(const Books& books, const Roll& roll);
+bool do_enough_stores_stay(const RunMetadata& metadata, const FailureDetector& detector);
 
 /// Puts each store in a copyset of three failure domains, whose members are far apart in the list. The stores must be
 /// three or more, on different machines, and at least two of them lasting. `rotation` varies who is with whom.
 std::vector<Copyset> spread_copysets(std::vector<StoreLocation> stores, u32 rotation);
 
 /// What to add to a reason that blames the stores. It is empty unless the lasting ones take more than their share.
-std::string describe_lasting_shortage(const Books& books, const Roll& roll);
+std::string describe_lasting_shortage(const RunMetadata& metadata, const FailureDetector& detector);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,61 +1,61 @@
 #pragma once
 
 #include "protocol/coordinator/context.hpp"
-#include "protocol/metronome.hpp"
-#include "protocol/tree.hpp"
+#include "protocol/tick_assembler.hpp"
+#include "protocol/tick_clock.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// The root of the tree. It publishes each tick the moment that it is whole, and only if it is right.
+/// The root of the tree of reports. It publishes each tick as soon as every shard has reported it, logs it once all
+/// replicas agree on it, and decides when ticks are due.
 class Publisher {
  public:
-  Publisher(const LeaderContext& context, Instant now) : context_(context) { restart(now); }
+  Publisher(const LeaderContext& context, Instant now) : context_(context), assembler_(context.state()) {
+    restart(now);
+  }
 
-  /// Takes up the generation where the log has it.
+  /// Continues the generation from its last recorded tick.
   void restart(Instant now);
   /// Publishes no more of this generation, whose last records are on their way to the log.
   void close() { closed_ = true; }
 
-  void add(Report report);
-  /// The next tick, if all its reports are in. Throws a Violation if they do not add up as they must.
+  void add(Report report) { assembler_.add(std::move(report)); }
+  /// The next tick, if it is whole. Throws a Violation if replicas differ, or if a tick does not add up.
   std::optional<Published> take_next(Instant now);
-  /// Adds the ticks published since the last entry.
+  /// Adds the ticks that have been agreed since the last entry.
   void record(Entry& entry);
 
   /// The last tick published in this generation, or the one that it started from.
-  Tick tick() const { return tick_; }
+  Tick tick() const { return assembler_.tick(); }
+  /// The last tick that is in the log, or in the entry that was drafted last.
+  Tick recorded() const { return tick() - std::ssize(unrecorded_); }
   /// How many more ticks this generation must publish before it has passed all that an earlier one may have published.
-  Tick ticks_to_replay() const { return std::max<Tick>(context_.books().replay_through - tick_, 0); }
-  const Tally& tally() const { return tally_; }
+  Tick ticks_to_replay() const { return std::max<Tick>(context_.metadata().replay_through - tick(), 0); }
+  const TickAssembler& reports() const { return assembler_; }
   Instant published_at() const { return published_at_; }
   /// Whether the next tick lacks a report that this worker is to send straight to the leader.
   bool awaits(WorkerId worker) const;
-  /// A worker at the top of the tree whose report the next tick still lacks.
-  WorkerId awaited_reporter() const;
   /// The recent time from one tick to the next.
   Duration interval() const { return interval_; }
 
-  /// The fixed schedule. A new leader learns it from the workers.
-  const Metronome& metronome() const { return metronome_; }
+  /// When ticks are due. A new leader learns this from the workers.
+  const TickClock& clock() const { return clock_; }
   void adopt(Instant now, const Pace& pace);
-  /// Starts the fixed schedule anew. Any ticks to be replayed are due at once, and the first new tick in one period.
+  /// Starts a new pace. Any ticks to be replayed are due at once, and the first new tick in one period.
   void set_pace(Instant now);
 
  private:
-  void check(const Report& sum) const;
-  /// No query is answered during a replay, so the schedule is brought forward if any replayed tick would wait for it.
+  /// No query is answered during a replay, so the pace is brought forward if any replayed tick would wait for it.
   void make_replay_due(Instant now);
 
   const LeaderContext& context_;
+  TickAssembler assembler_;
   bool closed_ = false;
-  Tick tick_ = kNoTick;
-  Tally tally_;
-  std::map<Tick, ReportSum> reports_;
-  std::vector<TickRecord> unrecorded_;
+  std::deque<TickRecord> unrecorded_;
 
   Instant published_at_;
   Duration interval_ = 50ms;
-  Metronome metronome_;
+  TickClock clock_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

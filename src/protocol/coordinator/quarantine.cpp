@@ -2,14 +2,9 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-/// Each trial that fails delays some ticks or a checkpoint, and moves tiles there and back.
-constexpr Duration kFirstWait = 20s;
-constexpr Duration kLongestWait = 320s;
-/// A share doubles after this long without the symptom, which is time for a checkpoint or two.
-constexpr Duration kTrialStep = 10s;
 constexpr double kSmallShare = 1.0 / 8;
 constexpr std::size_t kMachinesPerEviction = 10;
 
@@ -21,32 +16,36 @@ constexpr double kUrgentShipping = 8;
 /// take. If the saving is held up, short ticks are no longer the aim, and the messages count as taking at least this.
 constexpr Duration kLongTick = 1s;
 
+bool may_be_the_link(SlowCause cause) { return cause == SlowCause::link || cause == SlowCause::lag; }
+
 }  // namespace
 
 void Quarantine::adopt(Instant now, std::span<const SlowMachine> machines) {
   for (const SlowMachine& slow : machines) impose(now, {slow.machine}, slow.cause).share = slow.share;
 }
 
-/// A single worker is left out, since the next checkpoint shows whether it can reach the stores.
-void Quarantine::propose(const Books& books, Entry& entry) const {
+/// The quarantine of a single worker is not logged, since the next checkpoint shows again whether it can reach the
+/// stores.
+void Quarantine::propose(const RunMetadata& metadata, Entry& entry) const {
   std::vector<SlowMachine> machines = list();
   std::erase_if(machines, [](const SlowMachine& slow) { return slow.worker.has_value(); });
-  if (machines != books.slow_machines) entry.books.emplace_back(SlowMachines{std::move(machines)});
+  if (machines != metadata.slow_machines) entry.metadata.emplace_back(SlowMachines{std::move(machines)});
 }
 
 void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evict) {
-  may_evict &= !health.too_small;
   probe_.set_test(health.usual_link_bytes, health.tick_budget);
   for (const auto& [name, machine] : health.machines) {
-    if (machine.verdict != Verdict::none) tighten(now, name, health, may_evict);
+    if (machine.verdict != Verdict::none) tighten(now, name, health, may_evict && !health.too_small);
   }
   for (auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.lifted) continue;
-    if (sanction.share == 0 && !may_evict && !sanction.must_pass_probe) ease(now, subject, sanction);
+    // A slow link delays every tick, so it is of no help even to a cluster that is too small.
+    const bool is_wanted = !may_evict || (health.too_small && !may_be_the_link(sanction.cause));
+    if (sanction.share == 0 && is_wanted && !sanction.must_pass_probe) ease(now, subject, sanction);
     const auto machine = health.machines.find(subject.machine);
     if (machine == health.machines.end()) continue;
     if (machine->second.symptom == sanction.cause)
-      sanction.until = now + (sanction.on_trial ? kTrialStep : sanction.wait);
+      sanction.until = now + (sanction.on_trial ? kQuarantineTrialStep : sanction.wait);
     if (machine->second.workers > 0 && sanction.cause == SlowCause::link)
       size_slices(now, sanction, machine->second, health);
   }
@@ -54,7 +53,8 @@ void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evic
 
 Quarantine::Sanction& Quarantine::impose(Instant now, const Subject& subject, SlowCause cause) {
   Sanction& sanction = sanctions_[subject];
-  if (std::exchange(sanction.on_trial, false)) sanction.wait = std::clamp(2 * sanction.wait, kFirstWait, kLongestWait);
+  if (std::exchange(sanction.on_trial, false))
+    sanction.wait = std::clamp(2 * sanction.wait, kFirstQuarantine, kLongestQuarantine);
   sanction.cause = cause;
   sanction.lifted = false;
   sanction.until = now + sanction.wait;
@@ -65,10 +65,10 @@ void Quarantine::tighten(Instant now, const std::string& name, const ClusterHeal
   const MachineHealth& machine = health.machines.at(name);
   const Sanction* before = sanction_of({name});
   if (before != nullptr && before->share == 0) return;
-  const double share_before = before != nullptr ? before->share : 2;
+  const std::optional<double> share_before = before != nullptr ? std::optional(before->share) : std::nullopt;
   Sanction& sanction = impose(now, {name}, machine.symptom.value_or(SlowCause::link));
   if (machine.verdict == Verdict::delays_ticks) sanction.share = may_evict && can_spare(name, health) ? 0 : kSmallShare;
-  if (sanction.share < share_before) {
+  if (!share_before || sanction.share < *share_before) {
     effects_.warn(sanction.share == 0 ? "machine_evicted" : "machine_slow",
                   describe({name, std::nullopt, sanction.cause, sanction.share}));
   }
@@ -120,6 +120,11 @@ void Quarantine::add_too_slow_to_save(Instant now, const std::string& machine) {
     effects_.warn("machine_evicted", describe({machine, std::nullopt, sanction.cause, 0}));
 }
 
+void Quarantine::add_laggard(Instant now, const Member& worker) {
+  impose(now, {worker.machine}, SlowCause::lag).share = 0;
+  effects_.warn("machine_evicted", describe({worker.machine, std::nullopt, SlowCause::lag, 0}));
+}
+
 void Quarantine::note_saved(WorkerId worker) {
   std::erase_if(sanctions_, [&](const auto& each) {
     return each.first.worker == worker && each.second.cause == SlowCause::stores_unreachable;
@@ -129,14 +134,14 @@ void Quarantine::note_saved(WorkerId worker) {
 void Quarantine::note_replayed_tick(Instant now) {
   for (auto& [subject, sanction] : sanctions_) {
     if (sanction.cause == SlowCause::stores_unreachable && sanction.share == 0)
-      sanction.until = std::max(sanction.until, now + kTrialStep);
+      sanction.until = std::max(sanction.until, now + kQuarantineTrialStep);
   }
 }
 
 void Quarantine::note_arrears(Instant now) {
   for (auto& [subject, sanction] : sanctions_) {
     if (sanction.cause == SlowCause::link && !sanction.lifted)
-      sanction.until = std::max(sanction.until, now + kTrialStep);
+      sanction.until = std::max(sanction.until, now + kQuarantineTrialStep);
   }
 }
 
@@ -144,13 +149,14 @@ void Quarantine::note_halt_for_memory() {
   for (auto& [subject, sanction] : sanctions_) sanction.must_pass_probe = false;
 }
 
-void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room) {
+void Quarantine::review(Instant now, const FailureDetector& detector, const Schedule& schedule,
+                        bool is_short_of_memory) {
   std::erase_if(sanctions_, [&](const auto& each) {
     const auto& [subject, sanction] = each;
-    const bool is_away = subject.worker && roll.beat_of({*subject.worker, sanction.incarnation}) == nullptr;
+    const bool is_away = subject.worker && detector.heartbeat_of({*subject.worker, sanction.incarnation}) == nullptr;
     // A worker that keeps falling silent must still serve its wait, unless a new process has taken its place.
     const bool may_return = is_away && sanction.cause == SlowCause::silences && now < sanction.until &&
-                            !roll.workers().contains(*subject.worker);
+                            !detector.workers().contains(*subject.worker);
     const bool died = is_away && !may_return;
     return died || (sanction.lifted && now >= sanction.until);
   });
@@ -162,13 +168,13 @@ void Quarantine::review(Instant now, const Roll& roll, const Schedule& schedule,
     if (sanction.share == 0 && std::ranges::any_of(schedule.layouts(), uses)) sanction.until = now + sanction.wait;
     if (now < sanction.until) continue;
     // A machine that is gone cannot be probed, and a slow one is better than a run that has halted for memory.
-    const auto is_there = [&](const auto& worker) { return covers(worker.second.beat.member); };
-    const bool needs_probe = sanction.share == 0 && sanction.cause == SlowCause::link &&
-                             (!is_short_of_room || sanction.must_pass_probe) &&
-                             std::ranges::any_of(roll.workers(), is_there);
-    const std::optional<bool> passed = needs_probe ? probe_.test(now, subject.machine, roll) : true;
+    const auto is_there = [&](const auto& worker) { return covers(worker.second.heartbeat.member); };
+    const bool needs_probe = sanction.share == 0 && may_be_the_link(sanction.cause) &&
+                             (!is_short_of_memory || sanction.must_pass_probe) &&
+                             std::ranges::any_of(detector.workers(), is_there);
+    const std::optional<bool> passed = needs_probe ? probe_.test(now, subject.machine, detector) : true;
     if (passed == true) ease(now, subject, sanction);
-    if (passed == false) sanction.until = now + kTrialStep;
+    if (passed == false) sanction.until = now + kQuarantineTrialStep;
   }
 }
 
@@ -178,7 +184,7 @@ void Quarantine::ease(Instant now, const Subject& subject, Sanction& sanction) {
               .share = share,
               .lifted = share == 1,
               .wait = sanction.wait,
-              .until = now + (share == 1 ? kLongestWait : kTrialStep),
+              .until = now + (share == 1 ? kLongestQuarantine : kQuarantineTrialStep),
               .incarnation = sanction.incarnation};
   effects_.info(
       "quarantine_eased",
@@ -223,9 +229,9 @@ double Quarantine::share_of(const Member& worker) const {
   return share;
 }
 
-void Quarantine::restrict(const Member& worker, WorkerCapacity& capacity) const {
+void Quarantine::restrict(const Member& worker, partition::WorkerCapacity& capacity) const {
   capacity.leaving |= is_evicted(worker);
-  capacity.share = share_of(worker);
+  capacity.share = std::min(capacity.share, share_of(worker));
   if (const Sanction* sanction = sanction_of({worker.machine}); sanction != nullptr && sanction->slice_bytes > 0) {
     capacity.slice_bytes = sanction->slice_bytes;
     capacity.slow_link = true;
@@ -248,7 +254,9 @@ std::string describe(const SlowMachine& slow) {
                                  "was cut off from other workers",
                                  "kept falling silent",
                                  "did not hear the leader",
-                                 "could not get its reports to the leader"};
+                                 "could not get its reports to the leader",
+                                 "has a slow member of etcd",
+                                 "could not keep up with its partners"};
   const std::string who = slow.worker ? fmt::format("worker {}", raw(*slow.worker)) : "machine " + slow.machine;
   const std::string remedy = slow.share == 0  ? "is evicted for a while"
                              : slow.share < 1 ? fmt::format("gets {:.0f}% of its share of the work", 100 * slow.share)
@@ -256,4 +264,4 @@ std::string describe(const SlowMachine& slow) {
   return fmt::format("{} {}, and {}", who, kSymptoms.at(raw(slow.cause)), remedy);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -10,7 +10,7 @@
 #include "protocol/coordinator/health_monitor.hpp"
 #include "protocol/coordinator/link_probe.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 class Quarantine {
  public:
@@ -19,7 +19,7 @@ class Quarantine {
   /// Takes over what an earlier leader has put in the log.
   void adopt(Instant now, std::span<const SlowMachine> machines);
   /// Adds the list of machines to the entry, if it is not as in the log.
-  void propose(const Books& books, Entry& entry) const;
+  void propose(const RunMetadata& metadata, Entry& entry) const;
 
   /// Acts on confirmed symptoms. Unless `may_evict` is set, no slow machine is evicted, or stays evicted.
   void observe(Instant now, const ClusterHealth& health, bool may_evict);
@@ -28,6 +28,8 @@ class Quarantine {
   void add_unable_to_save(Instant now, const Member& worker, SlowCause cause = SlowCause::stores_unreachable);
   /// Evicts a machine whose link is too slow for anything to be saved in time, likewise.
   void add_too_slow_to_save(Instant now, const std::string& machine);
+  /// Evicts the machine of a replica that has been dropped because it could not keep up with its partner.
+  void add_laggard(Instant now, const Member& worker);
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
   /// A worker that could not reach the stores sits a replay out, or it might spoil the save at the end of every one.
@@ -38,8 +40,9 @@ class Quarantine {
   /// The run has halted for memory, so even a machine that has held up the saving is better than none.
   void note_halt_for_memory();
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
-  /// Lets those whose wait is over go one step back. The wait of an evicted machine begins when it has no more tiles.
-  void review(Instant now, const Roll& roll, const Schedule& schedule, bool is_short_of_room);
+  /// Eases by one step each sanction whose wait is over. The wait of an evicted machine begins when it has no more
+  /// tiles.
+  void review(Instant now, const FailureDetector& detector, const Schedule& schedule, bool is_short_of_memory);
 
   bool is_evicted(const Member& worker) const;
   bool is_unable_to_save(const Member& worker) const;
@@ -52,7 +55,7 @@ class Quarantine {
   /// The part of its usual load that the worker should get, if it gets any.
   double share_of(const Member& worker) const;
   /// Tells the balancer of the worker's share, of its eviction, and of what its slow link can ship.
-  void restrict(const Member& worker, WorkerCapacity& capacity) const;
+  void restrict(const Member& worker, partition::WorkerCapacity& capacity) const;
 
   std::vector<SlowMachine> list() const;
 
@@ -103,4 +106,4 @@ class Quarantine {
 /// A sentence for the operator that says which machine, why, and what has been done.
 std::string describe(const SlowMachine& slow);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

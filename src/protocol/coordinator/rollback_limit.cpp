@@ -2,24 +2,24 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-constexpr Duration kFirstHalt = 30s;
 constexpr u32 kMostDoublings = 7;
 
 }  // namespace
 
-void RollbackLimit::hear(const WorkerBeat& beat) {
-  if (beat.generation == context_.schedule().generation() && beat.whole_tick && context_.is_needed(beat.member))
-    whole_ticks_[beat.member.id] = *beat.whole_tick;
+void RollbackLimit::hear(const WorkerHeartbeat& heartbeat) {
+  if (heartbeat.generation == context_.schedule().generation() && heartbeat.whole_tick &&
+      context_.is_needed(heartbeat.member))
+    whole_ticks_[heartbeat.member.id] = *heartbeat.whole_tick;
 }
 
 void RollbackLimit::count(Instant now, const Entry& entry) {
   const Schedule& schedule = context_.schedule();
-  const Records* published = find_change<Records>(entry.books);
-  const Tick tick =
-      1 + std::max(context_.books().highest_recorded, published != nullptr ? published->records.back().tick : kNoTick);
+  const Records* published = find_change<Records>(entry.metadata);
+  const Tick tick = 1 + std::max(context_.metadata().highest_recorded,
+                                 published != nullptr ? published->records.back().tick : kNoTick);
   if (failures_.tick != tick) reset();
   if (!context_.begun() || (failures_.tick == tick && failures_.generation == schedule.generation())) return;
 
@@ -29,8 +29,9 @@ void RollbackLimit::count(Instant now, const Entry& entry) {
     return schedule.horizon() <= tick && whole != whole_ticks_.end() && whole->second >= tick - 1;
   };
   const Roster& roster = *schedule.layout_at(std::min(tick, schedule.horizon())).roster;
-  const auto lost = std::ranges::find_if(
-      roster, [&](const Member& member) { return context_.roll.is_dead(member) && !was_at_rest(member); });
+  const auto lost = std::ranges::find_if(roster, [&](const Member& member) {
+    return context_.detector.is_dead(member) && !context_.has_sound_partner(member) && !was_at_rest(member);
+  });
   if (lost == roster.end()) return;
   failures_ = {tick, schedule.generation(), lost->id, failures_.count + 1};
   failed_at_ = now;
@@ -38,7 +39,7 @@ void RollbackLimit::count(Instant now, const Entry& entry) {
 }
 
 void RollbackLimit::propose(Entry& entry) const {
-  if (!is_logged()) entry.books.emplace_back(failures_);
+  if (!is_logged()) entry.metadata.emplace_back(failures_);
 }
 
 bool RollbackLimit::halts(Instant now) const {
@@ -46,7 +47,7 @@ bool RollbackLimit::halts(Instant now) const {
 }
 
 Duration RollbackLimit::halt_length() const {
-  return kFirstHalt * (1 << std::min(failures_.count - kMostAttempts, kMostDoublings));
+  return kFirstRollbackBackoff * (1 << std::min(failures_.count - kMostAttempts, kMostDoublings));
 }
 
 std::string RollbackLimit::describe() const {
@@ -57,4 +58,4 @@ std::string RollbackLimit::describe() const {
       failures_.tick, failures_.count, raw(failures_.worker), halt_length() / 1s);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <unordered_map>
+
 #include <map>
 
 #include "protocol/coordinator/context.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Halts a run in which one generation after another loses a worker before it has published a new tick. That happens
 /// when the model crashes in that tick, or when a worker is killed for its memory while it loads or replays.
@@ -17,18 +19,18 @@ class RollbackLimit {
   static constexpr u32 kMostAttempts = 5;
 
   RollbackLimit(const LeaderContext& context, Instant now)
-      : context_(context), failures_(context.books().failures), failed_at_(now) {}
+      : context_(context), failures_(context.metadata().failures), failed_at_(now) {}
 
   void restart() { whole_ticks_.clear(); }
-  void hear(const WorkerBeat& beat);
+  void hear(const WorkerHeartbeat& heartbeat);
 
   /// Counts this generation as a failed attempt, if it is one. The entry must already have its records.
   void count(Instant now, const Entry& entry);
-  /// Allows as many attempts again.
+  /// Starts the count again from 0.
   void reset() { failures_.count = 0; }
   /// Adds any change to the entry.
   void propose(Entry& entry) const;
-  bool is_logged() const { return failures_ == context_.books().failures; }
+  bool is_logged() const { return failures_ == context_.metadata().failures; }
 
   /// Whether no new generation may start.
   bool halts(Instant now) const;
@@ -38,11 +40,11 @@ class RollbackLimit {
   Duration halt_length() const;
 
   const LeaderContext& context_;
-  /// As it will be in the log.
+  /// The count as it will be once the next entry is in the log.
   FailedAttempts failures_;
   Instant failed_at_;
   /// The last tick that each worker has said that it holds whole, in this generation.
-  std::map<WorkerId, Tick> whole_ticks_;
+  std::unordered_map<WorkerId, Tick> whole_ticks_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

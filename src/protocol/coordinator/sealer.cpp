@@ -2,18 +2,21 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid {
+#include <ranges>
+
+#include "protocol/coordinator/pairing.hpp"
+#include "protocol/memory/margins.hpp"
+
+namespace tickgrid::protocol {
 namespace {
 
-/// A paced run is sealed this far ahead, so that an election in etcd makes no tick late. It also delays inputs and
-/// moves.
-constexpr Duration kPacedLead = 500ms;
-/// An unpaced run loses nothing but a moment if etcd stalls, and gains from moves that come sooner.
-constexpr Duration kUnpacedLead = 80ms;
-constexpr Tick kLeastLead = 4;
-constexpr Tick kMostLead = 64;
+/// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
+/// sooner.
+constexpr Duration kUnpacedLookahead = 80ms;
+constexpr Tick kLeastLookaheadTicks = 4;
+constexpr Tick kMostLookaheadTicks = 64;
 
-constexpr Duration kSurveyEvery = 40ms;
+constexpr Duration kSampleEvery = 40ms;
 /// Beyond this many workers, profiles are asked for half as often.
 constexpr std::size_t kFewWorkers = 64;
 
@@ -23,26 +26,34 @@ constexpr Duration kWaitForWorkers = 10s;
 
 Tick ticks_in(Duration span, Duration tick) { return (span + tick) / (tick + 1ns); }
 
+Roster one_of_each(const ReplicaSets& shards) {
+  Roster members;
+  for (const ReplicaSet& shard : shards) members.push_back(*shard.members.front());
+  std::ranges::sort(members, {}, &Member::id);
+  return members;
+}
+
 }  // namespace
 
-Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Instant now)
+Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Protection& protection,
+               Instant now)
     : context_(context),
       publisher_(publisher),
       model_(model),
+      protection_(protection),
       next_repartition_(now + context.options.repartition_every) {
-  restart(std::make_shared<const std::vector<RangeLoad>>(saved_load(context.books().saved)));
+  restart(std::make_shared<const std::vector<RangeLoad>>(saved_load(context.metadata().saved)), false);
 }
 
-void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load) {
+void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load, bool has_barrier) {
+  has_barrier_ = has_barrier;
   const Schedule& schedule = context_.schedule();
+  samples_.emplace(schedule.generation_first_tick(), load);
   balancer_.emplace(context_.effects, context_.scenario.kernel->schema().reach, std::move(load));
   horizon_ = schedule.horizon();
   if (context_.begun()) layout_ = schedule.newest();
   workers_.clear();
   awaits_plan_ = false;
-  surveys_.clear();
-  surveyed_ = schedule.generation_first_tick();
-  surveys_seen_ = 0;
   workers_needed_ = 0;
   short_since_.reset();
   tried_tick_.reset();
@@ -73,57 +84,62 @@ void Sealer::handle(const JobDone& done) {
 void Sealer::observe(Instant now, const Published& published) {
   if (repartitioned_at_ && published.record.tick >= *repartitioned_at_) owes_repartition_ = false;
   demand_.observe(now, published.workers);
-  budgets_.observe(published.workers, context_.options.period);
+  budgets_.observe(published.all_reports(), context_.options.period);
+  take_sample(now);
 }
 
-void Sealer::observe(ProfileReport report) {
-  const Schedule& schedule = context_.schedule();
-  if (report.generation != schedule.generation() || report.tick <= surveyed_) return;
-  if (report.tick < schedule.layouts().front().first_tick || report.tick > schedule.horizon()) return;
-  LoadSample& survey = surveys_[report.tick];
-  if (std::ranges::count(survey.profiles, report.profile.worker, &Profile::worker) > 0) return;
-  survey.tick = report.tick;
-  survey.profiles.push_back(std::move(report.profile));
-  if (survey.profiles.size() == schedule.layout_at(report.tick).roster->size()) {
-    std::ranges::sort(survey.profiles, {}, &Profile::worker);
-    balancer_->observe(std::move(survey));
-    plan_if_due();
-    surveyed_ = report.tick;
-    ++surveys_seen_;
-  }
-  surveys_.erase(surveys_.begin(), surveys_.upper_bound(std::max(surveyed_, report.tick - 2 * kMostLead)));
+void Sealer::observe(Instant now, ProfileReport report) {
+  samples_->add(now, context_.schedule(), std::move(report));
+  take_sample(now);
 }
 
-/// An overflow that is sealed before it is foreseen costs a rollback. So an unpaced run takes short steps, and looks
-/// often, while memory is filling or it has not yet seen how fast the grid grows.
-bool Sealer::is_wary() const {
-  const bool unpaced = context_.options.period == Duration{} || publisher_.ticks_to_replay() > 0;
-  return unpaced && (filling_ || surveys_seen_ < 2);
+void Sealer::take_sample(Instant now) {
+  std::optional<partition::LoadSample> sample = samples_->take(now, publisher_.tick());
+  if (!sample) return;
+  context_.effects.debug("sampled", fmt::format("tick {}", sample->tick));
+  budgets_.add_link_time(*sample, workers_);
+  balancer_->observe(*std::move(sample));
+  plan_if_due();
 }
 
-Tick Sealer::lead() const {
-  const auto lead_for = [](Duration span, Duration tick) {
-    return std::clamp(ticks_in(span, tick), kLeastLead, kMostLead);
+/// An overflow that is sealed before it is foreseen costs a rollback. So an unpaced run seals few ticks ahead, and
+/// samples the load often, while memory is filling or it has not yet seen how fast the grid grows.
+bool Sealer::is_cautious() const { return is_unpaced() && (filling_ || samples_->taken() < 2); }
+
+bool Sealer::is_unpaced() const { return context_.options.period == Duration{} || publisher_.ticks_to_replay() > 0; }
+
+Tick Sealer::lookahead_ticks() const {
+  const auto ticks_covering = [](Duration span, Duration tick) {
+    return std::clamp(ticks_in(span, tick), kLeastLookaheadTicks, kMostLookaheadTicks);
   };
-  const Tick unpaced = is_wary() ? kLeastLead : lead_for(kUnpacedLead, publisher_.interval());
+  const Tick unpaced = is_cautious() ? kLeastLookaheadTicks : ticks_covering(kUnpacedLookahead, publisher_.interval());
   if (context_.options.period == Duration{}) return unpaced;
-  // A replay is unpaced, but its longer lead must not reach into the new ticks, where it would delay inputs.
-  return std::max(lead_for(kPacedLead, context_.options.period), std::min(unpaced, publisher_.ticks_to_replay()));
+  const Duration lookahead = takeover_timing(context_.options.replicas, context_.options.period).lookahead;
+  // While ticks are very slow, fewer sealed ticks are enough to outlast a takeover, and the moves that would speed them
+  // up then take effect sooner.
+  const Duration tick =
+      publisher_.interval() > context_.options.period * 3 / 2 ? publisher_.interval() : context_.options.period;
+  // A replay is unpaced, but its longer lookahead must not reach into the new ticks, where it would delay inputs.
+  return std::max(ticks_covering(lookahead, tick), std::min(unpaced, publisher_.ticks_to_replay()));
 }
 
-Tick Sealer::survey_every() const {
-  // A power of two, so that workers which have not all heard of a change still meet on most surveys.
-  const u64 least = context_.roll.workers().size() > kFewWorkers ? 4 : 2;
-  if (is_wary()) return Tick(least);
-  return Tick(std::clamp<u64>(std::bit_ceil(u64(ticks_in(kSurveyEvery, publisher_.interval()))), least, 16));
+Tick Sealer::sample_every() const {
+  // A power of two, so that workers which have not all heard of a change still sample the same ticks most of the time.
+  const u64 least = context_.detector.workers().size() > kFewWorkers ? 4 : 2;
+  if (is_cautious()) return Tick(least);
+  return Tick(std::clamp<u64>(std::bit_ceil(u64(ticks_in(kSampleEvery, publisher_.interval()))), least, 16));
 }
 
 Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   const Schedule& schedule = context_.schedule();
   ensure(horizon_ == schedule.horizon(), "a seal was drafted, but is not in the log");
-  const Tick wanted = std::min(limit, publisher_.tick() + 1 + lead());
+  // Replicas may have been dropped from the layout since the last entry.
+  layout_ = schedule.newest();
+  // With no clock to hold them back, the faster replicas would leave their partners ever further behind.
+  const Tick reached = is_unpaced() ? publisher_.recorded() : publisher_.tick();
+  const Tick wanted = std::min(limit, reached + 1 + lookahead_ticks());
   awaits_plan_ = false;
-  if (horizon_ >= wanted || !context_.hears_whole_roster()) return horizon_;
+  if (horizon_ >= wanted || !context_.hears_every_shard()) return horizon_;
   if (schedule.awaits_commit()) {
     if (!cutover_prepared()) return horizon_;
     context_.effects.debug("cutover_committing", fmt::format("epoch {}", raw(schedule.newest().epoch)));
@@ -132,13 +148,13 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
     next_repartition_ = now + context_.options.repartition_every;
     balancer_->request_repartition();
   }
-  if (workers_.empty()) workers_ = capacities_for(*layout_.roster);
+  if (workers_.empty()) workers_ = capacities_for(layout_);
   seal_through(now, wanted, entry);
 
-  // The next entry will probably seal as many ticks as this one, so their ignitions are planned meanwhile.
+  // The next entry will probably seal as many ticks as this one, so their activations are planned meanwhile.
   const Tick next_wanted = workers_needed_ > 0 ? horizon_ : wanted + (horizon_ - schedule.horizon());
   for (Tick tick = horizon_ + 1; tick <= next_wanted; ++tick) {
-    if (auto tiles = model_.ignitions_ahead(tick)) balancer_->expect(tick, std::move(tiles));
+    if (auto tiles = model_.activations_ahead(tick)) balancer_->expect(tick, std::move(tiles));
   }
   plan_if_due();
   return horizon_;
@@ -152,22 +168,26 @@ void Sealer::seal_through(Instant now, Tick wanted, Entry& entry) {
       horizon_ = tick;
       return;
     }
-    std::shared_ptr<const IgnitedTiles> tiles = model_.ignitions_to_seal(tick);
+    std::shared_ptr<const ActivatedTiles> tiles = model_.activations_to_seal(tick);
     if (!tiles) return;
     balancer_->expect(tick, std::move(tiles));
 
     // Whether the grid fits can only be said once the forecast has the new tiles.
     awaits_plan_ = !is_small(balancer_->uncounted_bytes(tick), tick);
     if (awaits_plan_) return;
-    std::vector<Member> joining = choose_workers(tick);
+    Roster joining = choose_workers(now, tick);
+    // A run that was short of memory has no witnessed seal limit to go on with, so it resumes in a later entry.
+    const bool was_short = workers_needed_ > 0;
     check_memory(now, tick, !joining.empty());
-    awaits_plan_ = workers_needed_ == 0 && should_await_plan(tick, wanted);
-    if (awaits_plan_ || workers_needed_ > 0) return;
+    if (was_short || workers_needed_ > 0) return;
+    awaits_plan_ = should_await_plan(tick, wanted);
+    if (awaits_plan_) return;
 
     const std::optional<Cutover> cutover = next_cutover(std::move(joining));
     horizon_ = tick;
     if (!cutover) continue;
-    if (!repartitioned_at_ && std::ranges::count(cutover->moves, MoveReason::requested, &Move::reason) > 0)
+    if (!repartitioned_at_ &&
+        std::ranges::count(cutover->moves, partition::MoveReason::requested, &partition::Move::reason) > 0)
       repartitioned_at_ = tick;
     layout_ = layout_.after(*cutover);
     entry.schedule.emplace_back(*cutover);
@@ -176,16 +196,16 @@ void Sealer::seal_through(Instant now, Tick wanted, Entry& entry) {
 }
 
 /// Most plans take a few milliseconds, and a tick that is sealed without one has its moves a whole entry later. So a
-/// seal is put off for a small part of the lead. After that, sealing goes on with the current plan, unless a worker
-/// could then run out of memory.
+/// seal is put off for a small part of the lookahead. After that, sealing goes on with the current plan, unless a
+/// worker could then run out of memory.
 bool Sealer::should_await_plan(Tick tick, Tick wanted) const {
   if (!is_small(balancer_->unplanned_bytes(tick, workers_), tick)) return true;
   const bool is_outdated = balancer_->lacks_sample() || !balancer_->plan().is_for(workers_);
-  const bool is_overdue = wanted - context_.schedule().horizon() > lead() / 4;
-  return is_outdated && (is_wary() || !is_overdue);
+  const bool is_overdue = wanted - context_.schedule().horizon() > lookahead_ticks() / 4;
+  return is_outdated && (is_cautious() || !is_overdue);
 }
 
-Situation Sealer::situation() const {
+partition::Situation Sealer::situation() const {
   return {.tick = horizon_ + 1,
           .table = layout_.table,
           .workers = workers_,
@@ -200,100 +220,134 @@ void Sealer::plan_if_due() {
 }
 
 bool Sealer::cutover_prepared() const {
-  return std::ranges::all_of(*context_.schedule().newest().roster, [&](const Member& member) {
-    const WorkerBeat* beat = context_.current_beat(member);
-    return beat != nullptr && beat->whole_tick >= context_.rest_tick();
-  });
+  const auto is_prepared = [&](const Member* replica) {
+    const WorkerHeartbeat* heartbeat = context_.current_heartbeat(*replica);
+    return heartbeat != nullptr && heartbeat->whole_tick >= context_.rest_tick();
+  };
+  return std::ranges::all_of(*context_.schedule().newest().shards,
+                             [&](const ReplicaSet& shard) { return std::ranges::any_of(shard.members, is_prepared); });
 }
 
-/// As many as the grid is worth of the spare workers that have shown that they can hear the leader.
-std::vector<Member> Sealer::joiners(const Layout& layout, std::span<const WorkerCapacity> capacities,
-                                    std::size_t worth) const {
-  const std::size_t staying = std::ranges::count(capacities, false, &WorkerCapacity::leaving);
-  const bool short_of_room = is_short_of_room();
-  if (worth <= staying && !short_of_room) return {};
-
-  std::vector<Member> members;
-  for (const auto& [id, heard] : context_.roll.workers()) {
-    const WorkerBeat& beat = heard.beat;
-    const bool follows = beat.term == context_.log.term() && beat.generation == context_.schedule().generation();
-    const auto has_id = [id = id](const Layout& each) { return find_member(*each.roster, id) != nullptr; };
-    if (follows && (beat.links_ready || short_of_room) && context_.can_hold_inputs(beat) && !beat.leaving &&
-        !context_.quarantine.is_evicted(beat.member) && beat.phase == WorkerBeat::Phase::idle && !has_id(layout) &&
-        std::ranges::none_of(context_.schedule().layouts(), has_id)) {
-      members.push_back(beat.member);
+/// The spare workers that have shown that they can hear the leader.
+Roster Sealer::idle_spares() const {
+  const std::vector<const Roster*> rosters = context_.schedule().rosters();
+  Roster members;
+  for (const auto& [id, heard] : context_.detector.workers()) {
+    const WorkerHeartbeat& heartbeat = heard.heartbeat;
+    const bool follows =
+        heartbeat.term == context_.log.term() && heartbeat.generation == context_.schedule().generation();
+    const auto has_id = [id = id](const Roster* roster) { return find_member(*roster, id) != nullptr; };
+    if (heartbeat.phase == WorkerHeartbeat::Phase::idle && follows && (heartbeat.links_ready || is_short_of_memory()) &&
+        context_.can_hold_inputs(heartbeat) && !heartbeat.leaving &&
+        context_.detector.was_heard_lately(heartbeat.member) && !context_.quarantine.is_evicted(heartbeat.member) &&
+        !has_id(layout_.roster.get()) && std::ranges::none_of(rosters, has_id)) {
+      members.push_back(heartbeat.member);
     }
   }
-  return short_of_room ? members : choose_spares(members, *layout.roster, worth - staying);
+  return members;
 }
 
-std::vector<WorkerCapacity> Sealer::capacities_for(const Roster& roster) const {
-  std::vector<WorkerCapacity> capacities = capacities_of(roster, context_.roll);
-  for (WorkerCapacity& worker : capacities) {
-    worker.slice_bytes = budgets_.of(worker);
-    worker.leaving |= demand_.is_surplus(worker.id);
-    context_.quarantine.restrict(*find_member(roster, worker.id), worker);
+/// Adds as many new shards as the load can use. If pairs are wanted, the unprotected shards do not count.
+Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth) const {
+  if (spares.empty()) return {};
+  const bool in_pairs = protection_.wants_pairs();
+  std::size_t staying = 0;
+  for (const partition::WorkerCapacity& shard : workers_)
+    staying += !shard.leaving && (!in_pairs || layout_.replicas_of(shard.id).is_pair()) ? 1 : 0;
+  const std::size_t count = is_short_of_memory() ? SIZE_MAX : worth - std::min(worth, staying);
+  ShardIds ids;
+  ids.reserve(*layout_.roster);
+  for (const Roster* roster : context_.schedule().rosters()) ids.reserve(*roster);
+  const Epoch epoch = successor(layout_.epoch);
+  return in_pairs ? make_pairs(spares, count, epoch, std::move(ids))
+                  : make_singles(choose_spares(spares, *layout_.roster, count), epoch, std::move(ids));
+}
+
+std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layout) const {
+  std::vector<partition::WorkerCapacity> capacities = capacities_of(*layout.shards, context_.detector);
+  for (partition::WorkerCapacity& shard : capacities) {
+    const auto& replicas = layout.replicas_of(shard.id).members;
+    for (const Member* replica : replicas) shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica));
+    for (const Member* replica : replicas) {
+      shard.leaving |= demand_.is_surplus(replica->id);
+      context_.quarantine.restrict(*replica, shard);
+    }
   }
   return capacities;
 }
 
-/// Sets `workers_`, and returns those of them that have yet to join.
-std::vector<Member> Sealer::choose_workers(Tick tick) {
-  const MovePlan& plan = balancer_->plan();
-  workers_ = capacities_for(*layout_.roster);
-  const std::size_t worth = demand_.workers_worth_using(plan.expected_load(tick), workers_);
-  const std::size_t helpful = demand_.workers_that_help(plan.expected_load(tick), workers_);
-  demand_.review(*layout_.roster, plan.measured() && !is_short_of_room() ? helpful : SIZE_MAX);
+/// Sets `workers_`, and returns the members of those shards that have yet to join.
+Roster Sealer::choose_workers(Instant now, Tick tick) {
+  const partition::MovePlan& plan = balancer_->plan();
+  workers_ = capacities_for(layout_);
+  const RangeLoad load = plan.expected_load(tick);
+  const std::size_t worth = demand_.workers_worth_using(load, workers_);
+  const std::size_t helpful = demand_.workers_that_help(load, workers_);
+  demand_.review(one_of_each(*layout_.shards), plan.measured() && !is_short_of_memory() ? helpful : SIZE_MAX);
+
+  std::vector<partition::WorkerCapacity> all = workers_;
+  for (partition::WorkerCapacity& shard : all) shard.leaving = false;
+  protection_.review(now, layout_,
+                     {.by_time = plan.measured() ? demand_.workers_kept_busy(load, all) : 0,
+                      .by_memory = plan.memory_fit(tick, all).fullness() * double(all.size())});
+
   const Cutover cutover{
-      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = joiners(layout_, workers_, worth)};
-  if (!cutover.joining.empty()) workers_ = capacities_for(*layout_.after(cutover).roster);
+      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = choose_joiners(idle_spares(), worth)};
+  const Layout next = cutover.joining.empty() ? layout_ : layout_.after(cutover);
+  if (!cutover.joining.empty()) workers_ = capacities_for(next);
+  protection_.drain_unpaired(*next.shards, workers_);
   return cutover.joining;
 }
 
 /// Whether so many new tiles would neither slow a worker much nor overflow it, even if all fell to that one.
-bool Sealer::is_small(u64 ignited_bytes, Tick tick) const {
-  if (ignited_bytes == 0) return true;
-  u64 bytes_each = balancer_->plan().expected_load(tick).bytes / layout_.roster->size();
-  for (const WorkerCapacity& worker : workers_) bytes_each = std::min(bytes_each, worker.capacity_bytes);
-  return double(ignited_bytes) <= (1 - kMostFill) * double(bytes_each);
+bool Sealer::is_small(u64 activated_bytes, Tick tick) const {
+  if (activated_bytes == 0) return true;
+  u64 bytes_each = balancer_->plan().expected_load(tick).bytes / layout_.shards->size();
+  for (const partition::WorkerCapacity& worker : workers_) bytes_each = std::min(bytes_each, worker.capacity_bytes);
+  return double(activated_bytes) <= (1 - partition::kMostFill) * double(bytes_each);
 }
 
 void Sealer::check_memory(Instant now, Tick tick, bool has_joiners) {
   // A drain waits while the others have no room for its tiles.
-  MemoryFit fit = balancer_->plan().memory_fit(tick, workers_);
-  if (!fit.fits() || total_capacity_bytes(workers_) == 0) {
-    const auto cannot_save = [&](WorkerId id) {
-      const Member* member = find_member(*layout_.roster, id);
-      return member != nullptr && context_.quarantine.is_unable_to_save(*member);
+  partition::MemoryFit fit = balancer_->plan().memory_fit(tick, workers_);
+  const bool drains_are_blocked = !fit.fits() || total_capacity_bytes(workers_) == 0;
+  if (!has_joiners && (drains_are_blocked || workers_.size() == 1)) protection_.note_blocked_drains(*layout_.shards);
+  if (drains_are_blocked) {
+    const auto cannot_save = [&](ShardId id) {
+      const ReplicaSet* shard = find_shard(*layout_.shards, id);
+      const auto is_unable = [&](const Member* replica) { return context_.quarantine.is_unable_to_save(*replica); };
+      return shard != nullptr && std::ranges::all_of(shard->members, is_unable);
     };
     ration_leaving(workers_, cannot_save, [&] { return balancer_->plan().memory_fit(tick, workers_).fits(); });
     fit = balancer_->plan().memory_fit(tick, workers_);
   }
-  // Forecasts waver, so without newcomers it takes a margin to go on.
-  room_found_ = fit.fits() && (has_joiners || fit.fullness() <= 0.9);
-  crowded_ = fit.is_crowded();
-  filling_ = fit.fullness() > 0.25;
-  if (!fit.fits() && tick != tried_tick_) workers_needed_ = fit.workers_needed();
+  // Forecasts vary, so a halted run that has gained no workers resumes only with a margin.
+  has_gained_memory_ = fit.fits() && (has_joiners || fit.fullness() <= kMostFullnessToResume);
+  // It then needs no new generation, which would forget how fast the grid grows, and seal a whole lookahead blindly.
+  if (has_gained_memory_ && !has_joiners) workers_needed_ = 0;
+  crowded_ = is_crowded(fit);
+  filling_ = fit.fullness() > kFillingFullness;
+  if (!fit.fits() && !has_barrier_ && tick != tried_tick_) workers_needed_ = fit.workers_needed(kAdvisedFullness);
   // Newcomers get their share in a new generation, since the full workers have no room to step a tick that ships it.
   if (tick == tried_tick_ && has_joiners) {
     workers_needed_ = u32(workers_.size());
-    room_found_ = true;
+    has_gained_memory_ = true;
   }
   if (!fit.fits() && !short_since_) short_since_ = now;
-  if (!room_found_ || workers_needed_ > 0) return;
+  if (!has_gained_memory_ || workers_needed_ > 0) return;
   short_since_.reset();
   tried_tick_.reset();
 }
 
 std::optional<Cutover> Sealer::next_cutover(std::vector<Member> joining) {
-  const Situation next = situation();
+  const partition::Situation next = situation();
   Cutover cutover{.epoch = successor(layout_.epoch),
                   .first_tick = next.tick,
                   .moves = balancer_->take_moves(next),
                   .joining = std::move(joining)};
   cutover.pauses = !next.policy.sliced && !cutover.moves.empty();
-  std::optional<Table> table;
-  for (const WorkerCapacity& worker : workers_) {
+  std::optional<partition::Table> table;
+  for (const partition::WorkerCapacity& worker : workers_) {
     if (!worker.leaving) continue;
     if (!table) table = layout_.table.after(cutover.moves);
     if (table->ranges_of(worker.id).empty()) cutover.leaving.push_back(worker.id);
@@ -302,4 +356,4 @@ std::optional<Cutover> Sealer::next_cutover(std::vector<Member> joining) {
   return cutover;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

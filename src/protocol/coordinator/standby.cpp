@@ -3,79 +3,90 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "protocol/coordinator/downlink.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-constexpr Duration kPollEvery = 125ms;
-constexpr u32 kPatiencePolls = 5;
-constexpr Duration kPatience = 700ms;
-/// Every member answers a claim, and all the answers must be in well before another standby's patience ends.
-constexpr u64 kMostClaimBytes = 256 * KiB;
 constexpr Duration kAfterFailedRead = 1s;
+/// After a read it rests for this many times as long, so that following the log never fills a slow link.
+constexpr int kRestPerRead = 4;
 
 }  // namespace
 
-bool Standby::Grievance::persists(Instant now, bool holds) {
-  if (!holds || polls == 0) since = now;
-  polls = holds ? polls + 1 : 0;
-  return polls >= kPatiencePolls && now - since >= kPatience;
+void Standby::Suspicion::note_poll(Instant sent_at, Instant now, bool persists, Duration timeout) {
+  if (!persists || !since) *this = {.since = sent_at};
+  if (now - *since >= timeout) ++late_polls;
 }
 
 Instant Standby::advance(Instant now) {
   if (now < send_at_) return send_at_;
-  // No head is ever empty, so a poll changes nothing. It is a transaction because a plain read can be stale.
   const Transaction poll{.id = hash_pair(raw(options_.incarnation), now.time_since_epoch().count()),
-                         .expected_head = ""};
-  awaited_id_ = poll.id;
-  if (claiming_) {
-    submit_claim(now);
-  } else if (reading_) {
-    etcd_.read_ahead(now, poll.id, raw(options_.id) + reads_++);
+                         .expected_head = kNoSuchHead};
+  Transaction transaction = claiming_ ? claim(seen_, *claiming_) : poll;
+  awaited_id_ = transaction.id;
+  sent_at_ = now;
+  if (reading_ == Reading::ahead) {
+    etcd_.read_ahead(now, awaited_id_, raw(options_.id) + reads_++,
+                     log_ ? std::optional(log_->head().position.index) : std::nullopt);
+  } else if (reading_ == Reading::through_head) {
+    etcd_.submit_and_read(now, std::move(transaction), log_.value().head(), head_);
   } else {
-    etcd_.submit(now, poll);
+    etcd_.submit(now, std::move(transaction));
   }
   return send_at_ = kNever;
 }
 
-void Standby::submit_claim(Instant now) {
-  Transaction transaction = claim(seen_, *claiming_);
-  if (copy_) transaction.read_from = key_prefix("log", successor(copy_head_.position.index));
-  awaited_id_ = transaction.id;
-  etcd_.submit_claim(now, std::move(transaction), unread_bytes(*claiming_), copy_);
+std::optional<StoredLog> Standby::handle(Instant now, const TransactionResult& result) {
+  if (result.id != awaited_id_) return std::nullopt;
+  send_at_ = now + kPollHeadEvery;
+  const bool is_unknown = result.outcome == TransactionResult::Outcome::unknown;
+  if (is_unknown && claiming_) {
+    // The same claim is made again, since it may have applied, unless its reading may be what takes too long.
+    if (log_.value().head().position == head_.position) return std::nullopt;
+    claiming_.reset();
+    log_.reset();
+  }
+  const Reading read = std::exchange(reading_, Reading::nothing);
+  if (read != Reading::nothing) rests_until_ = now + kRestPerRead * (now - sent_at_);
+  if (read == Reading::ahead) keep_copy(now, result);
+  if (read == Reading::ahead || is_unknown) return std::nullopt;
+
+  if (read == Reading::through_head) follow(now, head_, result.contents);
+  const std::optional<Head> claimed = std::exchange(claiming_, std::nullopt);
+  if (claimed && result.head == encode_head(*claimed)) {
+    follow(now, *claimed, {});
+    // Otherwise its copy was of another history. The head names this process, so it reads the log and claims again.
+    if (log_) return std::move(log_);
+  }
+  const bool did_refuse = std::exchange(refuses_to_begin_, !result.head && !options_.refusal_to_begin.empty());
+  if (refuses_to_begin_ && !did_refuse) effects_.error("log_is_gone", options_.refusal_to_begin);
+  if (refuses_to_begin_) return std::nullopt;
+  const bool has_changed = seen_ != result.head;
+  see(result.head);
+  consider(now, has_changed);
+  return std::nullopt;
+}
+
+void Standby::follow(Instant now, const Head& head, const LogCopy& contents) {
+  if (log_ && !log_->follow(now, head, contents)) log_.reset();
 }
 
 void Standby::keep_copy(Instant now, const TransactionResult& result) {
-  const bool failed = result.outcome == TransactionResult::Outcome::unknown;
-  // A poll in between would succeed, and hide the obstacle from the operator.
-  reading_ = failed && !etcd_.obstacle().empty();
-  send_at_ = failed ? now + kAfterFailedRead : now;
-  if (failed) return;
-  copy_ = std::make_shared<const LogCopy>(result.contents);
-  copy_head_ = head_in(result.head).value();
-}
-
-bool Standby::copy_may_lead_to(const Head& head) const {
-  if (copy_head_.base_hash != head.base_hash || copy_head_.log_bytes > head.log_bytes) return false;
-  return copy_head_.position == head.position || copy_head_.position.index < head.position.index;
-}
-
-std::optional<StoredLog> Standby::handle(Instant now, const TransactionResult& result) {
-  if (result.id != awaited_id_) return std::nullopt;
-  send_at_ = now + kPollEvery;
-  if (reading_) {
-    keep_copy(now, result);
-    return std::nullopt;
-  }
   if (result.outcome == TransactionResult::Outcome::unknown) {
-    // The copy may be of another history, and then the same claim would never have a result.
-    if (claiming_ && std::exchange(copy_, nullptr)) claiming_.reset();
-    return std::nullopt;
+    // Only a read of the whole log shows which members are damaged.
+    log_.reset();
+    rests_until_ = std::max(rests_until_, now + kAfterFailedRead);
+    if (!must_read_) return;
+    send_at_ = now + kAfterFailedRead;
+    // A poll in between would succeed, and hide the obstacle from the operator.
+    if (!etcd_.obstacle().empty()) reading_ = Reading::ahead;
+    return;
   }
-  if (claiming_ && result.head == encode_head(*claiming_)) return StoredLog(now, *claiming_, result.contents);
-  claiming_.reset();
-  consider(now, result.head);
-  return std::nullopt;
+  send_at_ = now;
+  const Head head = head_in(result.head).value();
+  if (log_) return follow(now, head, result.contents);
+  log_.emplace(now, head, result.contents);
 }
 
 Head Standby::first_head() const {
@@ -85,44 +96,64 @@ Head Standby::first_head() const {
           .run = RunId{hash_pair(raw(options_.incarnation), scenario_) | 1}};
 }
 
-void Standby::consider(Instant now, const std::optional<std::string>& seen) {
-  const bool did_refuse = std::exchange(refuses_to_begin_, !seen && !options_.refusal_to_begin.empty());
-  if (refuses_to_begin_ && !did_refuse) effects_.error("log_is_gone", options_.refusal_to_begin);
-  if (refuses_to_begin_) return;
-  const Head head = seen ? decode_head(*seen).value() : first_head();
-  if (head.scenario != scenario_)
+void Standby::see(const std::optional<std::string>& head) {
+  seen_ = head;
+  head_ = head ? decode_head(*head).value() : first_head();
+  if (head_.scenario != scenario_)
     throw UserError("etcd holds a run of another scenario; use that one, or a new cluster");
-  if (head.run_name != options_.run_name) {
+  if (head_.run_name != options_.run_name) {
     throw UserError(fmt::format("etcd holds run {}, and this is run {}; give each run its own --etcd-prefix",
-                                head.run_name, options_.run_name));
+                                head_.run_name, options_.run_name));
   }
-  const bool silent = silent_.persists(now, std::exchange(seen_, seen) == seen);
-  const bool deaf = deaf_.persists(now, roll_.heard_lately() > head.heard);
-  if (!copy_may_lead_to(head)) copy_.reset();
-  // The head may name an earlier process with this id, which cannot be alive. One that has deposed this one can.
-  const bool is_later = led_ && head.term > *led_ && head.incarnation != options_.incarnation;
-  if (!silent && !deaf && (head.leader != options_.id || is_later)) return;
-  if (unread_bytes(head) > kMostClaimBytes) {
-    effects_.info("reading_log", fmt::format("{} KiB", head.log_bytes / KiB));
-    reading_ = true;
-    send_at_ = now;
-    return;
-  }
+  if (log_) log_->catch_up_with_base(head_);
+  if (log_ && !log_->may_lead_to(head_)) log_.reset();
+  if (!log_ && head_.position.index == LogIndex{}) log_.emplace(sent_at_, head_, LogCopy{});
+}
 
-  effects_.info("claiming", fmt::format("term {} {}", raw(head.term), deaf ? "hears too few" : "is over"));
-  claiming_ = Head{.term = successor(std::max(head.term, roll_.highest_term())),
+void Standby::consider(Instant now, bool has_changed) {
+  const TakeoverTiming timing = takeover_timing(options_.replicas, options_.period);
+  // In a large cluster some link is nearly always stalled, and an aggregator's carries a whole group until they bypass
+  // it.
+  const u32 margin = is_large_cluster(detector_, options_) ? options_.aggregator_group * 3 / 2 : 0;
+  const bool hears_more = detector_.heard_lately() > head_.heard + margin;
+  silent_.note_poll(sent_at_, now, !has_changed, timing.suspect_after);
+  deaf_.note_poll(now, now, hears_more, kLeaderDeafAfter);
+  const u32 late_polls = std::max(silent_.late_polls, deaf_.late_polls);
+  // The head may name an earlier process with this id, which cannot be alive. One that has deposed this one can.
+  const bool is_later = led_ && head_.term > *led_ && head_.incarnation != options_.incarnation;
+  const bool would_claim = late_polls > kConfirmingPolls || (head_.leader == options_.id && !is_later);
+  must_read_ = would_claim && !is_near();
+  if (would_claim || send_at_ >= rests_until_) reading_ = is_near() ? Reading::through_head : Reading::ahead;
+
+  if (reading_ == Reading::ahead) {
+    if (must_read_ && head_.log_bytes > kMostQuorumReadBytes)
+      effects_.info("reading_log", fmt::format("{} KiB", head_.log_bytes / KiB));
+    send_at_ = now;
+  } else if (would_claim) {
+    prepare_claim(now, deaf_.late_polls > kConfirmingPolls);
+  } else if (late_polls > 0) {
+    // The first late poll may have waited for an election, so the others are timed from its answer.
+    send_at_ = (late_polls == 1 ? now : sent_at_) + timing.confirm_every;
+  } else {
+    send_at_ = std::min(send_at_, *silent_.since + timing.suspect_after);
+  }
+}
+
+void Standby::prepare_claim(Instant now, bool is_deaf) {
+  effects_.info("claiming", fmt::format("term {} {}", raw(head_.term), is_deaf ? "hears too few" : "is over"));
+  claiming_ = Head{.term = successor(std::max(head_.term, detector_.highest_term())),
                    .leader = options_.id,
                    .incarnation = options_.incarnation,
-                   .heard = roll_.heard_lately(),
-                   .log_bytes = head.log_bytes,
-                   .position = head.position,
-                   .base = head.base,
-                   .base_hash = head.base_hash,
+                   .heard = detector_.heard_lately(),
+                   .log_bytes = head_.log_bytes,
+                   .position = head_.position,
+                   .base = head_.base,
+                   .base_hash = head_.base_hash,
                    .scenario = scenario_,
-                   .run_name = head.run_name,
-                   .run = head.run};
+                   .run_name = head_.run_name,
+                   .run = head_.run};
   silent_ = deaf_ = {};
   send_at_ = now;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

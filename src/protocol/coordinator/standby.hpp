@@ -1,19 +1,20 @@
 #pragma once
 
 #include "protocol/coordinator/etcd_quorum.hpp"
-#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 #include "protocol/roles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// Watches the head, and claims it when the leader has stopped writing, or hears fewer processes than this one does.
-/// A wrong guess costs a moment and nothing else: the swap of the head is what fences the old leader.
+/// Follows the log, and claims its head when the leader has stopped writing, or hears clearly fewer processes than this
+/// one does. A needless takeover costs only a little time, because the compare-and-swap on the head fences the old
+/// leader.
 class Standby {
  public:
-  Standby(const CoordinatorOptions& options, u64 scenario, const Roll& roll, EtcdQuorum& etcd, Effects& effects,
-          std::optional<Term> led = std::nullopt)
-      : options_(options), scenario_(scenario), roll_(roll), etcd_(etcd), effects_(effects), led_(led) {}
+  Standby(const CoordinatorOptions& options, u64 scenario, const FailureDetector& detector, EtcdQuorum& etcd,
+          Effects& effects, std::optional<Term> led = std::nullopt)
+      : options_(options), scenario_(scenario), detector_(detector), etcd_(etcd), effects_(effects), led_(led) {}
 
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
@@ -22,45 +23,57 @@ class Standby {
   bool refuses_to_begin() const { return refuses_to_begin_; }
 
  private:
-  /// Counts polls as well as time, so that a stall of etcd, or of this process, is not held against the leader.
-  struct Grievance {
-    u32 polls = 0;
-    Instant since;
+  /// Once a symptom has lasted for its timeout, further polls must confirm it. They are counted rather than timed, so
+  /// that a stall of etcd, or of this process, is not held against the leader.
+  struct Suspicion {
+    std::optional<Instant> since;
+    /// How many polls have been answered since the timeout passed.
+    u32 late_polls = 0;
 
-    bool persists(Instant now, bool holds);
+    /// What a poll shows is dated from when it was sent, so the timeout runs during an election in etcd.
+    void note_poll(Instant sent_at, Instant now, bool persists, Duration timeout);
   };
+
+  /// What the request under way reads of the log.
+  enum class Reading : u8 { nothing, through_head, ahead };
 
   /// What stands in for the head of a run that has yet to be founded.
   Head first_head() const;
-  void consider(Instant now, const std::optional<std::string>& seen);
+  void see(const std::optional<std::string>& head);
+  void consider(Instant now, bool has_changed);
+  void prepare_claim(Instant now, bool is_deaf);
 
-  /// How much a claim of this head would have to read.
-  u64 unread_bytes(const Head& head) const { return head.log_bytes - (copy_ ? copy_head_.log_bytes : 0); }
-  bool copy_may_lead_to(const Head& head) const;
-  void submit_claim(Instant now);
+  /// Whether its copy of the log lacks so little of `head_` that a poll or a claim can read the rest.
+  bool is_near() const { return log_ && head_.log_bytes - log_->head().log_bytes <= kMostQuorumReadBytes; }
+  void follow(Instant now, const Head& head, const LogCopy& contents);
   void keep_copy(Instant now, const TransactionResult& result);
 
   const CoordinatorOptions& options_;
   u64 scenario_;
-  const Roll& roll_;
+  const FailureDetector& detector_;
   EtcdQuorum& etcd_;
   Effects& effects_;
   /// The last term in which this process led.
   std::optional<Term> led_;
 
+  /// The head that the last poll showed, as stored and decoded.
   std::optional<std::string> seen_;
-  Grievance silent_;
-  Grievance deaf_;
-  /// A large log is read before it is claimed, since a claimant that was still reading would be taken for dead.
-  bool reading_ = false;
+  Head head_;
+  /// Each poll reads the entries that the one before has shown, so that its size is known before it is sent.
+  std::optional<StoredLog> log_;
+  Suspicion silent_;
+  Suspicion deaf_;
+  Reading reading_ = Reading::nothing;
+  /// It would claim the head, but must read the log first: a claimant that was still reading would be taken for dead.
+  bool must_read_ = false;
+  /// Until then it reads only what it needs for a claim.
+  Instant rests_until_ = Instant::min();
   bool refuses_to_begin_ = false;
   u32 reads_ = 0;
-  /// What was read, and the head that it leads to.
-  std::shared_ptr<const LogCopy> copy_;
-  Head copy_head_;
   std::optional<Head> claiming_;
   Instant send_at_ = Instant::min();
+  Instant sent_at_;
   u64 awaited_id_ = 0;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

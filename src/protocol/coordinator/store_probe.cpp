@@ -5,11 +5,10 @@
 #include "base/hash.hpp"
 #include "protocol/transfer/bulk_window.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr WorkerId kNoWorker{std::numeric_limits<u32>::max()};
-constexpr Duration kSendEvery = 1500ms;
 /// A worker sends again after a silence of 1.5 s, and its heartbeat then tells of the answer.
 constexpr Duration kWorkersTurn = 2500ms;
 constexpr Duration kPatience = 5s;
@@ -30,7 +29,7 @@ StoreProbe::StoreProbe(Instant now, LogIndex order, u32 number, std::vector<Copy
 
 void StoreProbe::send(Instant now, Effects& effects) {
   if (now < send_at_) return;
-  send_at_ = now + kSendEvery;
+  send_at_ = now + kUploadAckTimeout;
   for (const Copyset& stores : copysets_) {
     for (const StoreLocation& store : stores)
       if (!synced_at_.contains(store.id)) effects.send(store.address, Lane::bulk, chunk_);
@@ -54,4 +53,4 @@ bool StoreProbe::is_over(Instant now) const {
          std::ranges::all_of(copysets_, [&](const Copyset& stores) { return clears(now, stores); });
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

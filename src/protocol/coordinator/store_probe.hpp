@@ -3,9 +3,9 @@
 
 #include <map>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Uploads a small chunk of the leader's own. It is named after the checkpoint under way, and is pruned with that.
 class StoreProbe {
@@ -30,4 +30,4 @@ class StoreProbe {
   Instant send_at_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -4,7 +4,7 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// A part holds up the next entry, and the head stands still meanwhile, so it must be quick even on a slow link.
@@ -12,10 +12,6 @@ constexpr std::size_t kPartBytes = 128 * KiB;
 
 std::pair<std::string, std::string> through(std::string_view folder, LogIndex index) {
   return {key_prefix(folder, LogIndex{}), key_prefix(folder, successor(index))};
-}
-
-std::pair<std::string, std::string> beyond(std::string_view folder, LogIndex index) {
-  return {key_prefix(folder, successor(index)), key_prefix(folder, LogIndex{UINT64_MAX})};
 }
 
 u64 transaction_id(const Head& head) { return hash_text(encode(head)); }
@@ -26,25 +22,56 @@ Transaction claim(const std::optional<std::string>& seen, const Head& head) {
   return {.id = transaction_id(head),
           .expected_head = seen,
           .puts = {{"head", encode_head(head)}},
-          .delete_ranges = {beyond("log", head.position.index), beyond("base", head.base)},
-          .read_all = true};
+          .delete_ranges = {keys_after("log", head.position.index), keys_after("base", head.base)}};
 }
 
-StoredLog::StoredLog(Instant now, const Head& head, const LogCopy& contents) : head_(head), confirmed_at_(now) {
+StoredLog::StoredLog(Instant now, const Head& head, const LogCopy& contents) : head_(head) {
   if (head.base != LogIndex{}) {
     const std::string encoded = joined_parts(contents, key_prefix("base", head.base));
     base_ = decode<RunImage>(encoded);
     base_bytes_ = encoded.size();
   }
   state_ = RunState(base_);
+  ensure(follow(now, head, contents), "the log in etcd does not lead to its head");
+}
+
+void StoredLog::catch_up_with_base(const Head& head) {
+  if (head.base <= head_.base || head.base > head_.position.index) return;
+  const std::ranges::subrange archived(links_.cbegin(), links_after(head.base).begin());
+  RunState state(base_);
+  for (const Link& link : archived) state.apply(link.entry);
+  RunImage image = state.image();
+  const std::string encoded = encode(image);
+  if (hash_text(encoded) != head.base_hash) return;
+
+  for (const Link& link : archived) bytes_after_base_ -= link.bytes;
+  links_.erase(archived.begin(), archived.end());
+  base_ = std::move(image);
+  base_bytes_ = encoded.size();
+  head_.base = head.base;
+  head_.base_hash = head.base_hash;
+  head_.log_bytes = base_bytes_ + bytes_after_base_;
+}
+
+bool StoredLog::may_lead_to(const Head& head) const {
+  if (head.base != head_.base || head.base_hash != head_.base_hash || head.log_bytes < head_.log_bytes) return false;
+  return head_.position == head.position || head_.position.index < head.position.index;
+}
+
+bool StoredLog::follow(Instant now, const Head& head, const LogCopy& contents) {
+  if (!may_lead_to(head)) return false;
   while (state_.position().index < head.position.index) {
     const std::string encoded = joined_parts(contents, key_prefix("log", successor(state_.position().index)));
-    bytes_after_base_ += encoded.size();
+    if (encoded.empty()) return false;
     auto entry = decode<Entry>(encoded);
+    if (entry.previous_hash != state_.position().hash) return false;
+    bytes_after_base_ += encoded.size();
     state_.apply(entry);
     links_.push_back({std::move(entry), state_.position(), Instant::min(), encoded.size()});
   }
-  ensure(state_.position() == head.position, "the log in etcd does not lead to its head");
+  head_ = head;
+  confirmed_at_ = now;
+  return state_.position() == head.position;
 }
 
 bool StoredLog::contradicts(LogPosition position) const {
@@ -124,7 +151,7 @@ std::optional<Transaction> StoredLog::next_transaction(u32 heard) {
   auto& [head, transaction] = steps_.front();
   // A retry must be the very same transaction, since the first attempt may yet apply.
   if (!transaction.expected_head) {
-    head.beat = head_.beat + 1;
+    head.writes = head_.writes + 1;
     head.heard = heard;
     transaction.id = transaction_id(head);
     transaction.expected_head = encode_head(head_);
@@ -155,4 +182,4 @@ void StoredLog::commit(Instant now) {
   links_.erase(links_.cbegin(), links_after(base_.position.index).begin());
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

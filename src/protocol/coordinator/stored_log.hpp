@@ -1,21 +1,21 @@
 // The log as a leader writes it to etcd. log_copy.hpp has its keys.
 //
-// etcd takes only so much in one request, so a large value is written in parts by several transactions, and means
-// nothing until the last of them moves the head.
+// etcd takes only so much in one request, so a large value is written in parts by several transactions, and takes
+// effect only when the last of them moves the head.
 #pragma once
 
 #include <deque>
 
+#include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/coordinator/log_copy.hpp"
-#include "protocol/coordinator/roll.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// The transaction that replaces `seen` by a new leader's head, clears away unfinished values and reads the rest.
+/// The transaction that replaces `seen` by a new leader's head, and clears away unfinished values.
 Transaction claim(const std::optional<std::string>& seen, const Head& head);
 
-/// A leader's copy of the log, and its only way to change it. One write is under way at a time, and nobody is told of
-/// an entry until etcd has it.
+/// A coordinator's copy of the log, and a leader's only way to change it. One write is under way at a time, and nobody
+/// is told of an entry until etcd has it.
 class StoredLog {
  public:
   struct Link {
@@ -27,9 +27,17 @@ class StoredLog {
 
   enum class Progress : u8 { none, confirmed, committed, deposed };
 
-  /// From what a successful claim read, once merge_copies has checked it.
+  /// Builds the log from a read of every key, once merge_copies has checked it.
   StoredLog(Instant now, const Head& head, const LogCopy& contents);
+  /// Moves on to a head that this process has read or claimed. `contents` has the entries that this copy lacks. Returns
+  /// false if the log has a new base or has lost entries, and this copy is then of no further use.
+  [[nodiscard]] bool follow(Instant now, const Head& head, const LogCopy& contents);
+  /// If the head has a later base, and this copy has the entries that make it, takes that base without reading it.
+  void catch_up_with_base(const Head& head);
+  /// Whether follow() could succeed, as far as the two heads show.
+  bool may_lead_to(const Head& head) const;
 
+  const Head& head() const { return head_; }
   const RunState& state() const { return state_; }
   Term term() const { return head_.term; }
   RunId run() const { return head_.run; }
@@ -37,7 +45,7 @@ class StoredLog {
   u64 base_bytes() const { return base_bytes_; }
   /// The entries after the base.
   const std::deque<Link>& links() const { return links_; }
-  /// Those of them after this index.
+  /// The entries after this index.
   auto links_after(LogIndex index) const {
     return std::ranges::subrange(std::ranges::upper_bound(links_, index, {}, index_of), links_.end());
   }
@@ -51,8 +59,8 @@ class StoredLog {
 
   /// Writes that were begun, and that etcd has confirmed. A confirmation proves that this process still led when the
   /// write began.
-  u64 writes_begun() const { return head_.beat + (writing() ? 1 : 0); }
-  u64 writes_confirmed() const { return head_.beat; }
+  u64 writes_begun() const { return head_.writes + (writing() ? 1 : 0); }
+  u64 writes_confirmed() const { return head_.writes; }
   Instant confirmed_at() const { return confirmed_at_; }
 
   bool writing() const { return !steps_.empty(); }
@@ -108,4 +116,4 @@ class StoredLog {
   std::optional<NextBase> next_base_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

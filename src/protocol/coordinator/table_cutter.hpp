@@ -1,9 +1,9 @@
 #pragma once
 
+#include "protocol/coordinator/activation_lookahead.hpp"
 #include "protocol/coordinator/capacities.hpp"
-#include "protocol/coordinator/ignition_lookahead.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// The load that a generation is expected to have in its first tick.
 struct StartingLoad {
@@ -16,26 +16,26 @@ struct StartingLoad {
 /// What workers that overflowed in one tick would have added in it, in the order of their reports. The list only grows.
 using OverflowReports = std::vector<std::shared_ptr<const std::vector<RangeLoad>>>;
 
-/// Sums up the load of a new generation and cuts its first table. Both grow with the grid and with the ignitions, so
+/// Sums up the load of a new generation and cuts its first table. Both grow with the grid and with the activations, so
 /// jobs do the work. Each call gives null until its job has ended: then ask again with the same arguments.
 class TableCutter {
  public:
   explicit TableCutter(Effects& effects) : load_(effects), least_load_(effects), table_(effects) {}
 
-  /// `ignitions` and `overflows` are those of the tick after the saved one.
+  /// `activations` and `overflows` are those of the tick after the saved one.
   std::shared_ptr<const StartingLoad> load(const std::optional<Manifest>& saved,
-                                           const std::shared_ptr<const IgnitedTiles>& ignitions,
+                                           const std::shared_ptr<const ActivatedTiles>& activations,
                                            const OverflowReports& overflows);
   /// The same if every doubt about the ignitions turns out well. This steps the model, to see how many of them are
   /// real.
   std::shared_ptr<const StartingLoad> least_load(const std::optional<Manifest>& saved,
-                                                 const std::shared_ptr<const IgnitedTiles>& ignitions,
+                                                 const std::shared_ptr<const ActivatedTiles>& activations,
                                                  const OverflowReports& overflows,
                                                  const std::shared_ptr<const Kernel>& model);
   /// The workers are told apart by their processes alone, since their capacities may change with every heartbeat.
-  std::shared_ptr<const Table> table(const std::shared_ptr<const StartingLoad>& load, const Roster& roster,
-                                     std::span<const WorkerCapacity> workers);
-  /// A generation has begun, and the next one will need answers of its own.
+  std::shared_ptr<const partition::Table> table(const std::shared_ptr<const StartingLoad>& load, const Roster& roster,
+                                                std::span<const partition::WorkerCapacity> workers);
+  /// Forgets the cached results. Call it when a generation has begun.
   void clear();
 
   void handle(JobOutput& output);
@@ -68,10 +68,10 @@ class TableCutter {
     std::shared_ptr<const Value> value;
   };
 
-  /// The key is the checkpoint's order, the hash of the ignitions, and the number of overflows.
+  /// The key is the checkpoint's order, the hash of the activations, and the number of overflows.
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> load_;
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> least_load_;
-  Cached<std::pair<std::shared_ptr<const StartingLoad>, std::map<WorkerId, Incarnation>>, Table> table_;
+  Cached<std::pair<std::shared_ptr<const StartingLoad>, std::map<Incarnation, ShardId>>, partition::Table> table_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

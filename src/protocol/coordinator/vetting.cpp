@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "grid/ignition_trial.hpp"
+#include "grid/activation_trial.hpp"
 #include "grid/tiles.hpp"
-#include "partition/memory_fit.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/memory/inputs.hpp"
+#include "protocol/memory/margins.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Outcome = CommandReply::Outcome;
@@ -18,12 +18,12 @@ constexpr u64 kCapacityPerSmallInput = 16;
 u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
 /// The balancer cannot plan for where messages will arrive, so their load gets the same margin as after an overflow.
-u64 with_margin(u64 message_load_bytes) { return u64(double(message_load_bytes) / MemoryFit::kCrowded); }
+u64 with_margin(u64 message_load_bytes) { return u64(double(message_load_bytes) / kCrowdedFullness); }
 
-/// The tiles at an input's site that ignite.
+/// The tiles at an input's site that activate.
 struct SiteTiles {
   std::vector<TileKey> keys;
-  /// How many of them would not ignite without the input.
+  /// How many of them would not activate without the input.
   u64 added = 0;
   u64 added_weight = 0;
 };
@@ -31,9 +31,9 @@ struct SiteTiles {
 /// The search stops once those that are added weigh more than `most_weight`.
 SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most_weight) {
   SiteTiles tiles;
-  TileScale scale(tile_bytes(with.schema()));
-  descend([&](Range node) {
-    const Square square = square_of(node);
+  grid::TileScale scale(grid::tile_bytes(with.schema()));
+  grid::descend([&](Range node) {
+    const Square square = grid::square_of(node);
     if (tiles.added_weight > most_weight || !site.bounds.overlaps(Bounds::of(square)) ||
         !with.ignites(square, site.tick))
       return false;
@@ -49,8 +49,8 @@ SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& sit
 
 /// How many more bytes of messages the tiles send in a tick with the input than without it.
 u64 added_sent_bytes(const Kernel& with, const Kernel& without, Tick first, Tick last, const SiteTiles& tiles) try {
-  const u64 before = tiles.added < tiles.keys.size() ? estimate_sent_bytes(without, first, last, tiles.keys) : 0;
-  return minus(estimate_sent_bytes(with, first, last, tiles.keys), before);
+  const u64 before = tiles.added < tiles.keys.size() ? grid::estimate_sent_bytes(without, first, last, tiles.keys) : 0;
+  return minus(grid::estimate_sent_bytes(with, first, last, tiles.keys), before);
 } catch (const Violation&) {
   // This machine's copy of the imported pages may be damaged, and that is no fault of the input.
   return 0;
@@ -59,19 +59,19 @@ u64 added_sent_bytes(const Kernel& with, const Kernel& without, Tick first, Tick
 /// Takes inputs one by one, each from the room that those before it have left.
 class Vetting {
  public:
-  Vetting(const Kernel& model, InputRoom room, Tick last_tick)
+  Vetting(const Kernel& model, InputBudget room, Tick last_tick)
       : model_(model.clone()), room_(room), last_tick_(last_tick) {}
 
   /// Returns why it is refused, if it is. Throws if the model does.
   std::optional<CommandReply> take(const Input& input) {
     std::unique_ptr<Kernel> trial = model_->clone();
-    const std::optional<IgnitionSite> site = add_input(*trial, input.json, input.tick, Acceptance::offered);
+    const std::optional<IgnitionSite> site = grid::add_input(*trial, input.json, input.tick, Acceptance::offered);
     if (input.tick > last_tick_) return conflict("every tick of the run is sealed already");
-    InputRoom left = room_;
+    InputBudget left = room_;
     if (auto refusal = take_room_for_input(input, left)) return refusal;
 
     if (site && site->tick <= room_.needed_through) {
-      if (auto refusal = take_room_for_ignition(*trial, *site, left)) return refusal;
+      if (auto refusal = take_room_for_activation(*trial, *site, left)) return refusal;
     }
     model_ = std::move(trial);
     room_ = left;
@@ -90,7 +90,7 @@ class Vetting {
     return {.outcome = Outcome::invalid, .detail = why + "; make it smaller, or add workers"};
   }
 
-  static std::optional<CommandReply> take_room_for_input(const Input& input, InputRoom& room) {
+  static std::optional<CommandReply> take_room_for_input(const Input& input, InputBudget& room) {
     if (logged_bytes(input) > room.log_bytes)
       return conflict(fmt::format("the run's input log is full: it holds {} MiB at most", kMostInputLogBytes / MiB));
     room.log_bytes -= logged_bytes(input);
@@ -109,8 +109,8 @@ class Vetting {
     return std::nullopt;
   }
 
-  std::optional<CommandReply> take_room_for_ignition(Kernel& trial, const IgnitionSite& site, InputRoom& room) {
-    const u64 bytes_each = tile_bytes(model_->schema());
+  std::optional<CommandReply> take_room_for_activation(Kernel& trial, const IgnitionSite& site, InputBudget& room) {
+    const u64 bytes_each = grid::tile_bytes(model_->schema());
     const SiteTiles tiles = find_site_tiles(trial, *model_, site, room.free_bytes);
     if (tiles.added_weight > room.free_bytes) {
       return too_large(fmt::format("in tick {} it ignites more than the {} cells for which the workers still have room",
@@ -141,58 +141,58 @@ class Vetting {
   }
 
   std::unique_ptr<Kernel> model_;
-  InputRoom room_;
+  InputBudget room_;
   Tick last_tick_;
   std::vector<Reservation> reservations_;
 };
 
 }  // namespace
 
-std::optional<InputRoom> find_input_room(const LeaderContext& context) {
+std::optional<InputBudget> find_input_budget(const LeaderContext& context) {
   const Schedule& schedule = context.schedule();
   // Every worker's tiles are those of this tick or a later one.
   Tick held_tick = schedule.horizon() - 1;
   for (const Member& member : *schedule.newest().roster) {
-    const WorkerBeat* beat = context.current_beat(member);
-    if (beat == nullptr || beat->phase == WorkerBeat::Phase::loading) return std::nullopt;
-    held_tick = std::min(held_tick, beat->whole_tick.value_or(held_tick));
+    const WorkerHeartbeat* heartbeat = context.current_heartbeat(member);
+    if (heartbeat == nullptr || heartbeat->phase == WorkerHeartbeat::Phase::loading) return std::nullopt;
+    held_tick = std::min(held_tick, heartbeat->whole_tick.value_or(held_tick));
   }
 
-  InputRoom room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
-                 .input_memory_bytes = schedule.input_memory_bytes(),
-                 .most_input_memory_bytes = UINT64_MAX,
-                 .message_share = context.roll.message_share().value_or(kUsualMessageShare),
-                 .needed_through = context.scenario.ticks - 1};
+  InputBudget room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
+                   .input_memory_bytes = schedule.input_memory_bytes(),
+                   .most_input_memory_bytes = UINT64_MAX,
+                   .message_share = context.detector.message_share().value_or(kUsualMessageShare),
+                   .needed_through = context.scenario.ticks - 1};
   u64 taken_bytes = 0;
   u64 message_bytes = 0;
-  std::vector<WorkerCapacity> workers;
-  for (const auto& [id, heard] : context.roll.workers()) {
-    const WorkerBeat& beat = heard.beat;
-    if (!context.can_hold_inputs(beat)) continue;
-    const u64 held_bytes = beat.generation == schedule.generation() ? beat.tile_bytes : 0;
-    const u64 beside_tiles = most_input_memory(room.input_memory_bytes, minus(beat.capacity_bytes, held_bytes));
-    room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, beat.most_input_bytes, beside_tiles});
-    room.capacity_bytes += beat.capacity_bytes;
-    workers.push_back({.id = id, .capacity_bytes = beat.capacity_bytes});
+  std::vector<partition::WorkerCapacity> workers;
+  for (const auto& [id, heard] : context.detector.workers()) {
+    const WorkerHeartbeat& heartbeat = heard.heartbeat;
+    if (!context.can_hold_inputs(heartbeat)) continue;
+    const u64 held_bytes = heartbeat.generation == schedule.generation() ? heartbeat.tile_bytes : 0;
+    const u64 beside_tiles = most_input_memory(room.input_memory_bytes, minus(heartbeat.capacity_bytes, held_bytes));
+    room.most_input_memory_bytes = std::min({room.most_input_memory_bytes, heartbeat.most_input_bytes, beside_tiles});
+    room.capacity_bytes += heartbeat.capacity_bytes;
+    workers.push_back({.capacity_bytes = heartbeat.capacity_bytes});
     taken_bytes += held_bytes;
-    if (beat.generation == schedule.generation()) message_bytes += with_margin(beat.message_load_bytes);
+    if (heartbeat.generation == schedule.generation()) message_bytes += with_margin(heartbeat.message_load_bytes);
   }
   u64 growth_bytes = 0;
-  for (const Reservation& reserved : context.books().reservations) {
+  for (const Reservation& reserved : context.metadata().reservations) {
     if (reserved.tick <= held_tick) continue;
     taken_bytes += reserved.bytes;
     growth_bytes += reserved.growth_bytes;
   }
   room.growth_bytes = minus(kMostGrowthFactor * room.capacity_bytes, taken_bytes + growth_bytes);
   room.workers = workers.size();
-  const auto free_beside = [&](u64 bytes) { return MemoryFit(double(bytes), workers).free_bytes(); };
+  const auto free_beside = [&](u64 bytes) { return partition::MemoryFit(double(bytes), workers).free_bytes(); };
   // The messages' load is a generous estimate, so it shuts out no input that is small beside the cluster.
   const u64 small_bytes = std::min(free_beside(taken_bytes), room.capacity_bytes / kCapacityPerSmallInput);
   room.free_bytes = std::max(free_beside(taken_bytes + message_bytes), small_bytes);
   return room;
 }
 
-VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputRoom room, Tick last_tick) {
+VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputBudget room, Tick last_tick) {
   Vetting vetting(model, room, last_tick);
   VettedBatch batch;
   for (const Input& input : inputs) {
@@ -206,11 +206,11 @@ VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputRoom ro
 
   std::unique_ptr<Kernel> newest = vetting.take_model();
   const Tick tick = inputs.front().tick;
-  batch.ignitions =
-      find_ignitions(*newest, tick, std::min(LeaderModel::kLookahead, last_tick + 1 - tick), room.capacity_bytes);
+  batch.activations =
+      find_activations(*newest, tick, std::min(LeaderModel::kLookahead, last_tick + 1 - tick), room.capacity_bytes);
   batch.reservations = vetting.reservations();
   batch.model = std::move(newest);
   return batch;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

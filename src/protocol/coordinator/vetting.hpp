@@ -1,18 +1,18 @@
 // Decides which of a batch of live inputs can be taken: the model must accept each, and the workers must have room.
 #pragma once
 
+#include "protocol/coordinator/activation_lookahead.hpp"
 #include "protocol/coordinator/context.hpp"
-#include "protocol/coordinator/ignition_lookahead.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// What an input ignites must fit at once. What it then grows to may need more workers, but at most this many times the
 /// memory that the run has.
 inline constexpr u64 kMostGrowthFactor = 16;
 
-/// What is left for new inputs, and for the tiles that they ignite and those tiles' messages.
-struct InputRoom {
-  /// Of the input log's limit.
+/// What is left for new inputs, and for the tiles that they activate and those tiles' messages.
+struct InputBudget {
+  /// The bytes that are left before the input log reaches its limit.
   u64 log_bytes = 0;
   /// The memory that the log takes in each worker, and the most that it may come to take.
   u64 input_memory_bytes = 0;
@@ -30,7 +30,7 @@ struct InputRoom {
 };
 
 /// According to the log and the workers' heartbeats. Nothing until every worker has said what it holds.
-std::optional<InputRoom> find_input_room(const LeaderContext& context);
+std::optional<InputBudget> find_input_budget(const LeaderContext& context);
 
 struct VettedBatch {
   /// For each input in turn: why it is refused, or nothing.
@@ -38,11 +38,11 @@ struct VettedBatch {
   /// The rest is set only if an input was accepted. The model has those that were.
   std::shared_ptr<const Kernel> model;
   std::vector<Reservation> reservations;
-  /// Of the new model, from the inputs' tick on.
-  IgnitionsByTick ignitions;
+  /// The new model's activations, from the inputs' tick on.
+  ActivationsByTick activations;
 };
 
 /// All the inputs have the same tick. This is model code, so only jobs call it.
-VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputRoom room, Tick last_tick);
+VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputBudget room, Tick last_tick);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

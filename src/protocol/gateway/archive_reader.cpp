@@ -2,12 +2,11 @@
 
 #include "protocol/codec.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 constexpr std::size_t kMostWaiters = 1024;
 constexpr std::size_t kOpenArchives = 8;
-constexpr Duration kPatience = 10s;
 constexpr Duration kLookEvery = 250ms;
 
 const ArchiveRef* archive_of(const ArchiveReader::Subject& subject, const std::vector<ArchiveRef>& archives) {
@@ -22,18 +21,18 @@ const ArchiveRef* archive_of(const ArchiveReader::Subject& subject, const std::v
 
 void ArchiveReader::ask(Instant now, RequestId request, Subject subject, Answers& answers) {
   if (waiters_.size() >= kMostWaiters) return answers.push_back(unavailable(request, "too many readers of archives"));
-  waiters_.push_back({request, subject, now + kPatience});
+  waiters_.push_back({request, subject, now + kArchiveTimeout});
   next_look_ = now;
 }
 
-Instant ArchiveReader::advance(Instant now, const Books& books, Effects& effects, Answers& answers) {
+Instant ArchiveReader::advance(Instant now, const RunMetadata& metadata, Effects& effects, Answers& answers) {
   for (const Fetcher::Fetched& fetched : fetcher_.take_fetched()) {
     opened_.push_back(open(fetched));
     next_look_ = now;
   }
   if (now >= next_look_) {
     std::erase_if(waiters_, [&](const Waiter& waiter) {
-      if (now < waiter.deadline) return answer(waiter, books, answers);
+      if (now < waiter.deadline) return answer(waiter, metadata, answers);
       answers.push_back(unavailable(waiter.request, "no store has supplied that part of the run's history"));
       return true;
     });
@@ -44,12 +43,12 @@ Instant ArchiveReader::advance(Instant now, const Books& books, Effects& effects
   return std::min(next_look_, fetcher_.advance(now, effects));
 }
 
-bool ArchiveReader::answer(const Waiter& waiter, const Books& books, Answers& answers) {
-  const ArchiveRef* ref = archive_of(waiter.subject, books.archives);
+bool ArchiveReader::answer(const Waiter& waiter, const RunMetadata& metadata, Answers& answers) {
+  const ArchiveRef* ref = archive_of(waiter.subject, metadata.archives);
   if (!ref) return false;
   const auto archive = std::ranges::find(opened_, ref->chunk.name, &Opened::name);
   if (archive == opened_.end()) {
-    fetcher_.want(ref->chunk, books.stores);
+    fetcher_.want(ref->chunk, metadata.stores);
     return false;
   }
   answers.push_back({{waiter.request}, read(*archive, waiter.subject)});
@@ -61,7 +60,7 @@ ArchiveReader::Opened ArchiveReader::open(const Fetcher::Fetched& fetched) {
   Opened opened{fetched.name, {}, EpochLog(archive.before)};
   for (const Entry& entry : archive.entries) {
     for (const ScheduleChange& change : entry.schedule) opened.epochs.follow(change);
-    for (const BookChange& change : entry.books) {
+    for (const MetadataChange& change : entry.metadata) {
       const auto* published = std::get_if<Records>(&change);
       if (!published) continue;
       for (const TickRecord& record : published->records) opened.records.try_emplace(record.tick, record);
@@ -84,4 +83,4 @@ Result ArchiveReader::read(const Opened& archive, const Subject& subject) {
   return found;
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

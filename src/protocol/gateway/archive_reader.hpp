@@ -5,9 +5,10 @@
 #include "protocol/gateway/epoch_log.hpp"
 #include "protocol/transfer/fetcher.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
-/// Answers for records and tables that have left the gateway's memory, from the archives in the stores.
+/// Answers requests for tick records and tables that are no longer in the gateway's memory, by reading the archives in
+/// the stores.
 class ArchiveReader {
  public:
   /// The tick from which records are wanted, or the epoch whose table is.
@@ -16,7 +17,7 @@ class ArchiveReader {
   explicit ArchiveReader(std::string machine) : fetcher_(std::move(machine), Fetcher::Urgency::background) {}
 
   void ask(Instant now, RequestId request, Subject subject, Answers& answers);
-  Instant advance(Instant now, const Books& books, Effects& effects, Answers& answers);
+  Instant advance(Instant now, const RunMetadata& metadata, Effects& effects, Answers& answers);
 
   Fetcher& fetcher() { return fetcher_; }
 
@@ -36,7 +37,7 @@ class ArchiveReader {
   static Opened open(const Fetcher::Fetched& fetched);
   static Result read(const Opened& archive, const Subject& subject);
   /// Returns false, and asks for the archive, if it is not here yet.
-  bool answer(const Waiter& waiter, const Books& books, Answers& answers);
+  bool answer(const Waiter& waiter, const RunMetadata& metadata, Answers& answers);
 
   Fetcher fetcher_;
   std::vector<Waiter> waiters_;
@@ -44,4 +45,4 @@ class ArchiveReader {
   Instant next_look_ = kNever;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -1,4 +1,4 @@
-// What a gateway's clients ask and are told, apart from how it travels.
+// The requests of a gateway's clients and their answers, independent of HTTP.
 #pragma once
 
 #include <memory>
@@ -7,16 +7,17 @@
 
 #include "protocol/messages.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// Chosen by whoever asks, and returned with the answer.
 enum class RequestId : u64 {};
 
 // ---- Requests ----
 
-/// Answered with Cells of a tick no lower than any that the gateway had published or answered when it was asked.
+/// Answered with Cells. Their tick is no lower than any that the gateway had published or answered from when the
+/// request came.
 struct AskCells {
-  Window window;
+  grid::Window window;
   Tick min_tick = 0;
   /// When not all queries can be served, each source gets an equal share.
   std::string source;
@@ -27,7 +28,8 @@ struct AskTable {
   std::optional<Epoch> epoch;
 };
 
-/// Answered with Records: the first record of some consecutive ticks, none if `from` is not published yet.
+/// Answered with Records for some consecutive ticks, or for none if `from` is not published yet. A tick that was
+/// replayed gives its original record.
 struct AskRecords {
   Tick from = 0;
 };
@@ -69,7 +71,7 @@ struct Cells {
 struct EpochTable {
   Epoch epoch{};
   Tick first_tick = 0;
-  Table table;
+  partition::Table table;
 };
 
 struct Done {
@@ -77,7 +79,7 @@ struct Done {
 };
 
 struct Refusal {
-  /// `no_room` is a worker's lack of memory: it may pass, and a smaller window may be answered at once.
+  /// `no_room` means that a worker lacks memory. That may be temporary, and a smaller window may be answered at once.
   enum class Kind : u8 { invalid, not_found, conflict, too_large, no_room, unavailable };
 
   Kind kind = Kind::unavailable;
@@ -111,11 +113,16 @@ struct Effort {
 
 struct Publication {
   TickRecord record;
-  /// The gateway has published this tick before, in an earlier generation. The others come in order, each once; they
-  /// skip only ticks that AskRecords can supply.
+  /// Whether the gateway has published this tick before, in an earlier generation. Other publications come in order and
+  /// once each, and skip only ticks that AskRecords can supply.
   bool repeat = false;
   /// Unknown for a record that came only through the log.
   std::optional<Effort> effort;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway
+
+// The HTTP server names the gateway's types throughout.
+namespace tickgrid {
+namespace gateway = protocol::gateway;
+}  // namespace tickgrid

@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 constexpr std::size_t kMostPending = 256;
-constexpr Duration kSendEvery = 500ms;
-constexpr Duration kPatience = 8s;
-constexpr Duration kPatienceForSave = 60s;
 constexpr const char* kStillStopping = "the run is told to stop, but its last tick is not known yet; see /v1/status";
 
 Refusal::Kind kind_of(CommandReply::Outcome outcome) {
@@ -20,8 +17,8 @@ Refusal::Kind kind_of(CommandReply::Outcome outcome) {
 bool is_sent_once(const Command::Action& action) { return vouches_for_log(action); }
 
 /// Such a stop waits only for its last tick, and to repeat it can do no harm.
-bool is_obeyed_stop(const Books& books, u64 number) {
-  return books.intent == Intent::stop && std::ranges::count(books.commanded.requests, number) > 0;
+bool is_obeyed_stop(const RunMetadata& metadata, u64 number) {
+  return metadata.intent == Intent::stop && std::ranges::count(metadata.commanded.requests, number) > 0;
 }
 
 bool shows(const RunState& log, const Command::Action& action, Done done) {
@@ -29,7 +26,7 @@ bool shows(const RunState& log, const Command::Action& action, Done done) {
     const auto of_its_tick = std::ranges::equal_range(log.witnessed_inputs(), done.tick, {}, &Input::tick);
     return std::ranges::count(of_its_tick, input->key, &Input::key) > 0;
   }
-  return !std::holds_alternative<Command::Save>(action) || log.books().witnessed.saved_tick >= done.tick;
+  return !std::holds_alternative<Command::Save>(action) || log.metadata().witnessed.saved_tick >= done.tick;
 }
 
 }  // namespace
@@ -39,8 +36,8 @@ void Commands::ask(Instant now, RequestId request, Command::Action action, Answe
   if (auto* input = std::get_if<Command::AddInput>(&action); input && input->key.empty()) {
     input->key = fmt::format("gateway-{:016x}", next_number_);
   }
-  const Duration patience = std::holds_alternative<Command::Save>(action) ? kPatienceForSave : kPatience;
-  pending_[next_number_++] = {request, std::move(action), now, now + patience};
+  const Duration timeout = std::holds_alternative<Command::Save>(action) ? kSaveCommandTimeout : kCommandTimeout;
+  pending_[next_number_++] = {request, std::move(action), now, now + timeout};
 }
 
 void Commands::raise(Instant now, Alarm alarm) { pending_[next_number_++] = {{}, std::move(alarm), now, kNever}; }
@@ -75,12 +72,13 @@ std::optional<Result> Commands::result_of(const Pending& pending, Instant now, c
                  fmt::format("{}; the outcome is unknown, and {}", pending.obstacle, advice)};
 }
 
-Instant Commands::advance(Instant now, const Address& leader, const RunState& log, Effects& effects, Answers& answers) {
+Instant Commands::advance(Instant now, const Address& leader, const RunState& log, Tick published, Effects& effects,
+                          Answers& answers) {
   Instant next = kNever;
   for (auto at = pending_.begin(); at != pending_.end();) {
     auto& [number, pending] = *at;
-    if (now >= pending.deadline && is_obeyed_stop(log.books(), number) && !std::exchange(pending.is_stopping, true))
-      pending.deadline += kPatienceForSave - kPatience;
+    if (now >= pending.deadline && is_obeyed_stop(log.metadata(), number) && !std::exchange(pending.is_stopping, true))
+      pending.deadline += kSaveCommandTimeout - kCommandTimeout;
     if (auto result = result_of(pending, now, log)) {
       if (pending.request) answers.push_back({{*pending.request}, *std::move(result)});
       at = pending_.erase(at);
@@ -88,8 +86,8 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
     }
     if (now >= pending.next_send) {
       if (!leader.empty() && !pending.done)
-        effects.send(leader, Lane::control, Command{number, pending.action, log.position().index});
-      pending.next_send = is_large(pending.action) ? kNever : now + kSendEvery;
+        effects.send(leader, Lane::control, Command{number, pending.action, log.position().index, published});
+      pending.next_send = is_large(pending.action) ? kNever : now + kResendCommandEvery;
       if (is_sent_once(pending.action)) pending.next_send = kNever;
     }
     next = std::min({next, pending.next_send, pending.deadline});
@@ -98,4 +96,4 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
   return next;
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "protocol/gateway/client.hpp"
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// Commands on their way to the leader. Each is repeated until it is answered or its time is up, but a large one only
 /// when it may have been lost: its copies would queue behind each other.
@@ -15,16 +15,17 @@ class Commands {
   explicit Commands(u64 first_number) : next_number_(first_number) {}
 
   void ask(Instant now, RequestId request, Command::Action action, Answers& answers);
-  /// Has no client to answer, and no time limit.
+  /// Reports an alarm to the leader. Unlike a client's command, it is repeated without a time limit.
   void raise(Instant now, Alarm alarm);
 
   /// A refusal from before `term` is ignored, since the leader of that term is asked too, and may accept.
   void handle(const CommandReply& reply, Term term, Answers& answers);
-  /// The leader has changed, or the link to it has broken.
+  /// Call this when the leader has changed, or the link to it has broken.
   void send_again(Instant when);
 
   /// An input or a save is acknowledged only once it is in `log`, so that this gateway's next answer shows it.
-  Instant advance(Instant now, const Address& leader, const RunState& log, Effects& effects, Answers& answers);
+  Instant advance(Instant now, const Address& leader, const RunState& log, Tick published, Effects& effects,
+                  Answers& answers);
 
  private:
   struct Pending {
@@ -43,4 +44,4 @@ class Commands {
   u64 next_number_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

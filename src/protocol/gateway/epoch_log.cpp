@@ -1,6 +1,6 @@
 #include "protocol/gateway/epoch_log.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 constexpr std::size_t kEpochsInStretch = 32;
@@ -51,4 +51,4 @@ std::optional<EpochTable> EpochLog::find(Epoch epoch) const {
   return found;
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -4,16 +4,17 @@
 
 #include "protocol/gateway/client.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
-/// The tables of a run of epochs, voided ones included. There may be an epoch in every tick, so most are kept as moves.
+/// The tables of consecutive epochs, including those that a rollback has voided. There may be a new epoch in every
+/// tick, so most tables are stored as the moves that lead to them.
 class EpochLog {
  public:
   EpochLog() = default;
   explicit EpochLog(const ScheduleImage& image);
 
   void follow(const ScheduleChange& change);
-  /// Lets go of old epochs, but only through `archived`.
+  /// Forgets old epochs, but none after `archived`.
   void trim(Epoch archived);
 
   std::optional<EpochTable> find(Epoch epoch) const;
@@ -28,7 +29,7 @@ class EpochLog {
   void add(const Cutover& cutover);
 
   std::deque<Stretch> stretches_;
-  Table newest_;
+  partition::Table newest_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -4,13 +4,12 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
-constexpr Duration kLongestSilence = 2500ms;
-/// A feed that leaves a gap prompts a beat, and a beat prompts a feed: this keeps the two from spinning.
-constexpr Duration kLeastBetweenBeats = 10ms;
-constexpr Duration kResendAfterBreak = 50ms;
+/// A log update that leaves a gap prompts a heartbeat, and a heartbeat prompts a log update. This interval keeps the
+/// two from becoming a busy loop.
+constexpr Duration kLeastBetweenHeartbeats = 10ms;
 /// By then a tick that stands still must have a reason. The leader has had half a second to send its own.
 constexpr Duration kOverdue = 4s;
 
@@ -28,8 +27,8 @@ bool has_every_figure(const Overview& run) {
 
 Gateway::Gateway(const Schema& schema, GatewayOptions options)
     : options_(std::move(options)),
-      status_{.reason = "waiting for a leader"},
-      queries_(row_bytes(schema), first_number(options_.incarnation)),
+      status_{.reason = {HaltReason::Kind::no_leader, "waiting for a leader"}},
+      queries_(grid::row_bytes(schema), first_number(options_.incarnation)),
       commands_(first_number(options_.incarnation)),
       archives_(options_.machine) {}
 
@@ -38,8 +37,12 @@ Gateway::Gateway(const Schema& schema, GatewayOptions options)
 void Gateway::handle(Instant now, Event event) {
   if (auto* received = std::get_if<Received>(&event)) {
     std::visit(Overloaded{
-                   [&](Feed& feed) { receive(now, received->from, feed); },
+                   [&](LogUpdate& update) { receive(now, received->from, update); },
                    [&](Published& published) { receive(now, published); },
+                   [&](Report& report) {
+                     assembler_.add(std::move(report));
+                     publish_whole_ticks(now);
+                   },
                    [&](QueryPart& part) { queries_.handle(now, part, answers_); },
                    [&](CannotLead& obstacle) { obstacle_.emplace(std::move(obstacle), now); },
                    [&](CommandReply& reply) { commands_.handle(reply, term_, answers_); },
@@ -51,47 +54,55 @@ void Gateway::handle(Instant now, Event event) {
   } else if (const auto* broken = std::get_if<LinkBroken>(&event)) {
     queries_.handle(now, *broken);
     archives_.fetcher().handle(now, *broken);
-    if (broken->peer == leader_address_) commands_.send_again(now + kResendAfterBreak);
+    if (broken->peer == leader_address_) commands_.send_again(now + kResendCommandAfterBreak);
+    if (!broken->refusal.empty() && std::ranges::count(options_.coordinators, broken->peer) > 0) {
+      const auto why = fmt::format("this gateway cannot use the coordinator at {}: {}", broken->peer, broken->refusal);
+      obstacle_.emplace(CannotLead{why}, now);
+    }
   } else if (std::holds_alternative<Terminate>(event)) {
     effects_.exit = true;
   }
 }
 
-void Gateway::receive(Instant now, const Address& from, Feed& feed) {
-  if (feed.gateway != options_.incarnation || feed.term < term_ || !alarm_.empty()) return;
-  if (feed.term > term_) {
+void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
+  if (update.gateway != options_.incarnation || update.term < term_ || !alarm_.empty()) return;
+  if (update.term > term_) {
     commands_.send_again(now);
     if (standstill_) ++standstill_->takeovers;
   }
-  term_ = feed.term;
+  term_ = update.term;
   leader_address_ = from;
   // It comes from the leader's options, so it holds whatever becomes of the rest.
-  status_.last_tick = feed.status.last_tick;
-  if (feed.status.credit != LogCredit::confirmed) return note_doubt(now, feed);
+  status_.last_tick = update.status.last_tick;
+  if (update.status.credit != LogCredit::confirmed) return note_doubt(now, update);
 
   const Tick before = ticks_.current();
   const Generation generation = state_.schedule().generation();
-  if (feed.image && feed.image->position.index > state_.position().index) adopt(*std::move(feed.image));
-  for (const Entry& entry : feed.entries) {
+  if (update.image && update.image->position.index > state_.position().index) adopt(*std::move(update.image));
+  for (const Entry& entry : update.entries) {
     if (entry.index != successor(state_.position().index)) continue;
-    if (entry.previous_hash != state_.position().hash) return raise_alarm(now, "a gateway saw the log fork");
+    if (entry.previous_hash != state_.position().hash) return raise_alarm(now, std::string(kLogForkAlarm));
     apply(entry);
   }
   if (ticks_.current() > before) queries_.note_progress(now);
   if (ticks_.current() != before || state_.schedule().generation() != generation) figures_.reset();
 
-  if (feed.position == state_.position()) {
-    leader_ = feed.leader;
-    run_ = feed.run;
-    news_.settle(feed.answered, answers_);
-    status_ = std::move(feed.status);
+  if (update.position == state_.position()) {
+    leader_ = update.leader;
+    run_ = update.run;
+    news_.settle(update.answered, answers_);
+    status_ = std::move(update.status);
     announced_ = std::max(announced_, status_.tick);
-    caught_up_ |= status_.caught_up;
-    if (!feed.figures.empty()) figures_ = std::make_shared<const std::vector<WorkerFigures>>(std::move(feed.figures));
+    leader_caught_up_ |= status_.caught_up;
+    if (!first_new_tick_) first_new_tick_ = std::min(state_.schedule().horizon() - 1, status_.last_tick);
+    if (update.pace) clock_.follow(now, *update.pace);
+    if (!update.figures.empty())
+      figures_ = std::make_shared<const std::vector<WorkerFigures>>(std::move(update.figures));
     if (status_.at_rest) timings_.note_rest();
-    last_fed_ = now;
+    last_update_at_ = now;
     out_of_touch_ = is_long_unconfirmed_ = false;
-  } else if (feed.position.index > state_.position().index) {
+    publish_whole_ticks(now);
+  } else if (update.position.index > state_.position().index) {
     beat_soon();
   }
 }
@@ -103,32 +114,34 @@ void Gateway::watch_stall(Instant now) {
 }
 
 /// Takes from the status only what does not depend on the leader's log.
-void Gateway::note_doubt(Instant now, Feed& feed) {
-  if (leader_) leader_ = feed.leader;
+void Gateway::note_doubt(Instant now, LogUpdate& update) {
+  if (leader_) leader_ = update.leader;
   if (status_.credit == LogCredit::confirmed) unconfirmed_since_ = now;
-  is_long_unconfirmed_ = now - unconfirmed_since_ > kLongestSilence;
+  is_long_unconfirmed_ = now - unconfirmed_since_ > kGatewayOutOfTouchAfter;
   // A leader that has yet to hear the stores does not clear what its predecessor has found.
-  if (!is_contradicted() || feed.status.credit == LogCredit::contradicted) {
-    status_.credit = feed.status.credit;
-    status_.phase = feed.status.phase;
-    status_.reason = std::move(feed.status.reason);
+  if (!is_contradicted() || update.status.credit == LogCredit::contradicted) {
+    status_.credit = update.status.credit;
+    status_.phase = update.status.phase;
+    status_.reason = std::move(update.status.reason);
   }
-  status_.damaged_etcd_members = std::move(feed.status.damaged_etcd_members);
+  status_.damaged_etcd_members = std::move(update.status.damaged_etcd_members);
   status_.caught_up = false;
-  last_fed_ = now;
+  // A log that is merely unconfirmed stops no tick, since any takeover may show one.
+  status_.withholds_ticks |= update.status.withholds_ticks;
+  last_update_at_ = now;
   out_of_touch_ = false;
 }
 
 void Gateway::adopt(RunImage image) {
   epochs_ = EpochLog(image.schedule);
   state_ = RunState(std::move(image));
-  ticks_.skip_through(state_.books().highest_recorded);
+  ticks_.skip_through(state_.metadata().highest_recorded);
   ticks_.reach(state_.schedule().generation(), state_.schedule().recorded());
 }
 
 void Gateway::apply(const Entry& entry) {
   state_.apply(entry);
-  for (const BookChange& change : entry.books) {
+  for (const MetadataChange& change : entry.metadata) {
     const auto* published = std::get_if<Records>(&change);
     if (!published) continue;
     for (const TickRecord& record : published->records) ticks_.offer(record);
@@ -138,7 +151,7 @@ void Gateway::apply(const Entry& entry) {
     moves_.follow(change, state_.schedule().generation(), ticks_.current());
     if (const auto* restart = std::get_if<Restart>(&change)) ticks_.reach(restart->generation, restart->first_tick - 1);
   }
-  if (const auto& archives = state_.books().archives; !archives.empty()) {
+  if (const auto& archives = state_.metadata().archives; !archives.empty()) {
     ticks_.trim(archives.back().last_tick);
     epochs_.trim(archives.back().last_epoch);
   }
@@ -148,15 +161,35 @@ void Gateway::receive(Instant now, Published& published) {
   const Schedule& schedule = state_.schedule();
   const TickRecord& record = published.record;
   if (!leader_ || published.term < term_ || !alarm_.empty() || is_contradicted()) return;
-  // Whatever is published has its table here. A record that has outrun its seal comes again through the log.
+  // A tick is published only if its table is known here. A record that arrives before its seal is dropped, and comes
+  // again through the log.
   if (record.generation != schedule.generation() || record.tick > schedule.horizon()) return;
+  publish(now, std::move(published));
+}
 
+void Gateway::publish_whole_ticks(Instant now) try {
+  if (!leader_ || !alarm_.empty() || status_.withholds_ticks || is_contradicted()) return;
+  // Some ticks may have been published from the leader's records, and their reports may never arrive here.
+  assembler_.skip_through(state_.schedule().recorded(), state_.metadata().last_summary);
+  if (const TickRecord* current = ticks_.find(ticks_.current()))
+    assembler_.skip_through(current->tick, current->summary);
+  while (std::optional<Published> published = assembler_.take_next()) {
+    if (clock_.running()) published->lateness = now - clock_.due(published->record.tick);
+    publish(now, *std::move(published));
+  }
+} catch (const Violation& violation) {
+  raise_alarm(now, violation.what());
+}
+
+void Gateway::publish(Instant now, Published published) {
+  const Schedule& schedule = state_.schedule();
+  const TickRecord& record = published.record;
   Effort effort = effort_of(published.workers);
   const auto& order = schedule.checkpoint();
   effort.checkpointing = order && state_.saved_tick() < order->tick && order->tick <= record.tick;
   ticks_.offer(record, effort);
   queries_.note_progress(now);
-  moves_.credit(published.workers);
+  moves_.credit(published.all_reports());
   if (auto why = timings_.add(now, std::move(published), status_.period)) effects_.warn("slow_tick", *std::move(why));
 }
 
@@ -166,13 +199,13 @@ void Gateway::raise_alarm(Instant now, std::string reason) {
   alarm_ = std::move(reason);
 }
 
-void Gateway::beat(Instant now) {
+void Gateway::heartbeat(Instant now) {
   for (const Address& coordinator : options_.coordinators) {
     effects_.send(coordinator, Lane::control,
-                  GatewayBeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures()});
+                  GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures()});
   }
-  last_beat_ = now;
-  next_beat_ = now + kBeatEvery;
+  last_heartbeat_ = now;
+  next_heartbeat_ = now + kHeartbeatInterval;
 }
 
 bool Gateway::lacks_figures() const {
@@ -180,25 +213,29 @@ bool Gateway::lacks_figures() const {
   return !seen || seen->generation != state_.schedule().generation() || (status_.at_rest && seen->tick < status_.tick);
 }
 
-void Gateway::beat_soon() { next_beat_ = std::min(next_beat_, last_beat_ + kLeastBetweenBeats); }
+void Gateway::beat_soon() { next_heartbeat_ = std::min(next_heartbeat_, last_heartbeat_ + kLeastBetweenHeartbeats); }
 
 Instant Gateway::advance(Instant now) {
-  if (!last_fed_) last_fed_ = now;
-  if (obstacle_ && now - obstacle_->second > kLongestSilence) obstacle_.reset();
-  if (now - *last_fed_ > kLongestSilence && !std::exchange(out_of_touch_, true)) {
-    effects_.warn("out_of_touch", trouble());
+  if (!last_update_at_) last_update_at_ = now;
+  if (obstacle_ && now - obstacle_->second > kGatewayOutOfTouchAfter) obstacle_.reset();
+  if (now - *last_update_at_ > kGatewayOutOfTouchAfter && !std::exchange(out_of_touch_, true)) {
+    effects_.warn("out_of_touch", problem());
   }
   if (ticks_.diverged() && alarm_.empty()) {
     raise_alarm(now, fmt::format("a gateway saw tick {} published twice with different results", *ticks_.diverged()));
   }
   if (leader_) watch_stall(now);
-  if (now >= next_beat_) beat(now);
-  if (!trouble().empty()) queries_.refuse_all(trouble(), answers_);
-  news_.give_up(now, trouble(), answers_);
-  // Before the first whole feed the status is not the leader's, and its last tick of 0 would be taken at its word.
-  const Instant queries = leader_ ? queries_.advance(now, {state_, status_, ticks_}, effects_, answers_) : kNever;
-  return std::min({next_beat_, queries, commands_.advance(now, leader_address_, state_, effects_, answers_),
-                   archives_.advance(now, state_.books(), effects_, answers_)});
+  if (now >= next_heartbeat_) heartbeat(now);
+  if (problem()) queries_.refuse_all(problem().text, answers_);
+  news_.give_up(now, problem().text, answers_);
+  // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
+  // the run.
+  const Instant queries =
+      leader_ ? queries_.advance(now, {state_, status_, ticks_, assembler_, *first_new_tick_}, effects_, answers_)
+              : kNever;
+  return std::min({next_heartbeat_, queries,
+                   commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
+                   archives_.advance(now, state_.metadata(), effects_, answers_)});
 }
 
 // ---- Serving clients ----
@@ -209,7 +246,7 @@ void Gateway::ask(Instant now, RequestId request, Request what) {
     const auto* action = std::get_if<Command::Action>(&what);
     const bool is_final = action != nullptr && vouches_for_log(*action);
     const Refusal::Kind kind = is_final ? Refusal::Kind::conflict : Refusal::Kind::unavailable;
-    return answers_.push_back({{request}, Refusal{kind, trouble()}});
+    return answers_.push_back({{request}, Refusal{kind, problem().text}});
   }
   std::visit(Overloaded{
                  [&](const AskCells& query) { ask_cells(now, request, query); },
@@ -224,8 +261,8 @@ void Gateway::ask(Instant now, RequestId request, Request what) {
 void Gateway::ask_cells(Instant now, RequestId request, const AskCells& query) {
   const Tick last = status_.phase == RunPhase::finished ? status_.tick : status_.last_tick;
   if (leader_ && !out_of_touch_ && query.min_tick > last) {
-    const std::string mend = fmt::format("`min_tick` is beyond the run's last tick, which is {}", last);
-    return answers_.push_back({{request}, Refusal{Refusal::Kind::invalid, mend}});
+    const std::string fix = fmt::format("`min_tick` is beyond the run's last tick, which is {}", last);
+    return answers_.push_back({{request}, Refusal{Refusal::Kind::invalid, fix}});
   }
   queries_.ask(now, request, query, answers_);
 }
@@ -234,14 +271,14 @@ void Gateway::ask_table(Instant now, RequestId request, std::optional<Epoch> epo
   const Schedule& schedule = state_.schedule();
   if (schedule.layouts().empty()) return answers_.push_back(unavailable(request, "the run has no table yet"));
   const bool is_past = epoch && *epoch <= schedule.newest().epoch;
-  if (!is_past && !trouble().empty()) return answers_.push_back(unavailable(request, trouble()));
+  if (!is_past && problem()) return answers_.push_back(unavailable(request, problem().text));
   if (epoch && (!is_past || *epoch == Epoch{})) {
-    const std::string mend = fmt::format("epochs run from 1 to {} so far", raw(schedule.newest().epoch));
-    return answers_.push_back({{request}, Refusal{Refusal::Kind::not_found, mend}});
+    const std::string fix = fmt::format("epochs run from 1 to {} so far", raw(schedule.newest().epoch));
+    return answers_.push_back({{request}, Refusal{Refusal::Kind::not_found, fix}});
   }
   const Epoch wanted = epoch.value_or(current_epoch());
   if (auto table = epochs_.find(wanted)) return answers_.push_back({{request}, *std::move(table)});
-  const std::vector<ArchiveRef>& archives = state_.books().archives;
+  const std::vector<ArchiveRef>& archives = state_.metadata().archives;
   if (archives.empty() || wanted > archives.back().last_epoch)
     return answers_.push_back({{request}, Refusal{Refusal::Kind::not_found, "a rollback skipped that epoch"}});
   archives_.ask(now, request, wanted, answers_);
@@ -262,12 +299,14 @@ void Gateway::ask_records(Instant now, RequestId request, Tick from) {
   answers_.push_back({{request}, std::move(found)});
 }
 
-std::string Gateway::trouble() const {
-  if (!alarm_.empty()) return alarm_;
+HaltReason Gateway::problem() const {
+  if (!alarm_.empty()) return reason_for_alarm(alarm_);
   if (is_contradicted()) return status_.reason;
   if (is_long_unconfirmed_ && !out_of_touch_) return status_.reason;
-  if (out_of_touch_ && obstacle_) return obstacle_->first.reason;
-  return out_of_touch_ ? "this gateway hears from no leader: the coordinators are down, cut off, or without etcd" : "";
+  if (out_of_touch_ && obstacle_) return {HaltReason::Kind::etcd_unavailable, obstacle_->first.reason};
+  if (!out_of_touch_) return {};
+  return {HaltReason::Kind::no_leader,
+          "this gateway hears from no leader: the coordinators are down, cut off, or without etcd"};
 }
 
 Epoch Gateway::current_epoch() const {
@@ -285,57 +324,65 @@ std::optional<StreamHead> Gateway::stream_head() const {
 Overview Gateway::overview() const {
   const Schedule& schedule = state_.schedule();
   const TickRecord* highest = ticks_.find(ticks_.highest());
+  const Tick known = std::max(ticks_.highest(), announced_);
   Overview overview{.status = status_,
                     .run = run_,
-                    .intent = state_.books().intent,
-                    .stop_id = state_.books().intent == Intent::stop ? state_.books().commanded.holder : 0,
-                    .alarm = alarm_.empty() ? state_.books().alarm : alarm_,
+                    .intent = state_.metadata().intent,
+                    .stop_id = state_.metadata().intent == Intent::stop ? state_.metadata().commanded.holder : 0,
+                    .alarm = alarm_.empty() ? state_.metadata().alarm : alarm_,
                     .leader = out_of_touch_ ? std::nullopt : leader_,
                     .term = term_,
                     .generation = schedule.generation(),
                     .epoch = current_epoch(),
-                    .tick = caught_up_ ? std::max(ticks_.highest(), announced_) : kNoTick,
-                    .saved_tick = state_.books().witnessed.saved_tick,
-                    .save_pending = state_.saved_tick() > state_.books().witnessed.saved_tick,
+                    .tick = leader_caught_up_ && known >= first_new_tick_ ? known : kNoTick,
+                    .saved_tick = state_.metadata().witnessed.saved_tick,
+                    .save_pending = state_.saved_tick() > state_.metadata().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
-                    .highest_recorded = state_.books().highest_recorded,
-                    .builds = leader_ ? state_.books().builds : std::vector<Build>{},
-                    .cells = (highest ? highest->tally : state_.books().last_tally).cells,
+                    .highest_recorded = state_.metadata().highest_recorded,
+                    .highest_runnable = state_.highest_runnable(),
+                    .builds = leader_ ? state_.metadata().builds : std::vector<Build>{},
+                    .cells = (highest ? highest->summary : state_.metadata().last_summary).cells,
                     .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
                     .timing = timings_.latest(),
                     .figures = lacks_figures() ? figures_ : nullptr,
+                    .previous_timing = timings_.previous(),
                     .moves = moves_.count(),
                     .slow_ticks = timings_.slow_count(),
                     .waiting_queries = queries_.waiting(),
                     .rebound_queries = queries_.rebound()};
+  if (status_.replicas > 1 && !schedule.layouts().empty())
+    overview.unprotected_shards = count_unpaired(*schedule.layouts().front().shards);
   overview.status.tick = std::max(status_.tick, ticks_.current());
   if (overview.intent == Intent::pause && lacks_figures() && !has_every_figure(overview))
     overview.status.at_rest = false;
   if (!alarm_.empty() || (out_of_touch_ && (leader_ || obstacle_))) overview.status.phase = RunPhase::halted;
   if (out_of_touch_ && obstacle_) overview.status.damaged_etcd_members = obstacle_->first.damaged_etcd_members;
-  if (!trouble().empty()) overview.status.reason = trouble();
-  if (overview.status.reason.empty() && status_.phase != RunPhase::finished) overview.status.reason = describe_stall();
+  if (problem()) overview.status.reason = problem();
+  if (!overview.status.reason && status_.phase != RunPhase::finished) overview.status.reason = describe_stall();
   return overview;
 }
 
 /// The last resort, which needs nothing but this gateway's clock. A leader may be new, or its word may be late.
-std::string Gateway::describe_stall() const {
+HaltReason Gateway::describe_stall() const {
   if (!standstill_) return {};
   if (standstill_->takeovers > 1) {
-    return fmt::format("the leader has changed {} times since the last tick; see the coordinators' logs",
-                       standstill_->takeovers);
+    return {HaltReason::Kind::no_leader,
+            fmt::format("the leader has changed {} times since the last tick; see the coordinators' logs",
+                        standstill_->takeovers)};
   }
-  return standstill_->is_overdue ? "the next tick is overdue, and this gateway has yet to hear why from a leader" : "";
+  if (!standstill_->is_overdue) return {};
+  return {HaltReason::Kind::stalled, "the next tick is overdue, and this gateway has yet to hear why from a leader"};
 }
 
 std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {
-  if (!trouble().empty()) return Refusal{Refusal::Kind::unavailable, trouble()};
-  if (!leader_ || status_.credit != LogCredit::confirmed) return Refusal{Refusal::Kind::unavailable, status_.reason};
+  if (problem()) return Refusal{Refusal::Kind::unavailable, problem().text};
+  if (!leader_ || status_.credit != LogCredit::confirmed)
+    return Refusal{Refusal::Kind::unavailable, status_.reason.text};
   return state_.witnessed_inputs();
 }
 
-std::vector<MoveStory> Gateway::moves(std::size_t most) const {
+std::vector<MoveRecord> Gateway::moves(std::size_t most) const {
   return moves_.latest(most, state_.schedule().generation(), ticks_.current());
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -1,4 +1,5 @@
-// The gateway's machine: it follows the leader's log, and serves clients through ask() and the take_ functions.
+// The gateway's state machine: it follows the leader's log, publishes ticks from the workers' reports, and serves
+// clients through ask() and the take_ functions.
 #pragma once
 
 #include "protocol/gateway/archive_reader.hpp"
@@ -9,12 +10,14 @@
 #include "protocol/gateway/overview.hpp"
 #include "protocol/gateway/queries.hpp"
 #include "protocol/gateway/timings.hpp"
+#include "protocol/tick_assembler.hpp"
+#include "protocol/tick_clock.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// How far the tick stream has got.
 struct StreamHead {
-  /// The highest tick that has a record here, and the highest that the leader has spoken of.
+  /// The highest tick that has a record here, and the highest that the leader has mentioned.
   Tick published = kNoTick;
   Tick announced = kNoTick;
   /// No tick will follow `published`.
@@ -23,7 +26,7 @@ struct StreamHead {
   friend bool operator==(const StreamHead&, const StreamHead&) = default;
 };
 
-class Gateway : public Machine {
+class Gateway : public StateMachine {
  public:
   Gateway(const Schema& schema, GatewayOptions options);
 
@@ -32,32 +35,34 @@ class Gateway : public Machine {
 
   /// Like an event, this must be followed by advance().
   void ask(Instant now, RequestId request, Request what);
-  /// The client has gone. A query is dropped; anything else runs its course, since a command cannot be taken back.
+  /// The client has gone. A query is dropped; any other request is carried out, since a command cannot be taken back.
   void cancel(RequestId request) { queries_.cancel(request); }
   Answers take_answers() { return std::exchange(answers_, {}); }
   std::vector<Publication> take_published() { return ticks_.take_published(); }
 
   /// Nothing until a leader has been heard.
   std::optional<StreamHead> stream_head() const;
-  /// Why nothing that depends on the present can be answered, or empty.
-  std::string trouble() const;
+  /// Why this gateway cannot answer for the present state of the run, if it cannot.
+  HaltReason problem() const;
   Overview overview() const;
   /// 0 until a leader has been heard.
   RunId run() const { return run_; }
   /// Holds every input that this gateway has acknowledged, and is valid until the next event.
   std::variant<Refusal, std::span<const Input>> inputs() const;
-  std::vector<MoveStory> moves(std::size_t most) const;
+  std::vector<MoveRecord> moves(std::size_t most) const;
   const Timings& timings() const { return timings_; }
 
  private:
-  void receive(Instant now, const Address& from, Feed& feed);
+  void receive(Instant now, const Address& from, LogUpdate& update);
   void receive(Instant now, Published& published);
-  void note_doubt(Instant now, Feed& feed);
+  void note_doubt(Instant now, LogUpdate& update);
   bool is_contradicted() const { return status_.credit == LogCredit::contradicted; }
+  void publish_whole_ticks(Instant now);
+  void publish(Instant now, Published published);
   void adopt(RunImage image);
   void apply(const Entry& entry);
   void raise_alarm(Instant now, std::string reason);
-  void beat(Instant now);
+  void heartbeat(Instant now);
   void beat_soon();
   bool lacks_figures() const;
 
@@ -68,23 +73,23 @@ class Gateway : public Machine {
 
   Epoch current_epoch() const;
   void watch_stall(Instant now);
-  std::string describe_stall() const;
+  HaltReason describe_stall() const;
 
   GatewayOptions options_;
   Term term_{};
   Address leader_address_;
-  std::optional<CoordinatorId> leader_;  ///< known once a feed has brought the log up to date
-  std::optional<Instant> last_fed_;
+  std::optional<CoordinatorId> leader_;  ///< known once a log update has brought the log up to date
+  std::optional<Instant> last_update_at_;
   bool out_of_touch_ = false;
   /// Since when the leaders' logs have lacked the stores' confirmation, and whether that is longer than a takeover
   /// takes.
   Instant unconfirmed_since_;
   bool is_long_unconfirmed_ = false;
-  /// What a standby said last, and when. It is forgotten unless it is repeated.
+  /// The latest explanation for the lack of a leader, and when it came. It is forgotten unless it is repeated.
   std::optional<std::pair<CannotLead, Instant>> obstacle_;
   std::string alarm_;
-  Instant last_beat_;
-  Instant next_beat_;
+  Instant last_heartbeat_;
+  Instant next_heartbeat_;
 
   /// What has happened since the status's tick last changed.
   struct Standstill {
@@ -99,8 +104,14 @@ class Gateway : public Machine {
   RunState state_;
   Status status_;
   Tick announced_ = kNoTick;  ///< the highest tick in any status
-  /// Until then, an earlier process of this gateway may have published ticks that this one has not heard of.
-  bool caught_up_ = false;
+  /// Whether the leader has reported Status::caught_up. Until it has, an earlier process of this gateway may have
+  /// published ticks that this one has not heard of.
+  bool leader_caught_up_ = false;
+  /// That earlier process may have published up to this tick even without the leader, because the tick was already
+  /// sealed when this process started.
+  std::optional<Tick> first_new_tick_;
+  TickAssembler assembler_{state_};
+  TickClock clock_;
   TickLog ticks_;
   EpochLog epochs_;
   MoveLog moves_;
@@ -114,4 +125,4 @@ class Gateway : public Machine {
   Answers answers_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

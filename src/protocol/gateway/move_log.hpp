@@ -6,17 +6,17 @@
 
 #include "protocol/messages.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// A move as an operator thinks of it: consecutive slices with one source, target and reason.
-struct MoveStory {
+struct MoveRecord {
   enum class State : u8 { sealed, moving, done, voided };
 
   u64 id = 0;
   State state = State::sealed;
-  WorkerId source{};
-  WorkerId target{};
-  MoveReason reason = MoveReason::time;
+  ShardId source{};
+  ShardId target{};
+  partition::MoveReason reason = partition::MoveReason::time;
   Ranges ranges;
   Generation generation{};
   /// The epochs of its first and last slices, and the ticks in which they start.
@@ -30,25 +30,25 @@ struct MoveStory {
   Duration took{};
 };
 
-/// The recent moves, pieced together from cutovers and from what their sources report.
+/// The recent moves, reconstructed from cutovers and from what their sources report.
 class MoveLog {
  public:
   void follow(const ScheduleChange& change, Generation generation, Tick current);
   void credit(std::span<const WorkerTick> workers);
 
   /// The newest first.
-  std::vector<MoveStory> latest(std::size_t most, Generation generation, Tick current) const;
+  std::vector<MoveRecord> latest(std::size_t most, Generation generation, Tick current) const;
   u64 count() const { return next_id_ - 1; }
 
  private:
-  MoveStory* find(u64 id);
-  MoveStory& story_for(const Move& move, const Cutover& cutover, Generation generation);
+  MoveRecord* find(u64 id);
+  MoveRecord& record_for(const partition::Move& move, const Cutover& cutover, Generation generation);
 
-  std::deque<MoveStory> stories_;
+  std::deque<MoveRecord> records_;
   u64 next_id_ = 1;
-  std::map<std::tuple<WorkerId, WorkerId, MoveReason>, u64> newest_;
-  /// By the tick in which a slice is shipped, its source and its target.
-  std::map<std::tuple<Tick, WorkerId, WorkerId>, u64> shipments_;
+  std::map<std::tuple<ShardId, ShardId, partition::MoveReason>, u64> newest_;
+  /// Each move's id, by the tick in which a slice is shipped, its source and its target.
+  std::map<std::tuple<Tick, ShardId, ShardId>, u64> shipments_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -4,7 +4,7 @@
 
 #include "protocol/gateway/client.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// Holds each AskNews until the leader has answered a question that was put after it came.
 class NewsRequests {
@@ -23,9 +23,9 @@ class NewsRequests {
   }
 
   /// Refuses those that are overdue, or all of them if there is `trouble`.
-  void give_up(Instant now, const std::string& trouble, Answers& answers) {
-    const std::string why = trouble.empty() ? "no leader has confirmed that this gateway's log is up to date" : trouble;
-    for (; !is_empty() && (!trouble.empty() || now >= waiting_.front().deadline); waiting_.pop_front())
+  void give_up(Instant now, const std::string& problem, Answers& answers) {
+    const std::string why = problem.empty() ? "no leader has confirmed that this gateway's log is up to date" : problem;
+    for (; !is_empty() && (!problem.empty() || now >= waiting_.front().deadline); waiting_.pop_front())
       answers.push_back(unavailable(waiting_.front().request, why));
   }
 
@@ -40,4 +40,4 @@ class NewsRequests {
   std::deque<Waiting> waiting_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -4,7 +4,7 @@
 
 #include "protocol/ids.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 struct GatewayOptions {
   Incarnation incarnation{};
@@ -13,4 +13,4 @@ struct GatewayOptions {
   std::string machine;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,11 +2,11 @@
 
 #include "protocol/gateway/timings.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
-/// The run at a glance. It is cheap to copy, whatever the number of workers.
+/// A summary of the run. It is cheap to copy, whatever the number of workers.
 struct Overview {
-  /// The leader's, unless the gateway cannot vouch for that.
+  /// The leader's status, amended if this gateway has raised an alarm or has lost touch with the leader.
   Status status;
   RunId run{};  ///< 0 until a leader has been heard
   Intent intent = Intent::run;
@@ -23,14 +23,19 @@ struct Overview {
   bool save_pending = false;
   Tick horizon = kNoTick;
   Tick highest_recorded = kNoTick;
-  /// Those that have been in charge of the run. Empty until a leader has been heard.
+  Tick highest_runnable = kNoTick;
+  /// The builds that have computed the run. Empty until a leader has been heard.
   std::vector<Build> builds;
   u64 cells = 0;
-  /// Either may be null.
+  /// Each may be null.
   std::shared_ptr<const Roster> roster;
   std::shared_ptr<const TickTiming> timing;
   /// Null unless `timing` is missing or out of date.
   std::shared_ptr<const std::vector<WorkerFigures>> figures;
+  std::shared_ptr<const TickTiming> previous_timing;
+
+  /// How many of the roster's shards lack a replica. It is 0 in a run with one replica.
+  u32 unprotected_shards = 0;
 
   u64 moves = 0;
   u64 slow_ticks = 0;
@@ -38,4 +43,4 @@ struct Overview {
   Rebindings rebound_queries;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -4,50 +4,68 @@
 
 #include "partition/neighbours.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 constexpr std::size_t kMostWaiting = 8192;
 /// Answers that may be larger than kLargeBytes have one room of this size, and the rest have another.
 constexpr u64 kRoomBytes = 512 * MiB;
 constexpr u64 kLargeBytes = 8 * MiB;
-static_assert(kMaxWindowBytes <= kRoomBytes);
-
-constexpr Duration kPatience = 5s;
-/// For a query whose tick is still to come, while the run gets closer to it.
-constexpr Duration kLongestWait = 120s;
-constexpr Duration kExpireEvery = 100ms;
-constexpr Duration kFirstResend = 400ms;
-constexpr Duration kResendAfterBreak = 20ms;
+static_assert(grid::kMaxWindowBytes <= kRoomBytes);
 
 /// After large windows have delayed a tick, they pause for this many times as long, which leaves their capture an
 /// eighth of the run's time. The gateway decides that, because a query needs all its owners in the same tick.
 constexpr int kPausePerDelay = 7;
 
-/// How many cells each owner may send before anything has been counted. No owner can tell whether the whole answer is
-/// too large. So if it could be, the owners together copy no more than a small window, and otherwise only count.
-u64 first_share(const Window& window, std::size_t owners, u64 most_cells) {
-  return window.patches() <= most_cells ? most_cells : kSmallWindowCells / std::max<std::size_t>(owners, 1);
+/// How many cells each owner may send before the window has been counted. No single owner can tell whether the whole
+/// answer is too large. If it could be, this share keeps the owners' total to a small window, and an owner with more
+/// cells only counts them.
+u64 first_share(const grid::Window& window, std::size_t owners, u64 most_cells) {
+  return window.patches() <= most_cells ? most_cells : grid::kSmallWindowCells / std::max<std::size_t>(owners, 1);
 }
 
-/// Maxima cost an owner a pass over every cell in the box. So that it makes about one pass in a tick, however many maps
-/// are open, large boxes that overlap take turns. Map tiles, which only touch, do not.
-bool must_take_turns(const Window& a, const Window& b) {
-  const auto scanned = [](const Window& w) {
-    return w.reduce == Reduce::max ? double(w.box.width) * double(w.box.height) : 0;
+/// To compute maxima, an owner reads every cell in the box. Large boxes that overlap take turns, so that an owner reads
+/// each cell about once in a tick however many maps are open. Adjacent map tiles do not overlap, and so do not take
+/// turns.
+bool must_take_turns(const grid::Window& a, const grid::Window& b) {
+  const auto scanned = [](const grid::Window& w) {
+    return w.reduce == grid::Reduce::max ? double(w.box.width) * double(w.box.height) : 0;
   };
   const double smaller = std::min(scanned(a), scanned(b));
-  if (smaller <= double(kSmallWindowCells)) return false;
+  if (smaller <= double(grid::kSmallWindowCells)) return false;
   const i64 width = std::min(a.box.x + a.box.width, b.box.x + b.box.width) - std::max(a.box.x, b.box.x);
   const i64 height = std::min(a.box.y + a.box.height, b.box.y + b.box.height) - std::max(a.box.y, b.box.y);
   return width > 0 && height > 0 && double(width) * double(height) > smaller / 4;
+}
+
+/// Either replica may fail before it answers, so both are asked. But one that is behind is given no more work, and a
+/// large window costs too much to be sent twice, unless the first replica has not answered.
+std::vector<const Member*> replicas_to_ask(const ReplicaSet& shard, const Query& query, bool is_repeat,
+                                           const RunView& run) {
+  std::vector<const Member*> replicas(shard.members.begin(), shard.members.end());
+  if (is_repeat || !shard.is_pair()) return replicas;
+  const auto is_behind = [&](const Member* replica) { return !run.reports.is_current(*replica); };
+  if (!std::ranges::all_of(replicas, is_behind)) std::erase_if(replicas, is_behind);
+  if (query.window.is_large()) return {replicas[(query.request + raw(shard.shard)) % replicas.size()]};
+  return replicas;
+}
+
+void send(const Query& query, ShardId owner, std::set<Address>& asked, const RunView& run, Effects& effects) {
+  const Schedule& schedule = run.state.schedule();
+  // Once the tick's table has been dropped from the schedule, the owners can only answer that the query is late.
+  if (query.tick + 1 >= schedule.layouts().front().first_tick) {
+    const ReplicaSet& shard = schedule.layout_at(query.tick + 1).replicas_of(owner);
+    const bool is_repeat = !std::exchange(asked, {}).empty();
+    for (const Member* replica : replicas_to_ask(shard, query, is_repeat, run)) asked.insert(replica->address);
+  }
+  for (const Address& replica : asked) effects.send(replica, Lane::control, query);
 }
 
 Epoch epoch_at(Tick tick, const RunView& run) {
   const Schedule& schedule = run.state.schedule();
   if (tick >= schedule.generation_first_tick()) return schedule.layout_at(tick).epoch;
   const TickRecord* record = run.ticks.find(tick);
-  return record ? record->epoch : run.state.books().saved.value().epoch;
+  return record ? record->epoch : run.state.metadata().saved.value().epoch;
 }
 
 }  // namespace
@@ -55,7 +73,7 @@ Epoch epoch_at(Tick tick, const RunView& run) {
 void Queries::ask(Instant now, RequestId request, const AskCells& query, Answers& answers) {
   if (waiting_ >= kMostWaiting) return answers.push_back(unavailable(request, "too many queries are waiting"));
   const auto backlog = backlogs_.try_emplace({query.source, query.window.is_large()}).first;
-  unbound_.push_back({request, query, now, now + kPatience, backlog});
+  unbound_.push_back({request, query, now, now + kQueryTimeout, backlog});
   ++backlog->second;
   ++waiting_;
 }
@@ -75,7 +93,7 @@ void Queries::remove_waiters(auto&& leaves) {
   for (auto next = flights_.begin(); next != flights_.end();) {
     const auto at = next++;
     std::erase_if(at->second.waiters, forgets);
-    if (at->second.waiters.empty()) land(at);
+    if (at->second.waiters.empty()) end_flight(at);
   }
 }
 
@@ -86,16 +104,17 @@ void Queries::cancel(RequestId request) {
 std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& run) const {
   const Tick latest = std::min(run.state.schedule().horizon() - 1, run.status.last_tick);
   const Tick earliest = std::max({Tick{0}, waiter.query.min_tick, waiter.earliest, run.status.tick, run.ticks.highest(),
-                                  run.state.books().replay_through});
+                                  run.state.metadata().replay_through, run.earliest});
   if (earliest > latest) return std::nullopt;
   if (run.status.at_rest) return earliest == run.status.tick ? std::optional(earliest) : std::nullopt;
-  // A late owner says where it is. A run that has outrun a query twice moves faster than the query travels, which then
-  // needs a head start.
+  // An owner that gets a query too late replies with its current tick. If that has happened twice, ticks pass faster
+  // than the query travels, so the query is bound to a tick further ahead.
   const Tick head_start = (Tick{1} << std::clamp(waiter.times_outrun - 1, 0, 8)) - 1;
   Tick tick = std::min(std::max(run.ticks.current() + 1, earliest) + head_start, latest);
   if (ahead_.empty()) return tick;
   // Asking for a tick that one owner has left would make all the others capture their parts for nothing.
-  for (const WorkerId owner : owners_in(run.state.schedule().layout_at(tick + 1).table, waiter.query.window.box)) {
+  for (const ShardId owner :
+       partition::owners_in(run.state.schedule().layout_at(tick + 1).table, waiter.query.window.box)) {
     if (const auto known = ahead_.find(owner); known != ahead_.end()) tick = std::max(tick, known->second);
   }
   return std::min(tick, latest);
@@ -112,8 +131,8 @@ void Queries::bind_all(Instant now, const RunView& run) {
 bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
   const std::optional<Tick> tick = choose_tick(waiter, run);
   if (!tick) return false;
-  const Window& window = waiter.query.window;
-  const Place place{*tick, window, waiter.share_cells};
+  const grid::Window& window = waiter.query.window;
+  const FlightKey place{*tick, window, waiter.share_cells};
   if (const auto shared = flights_.find(place); shared != flights_.end()) {
     shared->second.waiters.push_back(waiter);
     return true;
@@ -122,7 +141,7 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
   const auto is_rival = [&](const auto& other) {
     return other.first.tick == *tick && must_take_turns(window, other.first.window);
   };
-  if (window.reduce == Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
+  if (window.reduce == grid::Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
   const u64 bytes = std::min(window.patches(), most_cells_) * row_bytes_;
   Room& room = room_for(bytes);
   room.has_queue = room.has_queue || room.reserved_bytes + bytes > kRoomBytes;
@@ -134,33 +153,29 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
                 .waiters = {waiter},
                 .reserved_bytes = bytes,
                 .next_send = now,
-                .send_every = kFirstResend,
+                .send_every = kFirstQueryResend,
                 .bound = now,
                 .published_when_bound = published_};
-  for (const WorkerId owner : owners_in(layout.table, window.box)) {
-    const Member* member = find_member(*layout.roster, owner);
-    ensure(member != nullptr, "an owner is not in the roster");
-    flight.awaited[owner] = member->address;
-  }
+  for (const ShardId owner : partition::owners_in(layout.table, window.box)) flight.awaited[owner] = {};
   const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size(), most_cells_));
   flight.query = {next_number_++, generation_, *tick, window, std::min(share, most_cells_), waiter.priority(now)};
-  places_[flight.query.request] = place;
+  flight_keys_[flight.query.request] = place;
   flights_[place] = std::move(flight);
   room.reserved_bytes += bytes;
   next_send_ = now;
   return true;
 }
 
-std::vector<Queries::Waiter> Queries::land(Flights::iterator flight) {
+std::vector<Queries::Waiter> Queries::end_flight(Flights::iterator flight) {
   std::vector<Waiter> waiters = std::move(flight->second.waiters);
   room_for(flight->second.reserved_bytes).reserved_bytes -= flight->second.reserved_bytes;
-  places_.erase(flight->second.query.request);
+  flight_keys_.erase(flight->second.query.request);
   flights_.erase(flight);
   return waiters;
 }
 
 void Queries::unbind(Flights::iterator flight, u64& cause, auto&& amend) {
-  for (Waiter& waiter : land(flight)) {
+  for (Waiter& waiter : end_flight(flight)) {
     amend(waiter);
     unbound_.push_back(waiter);
     ++cause;
@@ -169,7 +184,7 @@ void Queries::unbind(Flights::iterator flight, u64& cause, auto&& amend) {
 
 void Queries::answer(Flights::iterator flight, Result result, Answers& answers) {
   Answer& shared = answers.emplace_back(Answer{{}, std::move(result)});
-  for (const Waiter& waiter : land(flight)) {
+  for (const Waiter& waiter : end_flight(flight)) {
     shared.requests.push_back(waiter.request);
     forget(waiter);
   }
@@ -178,7 +193,7 @@ void Queries::answer(Flights::iterator flight, Result result, Answers& answers) 
 void Queries::handle_late(Flights::iterator flight, const QueryPart& part) {
   if (part.earliest <= flight->second.query.tick) return;
   // An owner that has deferred a query may still have time for others in the same tick.
-  if (!part.deferred) ahead_[part.worker] = std::max(ahead_[part.worker], part.earliest);
+  if (!part.deferred) ahead_[part.shard] = std::max(ahead_[part.shard], part.earliest);
   const bool outrun = !part.deferred && published_ > flight->second.published_when_bound;
   unbind(flight, part.deferred ? rebound_.deferred : rebound_.late, [&](Waiter& waiter) {
     waiter.earliest = part.earliest;
@@ -187,16 +202,16 @@ void Queries::handle_late(Flights::iterator flight, const QueryPart& part) {
 }
 
 void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
-  // This counts even if nobody waits for the part any more. An owner that was frozen in mid-capture reports far too
-  // much.
-  const Duration delay = std::clamp<Duration>(part.tick_delay, 0s, kPatience / 2 / kPausePerDelay);
+  // The delay counts even if the query has been cancelled. It is capped, because an owner that was frozen during a
+  // capture reports far too much.
+  const Duration delay = std::clamp<Duration>(part.tick_delay, 0s, kLongestLargeWindowPause / kPausePerDelay);
   large_windows_resume_ = std::max(large_windows_resume_, now + kPausePerDelay * delay);
 
-  const auto place = places_.find(part.request);
-  if (place == places_.end()) return;
+  const auto place = flight_keys_.find(part.request);
+  if (place == flight_keys_.end()) return;
   const auto at = flights_.find(place->second);
   Flight& flight = at->second;
-  if (!flight.awaited.contains(part.worker)) return;
+  if (!flight.awaited.contains(part.shard)) return;
 
   if (part.outcome == QueryPart::Outcome::late) return handle_late(at, part);
   if (part.outcome == QueryPart::Outcome::no_room) {
@@ -211,14 +226,15 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
     flight.cells += part.rows.size() / row_bytes_;
     flight.parts.push_back(part.rows);
   }
-  flight.awaited.erase(part.worker);
+  flight.awaited.erase(part.shard);
 
   if (flight.cells > most_cells_) {
     const auto advice = fmt::format(
         "the window holds too many active cells (an answer holds at most {}); narrow it, or raise `step`", most_cells_);
     answer(at, Refusal{Refusal::Kind::too_large, advice}, answers);
   } else if (flight.largest_withheld > 0 && flight.awaited.empty()) {
-    // The answer fits. The share leaves room for growth and moves, and is rounded so that equal queries still meet.
+    // The answer fits. The share leaves room for growth and moves, and is rounded so that equal queries still share a
+    // flight.
     unbind(at, rebound_.counted,
            [share = 2 * std::bit_ceil(flight.largest_withheld)](Waiter& waiter) { waiter.share_cells = share; });
   }
@@ -226,15 +242,16 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
 
 void Queries::handle(Instant now, const LinkBroken& broken) {
   for (auto& [place, flight] : flights_) {
-    if (std::ranges::none_of(flight.awaited, [&](const auto& owner) { return owner.second == broken.peer; })) continue;
-    flight.next_send = std::min(flight.next_send, now + kResendAfterBreak);
+    if (std::ranges::none_of(flight.awaited, [&](const auto& owner) { return owner.second.contains(broken.peer); }))
+      continue;
+    flight.next_send = std::min(flight.next_send, now + kQueryResendAfterBreak);
     next_send_ = std::min(next_send_, flight.next_send);
   }
 }
 
 void Queries::note_progress(Instant now) {
   const auto renew = [now](Waiter& waiter) {
-    if (waiter.earliest == 0) waiter.deadline = std::min(now + kPatience, waiter.asked + kLongestWait);
+    if (waiter.earliest == 0) waiter.deadline = std::min(now + kQueryTimeout, waiter.asked + kFutureQueryTimeout);
   };
   std::ranges::for_each(unbound_, renew);
   for (auto& [place, flight] : flights_) {
@@ -257,7 +274,7 @@ Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answ
   release(now, answers);
   if (now >= next_expiry_) expire(now, run, answers);
   bind_all(now, run);
-  if (now >= next_send_) send_due(now, effects);
+  if (now >= next_send_) send_due(now, run, effects);
   return waiting_ == 0 ? kNever : std::min(next_send_, next_expiry_);
 }
 
@@ -286,28 +303,28 @@ void Queries::release(Instant now, Answers& answers) {
 }
 
 void Queries::expire(Instant now, const RunView& run, Answers& answers) {
-  next_expiry_ = now + kExpireEvery;
+  next_expiry_ = now + kExpireQueriesEvery;
   // The time that the pace itself leaves between two ticks is no delay.
   const Duration pace = run.status.phase == RunPhase::running ? run.status.period : Duration{};
   const auto give_up = [&](const Waiter& waiter) {
-    if (now < std::min(waiter.deadline + pace, waiter.asked + kLongestWait)) return false;
-    const std::string why = run.status.reason.empty() ? "" : ": " + run.status.reason;
+    if (now < std::min(waiter.deadline + pace, waiter.asked + kFutureQueryTimeout)) return false;
+    const std::string why = run.status.reason ? ": " + run.status.reason.text : "";
     answers.push_back(unavailable(waiter.request, "no whole tick came in time for this query" + why));
     return true;
   };
   remove_waiters(give_up);
 }
 
-void Queries::send_due(Instant now, Effects& effects) {
+void Queries::send_due(Instant now, const RunView& run, Effects& effects) {
   next_send_ = kNever;
   for (auto& [place, flight] : flights_) {
     if (now >= flight.next_send) {
-      for (const auto& [owner, address] : flight.awaited) effects.send(address, Lane::control, flight.query);
+      for (auto& [owner, asked] : flight.awaited) send(flight.query, owner, asked, run, effects);
       flight.next_send = now + flight.send_every;
-      flight.send_every = std::min(2 * flight.send_every, kPatience / 4);
+      flight.send_every = std::min(2 * flight.send_every, kLongestQueryResend);
     }
     next_send_ = std::min(next_send_, flight.next_send);
   }
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -1,28 +1,33 @@
-// Queries ride the tick: each is bound to a tick that its owners have not left yet, and released once that tick is
-// published in the same generation.
+// Serves clients' queries. Each query is bound to a tick that its owners have not left yet, and its answer is released
+// once that tick is published in the same generation.
 #pragma once
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "protocol/gateway/client.hpp"
 #include "protocol/gateway/tick_log.hpp"
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
+#include "protocol/tick_assembler.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// What the gateway knows of the run just now.
 struct RunView {
   const RunState& state;
   const Status& status;
   const TickLog& ticks;
+  const TickAssembler& reports;
+  /// An earlier process of this gateway may have answered for this tick, so no query is bound to one before it.
+  Tick earliest = kNoTick;
 };
 
 class Queries {
  public:
   /// Numbers start at `first_number`, which must be far from those of any earlier incarnation.
   Queries(std::size_t row_bytes, u64 first_number)
-      : row_bytes_(row_bytes), most_cells_(most_cells_in_answer(row_bytes)), next_number_(first_number) {}
+      : row_bytes_(row_bytes), most_cells_(grid::most_cells_in_answer(row_bytes)), next_number_(first_number) {}
 
   void ask(Instant now, RequestId request, const AskCells& query, Answers& answers);
   void cancel(RequestId request);
@@ -49,24 +54,26 @@ class Queries {
     Instant asked;
     Instant deadline;
     Backlogs::iterator backlog;
-    /// From `late` answers, which hold only for the generation that gave them.
+    /// The earliest tick that the owners could still answer for, according to their `late` answers in this generation.
     Tick earliest = 0;
-    int times_outrun = 0;  ///< it was late, and a tick had been published while it travelled
+    int times_outrun = 0;  ///< how often it came late because a tick was published while it travelled
     /// How many cells one owner may send, once the owners have counted them; 0 until then.
     u64 share_cells = 0;
 
-    /// The time that it has waited, over the number of queries in its flow. By Little's law that is the inverse of the
-    /// rate at which the flow is served, so serving the highest first gives all flows with a backlog the same rate.
+    /// The time that it has waited, divided by the number of queries in its flow. By Little's law that is the inverse
+    /// of the rate at which the flow is served, so serving the highest first gives all flows with a backlog the same
+    /// rate.
     Duration priority(Instant now) const { return (now - asked) / backlog->second; }
   };
 
-  /// One window of one tick, asked of all its owners.
+  /// A query in flight: one window of one tick, which has been sent to all its owners.
   struct Flight {
     Query query;
     Epoch epoch{};       ///< of the tick
     Epoch next_epoch{};  ///< of the tick after, whose owners answer
     std::vector<Waiter> waiters;
-    std::map<WorkerId, Address> awaited;
+    /// The shards that have yet to answer, and the replicas of each that have been asked.
+    std::map<ShardId, std::set<Address>> awaited;
     std::vector<Bytes> parts;
     u64 cells = 0;  ///< sent or counted so far
     /// The greatest count of an owner that had more than its share, and so sent nothing; 0 if there is none.
@@ -79,15 +86,15 @@ class Queries {
     std::optional<Instant> published;
   };
 
-  /// Waiters that agree in all of this share a flight.
-  struct Place {
+  /// Waiters share a flight if they agree in all of these members.
+  struct FlightKey {
     Tick tick = 0;
-    Window window;
+    grid::Window window;
     u64 share_cells = 0;
 
-    friend auto operator<=>(const Place&, const Place&) = default;
+    friend auto operator<=>(const FlightKey&, const FlightKey&) = default;
   };
-  using Flights = std::map<Place, Flight>;
+  using Flights = std::map<FlightKey, Flight>;
 
   /// Memory for the answers of bound queries. It goes to waiters strictly by priority, which shares it among sources.
   struct Room {
@@ -100,8 +107,8 @@ class Queries {
   std::optional<Tick> choose_tick(const Waiter& waiter, const RunView& run) const;
   void bind_all(Instant now, const RunView& run);
   bool bind(Instant now, const Waiter& waiter, const RunView& run);
-  /// Ends a flight, and hands back those who waited for it.
-  std::vector<Waiter> land(Flights::iterator flight);
+  /// Ends a flight, and returns its waiters.
+  std::vector<Waiter> end_flight(Flights::iterator flight);
   void unbind(Flights::iterator flight, u64& cause, auto&& amend);
   void handle_late(Flights::iterator flight, const QueryPart& part);
   void forget(const Waiter& waiter);
@@ -113,7 +120,7 @@ class Queries {
   void unbind_stranded(const RunView& run);
   void release(Instant now, Answers& answers);
   void expire(Instant now, const RunView& run, Answers& answers);
-  void send_due(Instant now, Effects& effects);
+  void send_due(Instant now, const RunView& run, Effects& effects);
 
   std::size_t row_bytes_;
   u64 most_cells_;  ///< in an answer
@@ -121,12 +128,12 @@ class Queries {
   Generation generation_{};
   std::vector<Waiter> unbound_;
   Flights flights_;
-  std::map<u64, Place> places_;  ///< by Query::request
+  std::map<u64, FlightKey> flight_keys_;  ///< by Query::request
   std::size_t waiting_ = 0;
   Backlogs backlogs_;
   Tick published_ = kNoTick;
   /// The earliest tick of each owner that has said that it is beyond the next tick to be published.
-  std::map<WorkerId, Tick> ahead_;
+  std::map<ShardId, Tick> ahead_;
   std::array<Room, 2> rooms_;
   Instant next_send_ = kNever;
   Instant next_expiry_;
@@ -135,4 +142,4 @@ class Queries {
   Rebindings rebound_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

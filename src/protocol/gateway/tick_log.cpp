@@ -1,10 +1,10 @@
 #include "protocol/gateway/tick_log.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 constexpr std::size_t kHeldRecords = 8192;
-/// Whatever is dropped beyond this comes again through the log.
+/// Records that come out of order are held up to this number. Any more are dropped, and come again through the log.
 constexpr std::size_t kMostEarly = 256;
 
 }  // namespace
@@ -22,7 +22,7 @@ void TickLog::skip_through(Tick tick) {
 }
 
 void TickLog::offer(const TickRecord& record, std::optional<Effort> effort) {
-  if (const TickRecord* first = find(record.tick); first && first->tally != record.tally) diverged_ = record.tick;
+  if (const TickRecord* first = find(record.tick); first && first->summary != record.summary) diverged_ = record.tick;
   const Place place{record.generation, record.tick};
   if (place <= current_) return;
   early_.try_emplace(place, Publication{record, false, effort});
@@ -53,4 +53,4 @@ const TickRecord* TickLog::find(Tick tick) const {
   return first_held_ <= tick && tick <= highest() ? &held_[tick - first_held_] : nullptr;
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -6,21 +6,21 @@
 
 #include "protocol/gateway/client.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 /// Puts tick records in order, whether they come directly or through the log, and keeps the recent ones.
 class TickLog {
  public:
-  /// The generation has published through `tick`, or starts after it. Has no effect if that is old news.
+  /// The generation has published through `tick`, or starts after it. Has no effect if that is known already.
   void reach(Generation generation, Tick tick);
-  /// The first records through `tick` are in archives.
+  /// Skips the ticks through `tick`, whose records are in archives.
   void skip_through(Tick tick);
 
   /// Publishes the record if it is next, holds it if it is early, and ignores it otherwise.
   void offer(const TickRecord& record, std::optional<Effort> effort = {});
   std::vector<Publication> take_published() { return std::exchange(published_, {}); }
 
-  /// Lets go of old records, but only through `archived`.
+  /// Forgets old records, but none after `archived`.
   void trim(Tick archived);
 
   /// The last tick that was published in the current generation, or the one that it started from.
@@ -28,9 +28,9 @@ class TickLog {
   /// The highest tick that was published in any generation.
   Tick highest() const { return first_held_ + std::ssize(held_) - 1; }
   Tick first_held() const { return first_held_; }
-  /// The tick's first record, if it is still held.
+  /// The tick's original record, if it is still held.
   const TickRecord* find(Tick tick) const;
-  /// The tick that was published again with another tally. Nothing is published after it.
+  /// The tick that was published again with another summary. Nothing is published after it.
   std::optional<Tick> diverged() const { return diverged_; }
 
  private:
@@ -46,4 +46,4 @@ class TickLog {
   std::vector<Publication> published_;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

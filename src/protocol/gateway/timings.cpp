@@ -4,16 +4,15 @@
 
 #include <utility>
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
-
-using namespace std::chrono_literals;
 
 constexpr std::size_t kHeldTicks = 256;
 constexpr std::size_t kHeldSlowTicks = 64;
 constexpr std::ptrdiff_t kTicksAround = 8;
 
-/// A tick is slow if it comes half a period late or, when ticks take longer or have no period, twice its usual time.
+/// A tick is slow if it comes half a period late. In a run that is unpaced or cannot keep the pace, it is slow if it is
+/// late by twice the usual gap between ticks.
 bool is_slow(Duration gap, Duration usual_gap, Duration period) {
   return gap > std::max<Duration>({period * 3 / 2, usual_gap > period * 5 / 4 ? usual_gap * 3 : 0ms, 50ms});
 }
@@ -31,6 +30,8 @@ std::string explain_wait(const WorkerTick& worker, const TickTiming& before) {
       return "waiting for the leader to seal the next tick";
     case WorkerTick::Wait::inputs:
       return "waiting for live inputs to be added to its model";
+    case WorkerTick::Wait::replica:
+      return "with no room to keep more frames until earlier ticks were logged";
     case WorkerTick::Wait::neighbour:
       break;
   }
@@ -40,7 +41,7 @@ std::string explain_wait(const WorkerTick& worker, const TickTiming& before) {
   return fmt::format("{}, on which that had worked for {:.0f} ms", wait, in_ms(neighbour->busy));
 }
 
-/// Blames the longest of three things: the last worker's wait, its work, and the way from there to the gateway.
+/// Blames the longest of three times: the last worker's wait, its step, and its report's trip to the gateway.
 std::string explain(const TickTiming& slow, const TickTiming& before, Duration period) {
   const WorkerTick& last = *std::ranges::max_element(slow.workers, {}, &WorkerTick::finished);
   const Duration stepping = last.finished - last.began;
@@ -80,8 +81,9 @@ std::optional<std::string> Timings::add(Instant now, Published published, Durati
   if (before && std::pair(record.generation, record.tick) <= std::pair(before->generation, before->tick)) return {};
   if (std::exchange(rested_, false) || (before && before->generation != record.generation)) recent_.clear();
   const Duration gap = recent_.empty() ? 0ms : now - before->arrived;
-  recent_.push_back(std::make_shared<const TickTiming>(
-      TickTiming{record.generation, record.tick, now, gap, published.lateness, std::move(published.workers)}));
+  recent_.push_back(
+      std::make_shared<const TickTiming>(TickTiming{record.generation, record.tick, now, gap, published.lateness,
+                                                    std::move(published.workers), std::move(published.partners)}));
   if (recent_.size() > kHeldTicks) recent_.pop_front();
 
   const bool slow = is_slow(gap, usual_gap_, period) && !recent_.back()->workers.empty();
@@ -102,4 +104,4 @@ TickTimings Timings::around(Tick tick) const {
   return slow == slow_.end() ? TickTimings{} : slow->timings;
 }
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -5,7 +5,7 @@
 
 #include "protocol/gateway/client.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 struct TickTiming {
   Generation generation{};
@@ -15,9 +15,11 @@ struct TickTiming {
   Duration gap{};
   Duration lateness{};
   std::vector<WorkerTick> workers;  ///< in the order in which their reports came
+  /// See Published.
+  std::vector<WorkerTick> partners;
 };
 
-/// Consecutive ticks. They are shared, so that they can be handed to other threads for nothing.
+/// Consecutive ticks. They are shared, so that they can be handed to other threads without copying.
 using TickTimings = std::vector<std::shared_ptr<const TickTiming>>;
 
 struct SlowTick {
@@ -38,6 +40,8 @@ class Timings {
 
   /// Nothing before the first tick.
   std::shared_ptr<const TickTiming> latest() const { return recent_.empty() ? nullptr : recent_.back(); }
+  /// The tick before that. A replica that is a little late is in only one of the two.
+  std::shared_ptr<const TickTiming> previous() const { return recent_.size() < 2 ? nullptr : recent_.rbegin()[1]; }
   /// Some ticks on either side of `tick`, or none if it is forgotten.
   TickTimings around(Tick tick) const;
   const std::deque<SlowTick>& slow_ticks() const { return slow_; }
@@ -51,4 +55,4 @@ class Timings {
   bool rested_ = false;
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

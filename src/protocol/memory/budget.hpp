@@ -4,34 +4,40 @@
 
 #include "protocol/memory/inputs.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// The part of a worker's memory that is for the program, its sockets, tiles on their way in or out, and each thread's
 /// slab, outbox and scratch space.
-constexpr u64 worker_headroom_bytes(u32 threads) { return 32 * MiB + (threads - 1) * 8 * MiB; }
+constexpr u64 worker_headroom_bytes(u32 threads) {
+  return kBaseHeadroomBytes + (threads - 1) * kHeadroomBytesPerThread;
+}
 /// The least --worker-memory that leaves room for any tiles.
-constexpr u64 least_worker_memory_bytes(u32 threads) { return worker_headroom_bytes(threads) + 16 * MiB; }
+constexpr u64 least_worker_memory_bytes(u32 threads) {
+  return worker_headroom_bytes(threads) + kLeastBytesBeyondHeadroom;
+}
 
-/// What is assumed for MemoryBudget::message_share() until some tile has been stepped.
-inline constexpr double kUsualMessageShare = 0.05;
-
-/// How a worker's memory limit is shared out. Its tiles are held twice while a checkpoint is uploaded, and a tick's
-/// messages several times over. Each tile comes with room to send its usual share of messages, and to receive as much
-/// up to a point. Any more is counted as load on the range that receives it.
+/// How a worker's memory limit is divided. Its tiles are held twice while a checkpoint is uploaded, and a tick's
+/// messages several times over. The budget for each tile includes the messages that it usually sends, and a limited
+/// amount of received messages. Received messages beyond that count as load on the range that receives them.
 class MemoryBudget {
  public:
   MemoryBudget(u64 memory_bytes, u32 threads)
       : unreserved_(double(memory_bytes - std::min(memory_bytes, worker_headroom_bytes(threads)))) {}
 
   /// Sets aside the memory of the inbox's index. The headroom covers the first of it, and the balancer is always left
-  /// something to plan on.
+  /// some capacity.
   void set_aside(u64 index_bytes) {
-    for_index_ = std::clamp(double(index_bytes) - double(4 * MiB), 0.0, unreserved_ / 2);
+    for_index_ = std::clamp(double(index_bytes) - double(kIndexBytesInHeadroom), 0.0, unreserved_ * kMostSetAsideShare);
+  }
+
+  /// A worker has connections to every machine, so in a large cluster they outgrow the headroom.
+  void set_aside_for_connections(u64 connection_bytes) {
+    for_connections_ = double(connection_bytes - std::min(connection_bytes, kConnectionBytesInHeadroom));
   }
 
   void set_aside_for_inputs(u64 input_memory_bytes) { for_inputs_ = double(beyond_headroom(input_memory_bytes)); }
   /// At least half of the memory beyond the headroom stays for the grid.
-  u64 most_input_bytes() const { return kInputBytesInHeadroom + u64(unreserved_ / 2); }
+  u64 most_input_bytes() const { return kInputBytesInHeadroom + u64(unreserved_ * kMostSetAsideShare); }
 
   void observe(u64 tile_bytes, u64 sent_bytes) {
     holds_tiles_ = tile_bytes > 0;
@@ -40,7 +46,7 @@ class MemoryBudget {
     message_share_ += (share(tile_bytes, sent_bytes) - message_share_) / ticks_averaged_;
   }
 
-  /// After a tick that did not fit, there is no time to average over its messages.
+  /// After an overflow, the message share rises at once instead of being averaged.
   void observe_overflow(u64 tile_bytes, u64 sent_bytes) {
     holds_tiles_ = tile_bytes > 0;
     message_share_ = std::max(message_share_, share(tile_bytes, sent_bytes));
@@ -61,7 +67,7 @@ class MemoryBudget {
     const double messages = kSentCopies * double(sent_bytes) + kReceivedCopies * double(received_bytes);
     return std::min(most_tile_bytes(), u64(left_after(messages) / kTileCopies));
   }
-  /// In one tick, it sends no more bytes of messages than this.
+  /// In one tick, the worker sends no more bytes of messages than this.
   u64 most_sent_bytes(u64 tile_bytes) const { return u64(left_after(kTileCopies * double(tile_bytes)) / kSentCopies); }
   /// Nor does it keep more than this of the messages that it receives in one tick.
   u64 most_received_bytes(u64 tile_bytes, u64 sent_bytes) const {
@@ -69,7 +75,7 @@ class MemoryBudget {
   }
 
   /// What the balancer may plan on. The rest is for growth that it did not foresee.
-  u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / 16; }
+  u64 capacity_bytes() const { return most_tile_bytes() - most_tile_bytes() / kUnforeseenGrowthDivisor; }
   /// What such a capacity, which allows for this message_share(), would be if the tiles sent no messages.
   static u64 capacity_without_messages(u64 capacity_bytes, double message_share) {
     return u64(double(capacity_bytes) * tile_copies(message_share) / kTileCopies);
@@ -90,31 +96,27 @@ class MemoryBudget {
     return u64(std::max(memory / tile_copies(message_share) - tiles, 0.0));
   }
   /// Fewer bytes of messages than this fit in what the balancer leaves free, wherever they arrive.
-  u64 negligible_message_bytes() const { return u64(spendable() / 64); }
+  u64 negligible_message_bytes() const { return u64(spendable() / kNegligibleMessagesDivisor); }
 
   /// How much memory should have been touched already: enough for the tiles and for the next checkpoint, whose share
   /// also serves the tiles that are made in between.
   u64 warm_bytes(u64 tile_bytes, u64 snapshot_bytes) const {
     return std::min(tile_bytes + snapshot_bytes + snapshot_bytes / 16 + 4 * MiB, 2 * capacity_bytes());
   }
-  /// For all unsent answers to queries together. Most of what is free is left for the ticks that run meanwhile.
+  /// For all unsent answers to queries together.
   u64 answer_bytes(u64 tile_bytes, u64 received_bytes) const {
-    return free_bytes(tile_bytes, received_bytes) / 3 + 2 * MiB;
+    return free_bytes(tile_bytes, received_bytes) / kAnswerDivisor + kLeastBacklogBytes;
+  }
+  /// For the frames that are kept for replicas which are behind, and as much for those that reach this one while it is.
+  u64 backlog_bytes(u64 tile_bytes, u64 received_bytes) const {
+    return free_bytes(tile_bytes, received_bytes) / kBacklogDivisor + kLeastBacklogBytes;
   }
   /// For all the frames that it is passing on for others.
   u64 relay_bytes(u64 tile_bytes, u64 received_bytes) const {
-    return free_bytes(tile_bytes, received_bytes) / 8 + 2 * MiB;
+    return free_bytes(tile_bytes, received_bytes) / kRelayDivisor + kLeastBacklogBytes;
   }
 
  private:
-  static constexpr double kTileCopies = 2;
-  /// Frames are kept for resending through the next tick.
-  static constexpr double kSentCopies = 2;
-  /// This tick's, the next one's, and a checkpoint's.
-  static constexpr double kReceivedCopies = 3;
-  static constexpr double kMostReceivedShare = 0.25;
-  static constexpr double kMostMessageShare = 4;
-
   static double share(u64 tile_bytes, u64 sent_bytes) {
     return tile_bytes > 0 ? std::min(double(sent_bytes) / double(tile_bytes), kMostMessageShare) : 0;
   }
@@ -125,7 +127,7 @@ class MemoryBudget {
     return kTileCopies + kSentCopies * message_share + kReceivedCopies * received_share(message_share);
   }
   double tile_copies() const { return tile_copies(message_share_); }
-  double spendable() const { return std::max(unreserved_ - for_index_ - for_inputs_, 0.0); }
+  double spendable() const { return std::max(unreserved_ - for_index_ - for_inputs_ - for_connections_, 0.0); }
   double left_after(double bytes) const { return std::max(spendable() - bytes, 0.0); }
   u64 free_bytes(u64 tile_bytes, u64 received_bytes) const {
     return u64(left_after(double(tile_bytes + surplus_load_bytes(tile_bytes, received_bytes)) * tile_copies()));
@@ -134,9 +136,10 @@ class MemoryBudget {
   double unreserved_;
   double for_index_ = 0;
   double for_inputs_ = 0;
+  double for_connections_ = 0;
   double message_share_ = kUsualMessageShare;
   int ticks_averaged_ = 0;
   bool holds_tiles_ = false;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

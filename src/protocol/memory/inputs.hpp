@@ -2,26 +2,24 @@
 // alone, so the leader, which refuses an input, and the workers, which set memory aside for it, always agree on it.
 #pragma once
 
+#include "protocol/memory/margins.hpp"
 #include "protocol/schedule.hpp"
 #include "tickgrid/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// However much memory the workers have, etcd, the coordinators and the gateways hold the whole input log too.
 inline constexpr u64 kMostInputLogBytes = 16 * MiB;
 
 inline u64 logged_bytes(const Input& input) { return input.key.size() + input.json.size(); }
 
-/// In one worker, for the input itself and for the model's form of it.
+/// The memory that an input takes in one worker: the input itself, and what the model stores of it.
 inline u64 input_memory_bytes(const Input& input) {
   // At a rollback a worker has its old schedule, the message with the new one, the new one, and the next message.
   constexpr u64 kScheduleCopies = 4;
   constexpr u64 kOverheadBytes = 128;
   return kScheduleCopies * (kOverheadBytes + logged_bytes(input)) + model_bytes_for_input(input.json.size());
 }
-
-/// A worker's headroom covers this much of the inputs' memory. The rest is taken from the room for tiles.
-inline constexpr u64 kInputBytesInHeadroom = 2 * MiB;
 
 inline u64 beyond_headroom(u64 input_memory_bytes) {
   return input_memory_bytes - std::min(input_memory_bytes, kInputBytesInHeadroom);
@@ -35,4 +33,4 @@ inline u64 most_input_memory(u64 input_memory_bytes, u64 spare_capacity_bytes) {
   return std::max(input_memory_bytes, kInputBytesInHeadroom) + 2 * spare_capacity_bytes;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

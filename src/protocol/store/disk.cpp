@@ -1,6 +1,6 @@
 #include "protocol/store/disk.hpp"
 
-namespace tickgrid::store {
+namespace tickgrid::protocol::store {
 namespace {
 
 constexpr const char* kProbeFile = "probe";
@@ -23,10 +23,10 @@ void Disk::remove(std::string file, Done done) {
 void Disk::write(std::string file, Bytes bytes, Done done) {
   request(DiskRequest::Kind::write, file, bytes,
           [this, file, bytes, done = std::move(done)](Instant now, const DiskResult& result) {
-            if (!result.error.empty() && trouble_.empty()) {
-              trouble_ = result.error;
+            if (!result.error.empty() && problem_.empty()) {
+              problem_ = result.error;
               begin_probing(now, bytes);
-              effects_.error("disk_trouble", "cannot write " + file + ": " + trouble_);
+              effects_.error("disk_trouble", "cannot write " + file + ": " + problem_);
             }
             done(now, result);
           });
@@ -58,9 +58,9 @@ void Disk::probe(Instant now) {
 
 void Disk::end_probe(const std::string& error) {
   remove(kProbeFile, [this, error](Instant now, const DiskResult&) {
-    if (trouble_.empty() && !error.empty()) effects_.error("disk_trouble", error);
-    if (!trouble_.empty() && error.empty()) effects_.info("disk_recovered", "the disk can be written again");
-    trouble_ = error;
+    if (problem_.empty() && !error.empty()) effects_.error("disk_trouble", error);
+    if (!problem_.empty() && error.empty()) effects_.info("disk_recovered", "the disk can be written again");
+    problem_ = error;
     if (error.empty())
       probe_bytes_.reset();
     else
@@ -73,4 +73,4 @@ void Disk::request(DiskRequest::Kind kind, std::string file, Bytes bytes, Done d
   effects_.disk_requests.push_back({last_id_, kind, std::move(file), std::move(bytes)});
 }
 
-}  // namespace tickgrid::store
+}  // namespace tickgrid::protocol::store

@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid::store {
+namespace tickgrid::protocol::store {
 
 /// Pairs a store's disk requests with their results, and knows whether the disk can be written.
 class Disk {
@@ -26,7 +26,7 @@ class Disk {
   Duration backlog(Instant now);
 
   /// Why the last write or probe failed. Empty if none has, or if a probe has worked since.
-  const std::string& trouble() const { return trouble_; }
+  const std::string& problem() const { return problem_; }
 
  private:
   struct Pending {
@@ -42,10 +42,10 @@ class Disk {
   u64 last_id_ = 0;
   std::map<u64, Pending> pending_;
 
-  std::string trouble_;
+  std::string problem_;
   /// Set until a probe has worked.
   std::optional<Bytes> probe_bytes_;
   Instant probe_at_ = kNever;
 };
 
-}  // namespace tickgrid::store
+}  // namespace tickgrid::protocol::store

@@ -1,9 +1,9 @@
 #include "protocol/store/essentials_copy.hpp"
 
-namespace tickgrid::store {
+namespace tickgrid::protocol::store {
 namespace {
 
-constexpr Duration kMostPatience = 8s;
+constexpr Duration kLongestTimeout = 8s;
 
 bool follows(const Witness& later, const Witness& earlier) {
   return later.position.index > earlier.position.index ||
@@ -25,16 +25,16 @@ void EssentialsCopy::hear(Instant now, const Address& from, const Witness& witne
   if (witness.position == LogPosition{}) return;
   if (follows(witness, heard_.witness) || witness.position == heard_.witness.position) heard_ = {from, witness};
   // Only a call makes it ask again. Calls queue behind the answer, and none come while the leader is out of reach.
-  if (!request_ || now - request_->sent_at < (from == target_.from ? patience_ : kLeastPatience)) return;
+  if (!request_ || now - request_->sent_at < (from == target_.from ? timeout_ : kShortestTimeout)) return;
   // Nobody may have those pieces any more. It has promised nothing about them, so even an earlier position will do.
   heard_ = {from, witness};
   aim_at_heard();
   request_.reset();
   has_given_up_ = has_changed_ = true;
-  patience_ = std::min(2 * patience_, kMostPatience);
+  timeout_ = std::min(2 * timeout_, kLongestTimeout);
 }
 
-void EssentialsCopy::handle(const Piece& piece) {
+void EssentialsCopy::handle(const PieceReply& piece) {
   if (!request_ || piece.hash != request_->hash) return;
   Buffer whole;
   if (const auto known = files_.pieces().find(piece.goes_on_from); known != files_.pieces().end())
@@ -42,7 +42,7 @@ void EssentialsCopy::handle(const Piece& piece) {
   whole.append(piece.bytes.span());
   const Bytes bytes = whole.share();
   if (!is_piece(piece.hash, bytes)) return;
-  if (!request_->is_repeat) patience_ = std::max(patience_ * 3 / 4, kLeastPatience);
+  if (!request_->is_repeat) timeout_ = std::max(timeout_ * 3 / 4, kShortestTimeout);
   request_.reset();
   files_.add(piece.hash, bytes);
 }
@@ -92,4 +92,4 @@ void EssentialsCopy::end_write(bool is_synced) {
   files_.keep_only(live);
 }
 
-}  // namespace tickgrid::store
+}  // namespace tickgrid::protocol::store

@@ -2,7 +2,7 @@
 
 #include "protocol/store/piece_files.hpp"
 
-namespace tickgrid::store {
+namespace tickgrid::protocol::store {
 
 /// Holds each Witness back until the essentials that it names are on the disk, and fetches them from its sender.
 class EssentialsCopy {
@@ -13,7 +13,7 @@ class EssentialsCopy {
   /// Call with what the file `witness` held at the start. Nothing is ready before that.
   void start_from(LogPosition position, const Essentials& essentials);
   void hear(Instant now, const Address& from, const Witness& witness);
-  void handle(const Piece& piece);
+  void handle(const PieceReply& piece);
   void advance(Instant now);
   void scrub(Instant now) { files_.scrub(now); }
 
@@ -30,7 +30,7 @@ class EssentialsCopy {
   bool keeps_catalogue() const { return witnessed_ && witnessed_->essentials.history != 0; }
 
  private:
-  static constexpr Duration kLeastPatience = 400ms;
+  static constexpr Duration kShortestTimeout = 400ms;
 
   struct Call {
     Address from;
@@ -63,7 +63,7 @@ class EssentialsCopy {
   /// One at a time, so that a slow link is given no more than it carries.
   std::optional<Request> request_;
   bool has_given_up_ = false;
-  Duration patience_ = kLeastPatience;
+  Duration timeout_ = kShortestTimeout;
 };
 
-}  // namespace tickgrid::store
+}  // namespace tickgrid::protocol::store

@@ -9,7 +9,7 @@
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using Magic = std::array<char, 8>;
@@ -120,4 +120,4 @@ std::optional<u64> version_of_witness_file(std::span<const std::byte> file) {
   return read_value<u64>(file.data() + sizeof(Magic));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -7,7 +7,7 @@
 #include "base/bytes.hpp"
 #include "protocol/messages.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// What a chunk's file is named after. With the hash in it, no write can replace a chunk by different bytes.
 struct ChunkKey {
@@ -43,4 +43,4 @@ Essentials essentials_in_witness_file(std::span<const std::byte> file);
 /// The storage version of the build that wrote it. Nothing if the file is damaged.
 std::optional<u64> version_of_witness_file(std::span<const std::byte> file);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,6 +1,6 @@
 #include "protocol/store/piece_files.hpp"
 
-namespace tickgrid::store {
+namespace tickgrid::protocol::store {
 namespace {
 
 constexpr std::size_t kRequestsAtOnce = 4;
@@ -93,4 +93,4 @@ void PieceFiles::remove(u64 hash) {
   });
 }
 
-}  // namespace tickgrid::store
+}  // namespace tickgrid::protocol::store

@@ -5,7 +5,7 @@
 #include "protocol/essentials.hpp"
 #include "protocol/store/disk.hpp"
 
-namespace tickgrid::store {
+namespace tickgrid::protocol::store {
 
 /// A store's pieces, in memory and on its disk. A file that rots is written again from memory.
 class PieceFiles {
@@ -45,4 +45,4 @@ class PieceFiles {
   bool has_changed_ = true;
 };
 
-}  // namespace tickgrid::store
+}  // namespace tickgrid::protocol::store

@@ -3,30 +3,33 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/store/aggregator.hpp"
 #include "protocol/store/essentials_copy.hpp"
-#include "protocol/store/keeper.hpp"
+#include "protocol/store/repairer.hpp"
+#include "protocol/uplink.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-/// The leader asks urgently for the entries that it waits for. The rest are synced this often.
-constexpr Duration kWitnessEvery = 200ms;
 constexpr Duration kReadAgainAfter = 1s;
 
-class Store final : public Machine {
+class Store final : public StateMachine {
  public:
   explicit Store(StoreOptions options)
       : options_(std::move(options)),
         disk_(effects_),
-        shelf_(disk_, effects_, options_.files),
-        intake_(options_.self.id, shelf_, effects_),
-        keeper_(options_.self, shelf_, intake_, effects_),
+        chunks_(disk_, effects_, options_.files),
+        uploads_(options_.self.id, chunks_, effects_),
+        repairer_(options_.self, chunks_, uploads_, effects_),
         essentials_(options_.self.id, disk_, effects_, options_.files) {}
 
   void handle(Instant now, Event event) override {
     std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
-                          [&](const LinkBroken& broken) { keeper_.fetcher().handle(now, broken); },
-                          [&](const LinkReceiving& receiving) { intake_.handle(now, receiving); },
+                          [&](const LinkBroken& broken) {
+                            uplink_.handle(broken);
+                            repairer_.fetcher().handle(now, broken);
+                          },
+                          [&](const LinkReceiving& receiving) { uploads_.handle(now, receiving); },
                           [&](const DiskResult& result) { disk_.handle(now, result); },
                           [&](const Terminate& asked) { terminate(asked); }, [](const auto&) {}},
                event);
@@ -34,41 +37,47 @@ class Store final : public Machine {
 
   Instant advance(Instant now) override {
     if (now >= read_at_) read_witness();
-    if (now >= beat_at_) {
-      beat_at_ = now + kBeatEvery;
+    if (now >= heartbeat_at_) {
+      heartbeat_at_ = now + kHeartbeatInterval;
       disk_.probe(now);
       disk_backlog_ = disk_.backlog(now);
-      intake_.drop_abandoned(now);
-      keeper_.review(now);
-      shelf_.scrub(now);
+      uploads_.drop_abandoned(now);
+      repairer_.review(now);
+      chunks_.scrub(now);
       essentials_.scrub(now);
-      for (const Address& coordinator : options_.coordinators) beat(coordinator);
+      if (witnessed_) uplink_.send_heartbeat(now, next_heartbeat(), effects_);
     }
     essentials_.advance(now);
     write_witness(now);
-    intake_.advance();
-    const Instant repair_at = disk_.trouble().empty() ? keeper_.advance(now) : kNever;
-    shelf_.advance();
-    return std::min(beat_at_, repair_at);
+    uploads_.advance();
+    const Instant repair_at = disk_.problem().empty() ? repairer_.advance(now) : kNever;
+    chunks_.advance();
+    return std::min({heartbeat_at_, repair_at, aggregator_.advance(now)});
   }
 
  private:
   void receive(Instant now, const Address& from, Message message) {
     std::visit(
         Overloaded{[&](const ChunkPart& part) {
-                     if (keeper_.is_store(from))
-                       keeper_.fetcher().handle(now, part);
+                     if (repairer_.is_store(from))
+                       repairer_.fetcher().handle(now, part);
                      else
-                       intake_.handle(now, from, part);
+                       uploads_.handle(now, from, part);
                    },
-                   [&](const ChunkMissing& missing) { keeper_.fetcher().handle(now, missing); },
+                   [&](const ChunkMissing& missing) { repairer_.fetcher().handle(now, missing); },
                    [&](const ChunkRequest& request) { serve(now, from, request); },
-                   [&](const RollCall& call) { beat(from, call.number); },
+                   [&](const RollCall& call) { answer(from, call); },
                    [&](const Witness& witness) { bear_witness(now, from, witness); },
-                   [&](const Piece& piece) { essentials_.handle(piece); },
+                   [&](const PieceReply& piece) { essentials_.handle(piece); },
                    [&](const Leave& leave) { effects_.exit |= leave.now && leave.incarnation == options_.incarnation; },
-                   [&](Keep& keep) {
-                     if (keep.run == checked_by_) keeper_.follow(now, std::move(keep));
+                   [&](ChunkAssignment& assignment) {
+                     if (assignment.run == checked_by_) repairer_.follow(now, std::move(assignment));
+                   },
+                   [&](const ToAggregator& upward) { aggregator_.handle(now, from, upward); },
+                   [&](BatchReply& reply) { aggregator_.handle(now, from, std::move(reply)); },
+                   [&](const FromAggregator& news) {
+                     for (Received& each : uplink_.handle(now, from, news))
+                       receive(now, each.from, std::move(each.message));
                    },
                    [](const auto&) {}},
         message);
@@ -79,14 +88,15 @@ class Store final : public Machine {
     if (asked.for_good && !std::exchange(leaving_, true))
       effects_.info("store_leaving", "others must hold its chunks first");
     const bool is_witness = witnessed_ != LogPosition{} || essentials_.heard().position != LogPosition{};
-    const bool is_unused = !is_witness && keeper_.version() == LogIndex{} && shelf_.is_empty();
+    const bool is_unused = !is_witness && repairer_.version() == LogIndex{} && chunks_.is_empty();
     effects_.exit |= !leaving_ || is_unused;
   }
 
   void serve(Instant now, const Address& to, const ChunkRequest& request) {
-    shelf_.read(now, {request.name, request.hash}, [this, to, request](Instant, const std::optional<Bytes>& chunk) {
+    chunks_.read(now, {request.name, request.hash}, [this, to, request](Instant, const std::optional<Bytes>& chunk) {
       if (!chunk) {
-        const bool unreadable = shelf_.condition({request.name, request.hash}) == store::Shelf::Condition::unreadable;
+        const bool unreadable =
+            chunks_.condition({request.name, request.hash}) == store::ChunkFiles::Condition::unreadable;
         return effects_.send(to, Lane::control, ChunkMissing{request.name, options_.self.id, unreadable});
       }
       const u64 offset = std::min<u64>(request.offset, chunk->size());
@@ -95,18 +105,37 @@ class Store final : public Machine {
     });
   }
 
-  /// A store says nothing until it knows what it has witnessed, or it would vouch for a log that has gone back.
-  void beat(const Address& to, u64 roll_call = 0) {
-    if (!witnessed_) return;
+  /// A store sends no heartbeat until it has read its witness file. Otherwise it could vouch for a log from which etcd
+  /// has lost entries.
+  StoreHeartbeat next_heartbeat(u64 roll_call = 0) {
     options_.remember(is_current() ? witnessed_->index : LogIndex{});
-    const std::vector<Shortfall> shortfalls = keeper_.shortfalls();
-    effects_.send(to, Lane::control,
-                  StoreBeat{options_.self, options_.incarnation, *witnessed_, keeper_.version(), shortfalls.size(),
-                            disk_.trouble(), disk_backlog_, shortfalls, keeper_.inspection(), leaving_, provenance_,
-                            is_current(), roll_call, essentials_.is_lacking(), essentials_.keeps_catalogue()});
+    const std::vector<Shortfall> shortfalls = repairer_.shortfalls();
+    return {.location = options_.self,
+            .incarnation = options_.incarnation,
+            .witnessed = witnessed_.value(),
+            .assignment = repairer_.version(),
+            .missing_chunks = shortfalls.size(),
+            .problem = disk_.problem(),
+            .disk_backlog = disk_backlog_,
+            .shortfalls = shortfalls,
+            .inspection = repairer_.inspection(),
+            .leaving = leaving_,
+            .provenance = provenance_,
+            .is_current = is_current(),
+            .roll_call = roll_call,
+            .lacks_essentials = essentials_.is_lacking(),
+            .keeps_catalogue = essentials_.keeps_catalogue(),
+            .sequence = ++heartbeats_};
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }
+
+  void heartbeat(const Address& leader) { uplink_.send(leader, next_heartbeat(), Uplink::Urgency::at_once, effects_); }
+
+  void answer(const Address& leader, const RollCall& call) {
+    const auto urgency = call.urgent ? Uplink::Urgency::at_once : Uplink::Urgency::with_heartbeats;
+    if (witnessed_) uplink_.send(leader, next_heartbeat(call.number), urgency, effects_);
+  }
 
   void read_witness() {
     read_at_ = kNever;
@@ -125,7 +154,7 @@ class Store final : public Machine {
       essentials_.start_from(*witnessed_, position ? essentials_in_witness_file(result.bytes.span()) : Essentials{});
       if (options_.remembered != LogIndex{} && witnessed_->index >= options_.remembered)
         current_from_ = options_.remembered;
-      beat_at_ = now;
+      heartbeat_at_ = now;
     });
   }
 
@@ -144,14 +173,14 @@ class Store final : public Machine {
 
   void beat_once_synced(const Address& to, LogPosition position) {
     if (witnessed_ && position.index <= witnessed_->index)
-      beat(to);
+      heartbeat(to);
     else
       awaiting_witness_.insert(to);
   }
 
   void write_witness(Instant now) {
     if (writing_witness_ || !essentials_.is_ready()) return;
-    const bool urgent = !awaiting_witness_.empty() && disk_.trouble().empty();
+    const bool urgent = !awaiting_witness_.empty() && disk_.problem().empty();
     if (!urgent && now < witness_at_) return;
     writing_witness_ = true;
     witness_at_ = now + kWitnessEvery;
@@ -164,9 +193,9 @@ class Store final : public Machine {
                     witnessed_ = written.position;
                     provenance_ = written.provenance;
                   }
-                  for (const Address& leader : waiting) beat(leader);
+                  for (const Address& leader : waiting) heartbeat(leader);
                   if (witnessed_->index < essentials_.heard().position.index) return;
-                  for (const Address& leader : std::exchange(awaiting_witness_, {})) beat(leader);
+                  for (const Address& leader : std::exchange(awaiting_witness_, {})) heartbeat(leader);
                 });
     if (written.position == essentials_.heard().position) awaiting_witness_.clear();
     // The next pieces are fetched meanwhile.
@@ -175,11 +204,14 @@ class Store final : public Machine {
 
   StoreOptions options_;
   store::Disk disk_;
-  store::Shelf shelf_;
-  store::Intake intake_;
-  store::Keeper keeper_;
+  store::ChunkFiles chunks_;
+  store::UploadReceiver uploads_;
+  store::Repairer repairer_;
   store::EssentialsCopy essentials_;
-  Instant beat_at_ = Instant::min();
+  store::Aggregator aggregator_{options_.coordinators, effects_};
+  Uplink uplink_{options_.coordinators};
+  u64 heartbeats_ = 0;
+  Instant heartbeat_at_ = Instant::min();
   Duration disk_backlog_{};
   bool leaving_ = false;
 
@@ -199,6 +231,6 @@ class Store final : public Machine {
 
 }  // namespace
 
-std::unique_ptr<Machine> make_store(StoreOptions options) { return std::make_unique<Store>(std::move(options)); }
+std::unique_ptr<StateMachine> make_store(StoreOptions options) { return std::make_unique<Store>(std::move(options)); }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,9 +3,9 @@
 #include <functional>
 #include <memory>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 struct StoreOptions {
   StoreLocation self;
@@ -19,6 +19,6 @@ struct StoreOptions {
   std::function<void(LogIndex)> remember = [](LogIndex) {};
 };
 
-std::unique_ptr<Machine> make_store(StoreOptions options);
+std::unique_ptr<StateMachine> make_store(StoreOptions options);
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr u64 kLargestPartBytes = 256 * KiB;
@@ -85,4 +85,4 @@ void BulkWindow::end_round(Instant now) {
   round_peak_bytes_ = flying_bytes_;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

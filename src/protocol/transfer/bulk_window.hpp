@@ -2,16 +2,17 @@
 
 #include <deque>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// The most bulk bytes that all of a machine's processes have in flight, however fast its links are.
 inline constexpr u64 kMachineBulkBytes = 12 * MiB;
 
 /// How many bulk bytes may be in flight to or from one peer. The window grows while round trips stay near their
 /// shortest and shrinks when they lengthen, so bulk bytes fill an idle link but keep its queue short for tick bytes.
-/// All who share a bottleneck see the same queue, and so share it without a word. See journal/bulk-bytes.md.
+/// All senders that share a bottleneck see the same queueing delay, and so share it fairly without coordinating. See
+/// journal/bulk-bytes.md.
 class BulkWindow {
  public:
   static constexpr Duration kTargetQueueing = 6ms;
@@ -64,4 +65,4 @@ class BulkWindow {
   Duration shortest_before_ = Duration::max();
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

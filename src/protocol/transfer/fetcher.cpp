@@ -4,21 +4,20 @@
 
 #include "base/hash.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kChunksAtOnce = 3;
 constexpr u64 kUrgentPartBytes = 512 * KiB;
 constexpr u64 kUrgentAheadBytes = 2 * MiB;
-constexpr Duration kBetweenRounds = 250ms;
-constexpr Duration kSuspectFor = 5s;
 /// A window of one part leaves a slow link idle whenever a packet is lost. So once a copy of a checkpoint has been
 /// missing for this long, a few parts may be in flight, even if they queue.
 constexpr Duration kOverdueAfter = 10s;
 constexpr u64 kOverdueWindowBytes = 64 * KiB;
 
-/// Grows with each silence, lest a chunk be passed for ever among stores that are all just slow.
-Duration patience(u32 silences) { return 1s * std::min(1 + silences / 2, 5u); }
+/// Grows with each timeout. Otherwise, if all the stores were merely slow, the fetcher would switch between them for
+/// ever.
+Duration timeout(u32 silences) { return std::min(kFirstFetchTimeout * (1 + silences / 2), kLongestFetchTimeout); }
 
 bool is_replaced(const ChunkName& name, LogIndex newest) {
   return name.kind == ChunkName::Kind::checkpoint && name.entry < newest;
@@ -34,6 +33,11 @@ void Fetcher::want(const ChunkRef& ref, std::span<const StoreLocation> stores) {
   if (known != wanted_.end() && known->second.ref.hash == ref.hash && known->second.ref.stores == ref.stores) return;
   cancel(ref.name);
   wanted_[ref.name].ref = ref;
+}
+
+void Fetcher::suspect(Instant now, StoreId store) {
+  if (const auto source = sources_.find(store); source != sources_.end())
+    source->second.suspect_until = now + kAvoidSilentStoreFor;
 }
 
 void Fetcher::cancel(const ChunkName& name) {
@@ -54,7 +58,7 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
   Wanted& wanted = found->second;
   const u64 have = wanted.bytes.size();
   const u64 end = part.offset + part.bytes.size();
-  // Sound copies are all alike, so a late part from an earlier source is as good as any.
+  // Intact copies are identical, so a late part from an earlier source is as good as any.
   if (part.hash != wanted.ref.hash || part.offset > have || end < have || end > wanted.ref.size) return;
 
   wanted.bytes.reserve(wanted.ref.size);
@@ -62,7 +66,7 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
   wanted.stuck = wanted.lost = false;
   if (wanted.source) {
     sources_.at(*wanted.source).window.arrived(now, part.name, end);
-    wanted.due = now + patience(wanted.silences);
+    wanted.due = now + timeout(wanted.silences);
   }
   if (end < wanted.ref.size) return;
 
@@ -86,7 +90,7 @@ void Fetcher::handle(Instant now, const LinkBroken& broken) {
   if (broken.lane != Lane::bulk) return;
   for (auto& [name, wanted] : wanted_) {
     if (!wanted.source || sources_.at(*wanted.source).location.address != broken.peer) continue;
-    sources_.at(*wanted.source).suspect_until = now + kSuspectFor;
+    suspect(now, *wanted.source);
     leave_source(now, wanted);
   }
 }
@@ -101,12 +105,14 @@ Instant Fetcher::advance(Instant now, Effects& effects) {
       leave_source(now, wanted);
     }
     if (wanted.source && now >= wanted.due) {
-      Source& source = sources_.at(*wanted.source);
-      effects.debug("fetch_redirected", "the store at " + source.location.address + " is silent");
-      source.suspect_until = now + kSuspectFor;
+      effects.debug("fetch_redirected", "the store at " + sources_.at(*wanted.source).location.address + " is silent");
+      suspect(now, *wanted.source);
       ++wanted.silences;
       leave_source(now, wanted);
     }
+    const auto is_suspect = [&](StoreId store) { return now < sources_.at(store).suspect_until; };
+    if (wanted.source && is_suspect(*wanted.source) && !std::ranges::all_of(wanted.untried, is_suspect))
+      leave_source(now, wanted);
     if (wanted.source) ++under_way;
   }
 
@@ -167,7 +173,7 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
       if (sources_.contains(id)) wanted.untried.insert(id);
   }
   if (wanted.untried.empty()) {
-    wanted.due = now + kBetweenRounds;
+    wanted.due = now + kRetryFetchAfter;
     if (wanted.ref.stores.empty()) wanted.stuck = wanted.lost = true;
     return;
   }
@@ -178,14 +184,14 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
   };
   wanted.source = std::ranges::min(wanted.untried, {}, rank);
   wanted.untried.erase(*wanted.source);
-  wanted.due = now + patience(wanted.silences);
+  wanted.due = now + timeout(wanted.silences);
 }
 
 void Fetcher::leave_source(Instant now, Wanted& wanted) {
   sources_.at(*wanted.source).window.forget(wanted.ref.name);
   wanted.source.reset();
   wanted.requested.reset();
-  wanted.due = wanted.untried.empty() ? now + kBetweenRounds : now;
+  wanted.due = wanted.untried.empty() ? now + kRetryFetchAfter : now;
   if (!wanted.untried.empty()) return;
   wanted.stuck = true;
   wanted.lost = wanted.denials == wanted.ref.stores.size();
@@ -203,8 +209,8 @@ void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
                      : ahead < kUrgentAheadBytes     ? kUrgentPartBytes
                                                      : 0;
     if (room == 0) {
-      // Waiting for its turn in the window is no silence of the store's.
-      if (ahead == 0) wanted.due = now + patience(wanted.silences);
+      // Time spent waiting for space in the window does not count towards the store's timeout.
+      if (ahead == 0) wanted.due = now + timeout(wanted.silences);
       return;
     }
     const u64 length = std::min(room, ref.size - offset);
@@ -214,4 +220,4 @@ void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

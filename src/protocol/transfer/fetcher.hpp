@@ -4,14 +4,14 @@
 
 #include "protocol/transfer/bulk_window.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Reads chunks from the nearest store that has a sound copy, a few at a time, and never gives up.
 class Fetcher {
  public:
   enum class Urgency : u8 {
     urgent,      ///< nothing else is happening until they arrive
-    background,  ///< within the budget for bulk bytes
+    background,  ///< they yield to other traffic
   };
 
   struct Fetched {
@@ -23,6 +23,8 @@ class Fetcher {
 
   /// Asking again for a chunk that is on its way updates where its stores are.
   void want(const ChunkRef& ref, std::span<const StoreLocation> stores);
+  /// For a while, the store is asked only for the chunks that no other store sends.
+  void suspect(Instant now, StoreId store);
   void cancel(const ChunkName& name);
   void cancel_all();
 
@@ -37,14 +39,14 @@ class Fetcher {
   bool busy() const { return !wanted_.empty() || !fetched_.empty(); }
   /// The wanted chunks of which every one of their stores has said that it has no sound copy.
   std::vector<ChunkName> lost() const;
-  /// Whether all the stores of some chunk have been tried in vain. They may have moved.
+  /// Whether all the stores of some chunk have been tried without success. They may have moved.
   bool stuck() const;
 
  private:
   struct Wanted {
     ChunkRef ref;
     Instant since = kNever;
-    /// The stores not asked yet in this round. Denials count only if they all come in one round.
+    /// The stores not asked yet in this round. A chunk is lost only if all its stores deny having it in the same round.
     std::set<StoreId> untried;
     std::size_t denials = 0;
     bool stuck = false;
@@ -79,4 +81,4 @@ class Fetcher {
   std::vector<Fetched> fetched_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

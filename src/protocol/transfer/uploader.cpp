@@ -2,13 +2,8 @@
 
 #include <algorithm>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
-
-/// Answers travel on the store's own link, which can break without a word to us.
-constexpr Duration kSilence = 1500ms;
-constexpr Duration kAfterBreak = 50ms;
-constexpr Duration kAfterFailure = 200ms;
 
 u64 reached_by_quorum(const std::map<StoreId, u64>& received) {
   std::vector<u64> lengths;
@@ -19,21 +14,29 @@ u64 reached_by_quorum(const std::map<StoreId, u64>& received) {
 
 }  // namespace
 
-Uploader::Uploader(u32 sharers) : budget_bytes_(kMachineBulkBytes / std::max(sharers, 1u)) {}
+Uploader::Uploader(u32 sharers, std::string machine)
+    : budget_bytes_(kMachineBulkBytes / std::max(sharers, 1u)), machine_(std::move(machine)) {}
 
 void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset) {
   ensure(bytes.size() == ref.size, "a chunk has the wrong size");
   const auto upload = uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copyset.size()});
+  // A copy on this machine costs no network, so it is always one of the quorum. The other stores take turns.
+  std::vector<StoreId> remote;
   for (const StoreLocation& store : copyset) {
+    if (machine_.empty() || store.machine != machine_) remote.push_back(store.id);
+  }
+  const std::size_t turn = raw(ref.name.worker) + ref.name.part;
+  for (const StoreLocation& store : copyset) {
+    const bool is_last = copyset.size() > kQuorum && !remote.empty() && store.id == remote[turn % remote.size()];
     Route& route = routes_[store.id];
     route.address = store.address;
-    route.copies.push_back({upload});
+    route.copies.insert(std::ranges::upper_bound(route.copies, is_last, {}, &Copy::is_last), {upload, is_last});
   }
 }
 
 void Uploader::cancel_all() {
   while (!uploads_.empty()) release(uploads_.begin());
-  counted_chunks_ = 0;
+  durable_chunks_ = 0;
   arrived_bytes_ = 0;
   // What a link could carry during the last checkpoint says little about it now.
   for (auto& [id, route] : routes_) route.window.collapse();
@@ -48,6 +51,7 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
   if (copy == route.copies.end()) return;
   const auto upload = copy->upload;
   route.silent = false;
+  if (!copy->is_last && ack.received > copy->received) note_waiting(now, route);
 
   switch (ack.state) {
     case ChunkAck::State::receiving:
@@ -58,20 +62,28 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
       break;
     case ChunkAck::State::failed:
       route.window.forget(ack.name);
-      route.resume_at = now + kAfterFailure;
-      *copy = {upload};
+      route.resume_at = now + kResendUploadAfterFailure;
+      *copy = {upload, copy->is_last};
       break;
     case ChunkAck::State::synced:
       route.window.forget(ack.name);
       route.copies.erase(copy);
       if (++upload->synced == kQuorum) {
-        upload->release_at = now + kLinger;
-        ++counted_chunks_;
+        upload->release_at = now + kLeaveCopyToRepairAfter;
+        ++durable_chunks_;
       }
       if (upload->synced >= std::max(kQuorum, upload->copies)) release(upload);
       break;
   }
-  route.timeout_at = route.copies.empty() ? kNever : now + kSilence;
+  route.timeout_at = route.copies.empty() ? kNever : now + kUploadAckTimeout;
+}
+
+void Uploader::note_waiting(Instant now, Route& route) {
+  for (const Copy& copy : route.copies) {
+    Upload& upload = *copy.upload;
+    if (copy.is_last && !copy.finished && upload.began != kNever)
+      upload.kept_until = now + (now - upload.began) + kLeaveCopyToRepairAfter;
+  }
 }
 
 void Uploader::note_received(Upload& upload, StoreId store, u64 bytes) {
@@ -83,15 +95,16 @@ void Uploader::note_received(Upload& upload, StoreId store, u64 bytes) {
 void Uploader::handle(Instant now, const LinkBroken& broken) {
   if (broken.lane != Lane::bulk) return;
   for (auto& [id, route] : routes_)
-    if (route.address == broken.peer) rewind(route, now + kAfterBreak);
+    if (route.address == broken.peer) rewind(route, now + kResendUploadAfterBreak);
 }
 
 Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   Instant next = kNever;
   for (auto each = uploads_.begin(); each != uploads_.end();) {
     const auto upload = each++;
-    if (now < upload->release_at) {
-      next = std::min(next, upload->release_at);
+    upload->began = std::min(upload->began, now);
+    if (const Instant release_at = std::max(upload->release_at, upload->kept_until); now < release_at) {
+      next = std::min(next, release_at);
     } else {
       effects.debug("copy_left_to_repair", "a store lags behind the quorum, and will fetch its copy itself");
       release(upload);
@@ -121,7 +134,7 @@ std::size_t Uploader::unsent_chunks() const {
   return most;
 }
 
-bool Uploader::all_count() const {
+bool Uploader::all_durable() const {
   return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= kQuorum; });
 }
 
@@ -134,7 +147,7 @@ void Uploader::enquire(Instant now, Route& route, Effects& effects) {
     const Upload& upload = *copy.upload;
     effects.send(route.address, Lane::bulk, ChunkPart{upload.name, upload.bytes.size(), upload.hash, copy.sent, {}});
   }
-  route.timeout_at = now + kSilence;
+  route.timeout_at = now + kUploadAckTimeout;
 }
 
 /// A copy that has arrived whole is followed by an empty part, which asks the store what became of it.
@@ -162,7 +175,7 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
       copy.sent += length;
       sent_bytes_ += length;
       copy.finished = copy.sent == size;
-      if (route.window.idle()) route.timeout_at = now + kSilence;
+      if (route.window.idle()) route.timeout_at = now + kUploadAckTimeout;
       route.window.sent(now, upload.name, copy.sent, length);
     }
   }
@@ -177,4 +190,4 @@ void Uploader::release(std::list<Upload>::iterator upload) {
   uploads_.erase(upload);
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

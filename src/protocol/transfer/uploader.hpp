@@ -4,17 +4,16 @@
 
 #include "protocol/transfer/bulk_window.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Trickles chunks out to their stores on the bulk lane, never faster than leaves the link free for ticks. It retries
 /// by itself. A chunk's memory is released once every copy is synced, or soon after a quorum is if the rest lag.
+///
+/// Where copies queue, those that make a quorum go first, and the last copy of each chunk after them.
 class Uploader {
  public:
-  /// How long after a chunk counts its lagging copies are left to the stores' own repair.
-  static constexpr Duration kLinger = 2s;
-
-  /// `sharers` processes on this machine share its budget for bulk bytes.
-  explicit Uploader(u32 sharers);
+  /// `sharers` processes on this `machine` share its budget for bulk bytes.
+  explicit Uploader(u32 sharers, std::string machine = {});
 
   /// `ref.stores` names the copyset's stores, and `ref.hash` is hash_bytes() of `bytes`.
   void add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset);
@@ -34,9 +33,9 @@ class Uploader {
   u64 take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
 
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
-  bool all_count() const;
+  bool all_durable() const;
   /// How many of them kQuorum stores have synced.
-  u32 counted_chunks() const { return counted_chunks_; }
+  u32 durable_chunks() const { return durable_chunks_; }
   /// How many of their bytes have reached kQuorum stores. Those that must be sent again count only once.
   u64 arrived_bytes() const { return arrived_bytes_; }
   /// How many chunks are not wholly sent to the store that is furthest behind.
@@ -53,12 +52,17 @@ class Uploader {
     std::size_t synced = 0;
     /// The most that each store has had of it.
     std::map<StoreId, u64> received;
+    Instant began = kNever;
     Instant release_at = kNever;
+    /// A last copy that has been kept waiting is given as long again.
+    Instant kept_until = Instant::min();
   };
 
   /// A copy that is not synced yet.
   struct Copy {
     std::list<Upload>::iterator upload;
+    /// The chunk's other copies are meant to make its quorum.
+    bool is_last = false;
     u64 sent = 0;
     u64 received = 0;
     /// The store has been sent the last part, which may be empty, and owes an answer.
@@ -77,19 +81,21 @@ class Uploader {
   };
 
   void note_received(Upload& upload, StoreId store, u64 bytes);
+  static void note_waiting(Instant now, Route& route);
   static void enquire(Instant now, Route& route, Effects& effects);
   static void rewind(Route& route, Instant resume_at);
   void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
   void release(std::list<Upload>::iterator upload);
 
   u64 budget_bytes_;
+  std::string machine_;
   u64 least_window_bytes_ = 0;
   Duration overdue_{};
   u64 sent_bytes_ = 0;
-  u32 counted_chunks_ = 0;
+  u32 durable_chunks_ = 0;
   u64 arrived_bytes_ = 0;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -5,7 +5,7 @@
 #include "grid/sparse.hpp"
 #include "protocol/worker/measured_load.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr u64 kChunkBytes = 4 * MiB;
@@ -16,7 +16,6 @@ constexpr u64 kLeastSpreadBytes = 32 * MiB;
 constexpr Duration kLongestGrace = 7500ms;
 constexpr u64 kOverdueWindowBytes = 512 * KiB;
 constexpr std::size_t kPiecesPerChunk = 4;
-constexpr Duration kLongestSilence = 5s;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
 /// An overdue part keeps a late tick waiting, once more for as long as the frames took with each of these that passes.
@@ -31,21 +30,22 @@ struct ChunkCount {
 
 struct PackedChunk {
   u32 part = 0;
-  Snapshot::Chunk contents;
+  grid::Snapshot::Chunk contents;
   u64 hash = 0;
   std::vector<RangeLoad> load;
 };
 
 /// Packs at most one chunk on each thread, so that a tick which is queued behind the job waits only a millisecond or
 /// two.
-Job pack_job(const std::shared_ptr<Snapshot>& snapshot, std::size_t first, u32 threads, const MemoryBudget& budget) {
+Job pack_job(const std::shared_ptr<grid::Snapshot>& snapshot, std::size_t first, u32 threads,
+             const MemoryBudget& budget) {
   const auto count = [=](const JobThread& thread) {
     thread.emit(ChunkCount{snapshot->chunk_count()});
     return std::min<std::size_t>(snapshot->chunk_count() - first, threads);
   };
   const auto pack = [=](const JobThread& thread, std::size_t task) {
-    Snapshot::Chunk chunk = snapshot->pack(first + task);
-    chunk.batches = make_sparse(chunk.batches);
+    grid::Snapshot::Chunk chunk = snapshot->pack(first + task);
+    chunk.batches = grid::make_sparse(chunk.batches);
     const std::span range(&chunk.range, 1);
     thread.emit(PackedChunk{
         u32(first + task), chunk, hash_bytes(chunk.batches.span()),
@@ -56,10 +56,11 @@ Job pack_job(const std::shared_ptr<Snapshot>& snapshot, std::size_t first, u32 t
 
 }  // namespace
 
-void CheckpointWriter::begin_if_ordered(Instant now, Shard& shard, Tick tick, const Ranges& ranges) {
+void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick tick, const Ranges& ranges) {
   const std::optional<CheckpointOrder>& ordered = context_.schedule.checkpoint();
   if (!ordered || ordered->tick != tick || ordered->id == part_.order) return;
   const CheckpointOrder& order = *ordered;
+  if (!std::ranges::binary_search(order.writers, context_.id())) return;
   effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
   abandon();
   snapshot_ = shard.snapshot(ranges, kChunkBytes);
@@ -78,7 +79,8 @@ void CheckpointWriter::abandon() {
   part_ = {};
   queued_.clear();
   next_release_.reset();
-  stored_ = stuck_ = false;
+  spread_until_ = deadline_ = kNever;
+  stored_ = stuck_ = lags_ = false;
   pressure_ = {};
   unanswered_since_.reset();
   failing_stores_.clear();
@@ -142,24 +144,26 @@ void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
 }
 
 Instant CheckpointWriter::advance(Instant now, bool may_send) {
-  // The leader gives an order again, without its spread, once somebody is waiting for it.
+  if (part_.order == LogIndex{}) return kNever;
   const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
+  if (!stored_ && order && order->id != part_.order) abandon();
+  // The leader gives an order again, without its spread, once somebody is waiting for it.
   if (order && order->id == part_.order && order->spread < spread_) {
     spread_ = order->spread;
     spread_until_ = std::min(spread_until_, now + spread_);
     deadline_ = std::min(deadline_, now + spread_);
   }
   makes_way_ = context_.has_slow_link(context_.options.self.machine) && now - kLongestHandOver < deadline_;
-  lags_ = now > spread_until_ && !uploader_.all_count();
+  lags_ = now > spread_until_ && !uploader_.all_durable();
   adjust_pressure(now);
   const Instant next_release = release_chunks(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
   // proportion to the threads, as the bytes to be saved and those of the ticks are.
   const bool is_crowded_out = !context_.paced && (is_overdue(now) || uploader_.unsent_chunks() > 2);
   uploader_.keep_windows_open(is_crowded_out ? kOverdueWindowBytes * context_.threads() : 0);
-  if (may_send && !unanswered_since_ && !uploader_.all_count()) unanswered_since_ = now;
-  stuck_ = unanswered_since_ && now - *unanswered_since_ > kLongestSilence;
-  if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_count()) {
+  if (may_send && !unanswered_since_ && !uploader_.all_durable()) unanswered_since_ = now;
+  stuck_ = unanswered_since_ && now - *unanswered_since_ > kStoresUnreachableAfter;
+  if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_durable()) {
     stored_ = true;
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
@@ -190,7 +194,18 @@ u64 CheckpointWriter::take_pressing_bytes(Instant now) {
 }
 
 void CheckpointWriter::resend() {
-  if (stored_) effects_.send(context_.leader, Lane::control, part_);
+  const auto urgency = spread_ == Duration{} ? Uplink::Urgency::at_once : Uplink::Urgency::with_heartbeats;
+  if (stored_) context_.uplink.send(context_.leader, part_, urgency, effects_);
 }
 
-}  // namespace tickgrid
+void CheckpointWriter::describe(WorkerHeartbeat& heartbeat) const {
+  heartbeat.uploading = uploading();
+  heartbeat.latest_order = part_.order;
+  heartbeat.part_stored = stored_;
+  heartbeat.stored_chunks = uploader_.durable_chunks();
+  heartbeat.arrived_bytes = uploader_.arrived_bytes();
+  heartbeat.stuck_order = stuck_order();
+  heartbeat.upload_lags = lags_;
+}
+
+}  // namespace tickgrid::protocol

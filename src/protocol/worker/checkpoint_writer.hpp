@@ -8,17 +8,23 @@
 #include "protocol/transfer/uploader.hpp"
 #include "protocol/worker/context.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A worker's part of a checkpoint. A snapshot freezes it at a tick boundary, jobs pack its chunks while the ticks go
-/// on, and the chunks are then uploaded evenly over the time that the order allows.
+/// on, and the chunks are then uploaded evenly over the time that the order allows. It outlives a tick loop, since a
+/// worker that has handed over its ranges may still have chunks to deliver.
 class CheckpointWriter {
  public:
   CheckpointWriter(const WorkerContext& context, const MemoryBudget& budget, Effects& effects)
-      : context_(context), budget_(budget), effects_(effects), job_(effects), uploader_(context.options.bulk_sharers) {}
+      : context_(context),
+        budget_(budget),
+        effects_(effects),
+        job_(effects),
+        uploader_(context.options.bulk_sharers, context.options.self.machine) {}
 
-  /// For a worker at the boundary after `tick`. Takes the snapshot if a checkpoint of that tick is newly ordered.
-  void begin_if_ordered(Instant now, Shard& shard, Tick tick, const Ranges& ranges);
+  /// For a worker at the boundary after `tick`. Takes the snapshot if a checkpoint of that tick is newly ordered,
+  /// and this worker is one of its writers.
+  void begin_if_ordered(Instant now, grid::Shard& shard, Tick tick, const Ranges& ranges);
 
   void handle(JobOutput& output);
   void handle(const JobDone& done);
@@ -40,13 +46,12 @@ class CheckpointWriter {
   Duration time_claimed(Instant now, Duration frames_took) const;
   /// What it has sent since the last call, if that may have delayed the frames.
   u64 take_pressing_bytes(Instant now);
-  /// See WorkerBeat::upload_lags.
-  bool lags() const { return lags_; }
-  LogIndex latest_order() const { return part_.order; }
-  u32 stored_chunks() const { return uploader_.counted_chunks(); }
-  u64 arrived_bytes() const { return uploader_.arrived_bytes(); }
   /// The order, if its stores have long been silent.
   LogIndex stuck_order() const { return stuck_ ? part_.order : LogIndex{}; }
+  /// Fills in the heartbeat's fields about checkpoints.
+  void describe(WorkerHeartbeat& heartbeat) const;
+  /// Gives up the part, if there is one.
+  void abandon();
 
  private:
   struct Queued {
@@ -54,7 +59,6 @@ class CheckpointWriter {
     Bytes bytes;
   };
 
-  void abandon();
   void pack_more();
   void adjust_pressure(Instant now);
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
@@ -68,7 +72,7 @@ class CheckpointWriter {
 
   PartStored part_;
   Copyset copyset_;
-  std::shared_ptr<Snapshot> snapshot_;  ///< until all its chunks are packed
+  std::shared_ptr<grid::Snapshot> snapshot_;  ///< until all its chunks are packed
   std::size_t chunk_count_ = 0;
   std::deque<Queued> queued_;
   Duration spread_{};
@@ -91,4 +95,4 @@ class CheckpointWriter {
   bool stuck_ = false;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

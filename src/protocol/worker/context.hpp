@@ -1,9 +1,14 @@
 #pragma once
 
-#include "protocol/metronome.hpp"
+#include "protocol/memory/margins.hpp"
 #include "protocol/roles.hpp"
+#include "protocol/tick_clock.hpp"
+#include "protocol/uplink.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
+
+/// A connection from this worker: its peer and its lane.
+using PeerLink = std::pair<Address, Lane>;
 
 /// What a worker knows across generations, and all its parts may read.
 struct WorkerContext {
@@ -13,18 +18,29 @@ struct WorkerContext {
 
   Term term{};
   Address leader;
+  Uplink uplink{options.coordinators};
   LogPosition position;
   Schedule schedule;
+  std::vector<Address> gateways;
+  /// Its entry in the roster, for as long as it has a tick loop.
+  Member replica;
 
   bool paced = false;
-  Metronome metronome;
-  Tick survey_every = 1;
+  TickClock clock;
+  Tick sample_every = 1;
   std::vector<std::string> slow_links;  ///< see Bulletin
 
   WorkerId id() const { return options.self.id; }
+  ShardId shard() const { return replica.shard; }
   u32 threads() const { return options.self.threads; }
   /// The part of its memory that is for imported pages.
-  u64 page_bytes() const { return kernel->imported ? options.memory_bytes / 16 : 0; }
+  u64 page_bytes() const { return kernel->imported ? options.memory_bytes / kPageCacheDivisor : 0; }
+
+  /// The other replica of its shard, or null.
+  const Member* partner() const {
+    const ReplicaSet* replicas = schedule.replicas_with(id());
+    return replicas != nullptr ? replicas->partner_of(id()) : nullptr;
+  }
 
   bool has_slow_link(const std::string& machine) const { return std::ranges::count(slow_links, machine) > 0; }
 
@@ -35,4 +51,4 @@ struct WorkerContext {
   }
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,14 +1,14 @@
 #include "protocol/worker/link_meter.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
   const auto echo = echoes_.extract(to);
   return {now.time_since_epoch(), echo ? std::optional(echo.mapped()) : std::nullopt};
 }
 
-void LinkMeter::count_sent(const SendBuffer& buffer) {
-  const Member* receiver = remote(WorkerId{buffer.destination});
+void LinkMeter::count_sent(const grid::SendBuffer& buffer, const Layout& next) {
+  const Member* receiver = remote(next.replicas_of(ShardId{buffer.destination}).on_side(context_.replica.side).id);
   if (receiver == nullptr) return;
   total_.sent_bytes += buffer.batches.size();
   by_machine_[receiver->machine].sent_bytes += buffer.batches.size();
@@ -17,8 +17,8 @@ void LinkMeter::count_sent(const SendBuffer& buffer) {
 void LinkMeter::count_received(Instant now, const Address& from, const Frame& frame) {
   const Member* sender = remote(frame.sender);
   if (sender == nullptr || sender->address != from) return;
-  total_.received_bytes += frame.batches.size();
-  by_machine_[sender->machine].received_bytes += frame.batches.size();
+  total_.received_bytes += frame.payload_bytes();
+  by_machine_[sender->machine].received_bytes += frame.payload_bytes();
   if (!frame.stamp) return;
   const Duration apparent = echoes_[frame.sender] = now.time_since_epoch() - frame.stamp->sent_at;
   if (!frame.stamp->echo) return;
@@ -47,4 +47,4 @@ const Member* LinkMeter::remote(WorkerId worker) const {
   return nullptr;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -5,7 +5,7 @@
 #include "grid/router.hpp"
 #include "protocol/worker/context.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit.
 ///
@@ -18,7 +18,8 @@ class LinkMeter {
 
   /// What the marker that is about to leave for this worker should carry.
   MarkerStamp stamp(Instant now, WorkerId to);
-  void count_sent(const SendBuffer& buffer);
+  /// `next` is the layout by which the buffer is addressed.
+  void count_sent(const grid::SendBuffer& buffer, const Layout& next);
   /// A frame that came by way of a relay is ignored, since it says nothing about the link to its sender.
   void count_received(Instant now, const Address& from, const Frame& frame);
 
@@ -42,4 +43,4 @@ class LinkMeter {
   std::map<std::string, RoundTrip> round_trips_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,50 +1,87 @@
 #include "protocol/worker/link_warmer.hpp"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+
 #include "base/hash.hpp"
 #include "partition/neighbours.hpp"
 #include "protocol/tree.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// A handshake takes each end about a millisecond, so a hundred at once would make the current tick late.
 constexpr Duration kPingEvery = 6ms;
-constexpr Duration kReviewEvery = kBeatEvery;
+constexpr Duration kReviewEvery = kHeartbeatInterval;
 
 }  // namespace
 
 void LinkWarmer::schedule_changed(Instant now) {
   const Layout* before = nullptr;
   for (const Layout& layout : context_.schedule.layouts()) {
-    if (layout.epoch > examined_) want_neighbours(now, layout, before);
+    if (layout.epoch > examined_) want_links_of(now, layout, before);
     examined_ = std::max(examined_, layout.epoch);
     before = &layout;
   }
+  if (before == nullptr || (roster_ == before->roster && std::ranges::equal(spares_, context_.schedule.spares(), {},
+                                                                            &Member::address, &Member::address)))
+    return;
+  roster_ = before->roster;
+  spares_ = context_.schedule.spares();
+  counterparts_ = find_counterparts();
+  const boost::unordered_flat_set<std::string_view> covered(counterparts_.begin(), counterparts_.end());
+  covers_roster_ = std::ranges::all_of(
+      *roster_, [&](const Member& member) { return member.id == context_.id() || covered.contains(member.address); });
 }
 
-void LinkWarmer::want_neighbours(Instant now, const Layout& layout, const Layout* before) {
+void LinkWarmer::want_links_of(Instant now, const Layout& layout, const Layout* before) {
   // In the last tick of an epoch, its ranges send to their neighbours in the next.
-  Ranges ranges = layout.table.ranges_of(context_.id());
-  if (before != nullptr) std::ranges::copy(before->table.ranges_of(context_.id()), std::back_inserter(ranges));
-  std::ranges::sort(ranges);
-  ranges.erase(std::ranges::unique(ranges).begin(), ranges.end());
-  std::vector<Link> links;
-  for (const WorkerId id : owners_within_reach(layout.table, ranges, context_.kernel->schema().reach)) {
-    if (id != context_.id()) links.emplace_back(find_member(*layout.roster, id)->address, Lane::tick);
-  }
   const Member* self = context_.member_in(layout);
-  if (const Member* parent = self != nullptr ? place_in_tree(*layout.roster, *self).parent : nullptr)
-    links.emplace_back(parent->address, Lane::control);
-  for (const Link& link : links) {
+  if (self == nullptr && before != nullptr) self = context_.member_in(*before);
+  if (self == nullptr) return;
+  std::vector<PeerLink> links;
+  // The other side is included, because no tick may wait for a dial when a partner fails.
+  const auto add_links = [&](const ReplicaSet& shard, Lane lane) {
+    for (const Member* replica : shard.members) {
+      if (replica->id != self->id) links.emplace_back(replica->address, lane);
+    }
+  };
+  if (!covers_roster_ || layout.roster != roster_) {
+    for (const ShardId shard : receivers_of(self->shard, layout, before))
+      add_links(layout.replicas_of(shard), Lane::tick);
+  }
+  if (context_.member_in(layout) != nullptr) {
+    add_links(layout.replicas_of(self->shard), Lane::tick);
+    if (const ReplicaSet* parent = place_in_tree(*layout.shards, self->shard).parent) add_links(*parent, Lane::control);
+  }
+  for (const PeerLink& link : links) {
     const bool is_new = !pinged_at_.contains(link);
     if (want(now, link)) is_new ? to_ping_.push_front(link) : to_ping_.push_back(link);
   }
 }
 
-std::vector<Address> LinkWarmer::counterparts() const {
+std::vector<ShardId> LinkWarmer::receivers_of(ShardId self, const Layout& layout, const Layout* before) const {
+  Ranges ranges = layout.table.ranges_of(self);
+  if (before != nullptr) std::ranges::copy(before->table.ranges_of(self), std::back_inserter(ranges));
+  std::ranges::sort(ranges);
+  ranges.erase(std::ranges::unique(ranges).begin(), ranges.end());
+  const u32 reach = context_.kernel->schema().reach;
+  const std::vector<ShardId> neighbours = partition::owners_within_reach(layout.table, ranges, reach);
+  std::vector<ShardId> receivers = neighbours;
+  for (const Layout* stepped : {before, &layout}) {
+    if (stepped == nullptr) continue;
+    const partition::Forwarding forwarding =
+        partition::find_forwarding(stepped->table, layout.table, reach, self, neighbours, context_.options.forwarding);
+    std::ranges::copy(forwarding.group, std::back_inserter(receivers));
+    std::ranges::copy(forwarding.forwarders(), std::back_inserter(receivers));
+  }
+  return receivers;
+}
+
+std::vector<Address> LinkWarmer::find_counterparts() const {
   const Member& self = context_.options.self;
   std::map<std::string_view, std::map<WorkerId, const Member*>> machines;
-  for (const Roster* roster : {&context_.schedule.spares(), context_.schedule.newest().roster.get()}) {
+  for (const Roster* roster : {&spares_, roster_.get()}) {
     for (const Member& member : *roster) machines[member.machine][member.id] = &member;
   }
   const auto here = machines.extract(self.machine);
@@ -59,9 +96,16 @@ std::vector<Address> LinkWarmer::counterparts() const {
   return addresses;
 }
 
-bool LinkWarmer::want(Instant now, const Link& link) {
+bool LinkWarmer::is_at_top_of_tree() const {
+  const Layout& layout = context_.schedule.newest();
+  const Member* self = context_.member_in(layout);
+  return self != nullptr && place_in_tree(*layout.shards, self->shard).parent == nullptr;
+}
+
+bool LinkWarmer::want(Instant now, const PeerLink& link) {
   const auto [known, is_new] = pinged_at_.try_emplace(link, now);
-  // The links were dialled together, so each has an interval of its own, lest they all be refreshed in one tick.
+  // The links were dialled together, so each has an interval of its own, so that they are not all refreshed in one
+  // tick.
   const Duration interval =
       kLinkIdleTimeout * i64(64 + hash_pair(hash_text(link.first), raw(context_.id())) % 128) / 256;
   if (!is_new && now - known->second < interval) return false;
@@ -72,9 +116,14 @@ bool LinkWarmer::want(Instant now, const Link& link) {
 Instant LinkWarmer::advance(Instant now) {
   if (now >= next_review_ && !context_.schedule.layouts().empty()) {
     next_review_ = now + kReviewEvery;
-    std::erase_if(pinged_at_, [&](const auto& link) { return now - link.second > kLinkIdleTimeout; });
-    for (const Address& peer : counterparts()) {
+    erase_if(pinged_at_, [&](const auto& link) { return now - link.second > kLinkIdleTimeout; });
+    for (const Address& peer : counterparts_) {
       if (want(now, {peer, Lane::tick})) to_ping_.emplace_back(peer, Lane::tick);
+    }
+    // A coordinator pings back, so that a new leader and the top of the tree have links in both directions.
+    for (const Address& coordinator : context_.options.coordinators) {
+      if (is_at_top_of_tree() && want(now, {coordinator, Lane::control}))
+        to_ping_.emplace_front(coordinator, Lane::control);
     }
   }
   if (!to_ping_.empty() && now >= next_ping_) {
@@ -86,4 +135,4 @@ Instant LinkWarmer::advance(Instant now) {
   return to_ping_.empty() ? kNever : next_ping_;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

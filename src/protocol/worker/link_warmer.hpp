@@ -1,11 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <map>
 
 #include "protocol/worker/context.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Dials links before a tick needs them. While a fire grows, most pairs of machines become neighbours at some time, and
 /// the first packet between two machines can take longer than the lookahead. So a worker keeps a link to one worker on
@@ -20,24 +20,33 @@ class LinkWarmer {
   Instant advance(Instant now);
   /// Whether it has dialled every machine at least once.
   bool is_ready() const { return is_ready_; }
+  /// About how many connections the worker has, since the peers that it dials dial it too.
+  std::size_t connections() const { return 2 * pinged_at_.size(); }
 
  private:
-  using Link = std::pair<Address, Lane>;
-
-  void want_neighbours(Instant now, const Layout& layout, const Layout* before);
+  void want_links_of(Instant now, const Layout& layout, const Layout* before);
+  /// The shards to which `self` may send in the layout's ticks, or in the tick before them.
+  std::vector<ShardId> receivers_of(ShardId self, const Layout& layout, const Layout* before) const;
   /// For each other machine, the worker that has the same place among its workers as this one has here.
-  std::vector<Address> counterparts() const;
+  std::vector<Address> find_counterparts() const;
+  bool is_at_top_of_tree() const;
   /// Returns whether the link has to be dialled, or is due to be refreshed.
-  bool want(Instant now, const Link& link);
+  bool want(Instant now, const PeerLink& link);
 
   const WorkerContext& context_;
   Effects& effects_;
   Epoch examined_{};
+  /// The result of find_counterparts(), and the roster and the spares that it was found for.
+  std::vector<Address> counterparts_;
+  std::shared_ptr<const Roster> roster_;
+  Roster spares_;
+  /// Whether all the roster's other workers are counterparts, as they are if each machine has one.
+  bool covers_roster_ = false;
   bool is_ready_ = false;
   Instant next_review_ = Instant::min();
-  std::map<Link, Instant> pinged_at_;
-  std::deque<Link> to_ping_;
+  boost::unordered_flat_map<PeerLink, Instant> pinged_at_;
+  std::deque<PeerLink> to_ping_;
   Instant next_ping_ = Instant::min();
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

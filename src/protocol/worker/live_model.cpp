@@ -2,7 +2,7 @@
 
 #include "grid/scenario.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// A job holds a copy of its inputs, so a worker that joins late takes a long log in several jobs.
@@ -20,14 +20,14 @@ void LiveModel::add_sealed_inputs() {
   std::vector<Input> inputs;
   u64 bytes = 0;
   for (std::size_t n = inputs_added_; n < schedule_.inputs().size() && bytes < kMostBytesPerJob; ++n) {
-    // The model cannot forget an input, and etcd might until the horizon has passed it.
+    // An input cannot be removed from the model, and etcd could still lose it until the horizon has passed its tick.
     if (schedule_.inputs()[n].tick >= schedule_.horizon()) break;
     bytes += inputs.emplace_back(schedule_.inputs()[n]).json.size();
   }
   if (inputs.empty()) return;
   job_.start(serial_job("add_inputs", [last = model_, inputs = std::move(inputs)] {
     const std::shared_ptr<Kernel> model = last->clone();
-    for (const Input& input : inputs) add_input(*model, input.json, input.tick);
+    for (const Input& input : inputs) grid::add_input(*model, input.json, input.tick);
     return Version{model, inputs.size()};
   }));
 }
@@ -48,4 +48,4 @@ std::shared_ptr<const Kernel> LiveModel::for_tick(Tick tick) const {
   return inputs_added_ >= inputs.size() || inputs[inputs_added_].tick > tick ? model_ : nullptr;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

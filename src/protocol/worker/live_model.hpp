@@ -4,7 +4,7 @@
 #include "protocol/schedule.hpp"
 #include "tickgrid/kernel.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// A worker's model, with the live inputs so far. Each version is immutable: a job adds inputs to a clone of the last.
 class LiveModel {
@@ -28,4 +28,4 @@ class LiveModel {
   JobHandle job_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

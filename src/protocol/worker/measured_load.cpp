@@ -1,16 +1,17 @@
 #include "protocol/worker/measured_load.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 /// Adds up messages by block, in little memory however thinly they are scattered.
 class BlockWeights {
  public:
-  void add(std::span<const Batch> batches) {
-    for (const Batch& batch : batches) weights_.emplace_back(batch.block, weight_of_batch(batch.items.size()));
+  void add(std::span<const grid::Batch> batches) {
+    for (const grid::Batch& batch : batches)
+      weights_.emplace_back(batch.block, grid::weight_of_batch(batch.items.size()));
   }
-  void add(std::span<const BatchGroup> groups) {
-    for (const BatchGroup& group : groups) add(group.batches);
+  void add(std::span<const grid::BatchGroup> groups) {
+    for (const grid::BatchGroup& group : groups) add(group.batches);
   }
 
   std::vector<RangeLoad> pieces() && {
@@ -22,8 +23,8 @@ class BlockWeights {
     std::size_t seen = 0;
     for (const auto& [block, weight] : weights_) {
       const bool is_new = pieces.empty() || pieces.back().range.end <= block;
-      if (is_new && seen++ % blocks_each == 0) pieces.push_back({whole_block(block)});
-      pieces.back().range.end = whole_block(block).end;
+      if (is_new && seen++ % blocks_each == 0) pieces.push_back({grid::whole_block(block)});
+      pieces.back().range.end = grid::whole_block(block).end;
       pieces.back().bytes += weight;
     }
     return pieces;
@@ -35,7 +36,7 @@ class BlockWeights {
   std::vector<std::pair<TileKey, u64>> weights_;
 };
 
-std::vector<RangeLoad> messages_in(const MessageIndex& index, Range range) {
+std::vector<RangeLoad> messages_in(const grid::MessageIndex& index, Range range) {
   BlockWeights weights;
   weights.add(index.groups(range));
   return std::move(weights).pieces();
@@ -43,13 +44,13 @@ std::vector<RangeLoad> messages_in(const MessageIndex& index, Range range) {
 
 }  // namespace
 
-std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
-                               const MessageIndex* index) {
+std::vector<RangeLoad> load_of(const grid::ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
+                               const grid::MessageIndex* index) {
   std::vector<RangeLoad> pieces;
-  TileScale scale(shard.tile_bytes_each);
+  grid::TileScale scale(shard.tile_bytes_each);
   for (const Range range : ranges) {
-    for_each_indexed(shard.blocks, range, [&](TileKey key, const Tiles::Block& block) {
-      pieces.push_back({{key, key + 1}, block.cost_ns[key % kBlockTiles], scale.weigh(key)});
+    grid::for_each_indexed(shard.blocks, range, [&](TileKey key, const grid::Tiles::Block& block) {
+      pieces.push_back({{key, key + 1}, block.cost_ns[key % grid::kBlockTiles], scale.weigh(key)});
     });
   }
   // The weight of a checkpoint's messages is known to its index, and is not read again for each chunk.
@@ -57,35 +58,35 @@ std::vector<RangeLoad> load_of(const ShardView& shard, const MemoryBudget& budge
   if (!ranges.empty() && weight > budget.negligible_message_bytes()) {
     const Range all{ranges.front().from, ranges.back().end};
     const auto messages = index != nullptr ? messages_in(*index, all) : messages_by_block(shard.inbox);
-    pieces = overlay(pieces, surplus_of(messages, shard, budget, ranges));
+    pieces = partition::overlay(pieces, surplus_of(messages, shard, budget, ranges));
   }
   return pieces;
 }
 
-std::vector<RangeLoad> messages_by_block(std::span<const Batch> batches) {
+std::vector<RangeLoad> messages_by_block(std::span<const grid::Batch> batches) {
   BlockWeights weights;
   weights.add(batches);
   return std::move(weights).pieces();
 }
 
-std::vector<RangeLoad> messages_by_block(const Inbox& inbox) {
+std::vector<RangeLoad> messages_by_block(const grid::Inbox& inbox) {
   BlockWeights weights;
   for (const auto& part : inbox.sorted) weights.add(part->groups());
   for (const Bytes& batches : inbox.unparsed) weights.add(inbox.format->parse(batches.span()));
   return std::move(weights).pieces();
 }
 
-std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const ShardView& shard,
+std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const grid::ShardView& shard,
                                   const MemoryBudget& budget, std::span<const Range> ranges) {
   std::vector<RangeLoad> surplus;
-  for (const RangeLoad& piece : confine(messages, ranges)) {
+  for (const RangeLoad& piece : partition::confine(messages, ranges)) {
     u64 tile_bytes = 0;
-    for_each_indexed(shard.blocks, piece.range,
-                     [&](TileKey, const Tiles::Block&) { tile_bytes += shard.tile_bytes_each; });
+    grid::for_each_indexed(shard.blocks, piece.range,
+                           [&](TileKey, const grid::Tiles::Block&) { tile_bytes += shard.tile_bytes_each; });
     if (const u64 bytes = budget.surplus_load_bytes(tile_bytes, piece.bytes); bytes > 0)
       surplus.push_back({piece.range, 0, bytes});
   }
   return surplus;
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -4,24 +4,17 @@
 
 #include "grid/shard_stepper.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kPagesAtOnce = 16;
-constexpr Duration kLeastPatience = 100ms;
-constexpr Duration kMostPatience = 1s;
 
 }  // namespace
 
-PageFetcher::PageFetcher(PageCache& cache, std::vector<Address> holders, std::size_t first, Effects& effects)
-    : cache_(cache),
-      holders_(std::move(holders)),
-      holder_(first),
-      effects_(effects),
-      job_(effects),
-      patience_(kLeastPatience) {}
+PageFetcher::PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects)
+    : cache_(cache), holders_(std::move(holders)), effects_(effects), job_(effects), timeout_(kFirstPageTimeout) {}
 
-void PageFetcher::require(const PagesNeeded& needed) {
+void PageFetcher::require(const grid::PagesNeeded& needed) {
   job_.cancel();
   prefetched_blocks_.clear();
   cache_.expect(needed.numbers, needed.required);
@@ -30,8 +23,8 @@ void PageFetcher::require(const PagesNeeded& needed) {
 void PageFetcher::prefetch(std::shared_ptr<const Kernel> model, const std::vector<TileKey>& blocks) {
   if (job_.running() || blocks == prefetched_blocks_) return;
   prefetched_blocks_ = blocks;
-  job_.start(
-      serial_job("list_pages", [model = std::move(model), blocks] { return pages_around(*model->clone(), blocks); }));
+  job_.start(serial_job("list_pages",
+                        [model = std::move(model), blocks] { return grid::pages_around(*model->clone(), blocks); }));
 }
 
 void PageFetcher::handle(JobOutput& output) {
@@ -47,20 +40,20 @@ void PageFetcher::handle(const PageReply& reply) {
     effects_.warn("page_unavailable",
                   fmt::format("a coordinator lacks imported page {}, or has it damaged", reply.number));
   }
-  if (asked_.empty()) patience_ = kLeastPatience;
+  if (asked_.empty()) timeout_ = kFirstPageTimeout;
 }
 
 Instant PageFetcher::advance(Instant now) {
   if (!asked_.empty()) {
     if (now < give_up_at_) return give_up_at_;
     effects_.debug("pages_overdue", holders_.at(holder_++ % holders_.size()));
-    patience_ = std::min(2 * patience_, kMostPatience);
+    timeout_ = std::min(2 * timeout_, kLongestPageTimeout);
   }
   const std::span wanted = cache_.wanted();
   asked_.assign(wanted.begin(), wanted.begin() + std::ptrdiff_t(std::min(wanted.size(), kPagesAtOnce)));
   if (asked_.empty()) return kNever;
   effects_.send(holders_.at(holder_ % holders_.size()), Lane::control, PageRequest{asked_});
-  return give_up_at_ = now + patience_;
+  return give_up_at_ = now + timeout_;
 }
 
 std::string PageFetcher::describe_wait() const {
@@ -69,4 +62,4 @@ std::string PageFetcher::describe_wait() const {
                      unavailable_ == asked_.front() ? ", which is damaged or missing in their imported.pages" : "");
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

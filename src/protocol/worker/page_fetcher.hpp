@@ -4,15 +4,15 @@
 #include "grid/tick_plan.hpp"
 #include "protocol/job_handle.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 class PageFetcher {
  public:
-  /// `first` spreads the workers over the holders.
-  PageFetcher(PageCache& cache, std::vector<Address> holders, std::size_t first, Effects& effects);
+  /// It asks the first holder, and moves on to the next whenever one fails.
+  PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects);
 
   /// Fetches what a step cannot go on without.
-  void require(const PagesNeeded& needed);
+  void require(const grid::PagesNeeded& needed);
   /// Fetches the pages in and around the blocks of the last tick. A job asks the model which those are.
   void prefetch(std::shared_ptr<const Kernel> model, const std::vector<TileKey>& blocks);
 
@@ -24,9 +24,9 @@ class PageFetcher {
   std::string describe_wait() const;
 
  private:
-  PageCache& cache_;
+  grid::PageCache& cache_;
   std::vector<Address> holders_;
-  std::size_t holder_;
+  std::size_t holder_ = 0;
   Effects& effects_;
   JobHandle job_;
   std::vector<TileKey> prefetched_blocks_;
@@ -36,7 +36,7 @@ class PageFetcher {
   /// The last page that a holder did not have intact.
   std::optional<PageNumber> unavailable_;
   Instant give_up_at_;
-  Duration patience_;
+  Duration timeout_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,12 +1,12 @@
 #include "protocol/worker/pending_queries.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-/// As many as one gateway lets wait, which is about 2 MiB of the worker's reserve.
+/// A worker holds as many queries as one gateway lets wait, which takes about 2 MiB of the worker's headroom.
 constexpr std::size_t kMostWaiting = 8192;
 constexpr std::size_t kMostAnswered = 4096;
-/// A job starts no batch after this long, so that it can be told in time of a tick that has become due.
+/// A job starts no batch after this long, so that it does not hold up a tick that has become due.
 constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
 
@@ -31,7 +31,7 @@ struct Captured {
 /// windows and then copy them, and each task is one block of one window, so that no window is left to a single thread.
 class Captures {
  public:
-  std::shared_ptr<const Shard> shard;
+  std::shared_ptr<const grid::Shard> shard;
   Stopwatch stopwatch;
   std::shared_ptr<std::atomic<u64>> unsent_bytes;
   u64 budget_bytes = 0;
@@ -46,7 +46,7 @@ class Captures {
     u64 cells = 0;
     for (std::size_t end = 1; end <= result.captures.size(); ++end) {
       cells += result.captures[end - 1].query.window.cost();
-      if (cells < kSmallWindowCells * shard->threads() && end < result.captures.size()) continue;
+      if (cells < grid::kSmallWindowCells * shard->threads() && end < result.captures.size()) continue;
       ends.push_back(end);
       cells = 0;
     }
@@ -102,11 +102,11 @@ class Captures {
   }
 
   /// Its rows are still to be copied. Nothing if the query has to wait until earlier answers have been sent.
-  std::optional<QueryPart> answer(const Query& query, WindowCapture& window) const {
+  std::optional<QueryPart> answer(const Query& query, grid::WindowCapture& window) const {
     const u64 rows = window.rows();
-    const std::size_t each = row_bytes(shard->format().schema());
+    const std::size_t each = grid::row_bytes(shard->format().schema());
     const u64 bytes = rows * each;
-    if (rows > std::min(query.most_cells, most_cells_in_answer(each)))
+    if (rows > std::min(query.most_cells, grid::most_cells_in_answer(each)))
       return QueryPart{.outcome = Outcome::too_large, .cells = rows};
     if (bytes > budget_bytes) return QueryPart{.outcome = Outcome::no_room};
     if (*unsent_bytes + bytes > budget_bytes || *unsent_bytes > most_backlog_bytes) return std::nullopt;
@@ -121,7 +121,7 @@ class Captures {
   }
 
   Instant began_;
-  std::vector<WindowCapture> windows_;  ///< of the batches so far
+  std::vector<grid::WindowCapture> windows_;  ///< of the batches so far
   std::size_t admitted_ = 0;
   std::optional<std::size_t> timed_;  ///< how many windows there were when the stopwatch was last read
   std::vector<Task> tasks_;
@@ -154,7 +154,7 @@ void PendingQueries::add(const Address& from, const Query& query) {
   waiting_.try_emplace(std::move(key), Waiting{query});
 }
 
-bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tick, Budget budget) {
+bool PendingQueries::capture(const std::shared_ptr<const grid::Shard>& shard, Tick tick, Budget budget) {
   if (job_.running()) return true;
   until_next_tick_ = budget.until_next_tick;
   if (until_next_tick_ != Duration::max()) {
@@ -166,7 +166,7 @@ bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tic
   if (!has_query_for(tick) || *unsent_bytes_ > most_backlog_bytes) return false;
   const auto& [first_key, first] = *waiting_.begin();
   if (first_key.large && budget.only_small_windows) return false;
-  const u64 first_bytes = first.rows.value_or(0) * row_bytes(shard->format().schema());
+  const u64 first_bytes = first.rows.value_or(0) * grid::row_bytes(shard->format().schema());
   if (first.rows && first_bytes <= budget.unsent_bytes && *unsent_bytes_ + first_bytes > budget.unsent_bytes)
     return false;
 
@@ -177,7 +177,7 @@ bool PendingQueries::capture(const std::shared_ptr<const Shard>& shard, Tick tic
   job->budget_bytes = budget.unsent_bytes;
   job->most_backlog_bytes = most_backlog_bytes;
   job->epoch = context_.schedule.layout_at(tick + 1).epoch;
-  // A job has either small windows or large ones, so that its time can be booked to one kind.
+  // A job has either small windows or large ones, so that its time can be charged to one kind.
   capturing_.clear();
   for (auto at = waiting_.begin();
        at != waiting_.end() && capturing_.size() < kMostCapturesPerThread * shard->threads(); ++at) {
@@ -226,7 +226,7 @@ void PendingQueries::leave(Tick tick) {
 
 void PendingQueries::reply(const Key& key, QueryPart part) {
   part.request = key.request;
-  part.worker = context_.id();
+  part.shard = context_.shard();
   if (!part.rows.empty()) {
     if (answered_.size() >= kMostAnswered) answered_.clear();
     answered_[{key.from, key.request}] = part.epoch;
@@ -238,4 +238,4 @@ void PendingQueries::defer_first(Tick earliest) {
   reply(waiting_.extract(waiting_.begin()).key(), {.outcome = Outcome::late, .earliest = earliest, .deferred = true});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

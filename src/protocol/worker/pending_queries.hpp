@@ -7,7 +7,7 @@
 #include "protocol/job_handle.hpp"
 #include "protocol/worker/context.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Holds queries until the worker has the cells of their tick, has jobs capture their windows, and bounds what that
 /// costs.
@@ -28,7 +28,7 @@ class PendingQueries {
     Duration until_next_tick{};
     /// Whether the run is waiting for a checkpoint that leaves by the same link as the answers.
     bool shares_link = false;
-    /// For when the next tick may become ready at any moment.
+    /// Set when the next tick may become ready at any moment.
     bool only_small_windows = false;
   };
 
@@ -38,7 +38,7 @@ class PendingQueries {
   void add(const Address& from, const Query& query);
   /// Starts a job that answers queries of `tick`, whose cells the shard holds, unless there are no queries, no time or
   /// no memory for one. Returns whether a job is running. The shard must not be changed until none is.
-  bool capture(const std::shared_ptr<const Shard>& shard, Tick tick, Budget budget);
+  bool capture(const std::shared_ptr<const grid::Shard>& shard, Tick tick, Budget budget);
   void handle(JobOutput& output);
   void handle(const JobDone& done) { job_.ends(done); }
   void handle(const LinkBroken& broken);
@@ -72,7 +72,7 @@ class PendingQueries {
 
   using WaitingMap = std::map<Key, Waiting>;
 
-  /// Books a job that took so long.
+  /// Charges the time that a job took to this boundary's budget.
   void charge(bool large, Duration took);
   void reply(const Key& key, QueryPart part);
   /// Tells the gateway that there was no time for the first waiting query.
@@ -93,4 +93,4 @@ class PendingQueries {
   std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

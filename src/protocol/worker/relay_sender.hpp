@@ -1,11 +1,12 @@
 #pragma once
 
 #include "protocol/worker/frame_sender.hpp"
+#include "protocol/worker/relay_credit.hpp"
 #include "protocol/worker/reporter.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
-/// The path between two machines can stall for a quarter of a second while their other paths are well. The sender then
+/// The path between two machines can stall for a quarter of a second while their other paths work. The sender then
 /// sends a copy of its frames or reports through a neighbour. Only the sender can tell a stalled path from a late
 /// worker, so nobody ever asks for a copy, and a late worker is given no extra work. See journal/stalls.md.
 class RelaySender {
@@ -20,7 +21,6 @@ class RelaySender {
   void advance(Instant now);
 
  private:
-  using Link = std::pair<Address, Lane>;
   /// For one link, since the last tick was finished.
   struct Attempts {
     u32 count = 0;
@@ -29,32 +29,25 @@ class RelaySender {
     Instant cut_until = Instant::min();
   };
 
-  void earn_credit(Instant now);
   void note_finished_tick(Instant now);
-  bool can_afford(const LinkStalled& link) const;
   /// Returns whether it has sent any. Either way, the link's next attempt is put off.
-  bool send_copies(Instant now, const Link& link, u64 bytes);
+  bool send_copies(Instant now, const PeerLink& link, u64 bytes);
   /// What the link's peer may still need of the link's last `bytes`.
-  std::vector<Relay> copies_for(const Link& link, u64 bytes) const;
-  /// Workers on third machines whose own links from here are well.
-  std::vector<const Member*> relays_for(const Link& link, bool is_cut) const;
+  std::vector<Relay> copies_for(const PeerLink& link, u64 bytes) const;
+  /// Workers on third machines whose own links from here are not stalled.
+  std::vector<const Member*> relays_for(const PeerLink& link, bool is_cut) const;
 
   const WorkerContext& context_;
   const Neighbours& neighbours_;
   const FrameSender& frames_;
   const Reporter& reports_;
   Effects& effects_;
-  std::map<Link, LinkStalled> stalled_;
+  std::map<PeerLink, LinkStalled> stalled_;
   Tick tick_ = kNoTick;
   /// When the first copy of that tick is worth sending.
   Instant first_copy_at_;
-  std::map<Link, Attempts> attempts_;
-  /// For copies of frames. It is earned by time and by ordinary frames.
-  double credit_bytes_ = 0;
-  /// What has been earned lately, so that the savings are in proportion to this worker's traffic.
-  double most_credit_bytes_ = 0;
-  Instant credited_at_;
-  u64 credited_bytes_ = 0;
+  std::map<PeerLink, Attempts> attempts_;
+  RelayCredit credit_;
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

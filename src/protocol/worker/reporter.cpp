@@ -1,31 +1,82 @@
 #include "protocol/worker/reporter.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
+
+bool Reporter::Node::has(const Member& replica) const {
+  return std::ranges::any_of(reports, [&](const ReplicaReport& one) { return one.timing.worker == replica.id; });
+}
+
+bool Reporter::Node::has(ShardId shard) const {
+  return std::ranges::any_of(reports, [&](const ReplicaReport& one) { return one.timing.shard == shard; });
+}
 
 void Reporter::add(Report report) {
-  const Tick tick = report.tick;
-  if (tick <= context_.schedule.recorded()) return;
-  Node& node = ticks_[tick];
-  node.reports.add(std::move(report));
+  if (report.tick <= context_.schedule.recorded()) return;
+  Node& node = ticks_[report.tick];
+  for (ReplicaReport& replica : report.replicas) {
+    if (!node.has(Member{.id = replica.timing.worker})) node.reports.push_back(std::move(replica));
+  }
+  pass_up(report.tick, node);
+}
+
+void Reporter::cover(Tick tick) {
+  // The partner may have failed before its last report had left.
+  for (auto& [its_tick, node] : ticks_) {
+    if (its_tick <= tick && !std::exchange(node.covers, true)) pass_up(its_tick, node);
+  }
+}
+
+void Reporter::pass_up(Tick tick, Node& node) {
   // Until it has stepped the tick itself, it may not even know the tick's roster.
-  if (node.sent || !node.reports.has(context_.id())) return;
-  const TreePlace place = place_at(tick);
-  if (!node.reports.has_all(place.children)) return;
-  node.sent = true;
-  effects_.send(address_of(place.parent), Lane::control, sum_of(node));
+  if (!node.has(context_.replica)) return;
+  const Layout& layout = context_.schedule.layout_at(tick);
+  const ReplicaSet& own = layout.replicas_of(context_.shard());
+  const TreePlace place = place_in_tree(*layout.shards, own.shard);
+  bool has_all = true;
+  for (const ReplicaSet* child : place.children) {
+    const auto has_reported = [&](const Member* replica) { return node.has(*replica); };
+    if (!node.has(child->shard)) return;
+    for (const Member* replica : child->members)
+      has_all &= has_reported(replica) || !are_linked(own, context_.replica, *child, *replica);
+  }
+  for (const Address& recipient : recipients(own, place.parent, node.covers)) {
+    std::size_t& sent = node.sent[recipient];
+    if (sent == node.reports.size() || (sent > 0 && !has_all)) continue;
+    effects_.send(recipient, Lane::control, bundle(tick, std::span(node.reports).subspan(sent)));
+    sent = node.reports.size();
+  }
+}
+
+std::vector<Address> Reporter::recipients(const ReplicaSet& own, const ReplicaSet* parent, bool covers) const {
+  std::vector<Address> addresses;
+  if (parent == nullptr) {
+    addresses = context_.gateways;
+    addresses.push_back(context_.leader);
+    return addresses;
+  }
+  for (const Member* replica : parent->members) {
+    if (covers || are_linked(own, context_.replica, *parent, *replica)) addresses.push_back(replica->address);
+  }
+  return addresses;
+}
+
+Report Reporter::bundle(Tick tick, std::span<const ReplicaReport> reports) const {
+  return {context_.schedule.generation(), tick, context_.id(), {reports.begin(), reports.end()}};
 }
 
 std::vector<Report> Reporter::sent_to(const Address& peer) const {
+  // A gateway also hears of each tick from the leader.
+  if (std::ranges::count(context_.gateways, peer) > 0) return {};
   std::vector<Report> reports;
   for (const auto& [tick, node] : ticks_) {
-    if (node.sent && address_of(place_at(tick).parent) == peer) reports.push_back(sum_of(node));
+    if (node.sent.contains(peer)) reports.push_back(bundle(tick, node.reports));
   }
   return reports;
 }
 
 void Reporter::send(ProfileReport profile) {
   profile_ = profile;
-  effects_.send(context_.leader, Lane::control, std::move(profile));
+  context_.uplink.send(context_.leader, std::move(profile), Uplink::Urgency::at_once, effects_);
 }
 
 const ProfileReport* Reporter::profile_sent_to(const Address& peer) const {
@@ -33,32 +84,28 @@ const ProfileReport* Reporter::profile_sent_to(const Address& peer) const {
 }
 
 void Reporter::resend_to(const Address& peer) {
-  for (Report& report : sent_to(peer)) effects_.send(peer, Lane::control, std::move(report));
+  for (auto& [tick, node] : ticks_) {
+    node.sent.erase(peer);
+    pass_up(tick, node);
+  }
 }
 
-void Reporter::forget_recorded() { ticks_.erase(ticks_.begin(), ticks_.upper_bound(context_.schedule.recorded())); }
+void Reporter::schedule_changed() {
+  ticks_.erase(ticks_.begin(), ticks_.upper_bound(context_.schedule.recorded()));
+  for (auto& [tick, node] : ticks_) pass_up(tick, node);
+}
 
 std::vector<WorkerId> Reporter::awaited() const {
   std::vector<WorkerId> awaited;
   for (const auto& [tick, node] : ticks_) {
-    if (node.sent || !node.reports.has(context_.id())) continue;
-    for (const Member* child : place_at(tick).children) {
-      if (!node.reports.has(child->id)) awaited.push_back(child->id);
+    if (!node.has(context_.replica)) continue;
+    for (const ReplicaSet* child :
+         place_in_tree(*context_.schedule.layout_at(tick).shards, context_.shard()).children) {
+      if (!node.has(child->shard)) awaited.push_back(child->on_side(context_.replica.side).id);
     }
-    break;
+    if (!awaited.empty()) break;
   }
   return awaited;
 }
 
-TreePlace Reporter::place_at(Tick tick) const {
-  const Layout& layout = context_.schedule.layout_at(tick);
-  return place_in_tree(*layout.roster, *context_.member_in(layout));
-}
-
-Report Reporter::sum_of(const Node& node) const {
-  Report sum = node.reports.sum();
-  sum.sender = context_.id();
-  return sum;
-}
-
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

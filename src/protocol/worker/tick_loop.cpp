@@ -4,11 +4,11 @@
 
 #include "protocol/worker/measured_load.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-/// No event says that an answer has left and has made room for the next, so that is looked at this often.
-constexpr Duration kPollForRoom = 1ms;
+/// No event says that an answer has left and has made room for the next, so that is polled this often.
+constexpr Duration kPollUnsentAnswersEvery = 1ms;
 
 /// With no more than this many ticks sealed ahead, a paced worker suspects that a schedule update is stuck on its way.
 constexpr Tick kShortLookahead = 2;
@@ -21,25 +21,38 @@ constexpr Duration kClearTheLink = 5ms;
 
 using Wait = WorkerTick::Wait;
 
+/// The coordinators, in the order in which this worker asks them for pages. The leader of a large cluster has no time
+/// for pages, so it comes last.
+std::vector<Address> page_holders(const WorkerContext& context) {
+  std::vector<Address> holders = context.options.coordinators;
+  const auto is_first_choice = [&](const Address& one) {
+    return one != context.leader || !context.uplink.has_aggregator();
+  };
+  const auto last_resort = std::ranges::stable_partition(holders, is_first_choice).begin();
+  if (const auto choices = last_resort - holders.begin(); choices > 0)
+    std::rotate(holders.begin(), holders.begin() + raw(context.id()) % choices, last_resort);
+  return holders;
+}
+
 }  // namespace
 
-TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, Effects& effects,
-                   const Layout& first, Instant now)
+TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
+                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now)
     : context_(context),
       model_(model),
       budget_(budget),
       effects_(effects),
       tick_(first.first_tick - 1),
-      shard_(Shard::create(context.kernel->schema(), context.threads())),
-      stepper_(ShardStepper::create(shard_, context.options.stopwatch)),
+      shard_(grid::Shard::create(context.kernel->schema(), context.threads())),
+      stepper_(grid::ShardStepper::create(shard_, context.options.stopwatch)),
       shard_job_(effects),
-      survey_job_(effects),
-      pages_(context.kernel->imported, context.page_bytes()),
-      page_fetcher_(pages_, context.options.coordinators, raw(context.id()), effects),
+      profile_job_(effects),
+      pages_(pages),
+      page_fetcher_(pages_, page_holders(context), effects),
       receiver_(shard_->format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
       reporter_(context, effects),
-      checkpoint_(context, budget, effects),
+      checkpoint_(checkpoint),
       queries_(context, effects, tick_),
       began_at_(now),
       finished_at_(now) {
@@ -49,7 +62,7 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
     neighbours_.find(context, tick_);
     return;
   }
-  neighbours_.owned_next = first.table.ranges_of(context.id());
+  neighbours_.owned_next = first.table.ranges_of(context.shard());
   if (tick_ == kNoTick) {
     reach_boundary();
   } else {
@@ -66,10 +79,11 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
   std::visit(Overloaded{
                  [&](Frame& frame) { receive(now, std::move(frame), from); },
                  [&](Receipt& receipt) { sender_.handle(receipt); },
+                 [&](TickFinished& finished) { partner_.handle(finished); },
+                 [&](FrameRequest& request) { sender_.handle(request); },
                  [&](Report& report) { reporter_.add(std::move(report)); },
                  [&](Query& query) { queries_.add(from, query); },
-                 [&](ChunkAck& ack) { checkpoint_.handle(now, ack); },
-                 [&](LoadOrder& order) { receive(order); },
+                 [&](LoadOrder& order) { receive(now, order); },
                  [&](ChunkPart& part) { to_fetcher(part); },
                  [&](ChunkMissing& missing) { to_fetcher(missing); },
                  [&](PageReply& reply) {
@@ -84,17 +98,18 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
-  sender_.heard_from(frame.sender, frame.tick);
+  sender_.heard_from(frame);
   if (receiver_.add(std::move(frame))) ++received_;
 }
 
-void TickLoop::receive(const LoadOrder& order) {
+void TickLoop::receive(Instant now, const LoadOrder& order) {
   auto* loading = std::get_if<Loading>(&phase_);
   if (loading == nullptr) return;
   loading->ordered = true;
   for (const ChunkRef& chunk : order.chunks) {
     if (!loading->loaded.contains(chunk.name)) loading->fetcher->want(chunk, order.stores);
   }
+  for (const StoreId store : order.silent_stores) loading->fetcher->suspect(now, store);
 }
 
 Fetcher* TickLoop::fetcher() const {
@@ -104,45 +119,40 @@ Fetcher* TickLoop::fetcher() const {
 
 void TickLoop::handle(Instant now, const LinkBroken& broken) {
   if (fetcher() != nullptr) fetcher()->handle(now, broken);
-  checkpoint_.handle(now, broken);
   queries_.handle(broken);
   if (broken.lane == Lane::tick) sender_.resend_to(broken.peer);
   if (broken.lane != Lane::control) return;
   reporter_.resend_to(broken.peer);
-  if (broken.peer == context_.leader) checkpoint_.resend();
 }
 
 void TickLoop::handle(Instant now, JobOutput& output) {
-  if (auto* progress = shard_job_.output<StepProgress>(output)) {
+  if (auto* progress = shard_job_.output<grid::StepProgress>(output)) {
     limit_received(progress->sent_bytes);
-    for (SendBuffer& buffer : progress->buffers) {
-      link_meter_.count_sent(buffer);
+    for (grid::SendBuffer& buffer : progress->buffers) {
+      link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
       sender_.send(std::move(buffer));
     }
-  } else if (const auto* needed = shard_job_.output<PagesNeeded>(output)) {
+  } else if (const auto* needed = shard_job_.output<grid::PagesNeeded>(output)) {
     page_fetcher_.require(*needed);
     phase_ = AwaitingPages{};
-  } else if (auto* outcome = shard_job_.output<TickOutcome>(output)) {
+  } else if (auto* outcome = shard_job_.output<grid::TickOutcome>(output)) {
     finish_tick(now, std::move(*outcome));
-  } else if (auto* profile = survey_job_.output<ProfileReport>(output)) {
+  } else if (auto* profile = profile_job_.output<ProfileReport>(output)) {
     reporter_.send(std::move(*profile));
   }
   page_fetcher_.handle(output);
-  checkpoint_.handle(output);
   queries_.handle(output);
 }
 
 void TickLoop::handle(const JobDone& done) {
-  for (JobHandle* job : {&shard_job_, &survey_job_}) job->ends(done);
+  for (JobHandle* job : {&shard_job_, &profile_job_}) job->ends(done);
   page_fetcher_.handle(done);
-  checkpoint_.handle(done);
   queries_.handle(done);
 }
 
 void TickLoop::schedule_changed() {
-  // A tick is recorded only after everybody has stepped it, for which they needed the frames of the tick before.
-  sender_.forget_through(context_.schedule.recorded() - 1);
-  reporter_.forget_recorded();
+  sender_.schedule_changed();
+  reporter_.schedule_changed();
 }
 
 void TickLoop::leader_changed() { reporter_.resend_to(context_.leader); }
@@ -159,7 +169,7 @@ Instant TickLoop::advance(Instant now) {
         phase_);
   }
   relay_.advance(now);
-  return std::min({next, page_fetcher_.advance(now), checkpoint_.advance(now, may_upload(now))});
+  return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
 /// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
@@ -185,8 +195,8 @@ Instant TickLoop::advance(Instant now, Loading& loading) {
   }
   if (!loading.ordered || loading.fetcher->busy() || shard_job_.running())
     return loading.fetcher->advance(now, effects_);
-  last_outcome_.tally.cells = shard_->tiles().sum().cells;
-  effects_.info("loaded", fmt::format("tick {}, {} cells", tick_, last_outcome_.tally.cells));
+  last_outcome_.summary.cells = shard_->tiles().sum().cells;
+  effects_.info("loaded", fmt::format("tick {}, {} cells", tick_, last_outcome_.summary.cells));
   news_ = true;
   reach_boundary();
   return now;
@@ -209,13 +219,13 @@ void TickLoop::reach_boundary() {
 
 Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   checkpoint_.begin_if_ordered(now, *shard_, tick_, neighbours_.owned_next);
-  if (!std::exchange(boundary.surveyed, true) && (tick_ + 1) % context_.survey_every == 0) start_survey();
+  if (!std::exchange(boundary.sampled, true) && (tick_ + 1) % context_.sample_every == 0) start_profile();
 
   const Instant due = next_tick_due();
   if (queries_.capture(shard_, tick_, query_budget(due == kNever ? Duration::max() : due - now))) return kNever;
   if (now < due) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
-    return queries_.has_query_for(tick_) ? std::min(due, now + kPollForRoom) : due;
+    return queries_.has_query_for(tick_) ? std::min(due, now + kPollUnsentAnswersEvery) : due;
   }
   // Frames that fill the link leave no time between ticks, so a tick that is late already waits a little longer.
   if (!boundary.held_until)
@@ -225,12 +235,25 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = Wait::inputs;
     return kNever;
   }
+  if (waits_for_replicas()) {
+    news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
+    return kNever;
+  }
   begin_tick(now, due);
   return kNever;
 }
 
 u64 TickLoop::relay_room_bytes() const {
   return budget_.relay_bytes(shard_->tiles().weight(), std::max(waiting_message_bytes_, inherited_message_bytes_));
+}
+
+u64 TickLoop::backlog_budget_bytes() const {
+  return budget_.backlog_bytes(shard_->tiles().weight(), inherited_message_bytes_);
+}
+
+/// The wait ends when the replicas that are behind have caught up, or have been dropped for it.
+bool TickLoop::waits_for_replicas() const {
+  return std::holds_alternative<AtBoundary>(phase_) && sender_.bytes_kept_before(tick_) > backlog_budget_bytes();
 }
 
 PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
@@ -251,23 +274,29 @@ Instant TickLoop::next_tick_due() const {
   const Tick next = tick_ + 1;
   if (context_.schedule.horizon() <= next) return kNever;
   if (!context_.paced) return finished_at_;
-  if (context_.metronome.running()) return context_.metronome.due(next);
+  if (context_.clock.running()) return context_.clock.due(next);
   return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
+}
+
+/// A worker that joins hears of its first tick long before its neighbours step the one before.
+Instant TickLoop::waiting_since() const {
+  return whole_tick_ || !context_.clock.running() ? finished_at_
+                                                  : std::max(finished_at_, context_.clock.due(tick_ + 1));
 }
 
 bool TickLoop::short_of_lookahead() const {
   return context_.paced && context_.schedule.horizon() - tick_ <= kShortLookahead;
 }
 
-void TickLoop::start_survey() {
-  const Profile without_load{
-      .worker = context_.id(), .speed = last_outcome_.speed, .busy_ns = u64(last_outcome_.overhead_ns)};
-  survey_job_.start(
-      serial_job("survey", [report = ProfileReport{context_.schedule.generation(), tick_ + 1, without_load},
-                            shard = shard_->view(), budget = budget_, ranges = neighbours_.owned_next] {
+void TickLoop::start_profile() {
+  const partition::Profile without_load{
+      .worker = context_.shard(), .speed = last_outcome_.speed, .busy_ns = u64(last_outcome_.overhead_ns)};
+  profile_job_.start(serial_job(
+      "survey", [report = ProfileReport{context_.schedule.generation(), tick_ + 1, without_load, context_.id()},
+                 shard = shard_->view(), budget = budget_, ranges = neighbours_.owned_next] {
         ProfileReport whole = report;
-        whole.profile.pieces = profile_of(load_of(shard, budget, ranges), ranges);
-        whole.profile.busy_ns += total_of(whole.profile.pieces).cost_ns;
+        whole.profile.pieces = partition::profile_of(load_of(shard, budget, ranges), ranges);
+        whole.profile.busy_ns += partition::total_of(whole.profile.pieces).cost_ns;
         return whole;
       }));
 }
@@ -286,7 +315,7 @@ void TickLoop::begin_tick(Instant now, Instant due) {
   phase_ = Stepping{};
 }
 
-TickPlan TickLoop::plan_tick() const {
+grid::TickPlan TickLoop::plan_tick() const {
   return {.tick = tick_,
           .model = model_.for_tick(tick_),
           .owned = neighbours_.owned,
@@ -294,9 +323,9 @@ TickPlan TickLoop::plan_tick() const {
           .route =
               [table = neighbours_.next_table](TileKey key) {
                 const std::size_t row = table->row_at(key);
-                return Route{raw(table->rows[row].worker), table->range_of(row).end};
+                return grid::Route{raw(table->rows[row].worker), table->range_of(row).end};
               },
-          .self = raw(context_.id()),
+          .self = raw(context_.shard()),
           .time_not_running = context_.options.time_not_running,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },
@@ -312,17 +341,19 @@ Instant TickLoop::advance(Instant /*now*/, AwaitingPages& /*awaiting*/) {
 
 void TickLoop::limit_received(u64 sent_bytes) {
   receiver_.limit_messages(budget_.most_received_bytes(shard_->tiles().weight(), sent_bytes));
+  receiver_.limit_backlog(backlog_budget_bytes());
 }
 
-void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
+void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
   finished_at_ = now;
-  if (outcome.overflowed) outcome.tally = last_outcome_.tally;
+  if (outcome.overflowed) outcome.summary = last_outcome_.summary;
   last_outcome_ = std::move(outcome);
   budget_.set_aside(last_outcome_.index_bytes);
   if (last_outcome_.overflowed) return overflow({});
 
   sender_.finish([&](WorkerId to) { return link_meter_.stamp(now, to); });
   report(last_outcome_);
+  partner_.finish(now, tick_, Hop::first, next_tick_due());
   limit_received(last_outcome_.sent_bytes);
   receiver_.count_local(last_outcome_.local_bytes);
   budget_.observe(last_outcome_.tile_bytes, last_outcome_.sent_bytes);
@@ -334,12 +365,13 @@ void TickLoop::finish_tick(Instant now, TickOutcome outcome) {
   phase_ = AwaitingNeighbours{};
 }
 
-void TickLoop::report(const TickOutcome& outcome) {
+void TickLoop::report(const grid::TickOutcome& outcome) {
   if (outcome.moved_bytes > 0)
     effects_.debug("tiles_shipped", fmt::format("tick {}, {} bytes", tick_, outcome.moved_bytes));
   stepping_ += outcome.stepping;
   timing_.worker = context_.id();
-  timing_.cells = outcome.tally.cells;
+  timing_.shard = context_.shard();
+  timing_.cells = outcome.summary.cells;
   timing_.memory_bytes = context_.options.resident_bytes();
   timing_.busy = outcome.elapsed;
   timing_.began = began_at_ - due_at_;
@@ -350,25 +382,22 @@ void TickLoop::report(const TickOutcome& outcome) {
   timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes(finished_at_);
   frames_took_ = timing_.link.slowest.took;
   // Frames that crowd only other workers' paths show here as a run that is losing ground.
-  const Duration period = context_.metronome.period();
+  const Duration period = context_.clock.period();
   const Duration interval = finished_at_ - std::exchange(finished_before_, finished_at_);
   checkpoint_.set_crowded(frames_took_ > period / 2 || interval > period * 5 / 4);
   timing_.deliveries = sender_.take_deliveries();
-  reporter_.add({.generation = context_.schedule.generation(),
-                 .tick = tick_,
-                 .sender = context_.id(),
-                 .tally = outcome.tally,
-                 .coverage = coverage_of(neighbours_.owned),
-                 .inherited_digest = inherited_digest_,
-                 .cross_worker = outcome.cross_worker,
-                 .moved_bytes = outcome.moved_bytes,
-                 .workers = {std::exchange(timing_, {})}});
+  const ShardResult result{.summary = outcome.summary,
+                           .coverage = coverage_of(neighbours_.owned),
+                           .inherited_digest = inherited_digest_,
+                           .cross_worker = outcome.cross_worker,
+                           .moved_bytes = outcome.moved_bytes};
+  reporter_.add({context_.schedule.generation(), tick_, context_.id(), {{result, std::exchange(timing_, {})}}});
 }
 
 std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> dropped) const {
-  const ShardView shard = shard_->view();
-  const std::vector<RangeLoad> messages = overlay(messages_by_block(shard.inbox), dropped);
-  const double known = std::min(double(inherited_message_bytes_) / double(total_of(messages).bytes), 1.0);
+  const grid::ShardView shard = shard_->view();
+  const std::vector<RangeLoad> messages = partition::overlay(messages_by_block(shard.inbox), dropped);
+  const double known = std::min(double(inherited_message_bytes_) / double(partition::total_of(messages).bytes), 1.0);
   std::vector<RangeLoad> added = surplus_of(messages, shard, budget_, neighbours_.owned_next);
   for (RangeLoad& piece : added) piece.bytes -= u64(known * double(piece.bytes));
   return added;
@@ -378,30 +407,38 @@ void TickLoop::overflow(std::span<const RangeLoad> message_load) {
   std::vector<RangeLoad> tiles;
   const u64 bytes_each = shard_->tiles().bytes_each();
   std::ranges::sort(last_outcome_.made);
-  TileScale scale(bytes_each);
+  grid::TileScale scale(bytes_each);
   for (const TileKey key : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes_each, scale.weigh(key)});
   effects_.warn("overflow",
                 fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of messages", tick_,
                             tiles.size(), last_outcome_.sent_bytes));
   budget_.observe_overflow(last_outcome_.tile_bytes, last_outcome_.sent_bytes);
-  phase_ = Overflowed{profile_of(overlay(tiles, message_load), neighbours_.owned)};
+  phase_ = Overflowed{partition::profile_of(partition::overlay(tiles, message_load), neighbours_.owned)};
   news_ = true;
 }
 
+void TickLoop::forward_subframes(Instant now) {
+  std::optional<std::vector<Subframe>> subframes = receiver_.take_subframes(neighbours_);
+  if (!subframes) return;
+  sender_.forward(std::move(*subframes), [&](WorkerId to) { return link_meter_.stamp(now, to); });
+  partner_.finish(now, tick_, Hop::second, next_tick_due());
+}
+
 Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
+  if (sender_.must_forward()) forward_subframes(now);
   std::ranges::move(receiver_.take_batches(neighbours_), std::back_inserter(awaiting.received));
   if (!shard_job_.running()) {
     std::vector<Bytes> tiles;
     for (Bytes& batches : std::exchange(awaiting.received, {})) {
-      starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
-                                       : shard_->accept_messages(std::move(batches));
+      grid::starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
+                                             : shard_->accept_messages(std::move(batches));
     }
     if (!tiles.empty()) shard_job_.start(shard_->adopt_tiles(std::move(tiles)));
   }
-  if (!receiver_.missing(neighbours_).empty()) {
+  if (const std::vector<ShardId> missing = receiver_.missing(neighbours_); !missing.empty()) {
     timing_.waited_for = Wait::neighbour;
     capture_while_waiting(now);
-    return kNever;
+    return partner_.request_frames(now, tick_, missing, waiting_since());
   }
   if (shard_job_.running()) return kNever;
 
@@ -409,7 +446,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   if (receiver_.over_limit()) {
     const std::vector<RangeLoad> dropped = receiver_.dropped();
     effects_.warn("messages_dropped", fmt::format("the messages for tick {} do not fit; {} bytes were dropped",
-                                                  tick_ + 1, total_of(dropped).bytes));
+                                                  tick_ + 1, partition::total_of(dropped).bytes));
     overflow(added_message_load(dropped));
   } else {
     reach_boundary();
@@ -423,31 +460,28 @@ Instant TickLoop::busy_poll_until() const {
   return context_.paced ? Instant::min() : std::max(began_at_, finished_at_) + kBusyPollFor;
 }
 
-void TickLoop::describe(WorkerBeat& beat) const {
-  beat.phase = fetcher() != nullptr ? WorkerBeat::Phase::loading : WorkerBeat::Phase::stepping;
-  beat.whole_tick = whole_tick_;
-  beat.figures = {context_.id(), last_outcome_.tally.cells, context_.options.resident_bytes(), last_outcome_.elapsed};
-  beat.tile_bytes = shard_->tiles().weight();
-  beat.message_load_bytes = MemoryBudget::message_load_bytes(beat.tile_bytes, last_outcome_.sent_bytes,
-                                                             waiting_message_bytes_, budget_.message_share());
-  beat.missed_bulletin |= short_of_lookahead();
-  beat.uploading = checkpoint_.uploading();
-  beat.latest_order = checkpoint_.latest_order();
-  beat.stored_chunks = checkpoint_.stored_chunks();
-  beat.arrived_bytes = checkpoint_.arrived_bytes();
-  beat.stuck_order = checkpoint_.stuck_order();
-  beat.upload_lags = checkpoint_.lags();
+void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
+  heartbeat.phase = fetcher() != nullptr ? WorkerHeartbeat::Phase::loading : WorkerHeartbeat::Phase::stepping;
+  heartbeat.whole_tick = whole_tick_;
+  heartbeat.figures = {context_.id(), last_outcome_.summary.cells, context_.options.resident_bytes(),
+                       last_outcome_.elapsed};
+  heartbeat.tile_bytes = shard_->tiles().weight();
+  heartbeat.message_load_bytes = MemoryBudget::message_load_bytes(heartbeat.tile_bytes, last_outcome_.sent_bytes,
+                                                                  waiting_message_bytes_, budget_.message_share());
+  heartbeat.missed_update |= short_of_lookahead();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {
-    beat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
-    beat.chunk_lost = !loading->fetcher->lost().empty();
+    heartbeat.needs_load_order = !loading->ordered || loading->fetcher->stuck();
+    heartbeat.chunk_lost = !loading->fetcher->lost().empty();
   }
-  beat.activity = activity();
-  beat.activity.received = received_;
-  beat.activity.awaits_pages = std::holds_alternative<AwaitingPages>(phase_) && !shard_job_.running();
-  beat.activity.awaited_reporters = reporter_.awaited();
+  heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
+  heartbeat.activity = activity();
+  heartbeat.activity.received = received_;
+  if (sender_.must_forward()) heartbeat.activity.forwarded = tick_ - 1;
+  heartbeat.activity.awaits_pages = std::holds_alternative<AwaitingPages>(phase_) && !shard_job_.running();
+  heartbeat.activity.awaited_reporters = reporter_.awaited();
   if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) {
-    beat.overflow = overflowed->load;
-    beat.impasse = {last_outcome_.overflowed ? tick_ : tick_ + 1};
+    heartbeat.overflow = overflowed->load;
+    heartbeat.impasse = {last_outcome_.overflowed ? tick_ : tick_ + 1};
   }
 }
 
@@ -464,6 +498,8 @@ Activity TickLoop::activity() const {
               return {tick_, fmt::format("is waiting for the leader to seal tick {}", tick_ + 2)};
             if (!model_.for_tick(tick_ + 1))
               return {tick_, fmt::format("is still adding the live inputs of tick {} to its model", tick_ + 1)};
+            if (waits_for_replicas())
+              return {tick_, "has no room to keep more frames, and is waiting for earlier ticks to be logged"};
             return {tick_, fmt::format("is waiting for tick {} to be due, or is answering queries", tick_ + 1)};
           },
           [&](const Stepping&) -> Activity {
@@ -473,12 +509,19 @@ Activity TickLoop::activity() const {
             return {tick_ - 1, page_fetcher_.describe_wait(), true};
           },
           [&](const AwaitingNeighbours&) -> Activity {
-            const std::vector<WorkerId> missing = receiver_.missing(neighbours_);
+            const std::vector<ShardId> missing = receiver_.missing(neighbours_);
             if (missing.empty()) return {tick_, fmt::format("is taking in the tiles of tick {}", tick_)};
-            return {
-                tick_,
-                fmt::format("does not hear worker {}, whose messages of tick {} it needs", raw(missing.front()), tick_),
-                true, false, missing};
+            const Layout& layout = context_.schedule.layout_at(tick_);
+            std::vector<WorkerId> senders;
+            senders.reserve(missing.size());
+            for (const ShardId shard : missing)
+              senders.push_back(layout.replicas_of(shard).on_side(context_.replica.side).id);
+            return {.stepped = tick_,
+                    .text = fmt::format("does not hear worker {}, whose messages of tick {} it needs",
+                                        raw(senders.front()), tick_),
+                    .is_blocked = true,
+                    .awaited_workers = senders,
+                    .awaits_forwarder = neighbours_.is_in_group(missing.front())};
           },
           [&](const Overflowed&) -> Activity {
             return {whole_tick_.value_or(tick_), "has no room for the next tick, and is waiting for a rollback"};
@@ -490,15 +533,18 @@ Activity TickLoop::activity() const {
       phase_);
 }
 
-void TickLoop::add_readings(std::vector<Reading>& readings) const {
-  readings.push_back(
+void TickLoop::add_metrics(std::vector<Metric>& metrics) const {
+  metrics.push_back(
       {"tickgrid_worker_tick", "The last tick that it has held whole.", double(whole_tick_.value_or(kNoTick))});
-  readings.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_->tiles().bytes())});
-  readings.push_back({"tickgrid_worker_stepping_seconds_total",
-                      "The time that its threads have spent on tiles in this generation, added up.",
-                      in_ms(stepping_) / 1000});
-  readings.push_back({"tickgrid_worker_neighbours", "The workers that it waits for in each tick.",
-                      double(neighbours_.senders.size())});
+  metrics.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_->tiles().bytes())});
+  metrics.push_back({"tickgrid_worker_stepping_seconds_total",
+                     "The time that its threads have spent on tiles in this generation, added up.",
+                     in_ms(stepping_) / 1000});
+  metrics.push_back({"tickgrid_worker_covered_ticks_total",
+                     "The ticks whose frames it has sent to both sides, because its partner was late.",
+                     double(partner_.covered_ticks())});
+  metrics.push_back(
+      {"tickgrid_worker_neighbours", "The shards that it waits for in each tick.", double(neighbours_.senders.size())});
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,8 +2,9 @@
 //
 //   Loading --> AtBoundary(t) --> Stepping(t+1) --> AwaitingNeighbours(t+1) --> AtBoundary(t+1) --> ...
 //
-// Only at a boundary does it hold a tick whole, so that is when it takes snapshots and answers most queries. All work
-// on the shard is done by jobs. This class decides when each may run, and never calls the model itself.
+// AtBoundary(t) lies between ticks t and t+1. Only there does it hold tick t whole, that is, with all the tiles and
+// messages that t+1 starts from. So that is when it takes snapshots and answers most queries. All work on the shard is
+// done by jobs. This class decides when each may run, and never calls the model itself.
 #pragma once
 
 #include "grid/shard_stepper.hpp"
@@ -13,16 +14,17 @@
 #include "protocol/worker/link_meter.hpp"
 #include "protocol/worker/live_model.hpp"
 #include "protocol/worker/page_fetcher.hpp"
+#include "protocol/worker/partner_watch.hpp"
 #include "protocol/worker/pending_queries.hpp"
 #include "protocol/worker/relay_sender.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 class TickLoop {
  public:
   /// `first` is the first of the generation's layouts that has this worker.
-  TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, Effects& effects,
-           const Layout& first, Instant now);
+  TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
+           CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now);
 
   void handle(Instant now, const Address& from, Message message);
   void handle(Instant now, const LinkBroken& broken);
@@ -35,13 +37,16 @@ class TickLoop {
 
   Instant advance(Instant now);
   Instant busy_poll_until() const;
+  bool may_upload(Instant now) const;
   /// How much it may hold of the frames that it passes on for others.
   u64 relay_room_bytes() const;
 
-  /// Fills in how it is doing.
-  void describe(WorkerBeat& beat) const;
-  void add_readings(std::vector<Reading>& readings) const;
-  /// Whether the leader should hear at once. Asking resets it.
+  /// Whether it has handed over its ranges and stepped its last tick.
+  bool is_retired() const { return std::holds_alternative<Retired>(phase_); }
+  /// Fills in the heartbeat's fields about this generation.
+  void describe(WorkerHeartbeat& heartbeat) const;
+  void add_metrics(std::vector<Metric>& metrics) const;
+  /// Whether a heartbeat should be sent to the leader at once. The call resets that.
   bool take_news() { return std::exchange(news_, false); }
 
  private:
@@ -51,7 +56,7 @@ class TickLoop {
     std::set<ChunkName> loaded;
   };
   struct AtBoundary {
-    bool surveyed = false;
+    bool sampled = false;
     /// Until then the link is left to an overdue checkpoint.
     std::optional<Instant> held_until;
   };
@@ -74,21 +79,26 @@ class TickLoop {
   Instant advance(Instant now, AwaitingNeighbours& awaiting);
 
   void receive(Instant now, Frame frame, const Address& from);
-  void receive(const LoadOrder& order);
+  void receive(Instant now, const LoadOrder& order);
   Fetcher* fetcher() const;
   Activity activity() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
-  bool may_upload(Instant now) const;
+  /// Since when it has had reason to expect the frames of tick_.
+  Instant waiting_since() const;
   bool short_of_lookahead() const;
+  /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early.
+  u64 backlog_budget_bytes() const;
+  bool waits_for_replicas() const;
   void reach_boundary();
   PendingQueries::Budget query_budget(Duration until_next_tick) const;
   void capture_while_waiting(Instant now);
-  void start_survey();
+  void start_profile();
   void begin_tick(Instant now, Instant due);
-  TickPlan plan_tick() const;
-  void finish_tick(Instant now, TickOutcome outcome);
-  void report(const TickOutcome& outcome);
+  grid::TickPlan plan_tick() const;
+  void finish_tick(Instant now, grid::TickOutcome outcome);
+  void report(const grid::TickOutcome& outcome);
+  void forward_subframes(Instant now);
   void limit_received(u64 sent_bytes);
   /// The load of the next tick's messages, beyond that of this tick's.
   std::vector<RangeLoad> added_message_load(std::span<const RangeLoad> dropped) const;
@@ -108,17 +118,17 @@ class TickLoop {
   /// The weight of the inbox at the last boundary, and when the last step began.
   u64 waiting_message_bytes_ = 0;
   u64 inherited_message_bytes_ = 0;
-  TickOutcome last_outcome_;
+  grid::TickOutcome last_outcome_;
   u64 received_ = 0;  ///< see Activity::received
   bool news_ = false;
 
-  std::shared_ptr<Shard> shard_;
-  std::shared_ptr<ShardStepper> stepper_;
+  std::shared_ptr<grid::Shard> shard_;
+  std::shared_ptr<grid::ShardStepper> stepper_;
   /// Loads, steps or adopts. While it runs, only the size of the shard's tiles may be read.
   JobHandle shard_job_;
-  JobHandle survey_job_;
+  JobHandle profile_job_;
 
-  PageCache pages_;
+  grid::PageCache& pages_;
   PageFetcher page_fetcher_;
   Neighbours neighbours_;
   FrameReceiver receiver_;
@@ -126,7 +136,8 @@ class TickLoop {
   LinkMeter link_meter_{context_};
   Reporter reporter_;
   RelaySender relay_{context_, neighbours_, sender_, reporter_, effects_};
-  CheckpointWriter checkpoint_;
+  PartnerWatch partner_{context_, sender_, reporter_, effects_};
+  CheckpointWriter& checkpoint_;
   PendingQueries queries_;
 
   WorkerTick timing_;
@@ -138,4 +149,4 @@ class TickLoop {
   Duration stepping_{};      ///< in this generation, added up over the threads
 };
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

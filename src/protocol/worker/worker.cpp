@@ -7,12 +7,12 @@
 #include "protocol/worker/link_warmer.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-/// Neighbours cannot get far without this worker, so only strays could reach this.
+/// Neighbours cannot get far without this worker, so only stray messages could reach this limit.
 constexpr std::size_t kMostEarlyMessages = 65'536;
-/// A spare copy of a bulletin saves a moment if a link stalls. One of more than this would cost a slow link far more.
+/// A spare copy of an update saves a moment if a link stalls. One of more than this would cost a slow link far more.
 constexpr u64 kMostSpareCopyBytes = 32 * KiB;
 /// A slow link that loses a packet brings nothing for a while.
 constexpr Duration kReceivingLasts = 2s;
@@ -26,7 +26,13 @@ std::optional<Generation> generation_of(const Message& message) {
       message);
 }
 
-class Worker final : public Machine {
+bool is_outdated(const Message& message, const Schedule& schedule) {
+  const auto* frame = std::get_if<Frame>(&message);
+  if (frame != nullptr && frame->generation == schedule.generation()) return frame->tick < schedule.recorded();
+  return generation_of(message) < schedule.generation();
+}
+
+class Worker final : public StateMachine {
  public:
   Worker(const Scenario& scenario, WorkerOptions options)
       : context_{.options = std::move(options), .kernel = scenario.kernel},
@@ -38,6 +44,8 @@ class Worker final : public Machine {
       std::visit(Overloaded{
                      [&](Received& received) { receive(now, std::move(received)); },
                      [&](LinkBroken& broken) {
+                       context_.uplink.handle(broken);
+                       checkpoint_.handle(now, broken);
                        if (loop_) loop_->handle(now, broken);
                      },
                      [&](LinkStalled& stalled) {
@@ -46,10 +54,12 @@ class Worker final : public Machine {
                      [&](LinkReceiving& receiving) { receiving_until_[receiving.lane] = now + kReceivingLasts; },
                      [&](JobOutput& output) {
                        model_.handle(output);
+                       checkpoint_.handle(output);
                        if (loop_) loop_->handle(now, output);
                      },
                      [&](JobDone& done) {
                        model_.handle(done);
+                       checkpoint_.handle(done);
                        if (loop_) loop_->handle(done);
                      },
                      [&](Terminate&) { terminate(); },
@@ -62,30 +72,32 @@ class Worker final : public Machine {
   Instant advance(Instant now) override {
     Instant next = kNever;
     guarded([&] {
-      if (!loop_) return;
-      next = loop_->advance(now);
-      news_ |= loop_->take_news();
+      if (loop_) {
+        next = loop_->advance(now);
+        news_ |= loop_->take_news();
+      }
+      next = std::min(next, checkpoint_.advance(now, !loop_ || loop_->may_upload(now)));
     });
-    if (now >= next_beat_) {
-      next_beat_ = now + kBeatEvery;
-      const WorkerBeat beat = describe(now);
-      for (const Address& coordinator : context_.options.coordinators) effects_.send(coordinator, Lane::control, beat);
+    if (now >= next_heartbeat_) {
+      next_heartbeat_ = now + kHeartbeatInterval;
+      budget_.set_aside_for_connections(link_warmer_.connections() * context_.options.connection_bytes);
+      context_.uplink.send_heartbeat(now, next_heartbeat(now), effects_);
     } else if (news_ && !context_.leader.empty()) {
-      effects_.send(context_.leader, Lane::control, describe(now));
+      context_.uplink.send(context_.leader, next_heartbeat(now), Uplink::Urgency::at_once, effects_);
     }
-    news_ = missed_bulletin_ = false;
-    return std::min({next, link_warmer_.advance(now), next_beat_});
+    news_ = missed_update_ = false;
+    return std::min({next, link_warmer_.advance(now), next_heartbeat_});
   }
 
   Instant busy_poll_until() const override { return loop_ ? loop_->busy_poll_until() : Instant::min(); }
 
-  std::vector<Reading> readings() const override {
-    std::vector<Reading> readings{
+  std::vector<Metric> metrics() const override {
+    std::vector<Metric> metrics{
         {"tickgrid_worker_threads", "The threads that step its tiles.", double(context_.threads())},
         {"tickgrid_worker_room_bytes", "The most tiles that it may hold.", double(budget_.most_tile_bytes())},
         {"tickgrid_worker_horizon", "The last tick that it knows to be sealed.", double(context_.schedule.horizon())}};
-    if (loop_) loop_->add_readings(readings);
-    return readings;
+    if (loop_) loop_->add_metrics(metrics);
+    return metrics;
   }
 
  private:
@@ -98,16 +110,28 @@ class Worker final : public Machine {
     } catch (const std::exception& error) {
       alarm_ = error.what();
       effects_.error("alarm", alarm_);
-      loop_.reset();
+      abandon_work();
       news_ = true;
     }
   }
 
+  void abandon_work() {
+    loop_.reset();
+    checkpoint_.abandon();
+  }
+
   void receive(Instant now, Received received) {
-    if (const auto* bulletin = std::get_if<Bulletin>(&received.message)) return follow(now, *bulletin);
+    news_ |= std::holds_alternative<HeartbeatRequest>(received.message);
+    if (const auto* update = std::get_if<ScheduleUpdate>(&received.message)) return follow(now, *update);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
     if (auto* probe = std::get_if<Probe>(&received.message)) return effects_.send(received.from, Lane::tick, *probe);
+    if (const auto* ack = std::get_if<ChunkAck>(&received.message)) return checkpoint_.handle(now, *ack);
+    if (std::holds_alternative<PartRequest>(received.message)) return checkpoint_.resend();
     if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(std::move(*relay));
+    if (const auto* news = std::get_if<FromAggregator>(&received.message)) {
+      for (Received& each : context_.uplink.handle(now, received.from, *news)) receive(now, std::move(each));
+      return;
+    }
 
     const Generation current = context_.schedule.generation();
     const std::optional<Generation> generation = generation_of(received.message);
@@ -122,9 +146,9 @@ class Worker final : public Machine {
   /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
   void pass_on(Relay relay) {
-    if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
+    if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && frame->payload_bytes() > 0) {
       if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
-      frame->batches = count_while_held(frame->batches);
+      frame->batches = count_while_held(frame->batches, frame->payload_bytes());
     }
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
     std::visit(
@@ -134,9 +158,10 @@ class Worker final : public Machine {
         relay.message);
   }
 
-  Bytes count_while_held(const Bytes& batches) {
-    *relayed_bytes_ += batches.size();
-    const auto release = [batches, relayed = relayed_bytes_](const void*) { *relayed -= batches.size(); };
+  /// A link holds a frame's batches, even if they are empty, for as long as it holds the frame's subframes.
+  Bytes count_while_held(const Bytes& batches, u64 bytes) {
+    *relayed_bytes_ += bytes;
+    const auto release = [batches, bytes, relayed = relayed_bytes_](const void*) { *relayed -= bytes; };
     return {std::shared_ptr<const void>(batches.data(), release), batches.span()};
   }
 
@@ -154,20 +179,21 @@ class Worker final : public Machine {
     news_ |= !std::exchange(leaving_, true);
   }
 
-  void follow(Instant now, const Bulletin& bulletin) {
-    if (bulletin.term < context_.term) return effects_.debug("stale_leader_ignored", bulletin.leader);
-    const bool new_leader = bulletin.term > std::exchange(context_.term, bulletin.term);
-    context_.leader = bulletin.leader;
-    context_.paced = bulletin.paced;
-    context_.slow_links = bulletin.slow_links;
-    context_.survey_every = std::max<Tick>(bulletin.survey_every, 1);
-    if (bulletin.message_share) budget_.assume_message_share(*bulletin.message_share);
-    if (bulletin.pace) context_.metronome.follow(now, *bulletin.pace);
+  void follow(Instant now, const ScheduleUpdate& update) {
+    if (update.term < context_.term) return effects_.debug("stale_leader_ignored", update.leader);
+    const bool new_leader = update.term > std::exchange(context_.term, update.term);
+    context_.leader = update.leader;
+    context_.gateways = update.gateways;
+    context_.paced = update.paced;
+    context_.slow_links = update.slow_links;
+    context_.sample_every = std::max<Tick>(update.sample_every, 1);
+    if (update.message_share) budget_.assume_message_share(*update.message_share);
+    if (update.pace) context_.clock.follow(now, *update.pace);
 
-    ScheduleNews news = decode_news(bulletin.news);
-    const bool is_image = news.image.has_value();
-    if (update_schedule(std::move(news))) {
-      if (bulletin.pass_down) pass_down(now, bulletin, is_image);
+    ScheduleDelta delta = decode_delta(update.delta);
+    const bool is_image = delta.image.has_value();
+    if (update_schedule(std::move(delta))) {
+      if (update.pass_down) pass_down(now, update, is_image);
       take_up_schedule(now);
     }
     if (new_leader && loop_) loop_->leader_changed();
@@ -175,43 +201,46 @@ class Worker final : public Machine {
   }
 
   /// Returns whether the schedule has advanced.
-  bool update_schedule(ScheduleNews news) {
+  bool update_schedule(ScheduleDelta delta) {
     const LogIndex before = context_.position.index;
     const Generation generation = context_.schedule.generation();
-    if (news.image && news.image_position.index > before) {
-      context_.schedule = Schedule(std::move(*news.image));
-      context_.position = news.image_position;
+    if (delta.image && delta.image_position.index > before) {
+      context_.schedule = Schedule(std::move(*delta.image));
+      context_.position = delta.image_position;
     }
-    for (const ScheduleUpdate& update : news.updates) {
-      if (update.position.index <= context_.position.index) continue;
-      if (update.position.index != successor(context_.position.index) ||
-          update.previous_hash != context_.position.hash) {
+    for (const ScheduleEntry& entry : delta.entries) {
+      if (entry.position.index <= context_.position.index) continue;
+      if (entry.position.index != successor(context_.position.index) || entry.previous_hash != context_.position.hash) {
         effects_.debug("bulletin_missed", fmt::format("entry {}", raw(context_.position.index) + 1));
-        news_ = missed_bulletin_ = true;
+        news_ = missed_update_ = true;
         break;
       }
-      for (const ScheduleChange& change : update.changes) context_.schedule.apply(change);
-      context_.position = update.position;
+      for (const ScheduleChange& change : entry.changes) context_.schedule.apply(change);
+      context_.position = entry.position;
     }
     if (context_.schedule.generation() != generation) {
-      loop_.reset();
+      abandon_work();
       alarm_.clear();
     }
     return context_.position.index > before;
   }
 
-  void pass_down(Instant now, Bulletin bulletin, bool is_image) {
+  void pass_down(Instant now, ScheduleUpdate update, bool is_image) {
     if (context_.schedule.layouts().empty()) return;
     const Layout& layout = context_.schedule.newest();
     const Member* self = context_.member_in(layout);
     if (self == nullptr) return;
-    bulletin.pace = context_.metronome.pace(now);
-    const TreePlace place = place_in_tree(*layout.roster, *self);
-    for (const Member* child : place.children) effects_.send(child->address, Lane::control, bulletin);
-    const bool is_small = !is_image && bulletin.news.size() <= kMostSpareCopyBytes;
-    if (context_.paced && place.parent == nullptr && place.opposite != nullptr && is_small) {
-      effects_.send(place.opposite->address, Lane::control, bulletin);
+    update.pace = context_.clock.pace(now);
+    const ReplicaSet& own = layout.replicas_of(self->shard);
+    const TreePlace place = place_in_tree(*layout.shards, own.shard);
+    for (const ReplicaSet* child : place.children) {
+      for (const Member* replica : child->members) {
+        if (are_linked(own, *self, *child, *replica)) effects_.send(replica->address, Lane::control, update);
+      }
     }
+    const bool is_small = !is_image && update.delta.size() <= kMostSpareCopyBytes;
+    if (context_.paced && place.parent == nullptr && place.opposite != nullptr && is_small)
+      effects_.send(place.opposite->on_side(self->side).address, Lane::control, update);
   }
 
   void take_up_schedule(Instant now) {
@@ -221,43 +250,57 @@ class Worker final : public Machine {
     if (alarm_.empty()) model_.add_sealed_inputs();
     const auto first =
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
-    // One that has handed over without asking to is a spare again. One that is leaving still has chunks to deliver.
-    if (first == schedule.layouts().end() && !leaving_) loop_.reset();
+    const Member* replica = first != schedule.layouts().end() ? context_.member_in(*first) : nullptr;
+    // A worker that has been dropped, or has handed over its ranges, is a spare again. It may even have rejoined.
+    if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined)) {
+      if (!loop_->is_retired()) {
+        effects_.warn("replica_dropped", "the run goes on without this replica");
+        checkpoint_.abandon();
+      }
+      loop_.reset();
+      news_ = true;
+    }
     if (loop_) return loop_->schedule_changed();
-    if (first != schedule.layouts().end() && alarm_.empty()) {
+    if (replica != nullptr && alarm_.empty()) {
+      context_.replica = *replica;
       effects_.info("tick_loop_begun",
                     fmt::format("generation {}, tick {}", raw(schedule.generation()), first->first_tick));
-      loop_ = std::make_unique<TickLoop>(context_, model_, budget_, effects_, *first, now);
+      loop_ = std::make_unique<TickLoop>(context_, model_, budget_, pages_, checkpoint_, effects_, *first, now);
     }
-    std::erase_if(early_, [&](const Received& early) { return generation_of(early.message) < schedule.generation(); });
+    std::erase_if(early_, [&](const Received& early) { return is_outdated(early.message, schedule); });
     if (!loop_) return;
     for (Received& early : std::exchange(early_, {})) receive(now, std::move(early));
   }
 
-  WorkerBeat describe(Instant now) const {
-    WorkerBeat beat{.member = context_.options.self,
-                    .capacity_bytes = budget_.capacity_bytes(),
-                    .message_share = budget_.message_share(),
-                    .most_input_bytes = budget_.most_input_bytes(),
-                    .term = context_.term,
-                    .position = context_.position,
-                    .missed_bulletin = missed_bulletin_,
-                    .generation = context_.schedule.generation(),
-                    .pace = context_.metronome.pace(now),
-                    .links_ready = link_warmer_.is_ready(),
-                    .leaving = leaving_,
-                    .alarm = alarm_};
+  WorkerHeartbeat next_heartbeat(Instant now) {
+    WorkerHeartbeat heartbeat{.member = context_.options.self,
+                              .capacity_bytes = budget_.capacity_bytes(),
+                              .message_share = budget_.message_share(),
+                              .most_input_bytes = budget_.most_input_bytes(),
+                              .term = context_.term,
+                              .position = context_.position,
+                              .missed_update = missed_update_,
+                              .generation = context_.schedule.generation(),
+                              .pace = context_.clock.pace(now),
+                              .links_ready = link_warmer_.is_ready(),
+                              .leaving = leaving_,
+                              .alarm = alarm_,
+                              .sequence = ++heartbeats_};
     for (const auto& [lane, until] : receiving_until_) {
-      if (now < until) beat.receiving_lanes.push_back(lane);
+      if (now < until) heartbeat.receiving_lanes.push_back(lane);
     }
-    if (loop_) loop_->describe(beat);
-    return beat;
+    checkpoint_.describe(heartbeat);
+    if (loop_) loop_->describe(heartbeat);
+    return heartbeat;
   }
 
   WorkerContext context_;
   MemoryBudget budget_;
   LiveModel model_;
+  /// Imported pages never change, so they are kept through a rollback.
+  grid::PageCache pages_{context_.kernel->imported, context_.page_bytes()};
   LinkWarmer link_warmer_{context_, effects_};
+  CheckpointWriter checkpoint_{context_, budget_, effects_};
   std::unique_ptr<TickLoop> loop_;
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
@@ -265,16 +308,17 @@ class Worker final : public Machine {
   std::shared_ptr<std::atomic<u64>> relayed_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<Lane, Instant> receiving_until_;
   std::string alarm_;
+  u64 heartbeats_ = 0;
   bool leaving_ = false;
   bool news_ = false;
-  bool missed_bulletin_ = false;
-  Instant next_beat_ = Instant::min();
+  bool missed_update_ = false;
+  Instant next_heartbeat_ = Instant::min();
 };
 
 }  // namespace
 
-std::unique_ptr<Machine> make_worker(const Scenario& scenario, WorkerOptions options) {
+std::unique_ptr<StateMachine> make_worker(const Scenario& scenario, WorkerOptions options) {
   return std::make_unique<Worker>(scenario, std::move(options));
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -226,6 +226,27 @@ def halts_have_reasons_and_no_alarm_rings(history, _):
 
 
 @check
+def replicas_are_apart(history, _):
+    """A run that resumes with one replica lists its old pairs until it has begun a new generation."""
+    for status in history.answers("status"):
+        most = status["replicas"] if status["state"] == "running" else 2
+        for shard, workers in grouped(status["workers"], lambda worker: worker["shard"]).items():
+            machines = {worker["machine"] for worker in workers}
+            if shard is not None and not len(workers) == len(machines) <= most:
+                yield f"shard {shard} has too many workers, or two on one machine: {status}"
+
+
+@check
+def unprotected_shards_are_counted_and_explained(history, _):
+    for status in history.answers("status"):
+        if status["replicas"] == 2 and status["state"] == "running":
+            shards = [worker["shard"] for worker in status["workers"] if worker["shard"] is not None]
+            alone = sum(shards.count(shard) == 1 for shard in shards)
+            if status["unprotected_shards"] != alone or (alone and not status["reason"]):
+                yield f"{alone} shards have one replica in {status}"
+
+
+@check
 def the_run_rests_and_is_read_back(history, _):
     """Also keeps an empty or unfinished history from passing."""
     for kind in ("tick", "window", "status", "table", "input", "pause", "save"):

@@ -14,6 +14,15 @@ def saved_files(stores):
     return {name: copies[name] for name in sorted(copies) if name.startswith((f"checkpoint-{newest}-", "archive-"))}
 
 
+def holders(stores):
+    """The stores that have each chunk of a checkpoint, by its name."""
+    found = defaultdict(set)
+    for store in stores:
+        for path in store.disk.glob("store/checkpoint-*.chunk"):
+            found[path.name].add(store)
+    return found
+
+
 def intact_copies(stores, name, content):
     count = 0
     for store in stores:

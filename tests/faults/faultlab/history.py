@@ -39,6 +39,12 @@ class History:
     def last_tick(self):
         return max((answer["tick"] for answer in self.answers("tick", "window", "patches")), default=0)
 
+    def repeated_ticks(self, generation):
+        """Those that this generation published, although an earlier one had."""
+        records = self.answers("tick")
+        before = max((record["tick"] for record in records if record["generation"] < generation), default=-1)
+        return {record["tick"] for record in records if record["generation"] == generation and record["tick"] <= before}
+
     def longest_wait_s(self, begin_s=0, end_s=float("inf")):
         """The longest wait for a tick that no client had seen, of those that ended between two moments."""
         highest, arrivals = -1, []

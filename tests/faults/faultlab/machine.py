@@ -35,6 +35,11 @@ def role_of(pid):
     return "etcd" if program.endswith("etcd") else "".join(arguments[:1])
 
 
+def id_of(pid):
+    found = re.search(r"\0--id=(\d+)", read_proc(pid, "cmdline"))
+    return found and int(found[1])
+
+
 def is_stopped(pid):
     return "State:\tT" in read_proc(pid, "status")
 
@@ -54,6 +59,7 @@ class Machine:
         self.node = None
         self.has_further_workers = False
         self.dropped = set()  # addresses from which nothing arrives
+        self.idleness = {}  # by worker id, as last seen in the status: 0 has cells, 1 has none, and 2 is a spare
 
     def __repr__(self):
         return self.name
@@ -92,7 +98,9 @@ class Machine:
         return [pid for pid in self.network.pids() if role_of(pid) == role]
 
     def pid(self, role):
-        return wait_until(f"{self} runs its {role}", lambda: self.pids(role))[0]
+        """Of several workers, this picks one that the run depends on, so that a fault does not merely hit a spare."""
+        pids = wait_until(f"{self} runs its {role}", lambda: self.pids(role))
+        return min(pids, key=lambda pid: self.idleness.get(id_of(pid), 2))
 
     def kill(self, role):
         """Where a trial's one worker has become several, so that there are spares, all of them stand for that one."""
@@ -137,6 +145,14 @@ def crash_together(machines):
     send([pid for machine in machines for pid in machine.network.pids()], signal.SIGSTOP)
     for machine in machines:
         machine.crash()
+
+
+@contextlib.contextmanager
+def down_together(machines):
+    crash_together(machines)
+    yield
+    for machine in machines:
+        machine.start()
 
 
 @contextlib.contextmanager

@@ -56,11 +56,15 @@ def hub():
         yield
 
 
+def address_of(number):
+    return f"198.18.0.{10 + number}"
+
+
 class Namespace:
     """One machine's network, plugged into the hub."""
 
     def __init__(self, number):
-        self.address = f"198.18.0.{10 + number}"
+        self.address = address_of(number)
         self.port = f"port{number}"
         with coming_back():
             succeed(libc.unshare(CLONE_NEWNET))

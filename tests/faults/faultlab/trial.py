@@ -1,10 +1,10 @@
-"""A trial: a cluster under load with repartitions back to back, whose clients' record is judged at the end."""
+"""A trial: a cluster under load in the chosen configuration, whose clients' record is judged at the end."""
 
 import contextlib
+import itertools
 import json
-import math
-import os
 import shutil
+import signal
 import ssl
 import subprocess
 import sys
@@ -14,8 +14,9 @@ import urllib.request
 import pytest
 
 from . import checker, network, recorder
-from .history import History, Truth
-from .machine import Machine, crash_together, cut, wait_until
+from .configuration import CONFIGURATION, RESTLESS_OPTIONS
+from .history import History, Truth, grouped
+from .machine import Machine, crash_together, cut, id_of, wait_until
 from .program import HOTSPOT, cutover_modes, tickgrid, where_to_look
 
 PORT = 8700
@@ -34,29 +35,47 @@ TOGETHER = [
 ]
 FIVE_TOGETHER = TOGETHER + [("store", "worker")]
 
-# Unless a trial asks for the default options, all its workers have tiles, which move back to back.
-RESTLESS_OPTIONS = "--repartition-every=0.1", "--checkpoint-every=1", "--use-all-workers"
-
-# TICKGRID_FAULT_DEFAULTS runs every trial with the default options, and with workers enough for some to be spares.
-# It gains trials of what users run, which was not measured. Off, since forced moves and frequent saves give a fault
-# more to hit; `make test-faults-defaults` turns it on (journal/replaced-tests.md).
-DEFAULTS = bool(os.environ.get("TICKGRID_FAULT_DEFAULTS"))
-WORKERS_WITH_SPARES = 12
+# For `may_roll_back`: the fault takes at most one replica of any shard, so with two it excuses no rollback.
+WITH_ONE_REPLICA = "with one replica"
 
 in_each_mode = pytest.mark.parametrize("mode", cutover_modes())
 
 
+def in_use(status):
+    return [worker for worker in status["workers"] if not worker["spare"]]
+
+
+def spares(status):
+    return [worker for worker in status["workers"] if worker["spare"]]
+
+
+def shards(status):
+    """The workers of each shard, by its name."""
+    return dict(grouped(in_use(status), lambda worker: worker["shard"]))
+
+
+def is_protected(status):
+    return status["unprotected_shards"] == 0 and {len(workers) for workers in shards(status).values()} == {2}
+
+
 class Trial:
-    def __init__(self, folder, scenario, layout, workers=1):
-        self.folder, self.scenario = folder, scenario
+    def __init__(self, folder, scenario, layout, workers=1, replicas=1):
+        self.folder, self.scenario, self.replicas = folder, scenario, replicas
         self.cluster = folder / "cluster"
         self.credentials = self.cluster / "credentials"
         self.machines = [Machine(number, roles, folder, workers) for number, roles in enumerate(layout)]
         self.gateways = []
         self.faults = []  # (what, when it began, when the run had got over it)
+        self.without_replays = []  # (what, the generations that began in it), to be held against the record
 
     def having(self, role):
         return [machine for machine in self.machines if role in machine.roles]
+
+    def workers(self):
+        return sum(machine.workers for machine in self.machines)
+
+    def machine_of(self, worker):
+        return next(machine for machine in self.machines if machine.address == worker["machine"])
 
     def all_but(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
@@ -79,6 +98,7 @@ class Trial:
         options += [
             f"--workers-per-machine={self.having('worker')[0].workers}",
             f"--tick-ms={tick_ms}",
+            f"--replicas={self.replicas}",
             *more_options,
         ]
         tickgrid("init", self.scenario, "--dir", self.cluster, "--cutover", mode, *options)
@@ -87,7 +107,7 @@ class Trial:
         for machine in self.having("gateway"):
             url = f"{scheme}://{machine.address}:{PORT}"
             self.gateways.append(recorder.Gateway(url, self.credentials / "authority.pem", token))
-        for machine, count in zip(self.having("worker"), threads):
+        for machine, count in zip(self.having("worker"), itertools.cycle(threads)):
             machine.set_threads(count)
         for machine in self.machines:
             machine.start()
@@ -99,6 +119,12 @@ class Trial:
             self.machines[-1].set_threads(threads)
         self.machines[-1].start(f"--workers={workers}")
 
+    def set_replicas(self, replicas):
+        """For the machines' next start."""
+        settings = self.cluster / "cluster.toml"
+        settings.write_text(settings.read_text().replace(f"\nreplicas = {self.replicas}", f"\nreplicas = {replicas}"))
+        self.replicas = replicas
+
     def send_input(self, body):
         """An input of the test's own, which is recorded and judged like the clients'."""
         with open(self.folder / "operator.jsonl", "a") as history:
@@ -108,7 +134,13 @@ class Trial:
 
     def status(self, gateway=0):
         code, _, body = self.gateways[gateway].request("GET", "/v1/status")
-        return json.loads(body) if code == 200 else None
+        if code != 200:
+            return None
+        status = json.loads(body)
+        for machine in self.machines:
+            own = [worker for worker in status["workers"] if worker["machine"] == machine.address]
+            machine.idleness |= {worker["id"]: worker["spare"] + (not worker["cells"]) for worker in own}
+        return status
 
     def wait_for(self, what, condition=bool, gateway=0):
         """Returns the first status that meets the condition."""
@@ -126,15 +158,28 @@ class Trial:
 
         return wait_until(f"{name} is answered", answered, lambda: f"The status is {self.status()}")["tick"]
 
+    def provoke_move(self):
+        """Asks for a repartition, unless the configuration forces them anyway. It may be refused during a fault."""
+        if not CONFIGURATION.forces_moves:
+            self.gateways[0].request("POST", "/v1/repartition", "")
+
+    def wait_for_move(self):
+        epoch = self.wait_for("it answers")["epoch"]
+        self.command("repartition")
+        self.wait_for("tiles have moved", lambda status: status["epoch"] > epoch)
+
     def goes_on(self, gateway=0):
         """Waits until ticks that are not even sealed yet have been published and saved."""
-        mark = self.wait_for("a tick is known", lambda status: status["tick"] is not None, gateway)["tick"] + 15
+        mark = self.wait_for("a tick is known", lambda status: status["tick"] is not None, gateway)["tick"]
+        mark += 15 * self.replicas  # with two, ticks are sealed further ahead
         return self.wait_for(f"tick {mark} is saved", lambda status: (status["saved_tick"] or 0) >= mark, gateway)
 
     def is_whole_again(self):
-        workers = sum(machine.workers for machine in self.machines)
-        self.wait_for("all workers are back", lambda status: len(status["workers"]) >= workers)
+        self.wait_for("all workers are back", lambda status: len(status["workers"]) >= self.workers())
         tick = self.goes_on()["tick"]
+        # Only now must the status show a loss, since a tick is saved when both replicas have it or one is dropped.
+        if self.replicas == 2 and sum(machine.workers > 0 for machine in self.machines) > 1:
+            self.wait_for("all shards are protected", lambda s: is_protected(s) and len(s["workers"]) >= self.workers())
         for gateway in range(len(self.gateways)):
             self.wait_for("it runs", lambda now: now["state"] == "running" and (now["tick"] or 0) >= tick, gateway)
 
@@ -146,13 +191,6 @@ class Trial:
         with contextlib.suppress(*recorder.NO_ANSWER), direct.open(request, timeout=2) as answer:
             return json.load(answer)
 
-    def etcd_leader(self):
-        def leads(machine):
-            status = self.ask_etcd(machine, "maintenance/status")
-            return status and status.get("leader") == status["header"]["member_id"]
-
-        return wait_until("a member leads etcd", lambda: next(filter(leads, self.having("etcd")), None))
-
     def wait_for_etcd(self):
         """Until every member votes again, and so another may be taken away."""
 
@@ -161,6 +199,13 @@ class Trial:
             return sum("name" in each and not each.get("isLearner") for each in members) == len(self.having("etcd"))
 
         wait_until("all of etcd's members vote", lambda: all(map(votes, self.having("etcd"))))
+
+    def etcd_leader(self):
+        def leads(machine):
+            answer = self.ask_etcd(machine, "maintenance/status")
+            return answer and answer.get("leader") == answer["header"]["member_id"]
+
+        return wait_until("etcd has a leader", lambda: next(filter(leads, self.having("etcd")), None))
 
     def member_tls(self):
         tls = ssl.create_default_context(cafile=self.credentials / "authority.pem")
@@ -192,6 +237,40 @@ class Trial:
     def isolated(self, *machines):
         return cut(machines, self.all_but(*machines))
 
+    @contextlib.contextmanager
+    def destroyed(self, *machines):
+        """They vanish without closing a connection. Afterwards, machines with empty disks start under their names."""
+        network.send([pid for machine in machines for pid in machine.network.pids()], signal.SIGSTOP)
+        with self.isolated(*machines):
+            for machine in machines:
+                machine.power_off()
+                machine.replace_disk()
+            yield
+        for machine in machines:
+            machine.start()
+
+    def shard_on(self, machine):
+        """The workers of a shard of which this machine has a replica."""
+
+        def find(status):
+            return next((each for each in shards(status).values() if machine in map(self.machine_of, each)), None)
+
+        return find(self.wait_for(f"{machine} has a replica", find))
+
+    def with_partner(self, machine):
+        """The machines whose loss costs a rollback: this one, and with two replicas a partner's."""
+        return [machine] if self.replicas == 1 else [self.machine_of(worker) for worker in self.shard_on(machine)]
+
+    def pids_of_shard(self, machine):
+        if self.replicas == 1:
+            return [machine.pid("worker")]
+        ids = {worker["id"] for worker in self.shard_on(machine)}
+        return [pid for each in self.having("worker") for pid in each.pids("worker") if id_of(pid) in ids]
+
+    def kill_shard(self, machine):
+        """Kills a worker of this machine, and its partner if it has one, so that the run must roll back."""
+        network.send(self.pids_of_shard(machine), signal.SIGKILL)
+
     def restart_everything(self):
         crash_together(self.machines)
         for machine in self.machines:
@@ -203,14 +282,24 @@ class Trial:
         return tickgrid("verify", "--cluster", self.cluster, "--data", *disks, check=False, hosts_file=hosts_file)
 
     @contextlib.contextmanager
-    def fault(self, what, may_roll_back=False):
-        """Whatever is done in here, the run must afterwards get back to full strength by itself."""
+    def fault(self, what, may_roll_back=False, may_pair_anew=False):
+        """Whatever is done in here, the run must afterwards get back to full strength by itself.
+
+        With `may_pair_anew`, the fault leaves no shard with two replicas to take over the ranges. The run may then
+        start a new generation to pair its workers, but that must replay no tick.
+        """
+        if may_roll_back == WITH_ONE_REPLICA:
+            may_roll_back = self.replicas == 1
+        self.provoke_move()
         generation, begin_s = self.wait_for("the gateway answers")["generation"], time.monotonic()
         print(f"{time.strftime('%T')} ({begin_s:.2f}) {what}")
         yield
         self.is_whole_again()
-        self.faults.append((what, begin_s, time.monotonic()))
-        assert may_roll_back or self.wait_for("it answers")["generation"] == generation, f"{what} caused a rollback"
+        rollbacks = self.wait_for("it answers")["generation"] - generation
+        self.faults.append((f"{rollbacks} rollbacks, {what}", begin_s, time.monotonic()))
+        if not may_roll_back:
+            self.without_replays.append((what, range(generation + 1, generation + 1 + rollbacks)))
+        assert may_roll_back or (may_pair_anew and self.replicas == 2) or rollbacks == 0, f"{what} caused a rollback"
 
 
 @contextlib.contextmanager
@@ -238,41 +327,42 @@ def skip_without_rights():
         pytest.skip("the fault tests need root, iproute2 and nftables, to give each machine a network namespace")
 
 
-def workers_for_spares(layout):
-    """How many workers on each machine make WORKERS_WITH_SPARES."""
-    return math.ceil(WORKERS_WITH_SPARES / sum("worker" in roles for roles in layout))
-
-
 @contextlib.contextmanager
-def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50, waived=(), **more):
+def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=None, waived=(), **more):
     """Yields a running Trial. If it fails, the history, the logs and the disks stay in `folder`.
 
     `more` may have `workers` to a machine, `options` for `tickgrid init`, the recorder's further `clients`, and the
-    `threads` of each machine's workers. With `defaults`, there may be spares, and no move is forced. A trial that
-    `keeps_its_workers` is given no further ones under TICKGRID_FAULT_DEFAULTS. With `names`, machines go by host names.
+    `threads` of each machine's workers. With `defaults`, no configuration adds the restless options. A trial that
+    names its `replicas` gets exactly the machines and the workers that it asks for, in any configuration. With
+    `names`, machines go by host names.
     """
     skip_without_rights()
-    workers_asked_for = more.get("workers", 1)
-    if DEFAULTS and not more.get("defaults"):
-        more["defaults"] = True
-        if not more.get("keeps_its_workers"):
-            more["workers"] = max(workers_asked_for, workers_for_spares(layout))
     with network.hub():
-        trial = Trial(folder, scenario, layout, more.get("workers", 1))
+        workers = more.get("workers", 1)
+        if "replicas" not in more:
+            workers = CONFIGURATION.workers_per_machine(sum("worker" in roles for roles in layout), workers)
+            layout = CONFIGURATION.layout(layout)
+        trial = Trial(folder, scenario, layout, workers, more.get("replicas", CONFIGURATION.replicas))
         for machine in trial.machines:
-            machine.has_further_workers = machine.workers > workers_asked_for
+            machine.has_further_workers = machine.workers > more.get("workers", 1)
         if more.get("names"):
             trial.name_machines()
+        can_move = trial.workers() >= 2 * trial.replicas  # which takes two shards
         try:
-            options = *(() if more.get("defaults") else RESTLESS_OPTIONS), *more.get("options", ())
-            trial.start(mode, tick_ms, options, more.get("threads", ()))
+            options = [
+                each for each in CONFIGURATION.options if not (more.get("defaults") and each in RESTLESS_OPTIONS)
+            ]
+            options += more.get("options", ())
+            trial.start(mode, CONFIGURATION.tick_ms if tick_ms is None else tick_ms, options, more.get("threads", ()))
             access = "--authority", trial.credentials / "authority.pem"
             access += "--token-file", trial.credentials / "operator.token"
             access += ("--also", *more.get("clients", ()))
             with recording(folder, scenario, [gateway.url for gateway in trial.gateways], *access, waived=waived):
                 trial.is_whole_again()
-                if DEFAULTS:  # the balancer may never find a reason for a move, and one is demanded below
-                    trial.command("repartition")
+                if CONFIGURATION.has_spares and "replicas" not in more:
+                    trial.wait_for("there are spares", spares)
+                if can_move and not CONFIGURATION.forces_moves:
+                    trial.wait_for_move()
                 yield trial
             wait_until("verify finds all sound", lambda: trial.verify().returncode == 0, trial.verify)
         finally:
@@ -280,6 +370,8 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=50
     history = History.read(folder / "history.jsonl")
     for what, begin_s, end_s in trial.faults:
         print(f"longest wait for a new tick: {history.longest_wait_s(begin_s, end_s):5.2f} s, {what}")
-    assert history.summary()["epochs"] > history.summary()["generations"], "nothing was ever moved"
+    for what, generations in trial.without_replays:
+        assert not any(map(history.repeated_ticks, generations)), f"ticks were replayed after this: {what}"
+    assert not can_move or history.summary()["epochs"] > history.summary()["generations"], "nothing was ever moved"
     for database in folder.glob("*/etcd"):
         shutil.rmtree(database)  # each is over 100 MiB

@@ -7,10 +7,10 @@ namespace {
 
 /// Returns the state after the tick.
 Bytes step(const Scenario& scenario, std::string_view batches, Tick tick) {
-  const auto shard = load_range(scenario.kernel->schema(), Bytes::copy_of(batches));
-  copy_range(*shard);
-  step_and_wait(*ShardStepper::create(shard), {tick, scenario.kernel});
-  return copy_range(*shard).batches;
+  const auto shard = grid::load_range(scenario.kernel->schema(), Bytes::copy_of(batches));
+  grid::copy_range(*shard);
+  grid::step_and_wait(*grid::ShardStepper::create(shard), {tick, scenario.kernel});
+  return grid::copy_range(*shard).batches;
 }
 
 }  // namespace
@@ -20,10 +20,10 @@ std::vector<std::string> seeds() {
   for (const Scenario& scenario : scenarios()) {
     const Bytes state = step(scenario, "", 0);
     states.emplace_back(state.text());
-    const BatchFormat format(scenario.kernel->schema());
-    for (const Batch& batch : format.parse(state.span())) {
+    const grid::BatchFormat format(scenario.kernel->schema());
+    for (const grid::Batch& batch : format.parse(state.span())) {
       Buffer alone;
-      format.append(batch, ~TileSet{0}, alone);
+      format.append(batch, ~grid::TileSet{0}, alone);
       states.emplace_back(alone.share().text());
     }
   }

@@ -1,34 +1,35 @@
 // Requests as the gateway reads them from a connection, up to where a route's handler has its parameters.
-#include "io/http/connection.hpp"
+#include "http/connection.hpp"
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/io_context.hpp>
 
 #include "fuzz/fuzz.hpp"
-#include "io/http/access.hpp"
-#include "io/http/json.hpp"
+#include "http/access.hpp"
+#include "http/json.hpp"
 
 namespace tickgrid::fuzz {
 namespace {
 
 using namespace http;
 
-void examine(const Request& request) {
+void examine(const http::Request& request) {
   request.find_integer("x", 0, UINT32_MAX);
   request.choice("format", {"json", "npy"});
-  static const Access with_tokens({.read_token = std::string(32, 'r'), .operator_token = std::string(32, 'o')}, true);
-  static const Access without_tokens({}, true);
-  (request.headers.contains("authorization") ? with_tokens : without_tokens).check(request, Right::operate);
-  if (!request.body.empty()) minify(request.body);
+  static const http::Access with_tokens({.read_token = std::string(32, 'r'), .operator_token = std::string(32, 'o')},
+                                        true);
+  static const http::Access without_tokens({}, true);
+  (request.headers.contains("authorization") ? with_tokens : without_tokens).check(request, http::Right::operate);
+  if (!request.body.empty()) http::minify(request.body);
 }
 
-Task<void> read_requests(Connection& connection) try {
+http::Task<void> read_requests(http::Connection& connection) try {
   do {
-    Request request = co_await connection.read_head();
+    http::Request request = co_await connection.read_head();
     request.body = co_await connection.read_body();
     examine(request);
   } while (connection.reusable());
-} catch (const Problem& problem) {
+} catch (const http::Problem& problem) {
   problem.response();
 } catch (const boost::system::system_error&) {
 }
@@ -56,7 +57,7 @@ void try_input(std::string_view input) {
   client.send(asio::buffer(input));
   client.shutdown(asio::socket_base::shutdown_send);
 
-  const auto connection = Connection::over({context, asio::ip::tcp::v4(), ends[1]}, nullptr);
+  const auto connection = http::Connection::over({context, asio::ip::tcp::v4(), ends[1]}, nullptr);
   asio::co_spawn(context, read_requests(*connection), [](const std::exception_ptr& escaped) {
     if (escaped) std::rethrow_exception(escaped);
   });

@@ -6,7 +6,9 @@ namespace {
 
 using namespace std::string_view_literals;
 
-ImportFiles pack(std::string_view records) { return pack_import("fuzz", std::as_bytes(std::span(records))); }
+grid::ImportFiles pack(std::string_view records) {
+  return grid::pack_import("fuzz", std::as_bytes(std::span(records)));
+}
 
 }  // namespace
 
@@ -17,11 +19,11 @@ std::vector<std::string> seeds() {
 
 void try_input(std::string_view input) {
   try {
-    const PagedFile only_index({"fuzz", std::string(input), {}});
+    const grid::PagedFile only_index({"fuzz", std::string(input), {}});
   } catch (const UserError&) {
   }
   try {
-    const PagedFile file(pack(input));
+    const grid::PagedFile file(pack(input));
     for (PageNumber number = 0; !file.packed(number).empty(); ++number) file.unpack(number, file.packed(number));
   } catch (const UserError&) {
   }

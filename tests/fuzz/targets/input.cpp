@@ -31,13 +31,13 @@ std::vector<std::string> seeds() {
 void try_input(std::string_view input) {
   for (const Scenario& scenario : scenarios()) {
     try {
-      add_input(*scenario.kernel->clone(), input, 3);
+      grid::add_input(*scenario.kernel->clone(), input, 3);
     } catch (const UserError&) {
     }
   }
   static const Scenario small_fire = scenario_of(kSmallFire);
   try {
-    Reference fire(*small_fire.kernel);
+    grid::Reference fire(*small_fire.kernel);
     fire.add_input(input, 1);
     for (Tick tick = 0; tick < 3; ++tick) fire.step();
   } catch (const UserError&) {

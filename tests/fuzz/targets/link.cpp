@@ -2,7 +2,7 @@
 // and whether their checksums are put right first.
 #include "base/hash.hpp"
 #include "fuzz/fuzz.hpp"
-#include "io/links/wire.hpp"
+#include "runtime/links/wire.hpp"
 
 namespace tickgrid::fuzz {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 /// Hardly any mutation would get past the checksums by itself.
 std::string with_right_checksums(std::string_view messages) {
   std::string mended;
-  for (Envelope envelope; messages.size() >= sizeof envelope;) {
+  for (runtime::Envelope envelope; messages.size() >= sizeof envelope;) {
     std::memcpy(&envelope, messages.data(), sizeof envelope);
     messages.remove_prefix(sizeof envelope);
     const std::string_view head = messages.substr(0, envelope.head_bytes);
@@ -18,7 +18,8 @@ std::string with_right_checksums(std::string_view messages) {
     messages.remove_prefix(head.size() + body.size());
     const std::array both{hash_text(head), hash_text(body)};
     envelope.contents_checksum = hash_bytes(std::as_bytes(std::span(both)));
-    envelope.own_checksum = hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(Envelope, own_checksum)));
+    envelope.own_checksum =
+        hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(runtime::Envelope, own_checksum)));
     mended.append(reinterpret_cast<const char*>(&envelope), sizeof envelope).append(head).append(body);
   }
   return mended.append(messages);
@@ -27,10 +28,11 @@ std::string with_right_checksums(std::string_view messages) {
 }  // namespace
 
 std::vector<std::string> seeds() {
-  SendQueue queue;
-  queue.push_hello({.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = Lane::tick, .address = "[::1]:9000"});
-  queue.push(put_in_envelope(Frame{.tick = 5, .batches = Bytes::copy_of("some batches")}));
-  queue.push(put_in_envelope(Receipt{.tick = 4}));
+  runtime::SendQueue queue;
+  queue.push_hello(
+      {.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = protocol::Lane::tick, .address = "[::1]:9000"});
+  queue.push(runtime::put_in_envelope(protocol::Frame{.tick = 5, .batches = Bytes::copy_of("some batches")}));
+  queue.push(runtime::put_in_envelope(protocol::Receipt{.tick = 4}));
   std::array<iovec, 8> pieces{};
   std::string seed = "\7";
   for (const iovec& piece : queue.gather(pieces, SIZE_MAX))
@@ -43,11 +45,11 @@ void try_input(std::string_view input) try {
   const std::size_t read_size = 1 + u8(input.front());
   std::span<const std::byte> rest = std::as_bytes(std::span(input.substr(1)));
 
-  const std::optional<Hello> hello = HelloReader().feed(rest);
-  if (!hello || hello->version != kWireVersion) return;
+  const std::optional<runtime::Hello> hello = runtime::HelloReader().feed(rest);
+  if (!hello || hello->version != protocol::kWireVersion) return;
   const std::string mended = with_right_checksums(input.substr(input.size() - rest.size()));
   if (read_size % 4 != 1) rest = std::as_bytes(std::span(mended));
-  for (MessageReader reader; !rest.empty();) {
+  for (runtime::MessageReader reader; !rest.empty();) {
     const std::span<std::byte> space = reader.space();
     ensure(!space.empty(), "a reader has no space");
     const std::size_t count = std::min({space.size(), rest.size(), read_size});
@@ -55,7 +57,7 @@ void try_input(std::string_view input) try {
     rest = rest.subspan(count);
     reader.filled(count);
   }
-} catch (const Refusal&) {
+} catch (const runtime::Refusal&) {
 }
 
 }  // namespace tickgrid::fuzz

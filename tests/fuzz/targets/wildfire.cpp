@@ -46,7 +46,7 @@ models::fire::GroundPage ground_of(const std::string& pattern) {
   return page;
 }
 
-ImportFiles import_of(const std::string& ignitions, const std::string& ground) {
+grid::ImportFiles import_of(const std::string& ignitions, const std::string& ground) {
   const std::string facts = fmt::format(
       R"({{"crs": "EPSG:32611", "west_m": 0, "north_m": 0, "plot_m": 30, "columns": 30, "rows": 30, "true_north_deg": 2,
       "steepest": [[4, 80]],
@@ -61,7 +61,7 @@ ImportFiles import_of(const std::string& ignitions, const std::string& ground) {
   add(std::as_bytes(std::span(facts)));
   add(std::array<std::byte, 3>{});
   add(std::as_bytes(std::span(page)));
-  return pack_import("fuzz", records.span());
+  return grid::pack_import("fuzz", records.span());
 }
 
 }  // namespace
@@ -77,14 +77,14 @@ void try_input(std::string_view input) try {
   std::istringstream parts{std::string(input)};
   std::string text, weather, ignitions, ground;
   for (std::string* part : {&text, &weather, &ignitions, &ground}) std::getline(parts, *part, '\f');
-  const Scenario scenario = read_scenario(
+  const Scenario scenario = grid::read_scenario(
       "fuzz.toml", text, std::array{models::wildfire()}, [&](const std::string&) { return weather; },
       [&](const Import&, const std::string&) { return import_of(ignitions, ground); });
 
   // A valid scenario may be as large as it likes, but would then take too long.
   if (scenario.kernel->clone()->habitable({2 * kTileSide, 0, 1}, 0)) return;
   scenario.kernel->describe();
-  Reference fire(*scenario.kernel);
+  grid::Reference fire(*scenario.kernel);
   for (Tick tick = 0; tick < std::min<Tick>(scenario.ticks, 4); ++tick) fire.step();
 } catch (const UserError&) {
 }

@@ -26,10 +26,10 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
       }
       synced_[file].erase(store);
       if (!log_is_true) return;
-      const Books& books = log_.books();
+      const RunMetadata& metadata = log_.metadata();
       const auto is_of = [&](const auto& manifest) { return manifest && manifest->order == key->name.entry; };
-      demand(key->name.kind == ChunkName::Kind::checkpoint && !is_of(books.saved) && !is_of(books.previous), "saved",
-             "store {} removes {}, which is still needed", raw(store), file);
+      demand(key->name.kind == ChunkName::Kind::checkpoint && !is_of(metadata.saved) && !is_of(metadata.previous),
+             "saved", "store {} removes {}, which is still needed", raw(store), file);
     };
   }
 }
@@ -46,7 +46,7 @@ void CopiesChecker::check_manifest(const Manifest& manifest) const {
     demand(range.from == covered, "saved", "the chunks of tick {} overlap or leave a gap", manifest.tick);
     covered = range.end;
   }
-  demand(covered == kEndKey, "saved", "the chunks of tick {} leave out the last keys", manifest.tick);
+  demand(covered == grid::kEndKey, "saved", "the chunks of tick {} leave out the last keys", manifest.tick);
 }
 
 void CopiesChecker::check_counts(const ChunkRef& chunk) const {
@@ -101,7 +101,7 @@ bool CopiesChecker::can_spare(StoreId store, const Drive::Files& contents) const
 /// Two leaders may upload one archive to different stores, and only the log tells whose are asked for it.
 bool CopiesChecker::would_be_asked(StoreId store, const std::string& file) const {
   const ChunkKey key = *parse_chunk_file_name(file);
-  const std::vector<ArchiveRef>& archives = log_.books().archives;
+  const std::vector<ArchiveRef>& archives = log_.metadata().archives;
   if (key.name.kind != ChunkName::Kind::archive) return true;
   const auto listed = std::ranges::find(archives, key, [](const ArchiveRef& archive) { return key_of(archive.chunk); });
   if (listed != archives.end()) return std::ranges::count(listed->chunk.stores, store) > 0;
@@ -111,10 +111,10 @@ bool CopiesChecker::would_be_asked(StoreId store, const std::string& file) const
 
 std::vector<ChunkRef> CopiesChecker::relied_on() const {
   std::vector<ChunkRef> chunks;
-  const Books& books = log_.books();
-  if (books.saved)
-    for (const CheckpointChunk& chunk : books.saved->chunks) chunks.push_back(chunk.ref);
-  for (const ArchiveRef& archive : books.archives) chunks.push_back(archive.chunk);
+  const RunMetadata& metadata = log_.metadata();
+  if (metadata.saved)
+    for (const CheckpointChunk& chunk : metadata.saved->chunks) chunks.push_back(chunk.ref);
+  for (const ArchiveRef& archive : metadata.archives) chunks.push_back(archive.chunk);
   return chunks;
 }
 

@@ -5,26 +5,26 @@
 
 namespace tickgrid::sim {
 
-/// Looks at the disks themselves. Whatever the log relies on was durable on a quorum of them when it was logged, and
-/// no store removes it while it is relied on.
+/// Inspects the simulated disks directly. Whatever the log relies on was durable on a quorum of them when it was
+/// logged, and no store removes it while it is relied on.
 class CopiesChecker {
  public:
   CopiesChecker(Cluster& cluster, const RunState& log);
 
   void check_manifest(const Manifest& manifest) const;
   void check_counts(const ChunkRef& chunk) const;
-  /// A majority of so many stores has synced a witness of the entry, so that etcd cannot lose it unnoticed.
+  /// Checks that a majority of this many stores has witnessed the entry, so that etcd cannot lose it unnoticed.
   void check_witnessed(LogIndex entry, std::size_t stores) const;
   const KeptInputsChecker& kept_inputs() const { return kept_inputs_; }
 
   /// Empty if every chunk that the log relies on is sound on each of its stores that still exists.
   std::string missing_copy() const;
-  /// Whether the store's disk may be given these contents: a chunk that has counted must keep one sound copy.
+  /// Whether the store's disk may be given these contents: a chunk that was once durable must keep one intact copy.
   bool can_spare(StoreId store, const Drive::Files& contents) const;
   /// A fault has destroyed every copy, on purpose.
   void write_off(const std::string& file) { written_off_.insert(file); }
 
-  /// Once etcd has gone back, stores may have removed what it now lists.
+  /// Once etcd has lost entries, stores may have removed what it now lists.
   bool log_is_true = true;
 
  private:

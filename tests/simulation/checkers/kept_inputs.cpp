@@ -46,12 +46,12 @@ void KeptInputsChecker::see_witness(StoreId store, const Drive::Files& durable) 
     demand(pieces.contains(hash), "inputs", "store {} witnesses before it has {}", raw(store), piece_file_name(hash));
   if (named.inputs == before.inputs) return;
   for (const Input& input : unpack_inputs(text_of_chain(pieces, named.inputs).value()))
-    keepers_[hash_of(input)].insert(store);
+    supervised_[hash_of(input)].insert(store);
 }
 
 void KeptInputsChecker::check_acknowledged(const Input& input, std::size_t witnesses) const {
-  const auto found = keepers_.find(hash_of(input));
-  const std::size_t keepers = found != keepers_.end() ? found->second.size() : 0;
+  const auto found = supervised_.find(hash_of(input));
+  const std::size_t keepers = found != supervised_.end() ? found->second.size() : 0;
   demand(2 * keepers > witnesses, "inputs", "input {} is acknowledged with its bytes on {} of {} witnesses", input.key,
          keepers, witnesses);
 }

@@ -25,7 +25,7 @@ class KeptInputsChecker {
 
   std::map<StoreId, Kept> kept_;
   /// By the hash of an input's tick, key and JSON.
-  std::map<u64, std::set<StoreId>> keepers_;
+  std::map<u64, std::set<StoreId>> supervised_;
 };
 
 }  // namespace tickgrid::sim

@@ -5,11 +5,20 @@
 
 namespace tickgrid::sim {
 
+bool LateWorkerChecker::Link::note_sent(const Frame& frame) {
+  std::vector<u32>& by_tick = next_sequences[frame.generation];
+  const auto tick = static_cast<std::size_t>(frame.tick);
+  if (tick >= by_tick.size()) by_tick.resize(tick + 1);
+  if (frame.sequence < by_tick[tick]) return false;
+  by_tick[tick] = frame.sequence + 1;
+  return true;
+}
+
 void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& send) {
-  if (const auto* beat = std::get_if<WorkerBeat>(&send.message)) {
+  if (const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message)) {
     Worker& worker = workers_[from];
-    if (worker.incarnation != beat->member.incarnation)
-      worker = {.id = beat->member.id, .incarnation = beat->member.incarnation};
+    if (worker.incarnation != heartbeat->member.incarnation)
+      worker = {.id = heartbeat->member.id, .incarnation = heartbeat->member.incarnation};
   }
   if (const auto* report = std::get_if<Report>(&send.message); report && report->sender == workers_[from].id)
     workers_[from].reported = std::max(workers_[from].reported, {report->generation, report->tick});
@@ -26,15 +35,17 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
                           // What a relay passes on was judged when it was sent to the relay.
                           if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
                         },
+                        [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
+                        [&](const FrameRequest&) { see_request(now, from, send.to); },
                         [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {},
                         [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
              send.message);
 }
 
-void LateWorkerChecker::see_link_trouble(const Address& from, const Address& to) {
+void LateWorkerChecker::see_link_problem(const Address& from, const Address& to) {
   Worker& sender = workers_[from];
   Link& link = sender.links[to];
-  link.troubled_after = std::max({sender.finished.value_or(sender.reported), sender.reported, link.furthest.first});
+  link.failed_after = std::max({sender.finished.value_or(sender.reported), sender.reported, link.furthest});
 }
 
 void LateWorkerChecker::see_frame(const Address& from, const Address& to, const Frame& frame, bool relayed) {
@@ -45,24 +56,41 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
   if (frame.last) sender.finished = std::max(sender.finished.value_or(moment), moment);
 
   Link& link = sender.links[to];
-  const bool is_new = !relayed && std::pair(moment, frame.sequence) > link.furthest;
-  if (is_new) link.furthest = {moment, frame.sequence};
-  // The trouble may concern frames of the tick that the sender is stepping, which it has not sent yet.
-  if (const std::optional<Moment> finished = std::exchange(link.troubled_after, std::nullopt)) {
-    Moment latest = std::max(moment, link.furthest.first);
+  const bool is_new = !relayed && (has_replicas_ || moment >= link.furthest) && link.note_sent(frame);
+  if (is_new) link.furthest = std::max(link.furthest, moment);
+  // The link's failure may concern frames of the tick that the sender is stepping, which it has not sent yet.
+  if (const std::optional<Moment> finished = std::exchange(link.failed_after, std::nullopt)) {
+    Moment latest = std::max({moment, link.furthest, has_replicas_ ? *finished : moment});
     if (finished->first == latest.first) latest.second = std::min(latest.second, finished->second + 1);
     link.repeats_excused_through = {latest.first, latest.second + 1};
   }
   if (!is_new && moment > link.repeats_excused_through)
-    forbid_if_late(from, to, fmt::format("a frame of tick {} again, though their link is well", frame.tick));
+    forbid_if_late(from, to, fmt::format("a frame of tick {} again, though their link has not failed", frame.tick));
+}
+
+void LateWorkerChecker::see_control_stall(const Address& from, const Address& to) {
+  Worker& sender = workers_[from];
+  if (sender.finished) sender.links[to].reports_excused_through = {sender.finished->first, sender.finished->second + 1};
 }
 
 void LateWorkerChecker::see_relayed(const Address& from, const Address& to, const Report& report) {
   const Moment moment{report.generation, report.tick};
-  Link& link = workers_[from].links[to];
-  if (std::exchange(link.control_stalled, false)) link.reports_excused_through = workers_[from].finished;
-  if (moment > link.reports_excused_through)
-    forbid_if_late(from, to, fmt::format("its report of tick {} again, though their link is well", report.tick));
+  if (moment > workers_[from].links[to].reports_excused_through)
+    forbid_if_late(from, to, fmt::format("its report of tick {} again, though their link has not failed", report.tick));
+}
+
+void LateWorkerChecker::see_finished(const Address& from, const Address& to, const TickFinished& finished) {
+  const std::pair hop{Moment{finished.generation, finished.tick}, finished.hop};
+  const bool hop_can_exist = finished.hop == Hop::first || workers_.size() > most_direct_neighbours_ + 1;
+  if (!has_replicas_ || !hop_can_exist || std::exchange(workers_[from].links[to].told_finished, hop) >= hop)
+    forbid_if_late(from, to, fmt::format("a needless notice that it has finished tick {}", finished.tick));
+}
+
+void LateWorkerChecker::see_request(Duration now, const Address& from, const Address& to) {
+  const std::optional<Duration> before = std::exchange(workers_[from].links[to].requested_at, now);
+  // A simulated clock may run fast by a few parts in ten thousand.
+  if (!has_replicas_ || (before && now - *before < kHeartbeatInterval - 1ms))
+    forbid_if_late(from, to, "a needless request for frames");
 }
 
 void LateWorkerChecker::see_ping(Duration now, const Address& from, const Address& to) {

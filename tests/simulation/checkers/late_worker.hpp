@@ -1,33 +1,45 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
 namespace tickgrid::sim {
 
+using namespace protocol;
+
 /// A late worker is given no extra work because it is late. From a worker that has finished a later tick than it has,
 /// it may be sent only what it would have been sent anyway on the tick lane: each frame once, receipts for tiles, and
-/// the occasional ping that keeps the link open.
-/// A frame may be repeated, directly or through a relay, only if the sender's host has reported trouble on that link.
+/// the occasional ping that keeps the link open. With two replicas it is also told once of each hop that its partner
+/// finishes, and may get a request for frames as often as a heartbeat is sent. A frame may be repeated, directly or
+/// through a relay, only if the sender's host has reported that link as broken or stalled.
 class LateWorkerChecker {
  public:
+  LateWorkerChecker(u32 replicas, u32 most_direct_neighbours)
+      : has_replicas_(replicas > 1), most_direct_neighbours_(most_direct_neighbours) {}
+
   void see_send(Duration now, const Address& from, const Send& send);
   /// The host of `from` has told it that its link to `to` has broken or stalled.
-  void see_link_trouble(const Address& from, const Address& to);
-  /// Likewise for the link that carries reports, of which a copy may then be sent through a relay.
-  void see_control_stall(const Address& from, const Address& to) { workers_[from].links[to].control_stalled = true; }
+  void see_link_problem(const Address& from, const Address& to);
+  /// Likewise for the link that carries reports. It excuses copies of them through the tick that `from` is stepping.
+  void see_control_stall(const Address& from, const Address& to);
 
  private:
   /// Ticks recur after a rollback, so the generation comes first.
   using Moment = std::pair<Generation, Tick>;
 
   struct Link {
-    /// The furthest frame that has been sent, and its sequence number.
-    std::pair<Moment, u32> furthest{{Generation{}, kNoTick}, 0};
-    /// Trouble that no frame has followed yet, and the last tick that the sender had reached by then.
-    std::optional<Moment> troubled_after;
-    bool control_stalled = false;
+    /// Returns whether the frame is further than all of its tick that were sent before.
+    bool note_sent(const Frame& frame);
+
+    /// By tick, since a replica that covers for its partner may go back to any tick that is not recorded yet.
+    std::map<Generation, std::vector<u32>> next_sequences;
+    Moment furthest{Generation{}, kNoTick};
+    std::optional<std::pair<Moment, Hop>> told_finished;
+    std::optional<Duration> requested_at;
+    /// A failure that no frame has followed yet, and the last tick that the sender had reached by then.
+    std::optional<Moment> failed_after;
     std::optional<Moment> reports_excused_through;
     std::optional<Duration> pinged_at;
     Moment repeats_excused_through{Generation{}, kNoTick};
@@ -44,9 +56,13 @@ class LateWorkerChecker {
 
   void see_frame(const Address& from, const Address& to, const Frame& frame, bool relayed);
   void see_relayed(const Address& from, const Address& to, const Report& report);
+  void see_finished(const Address& from, const Address& to, const TickFinished& finished);
+  void see_request(Duration now, const Address& from, const Address& to);
   void see_ping(Duration now, const Address& from, const Address& to);
   void forbid_if_late(const Address& from, const Address& to, std::string_view what);
 
+  bool has_replicas_;
+  u32 most_direct_neighbours_;
   std::unordered_map<Address, Worker> workers_;
 };
 

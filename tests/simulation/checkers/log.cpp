@@ -32,14 +32,14 @@ void LogChecker::apply(const Entry& entry) {
   horizons_[schedule.generation()] = schedule.horizon();
   highest_saved_ = std::max(highest_saved_, state_.saved_tick());
   for (const Layout& layout : schedule.layouts())
-    if (!reigns_.contains(layout.epoch)) reigns_[layout.epoch] = {schedule.generation(), layout};
+    if (!epochs_.contains(layout.epoch)) epochs_[layout.epoch] = {schedule.generation(), layout};
 
   for (const ScheduleChange& change : entry.schedule) {
     const auto* restart = std::get_if<Restart>(&change);
     if (restart == nullptr) continue;
     demand(restart->first_tick == state_.saved_tick() + 1, "saved", "the run resumes at tick {} with tick {} saved",
            restart->first_tick, state_.saved_tick());
-    demand(reigns_.at(restart->epoch).generation == restart->generation, "ownership", "epoch {} is issued twice",
+    demand(epochs_.at(restart->epoch).generation == restart->generation, "ownership", "epoch {} is issued twice",
            raw(restart->epoch));
   }
 }
@@ -53,10 +53,10 @@ void LogChecker::check_sealed(Generation generation, Tick tick) const {
 void LogChecker::check_frame(const Frame& frame, const Address& to) const {
   check_sealed(frame.generation, frame.tick);
   check_epoch(frame.epoch, frame.tick + 1);
-  const Reign& reign = reigns_.at(frame.epoch);
-  const bool to_member = std::ranges::find(*reign.layout.roster, to, &Member::address) != reign.layout.roster->end();
-  demand(reign.generation == frame.generation && to_member, "ownership", "a frame goes to {}, which epoch {} lacks", to,
-         raw(frame.epoch));
+  const EpochRecord& logged = epochs_.at(frame.epoch);
+  const bool to_member = std::ranges::find(*logged.layout.roster, to, &Member::address) != logged.layout.roster->end();
+  demand(logged.generation == frame.generation && to_member, "ownership", "a frame goes to {}, which epoch {} lacks",
+         to, raw(frame.epoch));
 }
 
 void LogChecker::check_record(const TickRecord& record) const {
@@ -65,18 +65,18 @@ void LogChecker::check_record(const TickRecord& record) const {
 }
 
 void LogChecker::check_epoch(Epoch epoch, Tick tick) const {
-  const auto reign = reigns_.find(epoch);
-  demand(reign != reigns_.end(), "ownership", "epoch {} is not in the log", raw(epoch));
-  const auto next = std::next(reign);
-  const bool ended = next != reigns_.end() && next->second.generation == reign->second.generation &&
+  const auto logged = epochs_.find(epoch);
+  demand(logged != epochs_.end(), "ownership", "epoch {} is not in the log", raw(epoch));
+  const auto next = std::next(logged);
+  const bool ended = next != epochs_.end() && next->second.generation == logged->second.generation &&
                      next->second.layout.first_tick <= tick;
-  demand(reign->second.layout.first_tick <= tick && !ended, "ownership", "tick {} is not in epoch {}", tick,
+  demand(logged->second.layout.first_tick <= tick && !ended, "ownership", "tick {} is not in epoch {}", tick,
          raw(epoch));
 }
 
-void LogChecker::check_table(Epoch epoch, Tick first_tick, const Table& table) const {
+void LogChecker::check_table(Epoch epoch, Tick first_tick, const partition::Table& table) const {
   check_epoch(epoch, first_tick);
-  const Layout& layout = reigns_.at(epoch).layout;
+  const Layout& layout = epochs_.at(epoch).layout;
   demand(layout.first_tick == first_tick && layout.table == table, "ownership", "epoch {} has two tables", raw(epoch));
 }
 

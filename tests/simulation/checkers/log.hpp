@@ -1,11 +1,13 @@
 #pragma once
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
 namespace tickgrid::sim {
 
+using namespace protocol;
+
 /// Follows what etcd really commits. The log is one chain, which a deposed leader never extends; and nothing is
-/// stepped, published or acknowledged but as that log has sealed it.
+/// stepped, published or acknowledged unless that log has sealed it.
 class LogChecker {
  public:
   /// Returns the entry that the transaction adds to the log, if any.
@@ -15,14 +17,14 @@ class LogChecker {
   void check_record(const TickRecord& record) const;
   /// The epoch was in force at that tick, in its generation.
   void check_epoch(Epoch epoch, Tick tick) const;
-  void check_table(Epoch epoch, Tick first_tick, const Table& table) const;
+  void check_table(Epoch epoch, Tick first_tick, const partition::Table& table) const;
   void check_called_saved(Tick tick) const;
   void check_acknowledged(const Input& input) const;
 
   const RunState& state() const { return state_; }
 
  private:
-  struct Reign {
+  struct EpochRecord {
     Generation generation{};
     Layout layout;
   };
@@ -34,7 +36,7 @@ class LogChecker {
   Term term_{};
   std::string unfinished_entry_;
   std::map<Generation, Tick> horizons_;
-  std::map<Epoch, Reign> reigns_;
+  std::map<Epoch, EpochRecord> epochs_;
   Tick highest_saved_ = kNoTick;
 };
 

@@ -21,13 +21,13 @@ std::map<std::string, u64> RepeatsChecker::pieces_of(const Address& from, const 
       if (const auto* input = std::get_if<Input>(&change)) add_inputs(term, {input, 1});
     }
   };
-  std::visit(Overloaded{[&](const Bulletin& bulletin) {
-                          if (bulletin.news.size() <= kMostRepeatedBytes) return;
-                          const ScheduleNews news = decode_news(bulletin.news);
+  std::visit(Overloaded{[&](const ScheduleUpdate& bulletin) {
+                          if (bulletin.delta.size() <= kMostRepeatedBytes) return;
+                          const ScheduleDelta news = decode_delta(bulletin.delta);
                           if (news.image) add_inputs(bulletin.term, news.image->inputs);
-                          for (const ScheduleUpdate& update : news.updates) add_changes(bulletin.term, update.changes);
+                          for (const ScheduleEntry& update : news.entries) add_changes(bulletin.term, update.changes);
                         },
-                        [&](const Feed& feed) {
+                        [&](const LogUpdate& feed) {
                           if (feed.image) add_inputs(feed.term, feed.image->schedule.inputs);
                           for (const Entry& entry : feed.entries) add_changes(feed.term, entry.schedule);
                         },
@@ -51,7 +51,7 @@ void RepeatsChecker::see_worker(const Member& worker) {
 }
 
 void RepeatsChecker::see_queued(const Endpoint& from, const Send& send, Network::Place place) {
-  if (const auto* beat = std::get_if<WorkerBeat>(&send.message)) see_worker(beat->member);
+  if (const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message)) see_worker(heartbeat->member);
   if (place.number == 1) links_.erase({from.address, send.to, send.lane});
   const std::map<std::string, u64> pieces = pieces_of(from.address, send.message);
   if (pieces.empty()) return;

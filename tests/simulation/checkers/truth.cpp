@@ -6,31 +6,31 @@
 
 namespace tickgrid::sim {
 
-void TruthChecker::claim_tally(Tick tick, const Tally& tally) {
-  std::optional<Tally>& first = claims_[tick].tally;
-  demand(first.value_or(tally) == tally, "replay", "tick {} is published with two different tallies", tick);
-  first = tally;
+void TruthChecker::claim_summary(Tick tick, const grid::TickSummary& summary) {
+  std::optional<grid::TickSummary>& first = claims_[tick].summary;
+  demand(first.value_or(summary) == summary, "replay", "tick {} is published with two different summaries", tick);
+  first = summary;
 }
 
-void TruthChecker::claim_cells(Tick tick, const Window& window, std::span<const Bytes> parts) {
+void TruthChecker::claim_cells(Tick tick, const grid::Window& window, std::span<const Bytes> parts) {
   claims_[tick].windows.emplace_back(window, sum_rows(parts));
 }
 
 void TruthChecker::check(std::span<const Input> inputs) const {
   check_inputs(inputs);
-  Reference reference(*scenario_.kernel);
+  grid::Reference reference(*scenario_.kernel);
   for (const Input& input : inputs) reference.add_input(input.json, input.tick);
   Tick stepped = kNoTick;
-  Tally tally;
+  grid::TickSummary summary;
   for (const auto& [tick, claims] : claims_) {
     demand(tick >= 0 && tick < scenario_.ticks, "state", "the run has no tick {}", tick);
-    for (; stepped < tick; ++stepped) tally = reference.step();
-    const Tally claimed = claims.tally.value_or(tally);
-    demand(claimed.applied == tally.applied, "exactly-once", "tick {} applied {} messages, not the reference's {}",
-           tick, claimed.applied.count, tally.applied.count);
-    demand(claimed == tally, "state", "tick {} differs from the reference", tick);
+    for (; stepped < tick; ++stepped) summary = reference.step();
+    const grid::TickSummary claimed = claims.summary.value_or(summary);
+    demand(claimed.applied == summary.applied, "exactly-once", "tick {} applied {} messages, not the reference's {}",
+           tick, claimed.applied.count, summary.applied.count);
+    demand(claimed == summary, "state", "tick {} differs from the reference", tick);
     for (const auto& [window, rows] : claims.windows) {
-      const Ledger expected = sum_rows(std::array{reference.capture(window)});
+      const grid::Ledger expected = sum_rows(std::array{reference.capture(window)});
       demand(rows == expected, "whole-answer", "an answer for tick {} has {} rows that are not the reference's {}",
              tick, rows.count, expected.count);
     }
@@ -49,9 +49,9 @@ void TruthChecker::check_inputs(std::span<const Input> inputs) const {
   }
 }
 
-Ledger TruthChecker::sum_rows(std::span<const Bytes> parts) const {
-  const std::size_t length = row_bytes(scenario_.kernel->schema());
-  Ledger rows;
+grid::Ledger TruthChecker::sum_rows(std::span<const Bytes> parts) const {
+  const std::size_t length = grid::row_bytes(scenario_.kernel->schema());
+  grid::Ledger rows;
   for (const Bytes& part : parts)
     for (std::size_t at = 0; at < part.size(); at += length) rows += {1, hash_bytes(part.slice(at, length).span())};
   return rows;

@@ -8,14 +8,16 @@
 
 namespace tickgrid::sim {
 
+using namespace protocol;
+
 /// Published state equals the reference's, and a query's answer is one whole tick of it. Which inputs a run has is
 /// known only at its end, so claims are collected and checked then.
 class TruthChecker {
  public:
   explicit TruthChecker(const Scenario& scenario) : scenario_(scenario) {}
 
-  void claim_tally(Tick tick, const Tally& tally);
-  void claim_cells(Tick tick, const Window& window, std::span<const Bytes> parts);
+  void claim_summary(Tick tick, const grid::TickSummary& summary);
+  void claim_cells(Tick tick, const grid::Window& window, std::span<const Bytes> parts);
   /// A client was told that this input is durable and bound to its tick.
   void claim_input(Input input) { acknowledged_.push_back(std::move(input)); }
 
@@ -23,11 +25,11 @@ class TruthChecker {
 
  private:
   struct Claims {
-    std::optional<Tally> tally;
-    std::vector<std::pair<Window, Ledger>> windows;
+    std::optional<grid::TickSummary> summary;
+    std::vector<std::pair<grid::Window, grid::Ledger>> windows;
   };
 
-  Ledger sum_rows(std::span<const Bytes> parts) const;
+  grid::Ledger sum_rows(std::span<const Bytes> parts) const;
   void check_inputs(std::span<const Input> inputs) const;
 
   const Scenario& scenario_;

@@ -23,7 +23,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 CATALOGUE = tomllib.loads((HERE / "bugs.toml").read_text())
 BUGS, ALARMS = CATALOGUE["bugs"], CATALOGUE["alarms"]["edits"]
-# The search stops at the first seed that catches the bug. The rarest bugs show in about one seed of 500.
+# The search stops at the first seed that catches the bug. The rarest bugs take several thousand seeds.
 MOST_SEEDS = 10_000
 SEEDS_IN_TABLE = 500
 JOBS_FOR_EACH_TREE = 4

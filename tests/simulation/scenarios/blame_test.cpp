@@ -12,7 +12,7 @@ TEST(Blame, AWorkerIsEvictedIfOneStoreIsFullAndItCannotReachAnother) {
   WatchedRun run(plan);
   run.run_ticks(80);
   run.cluster().posts_of(Role::store).at(0)->drive->health = Drive::Health::full;
-  run.world().network.swallows = [](const Endpoint& from, const Send& send) {
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
     return from.address.starts_with("worker3") && send.to.starts_with("store1");
   };
   run.run_ticks(30);
@@ -24,8 +24,8 @@ TEST(Blame, AWorkerIsEvictedIfOneStoreIsFullAndItCannotReachAnother) {
 TEST(Blame, AFewWorkersWhoseStoresTakeNothingAreSentToOthers) {
   WatchedRun run(steady_plan(9, 10));
   run.run_ticks(80);
-  run.world().on_note = [](Process&, const Note& note) { EXPECT_NE(note.event, "worker_evicted"); };
-  run.world().network.swallows = [](const Endpoint&, const Send& send) {
+  run.world().on_log_event = [](Process&, const LogEvent& note) { EXPECT_NE(note.event, "worker_evicted"); };
+  run.world().network.should_drop = [](const Endpoint&, const Send& send) {
     return std::holds_alternative<ChunkPart>(send.message) &&
            (send.to.starts_with("store1") || send.to.starts_with("store2"));
   };
@@ -36,9 +36,11 @@ TEST(Blame, AFewWorkersWhoseStoresTakeNothingAreSentToOthers) {
 TEST(Blame, NobodyIsEvictedForChunksThatTheirStoresCannotRead) {
   WatchedRun run(steady_plan(12, 10));
   run.run_ticks(80);
-  run.plan().weather = Weather::rough;
-  run.world().on_note = [](Process&, const Note& note) { EXPECT_FALSE(note.event.ends_with("_evicted")) << note.text; };
-  for (const StoreId holder : run.referee().state().books().saved->chunks.front().ref.stores)
+  run.plan().severity = Severity::rough;
+  run.world().on_log_event = [](Process&, const LogEvent& note) {
+    EXPECT_FALSE(note.event.ends_with("_evicted")) << note.text;
+  };
+  for (const StoreId holder : run.checker().state().metadata().saved->chunks.front().ref.stores)
     run.cluster().posts_of(Role::store).at(raw(holder))->drive->unreadable = true;
   run.cluster().posts_of(Role::worker).back()->process.kill();
   run.world().timeline.run_until(run.now() + 60s, [] { return false; });
@@ -49,8 +51,8 @@ class MostWorkersCannotSave : public testing::Test {
  protected:
   void SetUp() override {
     run.run_ticks(80);
-    run.plan().weather = Weather::rough;
-    run.world().on_note = [this, others = run.world().on_note](Process& process, const Note& note) {
+    run.plan().severity = Severity::rough;
+    run.world().on_log_event = [this, others = run.world().on_log_event](Process& process, const LogEvent& note) {
       others(process, note);
       failures += note.event == "checkpoint_abandoned";
       evictions += note.event == "worker_evicted";
@@ -58,7 +60,7 @@ class MostWorkersCannotSave : public testing::Test {
   }
 
   void lose_uploads(std::function<bool(NodeId from, const Address& to)> is_lost) {
-    run.world().network.swallows = [is_lost = std::move(is_lost)](const Endpoint& from, const Send& send) {
+    run.world().network.should_drop = [is_lost = std::move(is_lost)](const Endpoint& from, const Send& send) {
       return std::holds_alternative<ChunkPart>(send.message) && is_lost(from.node, send.to);
     };
   }

@@ -6,7 +6,7 @@
 namespace tickgrid::sim {
 namespace {
 
-/// The referee's `balance` checker makes the demand.
+/// The `balance` checker makes the assertion.
 TEST(BusyCluster, NoWorkerRunsAwayWhileFiresSpreadFast) {
   const Plan plan = crowded_growth_plan();
   WatchedRun run(plan);
@@ -53,7 +53,8 @@ TEST(BusyCluster, AWorkerThatNeverWaitsAsksItsStoresBeforeItCallsThemSilent) {
     WatchedRun run(plan);
     bool called_silent = false;
     run.watch_sends([&](const Process&, const Send& send) {
-      if (const auto* beat = std::get_if<WorkerBeat>(&send.message)) called_silent |= beat->stuck_order != LogIndex{};
+      if (const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message))
+        called_silent |= heartbeat->stuck_order != LogIndex{};
     });
     run.run_ticks(1);
     while (run.ticks.back().saved_tick <= 0 && run.now() < 2 * plan.run.checkpoint_every) {

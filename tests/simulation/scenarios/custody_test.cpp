@@ -12,7 +12,7 @@ class Custody : public testing::Test {
   /// Only the first `present` stores are there from the start. It returns once the run is paused and saved.
   void start(u32 stores, u32 stores_per_node = 1, u32 present = 100) {
     Plan plan = steady_plan(2, 2);
-    plan.weather = Weather::rough;
+    plan.severity = Severity::rough;
     plan.stores = stores;
     plan.stores_per_node = stores_per_node;
     plan.spot_stores = spot_stores;
@@ -26,18 +26,18 @@ class Custody : public testing::Test {
         supervise(drained);
       };
     }
-    ASSERT_TRUE(within(60s, [&] { return books().archives.size() >= 4; }));
+    ASSERT_TRUE(within(60s, [&] { return metadata().archives.size() >= 4; }));
     command(Intent::pause);
-    ASSERT_TRUE(within(20s, [&] { return status().reason == "paused by the operator"; }));
+    ASSERT_TRUE(within(20s, [&] { return status().reason.text == "paused by the operator"; }));
     pass(5s);
-    resting_tick = books().saved->tick;
+    resting_tick = metadata().saved->tick;
   }
 
   Cluster& cluster() { return simulation_->cluster(); }
   Post& store(StoreId id) { return *stores_.at(raw(id)); }
-  const Books& books() { return simulation_->referee().state().books(); }
+  const RunMetadata& metadata() { return simulation_->checker().state().metadata(); }
   Status status() { return gateway().gateway->overview().status; }
-  ChunkRef saved_chunk() { return books().saved->chunks.front().ref; }
+  ChunkRef saved_chunk() { return metadata().saved->chunks.front().ref; }
 
   bool within(Duration limit, const std::function<bool()>& holds) {
     Timeline& timeline = simulation_->world().timeline;
@@ -52,7 +52,7 @@ class Custody : public testing::Test {
   /// Sends it once to every coordinator. Only the leader answers, and `answered` is then set.
   void command(const Command::Action& action) {
     answered = false;
-    const LogIndex end = simulation_->referee().state().position().index;
+    const LogIndex end = simulation_->checker().state().position().index;
     World& world = simulation_->world();
     world.on_send = [this, request = ++requests_, others = world.on_send](Process& process, const Send& send) {
       others(process, send);
@@ -100,19 +100,19 @@ class Custody : public testing::Test {
   /// Of any chunk of the saved tick, and any archive.
   std::size_t fewest_copies() {
     std::size_t fewest = stores_.size();
-    for (const CheckpointChunk& chunk : books().saved->chunks)
+    for (const CheckpointChunk& chunk : metadata().saved->chunks)
       if (chunk.ref.size > 0) fewest = std::min(fewest, machines_with(chunk.ref));
-    for (const ArchiveRef& archive : books().archives) fewest = std::min(fewest, machines_with(archive.chunk));
+    for (const ArchiveRef& archive : metadata().archives) fewest = std::min(fewest, machines_with(archive.chunk));
     return fewest;
   }
 
-  bool is_listed(StoreId id) { return std::ranges::count(books().stores, id, &StoreLocation::id) > 0; }
+  bool is_listed(StoreId id) { return std::ranges::count(metadata().stores, id, &StoreLocation::id) > 0; }
   void roll_back() { cluster().posts_of(Role::worker).front()->process.kill(); }
-  void excuse_lost_checkpoint() { simulation_->referee().checkpoint_destroyed = true; }
+  void excuse_lost_checkpoint() { simulation_->checker().checkpoint_destroyed = true; }
 
   void expect_to_go_on() {
     command(Intent::run);
-    EXPECT_TRUE(within(30s, [&] { return status().tick > resting_tick; })) << status().reason;
+    EXPECT_TRUE(within(30s, [&] { return status().tick > resting_tick; })) << status().reason.text;
   }
 
   void restart_everything() {
@@ -160,25 +160,25 @@ TEST_F(Custody, TheSavedTickOutlastsReadErrorsOnAllItsStores) {
   for (Post* post : cluster().posts_of(Role::store)) post->drive->unreadable = true;
   roll_back();
   pass(60s);
-  ASSERT_TRUE(books().saved);
-  EXPECT_EQ(books().saved->tick, resting_tick);
-  EXPECT_THAT(status().reason, testing::HasSubstr("cannot read a chunk"));
+  ASSERT_TRUE(metadata().saved);
+  EXPECT_EQ(metadata().saved->tick, resting_tick);
+  EXPECT_THAT(status().reason.text, testing::HasSubstr("cannot read a chunk"));
   for (Post* post : cluster().posts_of(Role::store)) post->drive->unreadable = false;
   expect_to_go_on();
 }
 
 TEST_F(Custody, ATickThatIsGivenUpKeepsItsFilesUntilItIsSavedAgain) {
   start(3);
-  const ChunkRef other = books().saved->chunks.back().ref;
+  const ChunkRef other = metadata().saved->chunks.back().ref;
   ASSERT_NE(other.name, saved_chunk().name);
   excuse_lost_checkpoint();
   erase_everywhere(saved_chunk());
   roll_back();
-  ASSERT_TRUE(within(20s, [&] { return !books().saved; }));
+  ASSERT_TRUE(within(20s, [&] { return !metadata().saved; }));
   for (Post* worker : cluster().posts_of(Role::worker)) worker->process.pause(2s);
   pass(1500ms);
   EXPECT_EQ(machines_with(other), kCopies);
-  EXPECT_TRUE(within(60s, [&] { return books().saved && machines_with(other) == 0; }));
+  EXPECT_TRUE(within(60s, [&] { return metadata().saved && machines_with(other) == 0; }));
   EXPECT_EQ(status().given_up_tick, resting_tick);
 }
 
@@ -210,8 +210,8 @@ TEST_F(Custody, AStoreThatDiesInTheSearchForALostChunkIsNotWaitedForWithoutEnd) 
   destroy(other);
   roll_back();
   const std::string reason = fmt::format("may be on store {}", raw(other));
-  EXPECT_TRUE(within(10s, [&] { return status().reason.ends_with(reason); })) << status().reason;
-  EXPECT_TRUE(within(30s, [&] { return status().given_up_tick == resting_tick; })) << status().reason;
+  EXPECT_TRUE(within(10s, [&] { return status().reason.text.ends_with(reason); })) << status().reason.text;
+  EXPECT_TRUE(within(30s, [&] { return status().given_up_tick == resting_tick; })) << status().reason.text;
 }
 
 TEST_F(Custody, AStoreDrainsOnlyOnceItsChunksAreOnThreeOtherMachines) {
@@ -241,7 +241,7 @@ TEST_F(Custody, StoresThatCannotLeaveYetHelpToReplaceTheLost) {
   start(6);
   for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
   for (const u32 leaver : {3U, 4U}) store(StoreId{leaver}).process.deliver(Terminate{.for_good = true});
-  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == kCopies; }));
+  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == kCopies; }));
   expect_to_go_on();
 }
 
@@ -250,7 +250,7 @@ TEST_F(Custody, ANewStoreDoesNotKeepTheLostFromBeingRetired) {
   for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
   pass(5s);
   bring_in(StoreId{6});
-  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 4; }));
+  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == 4; }));
   expect_to_go_on();
 }
 
@@ -288,7 +288,7 @@ TEST_F(Custody, ARestingTickIsSavedAgainWhenItsStoresAreGone) {
   ASSERT_TRUE(within(15s, [&] { return machines_with(saved_chunk()) >= kQuorum; }));
   // The order may name a store that had not been missed yet.
   ASSERT_TRUE(within(30s, [&] { return machines_with(saved_chunk()) == kCopies; }));
-  EXPECT_EQ(books().saved->tick, resting_tick);
+  EXPECT_EQ(metadata().saved->tick, resting_tick);
   roll_back();
   expect_to_go_on();
 }
@@ -373,10 +373,10 @@ TEST_F(Custody, NewCopiesGoToOtherMachines) {
 
 TEST_F(Custody, ALostArchiveDoesNotKeepItsStoresFromBeingRetired) {
   start(7);
-  const ChunkRef archive = books().archives.front().chunk;
+  const ChunkRef archive = metadata().archives.front().chunk;
   for (const StoreId holder : archive.stores) destroy(holder);
-  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 4; }));
-  EXPECT_EQ(books().archives.front().chunk.stores, archive.stores) << "one of them may come back with it";
+  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == 4; }));
+  EXPECT_EQ(metadata().archives.front().chunk.stores, archive.stores) << "one of them may come back with it";
   EXPECT_GE(status().missing_copies, kCopies);
 }
 
@@ -388,7 +388,7 @@ TEST_F(Custody, AllStoresThatAreNotLastingMayVanishTogether) {
   restart_everything();
   pass(5s);
   expect_to_go_on();
-  EXPECT_TRUE(within(60s, [&] { return books().stores.size() == 3 && fewest_copies() == kCopies; }));
+  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == 3 && fewest_copies() == kCopies; }));
   EXPECT_EQ(status().given_up_tick, kNoTick);
 }
 
@@ -437,7 +437,7 @@ TEST_F(Custody, StoresThatAllBeginToLeaveWithinAMomentStayWitnesses) {
     if (id == 0) pass(1500ms);
   }
   pass(20s);
-  EXPECT_EQ(books().stores.size(), 4U);
+  EXPECT_EQ(metadata().stores.size(), 4U);
 }
 
 TEST_F(Custody, NobodyWaitsForAChunkFromMachinesThatAreGoneForGood) {
@@ -471,7 +471,7 @@ TEST_F(Custody, MostWitnessesAreForgottenOnlyWithTheOperatorsWordForTheLog) {
   for (const bool trusts_log : {false, true}) {
     command(Command::Forget{{"node2", "node3", "node4"}, trusts_log});
     ASSERT_TRUE(within(5s, [&] { return answered; }));
-    EXPECT_EQ(books().stores.size(), trusts_log ? 2U : 5U);
+    EXPECT_EQ(metadata().stores.size(), trusts_log ? 2U : 5U);
   }
   expect_to_go_on();
 }

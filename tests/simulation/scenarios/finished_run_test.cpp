@@ -23,7 +23,24 @@ TEST(FinishedRun, SaysWhyItCannotLoadItsLastTickAgain) {
   }
   const Status status = status_after(10s);
   EXPECT_EQ(status.phase, RunPhase::finished);
-  EXPECT_THAT(status.reason, testing::HasSubstr("0 of 2 workers are here"));
+  EXPECT_THAT(status.reason.text, testing::HasSubstr("0 of 2 workers are here"));
+}
+
+TEST(FinishedRun, ALaunchThatWouldEndSoonerStartsNoGeneration) {
+  Plan plan = steady_plan(2, 4);
+  plan.run.ticks = 10;
+  plan.stores = 3;
+  WatchedRun run(plan);
+  run.world().timeline.run_until(10s, [] { return false; });
+
+  run.plan().run.ticks = 5;
+  for (const Role role : {Role::coordinator, Role::worker}) {
+    for (Post* post : run.cluster().posts_of(role)) post->process.kill(true);
+  }
+  run.world().timeline.run_until(30s, [] { return false; });
+  const gateway::Overview overview = run.cluster().posts_of(Role::gateway).front()->gateway->overview();
+  EXPECT_EQ(overview.status.reason.kind, HaltReason::Kind::past_last_tick);
+  EXPECT_EQ(overview.generation, Generation{1});
 }
 
 class FinishedRunThatCannotAnswer : public testing::Test {
@@ -42,7 +59,7 @@ class FinishedRunThatCannotAnswer : public testing::Test {
     return run.cluster().posts_of(Role::gateway).front()->gateway->overview().status;
   }
   void lose_requests_for_chunks() {
-    run.world().network.swallows = [](const Endpoint&, const Send& send) {
+    run.world().network.should_drop = [](const Endpoint&, const Send& send) {
       return std::holds_alternative<ChunkRequest>(send.message);
     };
   }
@@ -57,7 +74,7 @@ TEST_F(FinishedRunThatCannotAnswer, SaysWhyWithNewCoordinatorsAndNoWorkers) {
     worker->process.kill(true);
   }
   for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) coordinator->process.kill(true);
-  EXPECT_NE(status_after(20s).reason, "");
+  EXPECT_NE(status_after(20s).reason.text, "");
 }
 
 TEST_F(FinishedRunThatCannotAnswer, SaysWhyForAsLongAsItsLoadingStalls) {
@@ -65,9 +82,9 @@ TEST_F(FinishedRunThatCannotAnswer, SaysWhyForAsLongAsItsLoadingStalls) {
   kill_a_worker();
   const Status status = status_after(10s);
   EXPECT_EQ(status.phase, RunPhase::finished);
-  EXPECT_THAT(status.reason, testing::HasSubstr("waiting for the stores"));
-  run.world().network.swallows = nullptr;
-  EXPECT_EQ(status_after(10s).reason, "");
+  EXPECT_THAT(status.reason.text, testing::HasSubstr("waiting for the stores"));
+  run.world().network.should_drop = nullptr;
+  EXPECT_EQ(status_after(10s).reason.text, "");
 }
 
 TEST_F(FinishedRunThatCannotAnswer, SaysWhyAtTheLimitOfRollbacks) {
@@ -76,7 +93,7 @@ TEST_F(FinishedRunThatCannotAnswer, SaysWhyAtTheLimitOfRollbacks) {
     kill_a_worker();
     status_after(4s);
   }
-  EXPECT_THAT(status_after(1s).reason, testing::HasSubstr("rolled back 5 times"));
+  EXPECT_THAT(status_after(1s).reason.text, testing::HasSubstr("rolled back 5 times"));
 }
 
 }  // namespace

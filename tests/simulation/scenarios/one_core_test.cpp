@@ -68,7 +68,7 @@ TEST(OneCoreMachines, HideStallsOfSinglePaths) {
   EXPECT_LT(in_ms(run.ticks.back().lag), kPeriodMs);
 }
 
-/// The referee excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
+/// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
 TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
   WatchedRun run(one_core_plan(kMachines / 2, kNeighbours));
   run.run_ticks(15);
@@ -101,7 +101,7 @@ class WarmLinks : public testing::Test {
   WatchedRun& start(const Plan& plan) {
     run_.emplace(plan).run_ticks(1);
     run_->world().network.on_wait_for_dial = [this](const Endpoint& from, const Send& send) {
-      if (const auto* frame = std::get_if<Frame>(&send.message); frame != nullptr && frame->last)
+      if (const auto* frame = std::get_if<Frame>(&send.message); frame != nullptr && frame->last && frame->tick > 0)
         waited_.push_back(fmt::format("{} to {} in tick {}", from.address, send.to, frame->tick));
     };
     run_->watch_sends([this](const Process& sender, const Send& send) {

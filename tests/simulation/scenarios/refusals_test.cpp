@@ -30,7 +30,7 @@ TEST(Refusals, DoNotFillEtcdWhileTheLogCannotBeArchived) {
   WatchedRun run(plan);
   run.run_ticks(10);
   for (Post* store : run.cluster().posts_of(Role::store)) store->drive->health = Drive::Health::full;
-  const std::vector<RefusedInput>& refused = run.referee().state().books().refused_inputs;
+  const std::vector<RefusedInput>& refused = run.checker().state().metadata().refused_inputs;
   flood(run, 32);
   EXPECT_GT(refused.size(), 1000U);
   EXPECT_LT(refused.size(), 7500U);

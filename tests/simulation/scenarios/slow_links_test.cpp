@@ -16,14 +16,14 @@ class CappedRun : public WatchedRun {
  public:
   explicit CappedRun(Plan plan) : WatchedRun(std::move(plan)) {
     watch_sends([this](const Process&, const Send& send) {
-      const auto* feed = std::get_if<Feed>(&send.message);
+      const auto* feed = std::get_if<LogUpdate>(&send.message);
       if (feed == nullptr) return;
       for (const SlowMachine& slow : feed->status.slow_machines) {
         named.insert(slow.machine);
         if (slow.share == 0) evicted.insert(slow.machine);
       }
     });
-    world().on_note = [this, others = world().on_note](Process& process, const Note& note) {
+    world().on_log_event = [this, others = world().on_log_event](Process& process, const LogEvent& note) {
       others(process, note);
       ++events[note.event];
     };
@@ -31,14 +31,14 @@ class CappedRun : public WatchedRun {
   }
 
   void cap(NodeId node, double bytes_per_s) {
-    referee().slow_nodes.insert(node);
+    checker().slow_nodes.insert(node);
     world().network.impair(node, {.bytes_per_s = bytes_per_s});
   }
 
-  void allow_rollbacks() { plan().weather = Weather::rough; }
+  void allow_rollbacks() { plan().severity = Severity::rough; }
 
   bool saves_beyond(Tick tick, Duration limit = kLongestWithoutSaving) {
-    const auto is_saved = [&] { return referee().state().saved_tick() > tick; };
+    const auto is_saved = [&] { return checker().state().saved_tick() > tick; };
     return world().timeline.run_until(now() + limit, is_saved);
   }
 
@@ -86,7 +86,7 @@ TEST(FullLinks, OfTheStoresAreNotBlamedOnTheWorkers) {
   Plan plan = steady_plan(4, 40);
   plan.stores = 3;
   CappedRun run(plan);
-  run.world().network.swallows = [&run](const Endpoint& from, const Send& send) {
+  run.world().network.should_drop = [&run](const Endpoint& from, const Send& send) {
     return from.address.starts_with("store") && std::holds_alternative<ChunkAck>(send.message) &&
            !run.world().random.one_in(20);
   };
@@ -102,7 +102,7 @@ TEST(FullLinks, GetNobodyEvictedForTheTimeInWhichSomeStoresStalled) {
   CappedRun run(plan);
   const auto delay_disks = [&](Duration delay) {
     for (const NodeId node : {0, 1, 2}) {
-      run.referee().slow_nodes.insert(node);
+      run.checker().slow_nodes.insert(node);
       run.cluster().posts_of(Role::store).at(node)->drive->added_delay = delay;
     }
   };
@@ -228,7 +228,7 @@ TEST(FarTooSlowLink, OfTheMachineWithMostWorkersDoesNotKeepTheLastTickFromBeingS
   Post& store = *run.cluster().posts_of(Role::store).front();
   store.retired = true;
   store.process.kill(true);
-  run.referee().slow_nodes.insert(0);
+  run.checker().slow_nodes.insert(0);
   run.world().network.impair(0, {.bytes_per_s = 1e6, .loss = 0.1});
   EXPECT_TRUE(run.saves_beyond(108));
 }
@@ -251,9 +251,9 @@ TEST(FarTooSlowLink, ThatFollowsTheTilesIsGivenLongerAfterEachRollback) {
   CappedRun run(plan);
   run.allow_rollbacks();
   std::optional<NodeId> capped;
-  const Tick saved = run.referee().state().saved_tick() + 10;
+  const Tick saved = run.checker().state().saved_tick() + 10;
   for (int second = 0; second < 180 && !run.saves_beyond(saved, 1s); ++second) {
-    const Roster& roster = *run.referee().state().schedule().newest().roster;
+    const Roster& roster = *run.checker().state().schedule().newest().roster;
     const NodeId node = raw(roster[roster.size() / 2].id);
     if (capped) run.world().network.impair(*capped, {});
     run.cap(*(capped = node), 15'000);
@@ -272,7 +272,7 @@ TEST(FarTooSlowLink, IsKeptIfTheGridWouldFitOnlyWithAnotherThatIsEvicted) {
   EXPECT_THAT(run.evicted, ElementsAre("node2"));
   const int rollbacks = run.events["generation_over"];
   run.cap(1, 60'000);
-  EXPECT_TRUE(run.saves_beyond(run.referee().state().schedule().horizon(), 400s));
+  EXPECT_TRUE(run.saves_beyond(run.checker().state().schedule().horizon(), 400s));
   EXPECT_EQ(run.events["generation_over"], rollbacks);
 }
 
@@ -285,7 +285,7 @@ TEST(FarTooSlowLink, DoesNotTakeTurnsWithAnotherIfTheGridNeedsOneOfThem) {
   ASSERT_TRUE(run.saves_soon());
   const int rollbacks = run.events["generation_over"];
   run.cap(1, 30'000);
-  EXPECT_TRUE(run.saves_beyond(run.referee().state().schedule().horizon(), 1200s));
+  EXPECT_TRUE(run.saves_beyond(run.checker().state().schedule().horizon(), 1200s));
   EXPECT_EQ(run.events["generation_over"], rollbacks);
 }
 
@@ -298,7 +298,7 @@ TEST(FarTooSlowLink, ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted) {
   ASSERT_TRUE(run.saves_soon());
   const int rollbacks = run.events["generation_over"];
   run.cap(1, 8'000);
-  for (int save = 0; save < 2; ++save) EXPECT_TRUE(run.saves_beyond(run.referee().state().schedule().horizon(), 2400s));
+  for (int save = 0; save < 2; ++save) EXPECT_TRUE(run.saves_beyond(run.checker().state().schedule().horizon(), 2400s));
   EXPECT_EQ(run.events["generation_over"], rollbacks);
 }
 
@@ -309,7 +309,7 @@ TEST(SharedSlowLink, IsFilledByTheLastCheckpointThoughItLosesPackets) {
   plan.stores = 3;
   plan.run.ticks = 83;
   CappedRun run(plan);
-  run.referee().slow_nodes.insert(0);
+  run.checker().slow_nodes.insert(0);
   run.world().network.impair(0, {.bytes_per_s = 4e6, .loss = 0.2});
   EXPECT_TRUE(run.saves_beyond(81));
 }

@@ -38,11 +38,11 @@ struct Stretch {
 class Running {
  public:
   explicit Running(Plan plan) : simulation_(std::move(plan), seed(), Timeline::Detail::none) {
-    simulation_.referee().ticks_may_be_late = true;
+    simulation_.checker().ticks_may_be_late = true;
     world().on_send = [this, check = world().on_send](Process& process, const Send& send) {
       check(process, send);
       if (const auto* published = std::get_if<Published>(&send.message)) see(*published);
-      if (const auto* feed = std::get_if<Feed>(&send.message)) status = feed->status;
+      if (const auto* update = std::get_if<LogUpdate>(&send.message)) status = update->status;
     };
     pass(8s);
   }
@@ -62,7 +62,7 @@ class Running {
     return world().timeline.run_until(world().timeline.now() + limit, condition);
   }
 
-  NodeId victim(NodeId node = kVictim) { return *simulation_.referee().slow_nodes.insert(node).first; }
+  NodeId victim(NodeId node = kVictim) { return *simulation_.checker().slow_nodes.insert(node).first; }
 
   /// The link then takes eight seconds over the worker's cells, as 200 Mbit/s does over 200 MB.
   void cap(NodeId node = kVictim) {
@@ -70,9 +70,9 @@ class Running {
   }
 
   bool victim_is_in_a_copyset() {
-    return std::ranges::any_of(simulation_.referee().state().books().saved->chunks, [](const CheckpointChunk& chunk) {
-      return std::ranges::count(chunk.ref.stores, StoreId{kVictim}) > 0;
-    });
+    return std::ranges::any_of(
+        simulation_.checker().state().metadata().saved->chunks,
+        [](const CheckpointChunk& chunk) { return std::ranges::count(chunk.ref.stores, StoreId{kVictim}) > 0; });
   }
 
   /// Null if the victim is not in quarantine.
@@ -105,11 +105,11 @@ auto is_victim(SlowCause cause) {
 }
 
 void expect_recovery_within_15_s(Running& run, Duration watched_for) {
-  const Stretch trouble = run.pass(15s);
+  const Stretch problem = run.pass(15s);
   const Stretch after = run.pass(watched_for);
   EXPECT_LT(in_ms(after.worst_gap), 200);
   EXPECT_LT(in_ms(after.last_lag), std::max(in_ms(after.first_lag) / 2, 100.0));
-  EXPECT_LT(in_ms(std::max(trouble.oldest_saved_tick, after.oldest_saved_tick)), 40'000);
+  EXPECT_LT(in_ms(std::max(problem.oldest_saved_tick, after.oldest_saved_tick)), 40'000);
 }
 
 TEST(SlowMachine, ACappedLinkIsNamedAndRelieved) {
@@ -117,7 +117,8 @@ TEST(SlowMachine, ACappedLinkIsNamedAndRelieved) {
   run.cap();
   expect_recovery_within_15_s(run, 12s);
   EXPECT_THAT(run.status.slow_machines, ElementsAre(is_victim(SlowCause::link)));
-  EXPECT_THAT(run.status.reason, HasSubstr("machine node5 has a slow link"));
+  EXPECT_EQ(run.status.reason.kind, HaltReason::Kind::slow_machine);
+  EXPECT_THAT(run.status.reason.text, HasSubstr("machine node5 has a slow link"));
   EXPECT_FALSE(run.victim_is_in_a_copyset());
 }
 
@@ -228,7 +229,7 @@ TEST(SlowMachine, AClusterThatIsTooSmallSaysHowManyCoresItNeeds) {
   plan.slowest_step *= 6;
   Running run(plan);
   run.pass(5s);
-  EXPECT_THAT(run.status.reason, HasSubstr("too small"));
+  EXPECT_EQ(run.status.reason.kind, HaltReason::Kind::cluster_too_small);
   EXPECT_THAT(run.status.slow_machines, IsEmpty());
   const u32 cores = run.status.cores_needed;
   ASSERT_GT(cores, 4);

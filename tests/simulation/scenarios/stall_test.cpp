@@ -1,8 +1,8 @@
 // Whole simulated clusters in which some workers hold up the run, and the rest could do without them.
 #include <gtest/gtest.h>
 
-#include "burrows.hpp"
 #include "scenarios/watched_run.hpp"
+#include "test_model.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -17,8 +17,8 @@ bool saves_soon(WatchedRun& run) {
 }
 
 void lose_reports_of(WatchedRun& run, const std::string& worker) {
-  run.plan().weather = Weather::rough;
-  run.world().network.swallows = [worker](const Endpoint& from, const Send& send) {
+  run.plan().severity = Severity::rough;
+  run.world().network.should_drop = [worker](const Endpoint& from, const Send& send) {
     const bool is_report = std::holds_alternative<Report>(send.message) || std::holds_alternative<Relay>(send.message);
     return is_report && from.address.starts_with(worker);
   };
@@ -41,8 +41,8 @@ TEST(Stall, AWorkerWhoseReportsMissItsParentIsLeftOut) {
 TEST(Stall, IfMostWorkersCannotLoadTheRestAreTried) {
   WatchedRun run(steady_plan(5, 10));
   run.run_ticks(80);
-  run.plan().weather = Weather::rough;
-  run.world().network.swallows = [](const Endpoint& from, const Send& send) {
+  run.plan().severity = Severity::rough;
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
     return from.node > 0 && from.address.starts_with("worker") && send.to.starts_with("store");
   };
   run.cluster().posts_of(Role::worker).back()->process.kill(true);
@@ -51,13 +51,14 @@ TEST(Stall, IfMostWorkersCannotLoadTheRestAreTried) {
 
 TEST(Stall, AWorkerThatGetsNoImportedPagesIsLeftOut) {
   Plan plan = steady_plan(3, 1);
-  const std::array models{burrows()};
-  plan.scenario = read_scenario(
-      "burrows", "model = 'burrows'\nseed = 1\nticks = 100000\n[burrows]\nx = 4000\ny = 4000\nside = 200\nreach = 10\n",
+  const std::array models{test_model()};
+  plan.scenario = grid::read_scenario(
+      "test_model",
+      "model = 'test_model'\nseed = 1\nticks = 100000\n[test_model]\nx = 4000\ny = 4000\nside = 200\nreach = 10\n",
       models, {}, [](const Import&, const std::string&) { return import_soil(); });
   WatchedRun run(plan);
-  run.plan().weather = Weather::rough;
-  run.world().network.swallows = [](const Endpoint& from, const Send& send) {
+  run.plan().severity = Severity::rough;
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
     return from.address.starts_with("worker1") && std::holds_alternative<PageRequest>(send.message);
   };
   EXPECT_TRUE(saves_soon(run));
@@ -69,14 +70,14 @@ TEST(Stall, NobodyIsBlamedForTheReportsOfATickThatTheLeaderHasRefused) {
   // The referee would object to the alarm.
   World& world = run.world();
   std::multiset<std::string> events;
-  world.on_note = [&](Process&, const Note& note) { events.emplace(note.event); };
+  world.on_log_event = [&](Process&, const LogEvent& note) { events.emplace(note.event); };
   world.on_send = [](Process&, const Send&) {};
   world.etcd.on_commit = [](const Endpoint&, const Transaction&) {};
-  world.network.swallows = [&](const Endpoint& from, const Send& send) {
+  world.network.should_drop = [&](const Endpoint& from, const Send& send) {
     const auto* report = std::get_if<Report>(&send.message);
     if (report == nullptr || report->sender != WorkerId{0}) return false;
     Report wrong = *report;
-    ++wrong.inherited_digest;
+    ++wrong.replicas.front().result.inherited_digest;
     for (Post* post : run.cluster().posts_of(Role::coordinator)) post->process.deliver(Received{from.address, wrong});
     return true;
   };

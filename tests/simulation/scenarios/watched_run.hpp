@@ -4,8 +4,8 @@
 
 namespace tickgrid::sim {
 
-/// A simulated cluster under the referee's checkers, and the ticks that its leader publishes. Ticks may be late, since
-/// the test judges that for itself.
+/// A simulated cluster under all the checkers, and the ticks that its leader publishes. Ticks may be late, since the
+/// test judges that for itself.
 class WatchedRun {
  public:
   struct PublishedTick {
@@ -17,7 +17,7 @@ class WatchedRun {
   };
 
   explicit WatchedRun(Plan plan) : simulation_(std::move(plan), 1, Timeline::Detail::none) {
-    simulation_.referee().ticks_may_be_late = true;
+    simulation_.checker().ticks_may_be_late = true;
     watch_sends([this](const Process&, const Send& send) {
       const auto* tick = std::get_if<Published>(&send.message);
       if (tick == nullptr) return;
@@ -26,7 +26,7 @@ class WatchedRun {
   }
 
   Plan& plan() { return simulation_.plan(); }
-  Referee& referee() { return simulation_.referee(); }
+  Checker& checker() { return simulation_.checker(); }
   World& world() { return simulation_.world(); }
   Cluster& cluster() { return simulation_.cluster(); }
   Duration now() { return world().timeline.now(); }

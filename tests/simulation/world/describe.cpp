@@ -45,8 +45,10 @@ std::string show(const T& value) {
     return fmt::format("{:.1f}ms", in_ms(value));
   } else if constexpr (std::is_same_v<T, Bytes>) {
     return fmt::format("{}B", value.size());
-  } else if constexpr (std::is_same_v<T, Tally>) {
-    return fmt::format("Tally{{{} cells}}", value.cells);
+  } else if constexpr (std::is_same_v<T, WrappedMessage>) {
+    return show(unwrap(value));
+  } else if constexpr (std::is_same_v<T, grid::TickSummary>) {
+    return fmt::format("TickSummary{{{} cells}}", value.cells);
   } else if constexpr (requires { value.has_value(); }) {
     return value ? show(*value) : "-";
   } else if constexpr (requires { value.valueless_by_exception(); }) {
@@ -61,8 +63,8 @@ std::string show(const T& value) {
 }  // namespace
 
 std::string describe(const Message& message) {
-  const auto* bulletin = std::get_if<Bulletin>(&message);
-  return show(message) + (bulletin != nullptr ? " " + show(decode_news(bulletin->news)) : "");
+  const auto* update = std::get_if<ScheduleUpdate>(&message);
+  return show(message) + (update != nullptr ? " " + show(decode_delta(update->delta)) : "");
 }
 std::string describe(const Entry& entry) { return show(entry); }
 

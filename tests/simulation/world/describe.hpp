@@ -4,6 +4,8 @@
 
 namespace tickgrid::sim {
 
+using namespace protocol;
+
 /// For transcripts: a value's type and members, as in `Receipt{1 17 3}`. Long lists are cut short.
 std::string describe(const Message& message);
 std::string describe(const Entry& entry);

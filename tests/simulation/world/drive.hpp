@@ -1,10 +1,12 @@
 #pragma once
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 #include "world/random.hpp"
 #include "world/timeline.hpp"
 
 namespace tickgrid::sim {
+
+using namespace protocol;
 
 /// A store's folder, with a page cache in front of it. Requests complete in any order.
 class Drive {

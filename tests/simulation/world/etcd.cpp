@@ -1,5 +1,7 @@
 #include "world/etcd.hpp"
 
+#include "protocol/coordinator/log_copy.hpp"
+
 namespace tickgrid::sim {
 namespace {
 
@@ -10,6 +12,13 @@ bool evaluate(const Transaction& transaction, Etcd::Contents& contents) {
     if (from < end) contents.erase(contents.lower_bound(from), contents.lower_bound(end));
   for (const auto& [key, value] : transaction.puts) contents[key] = value;
   return true;
+}
+
+Etcd::Contents read(const Transaction& transaction, const Etcd::Contents& contents) {
+  if (transaction.read_all) return contents;
+  if (!transaction.read_after) return {};
+  const auto [from, end] = keys_after("log", *transaction.read_after, transaction.read_through);
+  return {contents.lower_bound(from), contents.lower_bound(end)};
 }
 
 }  // namespace
@@ -32,6 +41,7 @@ Duration Etcd::time_to_carry(NodeId node, const auto& pairs) {
 
 void Etcd::submit(std::shared_ptr<const Endpoint> writer, Transaction transaction,
                   std::function<void(TransactionResult)> done) {
+  ++requests_;
   const Duration sending = time_to_carry(writer->node, transaction.puts);
   timeline_.after(sending + random_.scale(200us, slowest_answer / 2), [=, this] {
     const auto answer = [&](Duration delay, TransactionResult result) {
@@ -43,21 +53,30 @@ void Etcd::submit(std::shared_ptr<const Endpoint> writer, Transaction transactio
         if (outages == 0) apply(*writer, transaction);
       });
     };
-    const auto moody = [&] { return moods > 0 && random_.one_in(6); };
+    const auto misbehaves = [&] { return unreliable_periods > 0 && random_.one_in(6); };
 
+    if (timeline_.now() < elected_at_ || members.at(transaction.member).silent)
+      return answer(transaction.timeout(), {transaction.id});
     if (network_.is_cut(writer->node, kNode) || members.at(transaction.member).away) return leave_in_doubt();
-    if (outages > 0 || moody()) {
+    if (outages > 0 || misbehaves()) {
       if (random_.one_in(2)) apply_late();
       return leave_in_doubt();
     }
     TransactionResult result = apply(*writer, transaction);
-    if (network_.is_cut(kNode, writer->node) || moody()) return leave_in_doubt();
+    if (network_.is_cut(kNode, writer->node) || misbehaves()) return leave_in_doubt();
     // A request may be evaluated twice, and either time may be the one that is answered.
-    if (moody()) result = apply(*writer, transaction);
-    if (moody()) apply_late();
+    if (misbehaves()) result = apply(*writer, transaction);
+    if (misbehaves()) apply_late();
     const Duration receiving = time_to_carry(writer->node, result.contents);
     answer(receiving + random_.scale(200us, slowest_answer / 2), std::move(result));
   });
+}
+
+void Etcd::lose_leader() {
+  Duration first_timeout = 2 * kEtcdElectionTimeout;
+  for (std::size_t follower = 1; follower < members.size(); ++follower)
+    first_timeout = std::min(first_timeout, random_.between(kEtcdElectionTimeout, 2 * kEtcdElectionTimeout));
+  elected_at_ = timeline_.now() + first_timeout;
 }
 
 void Etcd::turn_back(Contents older) {
@@ -76,9 +95,7 @@ TransactionResult Etcd::apply(const Endpoint& writer, const Transaction& transac
   for (Member& member : members) {
     if (evaluate(transaction, member.contents) && &member == &asked) outcome = TransactionResult::Outcome::applied;
   }
-  Contents read = transaction.read_all ? asked.contents : Contents{};
-  std::erase_if(read, [&](const auto& pair) { return pair.first < transaction.read_from && pair.first != "head"; });
-  return {transaction.id, outcome, head_of(asked.contents), std::move(read), asked.identity};
+  return {transaction.id, outcome, head_of(asked.contents), read(transaction, asked.contents), asked.identity};
 }
 
 }  // namespace tickgrid::sim

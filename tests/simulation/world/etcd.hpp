@@ -4,8 +4,8 @@
 
 namespace tickgrid::sim {
 
-/// etcd as a coordinator's host presents it: linearizable, and as unhelpful as it may be about what became of a write.
-/// Every member evaluates each transaction against its own database, which may rot, and answers from that alone.
+/// etcd as a coordinator's host presents it: linearizable, but it may not say whether a write has applied. Every member
+/// evaluates each transaction against its own database, which may rot, and answers from that alone.
 class Etcd {
  public:
   using Contents = std::map<std::string, std::string>;
@@ -18,6 +18,8 @@ class Etcd {
     u64 identity = 1;
     /// It answers nothing, although it misses no write.
     bool away = false;
+    /// Like `away`, but a request to it fails only when its time is up.
+    bool silent = false;
   };
 
   Etcd(Timeline& timeline, Random& random, const Network& network)
@@ -26,18 +28,23 @@ class Etcd {
   void submit(std::shared_ptr<const Endpoint> writer, Transaction transaction,
               std::function<void(TransactionResult)> done);
 
+  /// Every request is lost without an answer until the first of the other members has timed out and won an election.
+  void lose_leader();
+
   /// What a member whose disk never rots would hold. The checkers follow this.
   const Contents& contents() const { return contents_; }
-  /// What a member that comes back with an old disk can do.
+  /// Restores older contents, as can happen when members come back with old disks.
   void turn_back(Contents older);
   /// The transactions that applied, and the bytes that they put.
   Traffic written() const { return written_; }
+  /// The number of requests of any kind, to all the members.
+  u64 requests() const { return requests_; }
 
   std::vector<Member> members{1};
   /// While above 0, there is no quorum.
   int outages = 0;
   /// While above 0, answers are lost, and transactions apply late or twice.
-  int moods = 0;
+  int unreliable_periods = 0;
   Duration slowest_answer = 4ms;
   /// If set, the values that a node writes and reads wait their turn on a link of this speed.
   std::optional<double> bytes_per_s;
@@ -56,6 +63,8 @@ class Etcd {
   Contents contents_;
   Traffic written_;
   std::map<NodeId, Duration> link_free_at_;
+  u64 requests_ = 0;
+  Duration elected_at_{};
 };
 
 std::optional<std::string> head_of(const Etcd::Contents& contents);

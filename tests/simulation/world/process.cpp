@@ -10,7 +10,7 @@ constexpr Duration kTurn = 10us;
 
 }  // namespace
 
-void Process::start(Address address, std::unique_ptr<Machine> machine) {
+void Process::start(Address address, std::unique_ptr<StateMachine> machine) {
   world_.timeline.trace(name_, "starts at {}", address);
   machine_ = std::move(machine);
   endpoint_ = world_.network.open(std::move(address), node_, [this](Event event) { deliver(std::move(event)); });
@@ -115,9 +115,9 @@ void Process::carry_out(Effects effects) {
   const auto reply = [life](auto result) {
     if (life->open) life->deliver(std::move(result));
   };
-  for (const Note& note : effects.notes) {
-    world_.timeline.trace(name_, "{}: {}", note.event, note.text);
-    world_.on_note(*this, note);
+  for (const LogEvent& logged : effects.log_events) {
+    world_.timeline.trace(name_, "{}: {}", logged.event, logged.text);
+    world_.on_log_event(*this, logged);
     if (!life->open) return;
   }
   for (Send& send : effects.sends) {

@@ -20,26 +20,28 @@ struct World {
 
   std::function<void(Process&, const Send&)> on_send = [](Process&, const Send&) {};
   std::function<void(Process&, const Event&)> on_event = [](Process&, const Event&) {};
-  /// Comes before the effects that came with the note, so that a process killed here takes them with it.
-  std::function<void(Process&, const Note&)> on_note = [](Process&, const Note&) {};
+  /// Called before the other effects of the same turn are carried out, so that they are lost if the process is killed
+  /// here.
+  std::function<void(Process&, const LogEvent&)> on_log_event = [](Process&, const LogEvent&) {};
   /// For transcripts, which may take effects away before they are carried out, and keep an event from its process.
   std::function<void(Process&, Effects&)> on_effects = [](Process&, Effects&) {};
   std::function<bool(Process&, Event&)> admits = [](Process&, Event&) { return true; };
 };
 
-/// The simulator's host: it runs one life after another of a state machine, each with a clock of its own.
+/// The simulator's host: it runs one incarnation of a state machine after another, each with a clock of its own.
 class Process {
  public:
   Process(World& world, std::string name, NodeId node, Drive* drive = nullptr)
       : world_(world), name_(std::move(name)), node_(node), drive_(drive), core_(world.network.core_of(node)) {}
 
-  void start(Address address, std::unique_ptr<Machine> machine);
+  void start(Address address, std::unique_ptr<StateMachine> machine);
   /// With `reset`, its peers hear that their links are closed.
   void kill(bool reset = true);
   void pause(Duration length);
   void deliver(Event event);
   void carry_out(Effects effects);
-  /// Calls into the machine from its own loop, as a gateway's HTTP threads do. It is dropped if the process dies first.
+  /// Calls into the state machine from its own loop, as a gateway's HTTP threads do. It is dropped if the process dies
+  /// first.
   void post(std::function<void(Instant)> call);
 
   /// The process's clock, after some work: reading it takes time, which is how stepping a tile does. In a job it
@@ -56,17 +58,17 @@ class Process {
   const std::string& name() const { return name_; }
   NodeId node() const { return node_; }
   bool alive() const { return machine_ != nullptr; }
-  /// Of the present life, or of the last.
+  /// The endpoint of the current incarnation, or of the last.
   Endpoint& endpoint() const { return *endpoint_; }
 
   /// The most time that passes between two readings of the stopwatch.
   Duration slowest_step = 100us;
   /// For this share of the time its jobs are not run, in stretches of a few milliseconds.
   double stolen_share = 0;
-  /// For the lives that start from now on.
+  /// For the incarnations that start from now on.
   Threads::Options threads;
   std::function<void()> after_advance = [] {};
-  /// The life has ended, by Effects::exit if `finished`.
+  /// The incarnation has ended, by Effects::exit if `finished`.
   std::function<void(bool finished)> on_end = [](bool) {};
 
  private:
@@ -79,10 +81,10 @@ class Process {
   std::string name_;
   NodeId node_;
   Drive* drive_;
-  /// Null unless its machine has only one.
+  /// Null unless its machine has only one core.
   Core* core_;
 
-  std::unique_ptr<Machine> machine_;
+  std::unique_ptr<StateMachine> machine_;
   std::shared_ptr<Endpoint> endpoint_;
   std::shared_ptr<Threads> threads_;
   std::deque<std::variant<Event, std::function<void(Instant)>>> inbox_;

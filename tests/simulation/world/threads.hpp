@@ -3,15 +3,17 @@
 #include <deque>
 #include <list>
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 #include "world/core.hpp"
 #include "world/random.hpp"
 #include "world/timeline.hpp"
 
 namespace tickgrid::sim {
 
-/// The simulator's thread pool, for one life of one process. Its threads take jobs, and runs of their tasks, in a
-/// seeded order. Each piece of work happens at once, and is reported after a seeded duration, during which its thread
+using namespace protocol;
+
+/// The simulator's thread pool, for one incarnation of one process. Its threads take jobs, and runs of their tasks, in
+/// a seeded order. Each piece of work happens at once, and is reported after a seeded duration, during which its thread
 /// is busy.
 class Threads : public std::enable_shared_from_this<Threads> {
  public:

@@ -13,7 +13,7 @@ namespace tickgrid::sim {
 /// True time, which no process can read, and all that is yet to happen.
 class Timeline {
  public:
-  enum class Detail : u8 { none, notes, messages };
+  enum class Detail : u8 { none, log_events, messages };
 
   explicit Timeline(Detail detail) : detail_(detail) {}
 
@@ -46,7 +46,7 @@ class Timeline {
   /// A line of the transcript.
   template <class... Args>
   void trace(std::string_view who, fmt::format_string<Args...> format, Args&&... args) const {
-    if (!traces(Detail::notes)) return;
+    if (!traces(Detail::log_events)) return;
     fmt::print("{:10.3f} {:<16} {}\n", in_ms(now_), who, fmt::format(format, std::forward<Args>(args)...));
   }
 

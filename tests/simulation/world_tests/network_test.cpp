@@ -1,4 +1,4 @@
-// The simulated network is the ground of the fault tests, so it is checked against arithmetic.
+// The simulated network underlies all the simulator's tests, so it is checked against arithmetic.
 #include "world/network.hpp"
 
 #include <gtest/gtest.h>

@@ -6,7 +6,7 @@ namespace tickgrid::sim {
 namespace {
 
 /// Runs one job after another, each of which takes a second, and notes the clock when each ends and is reported.
-class Stepper final : public Machine {
+class Stepper final : public StateMachine {
  public:
   Stepper(Process& process, std::vector<Instant>& readings) : process_(process), readings_(readings) { start_job(); }
 

@@ -9,6 +9,8 @@
 
 namespace tickgrid::transcript {
 
+using namespace protocol;
+
 using Words = std::vector<std::string>;
 
 Words split_words(std::string_view text);
@@ -21,7 +23,7 @@ struct Line {
   Words words;
   /// Words that patterns can match, but that are printed only where `show` asks for them.
   Words details;
-  /// Free text, such as a note's. Only --all prints it.
+  /// Free text, such as a log event's. Only --all prints it.
   std::string remark;
   Duration at{};
 

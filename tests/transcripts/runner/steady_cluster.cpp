@@ -16,11 +16,11 @@ SteadyCluster::SteadyCluster(sim::Plan plan)
     : plan_(std::move(plan)),
       world_(0, kNetwork, sim::Timeline::Detail::none),
       cluster_(steadied(world_), plan_),
-      referee_(world_, cluster_, plan_),
+      checker_(world_, cluster_, plan_),
       format_(plan_.scenario.kernel->schema()) {
   world_.on_effects = [this](Process& process, Effects& effects) { see_effects(process, effects); };
   world_.admits = [this](Process& process, Event& event) { return delivering_ || see_event(process, event); };
-  world_.on_note = [this](Process& process, const Note& note) { referee_.see_note(process, note); };
+  world_.on_log_event = [this](Process& process, const LogEvent& logged) { checker_.see_log_event(process, logged); };
   world_.etcd.on_commit = [this, check = world_.etcd.on_commit](const auto& writer, const Transaction& transaction) {
     for (Line& line : word(transaction)) record({"etcd", "commits"}, std::move(line));
     check(writer, transaction);
@@ -98,8 +98,8 @@ std::size_t SteadyCluster::let_go(const Pattern& pattern, bool deliver) {
 // ---- Events and effects ----
 
 void SteadyCluster::see_effects(Process& process, Effects& effects) {
-  for (const Note& note : effects.notes)
-    record({process.name(), "notes"}, {.words = {std::string(note.event)}, .remark = note.text});
+  for (const LogEvent& logged : effects.log_events)
+    record({process.name(), "logs"}, {.words = {std::string(logged.event)}, .remark = logged.text});
   std::erase_if(effects.sends, [&](const Send& send) { return !see_send(process, send); });
   std::erase_if(effects.transactions, [&](const Transaction& one) { return !see_transaction(process, one); });
   std::erase_if(effects.disk_requests, [&](const DiskRequest& one) { return !see_disk_request(process, one); });
@@ -111,7 +111,7 @@ void SteadyCluster::see_effects(Process& process, Effects& effects) {
   }
 }
 
-/// A message that is held may outlive its sender, and goes to whichever life of its receiver it then finds.
+/// A message that is held may outlive its sender, and goes to whichever incarnation of its receiver it then finds.
 bool SteadyCluster::see_send(Process& process, const Send& send) {
   const bool goes =
       pass({process.name(), "->", send.to}, {word(send.message, process.name(), format_)}, [this, &process, send] {
@@ -224,13 +224,13 @@ void SteadyCluster::add_worker() {
   });
 }
 
-void SteadyCluster::back_up_etcd() { etcd_backup_.emplace(world_.etcd.contents(), referee_.remember()); }
+void SteadyCluster::back_up_etcd() { etcd_backup_.emplace(world_.etcd.contents(), checker_.remember()); }
 
 void SteadyCluster::restore_etcd() {
   if (!etcd_backup_) throw std::runtime_error("etcd has not been backed up");
   const auto& [contents, log] = *etcd_backup_;
   world_.etcd.turn_back(contents);
-  referee_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
+  checker_.turn_back(log, cluster_.witnessed_beyond(log.state().position().index));
 }
 
 void SteadyCluster::back_up_disk(const std::string& name) {
@@ -265,26 +265,26 @@ void SteadyCluster::read_status() {
   living(kGateway);
   const gateway::Overview overview = find(kGateway).gateway->overview();
   record({kGateway, "->", "client"}, word(overview));
-  referee_.see_called_saved(overview.saved_tick);
+  checker_.see_called_saved(overview.saved_tick);
 }
 
 void SteadyCluster::collect_answers() {
   gateway::Gateway& gateway = *find(kGateway).gateway;
   for (const gateway::Publication& publication : gateway.take_published()) {
     record({kGateway, "->", "client"}, word(publication));
-    referee_.see_record(publication.record);
+    checker_.see_record(publication.record);
   }
   for (const gateway::Answer& answer : gateway.take_answers()) {
     record({kGateway, "->", "client"}, word(answer.result));
     const gateway::Request& request = asked_.at(answer.requests.front());
     if (const auto* cells = std::get_if<gateway::Cells>(&answer.result))
-      referee_.truth().claim_cells(cells->tick, std::get<gateway::AskCells>(request).window, cells->parts);
+      checker_.truth().claim_cells(cells->tick, std::get<gateway::AskCells>(request).window, cells->parts);
     const auto* done = std::get_if<gateway::Done>(&answer.result);
     if (done == nullptr) continue;
     const auto& action = std::get<Command::Action>(request);
-    if (std::holds_alternative<Command::Save>(action)) referee_.see_called_saved(done->tick);
+    if (std::holds_alternative<Command::Save>(action)) checker_.see_called_saved(done->tick);
     if (const auto* input = std::get_if<Command::AddInput>(&action))
-      referee_.see_acknowledged({done->tick, input->key, input->json});
+      checker_.see_acknowledged({done->tick, input->key, input->json});
   }
 }
 

@@ -1,7 +1,7 @@
 // A simulated cluster in which nothing happens by chance, and every event and effect becomes a line.
 #pragma once
 
-#include "checkers/referee.hpp"
+#include "checkers/checker.hpp"
 #include "wording.hpp"
 
 namespace tickgrid::transcript {
@@ -56,7 +56,7 @@ class SteadyCluster {
   void read_status();
 
   /// Compares all that was published and answered with the reference. The simulator's other checkers watch throughout.
-  void conclude() const { referee_.conclude(); }
+  void conclude() const { checker_.conclude(); }
 
   /// The tick that the story calls T.
   std::optional<Tick> t;
@@ -91,14 +91,14 @@ class SteadyCluster {
   bool see_job(sim::Process& process, const JobRequest& request);
   bool see_event(sim::Process& process, const Event& event);
   void collect_answers();
-  /// Wraps an action so that it does nothing once the process's present life has ended.
+  /// Wraps an action so that it does nothing once the process's current incarnation has ended.
   std::function<void()> in_this_life(sim::Process& process, std::function<void()> action);
 
   sim::Plan plan_;
   sim::World world_;
   sim::Cluster cluster_;
-  sim::Referee referee_;
-  BatchFormat format_;
+  sim::Checker checker_;
+  grid::BatchFormat format_;
 
   std::vector<Line> lines_;
   std::vector<Rule> rules_;

@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "bundled.hpp"
-#include "burrows.hpp"
+#include "test_model.hpp"
 
 namespace tickgrid::transcript {
 namespace {
@@ -48,8 +48,8 @@ Scenario load_scenario(const std::filesystem::path& path) {
   require(file.good(), "cannot read {}", path.string());
   std::ostringstream text;
   text << file.rdbuf();
-  const std::array models{models::hotspot(), sim::burrows()};
-  return read_scenario(
+  const std::array models{models::hotspot(), sim::test_model()};
+  return grid::read_scenario(
       path, text.str(), models, [](const std::string&) { return std::nullopt; },
       [](const Import&, const std::string&) { return sim::import_soil(); });
 }
@@ -61,6 +61,12 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.workers = plan.run.expected_workers = u32(parse_number(value));
   else if (name == "coordinators")
     plan.coordinators = u32(parse_number(value));
+  else if (name == "replicas")
+    plan.run.replicas = u32(parse_number(value));
+  else if (name == "direct-senders")
+    plan.run.most_direct_senders = u32(parse_number(value));
+  else if (name == "forwarding-group")
+    plan.forwarding = {.most_direct_neighbours = 1, .group_size = u32(parse_number(value))};
   else if (name == "always-used")
     plan.run.always_used_workers = u32(parse_number(value));
   else if (name == "stores")
@@ -118,7 +124,7 @@ SteadyCluster& Story::cluster() {
 /// Unless a story asks for them, there are no checkpoints and no moves.
 void Story::start(const Words& arguments) {
   require(cluster_ == nullptr && !arguments.empty(), "start comes once, and names a scenario");
-  sim::Plan plan{.weather = sim::Weather::rough, .scenario = load_scenario(folder_ / arguments.front())};
+  sim::Plan plan{.severity = sim::Severity::rough, .scenario = load_scenario(folder_ / arguments.front())};
   plan.workers = plan.run.expected_workers = 2;
   plan.coordinators = 1;
   plan.run.ticks = plan.scenario.ticks;
@@ -253,7 +259,7 @@ bool Story::obey_fault(std::string_view verb, std::string_view rest) {
 bool Story::obey_client(std::string_view verb, std::string_view rest) {
   const Words words = split_words(rest);
   if (verb == "query" && words.size() == 4) {
-    const Box box{parse_number(words[0]), parse_number(words[1]), parse_number(words[2]), parse_number(words[3])};
+    const grid::Box box{parse_number(words[0]), parse_number(words[1]), parse_number(words[2]), parse_number(words[3])};
     cluster().ask(gateway::AskCells{{box}});
   } else if (verb == "input")
     cluster().ask(Command::AddInput{fmt::format("input{}", ++inputs_), std::string(rest)});

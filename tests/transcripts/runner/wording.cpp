@@ -41,6 +41,8 @@ std::string one_of(auto value, std::initializer_list<const char*> names) {
 }
 
 std::string name_of(WorkerId worker) { return fmt::format("worker{}", raw(worker)); }
+/// A shard has the id of its first worker.
+std::string name_of(ShardId shard) { return name_of(WorkerId{raw(shard)}); }
 std::string name_of(const Member& member) { return name_of(member.id); }
 std::string name_of(RunPhase phase) {
   return one_of(phase, {"starting", "running", "recovering", "halted", "finished"});
@@ -56,7 +58,7 @@ std::string list(std::string_view name, const auto& workers) {
 /// says. So a new message needs nothing here, unless a story is about its other members.
 class Writer {
  public:
-  explicit Writer(const BatchFormat* format = nullptr) : format_(format) {}
+  explicit Writer(const grid::BatchFormat* format = nullptr) : format_(format) {}
 
   Line write(const auto& value) && {
     put(value);
@@ -94,31 +96,35 @@ class Writer {
   void add(const Frame& frame) {
     say("tiles", frame.ships_tiles);
     say("marker", frame.last);
-    detail(field("messages", format_->messages_in(make_dense(frame.batches).span())));
+    detail(field("messages", format_->messages_in(grid::make_dense(frame.batches).span())));
   }
   void add(const Relay& relay) {
     say(field("for", relay.to));
     put(relay.message);
   }
-  void add(const Report& report) { add(report.tally); }
-  void add(const Tally& tally) {
-    detail(field("sent", tally.sent.count));
-    detail(field("applied", tally.applied.count));
+  void add(const Report& report) {
+    grid::TickSummary sum;
+    for (const ReplicaReport& replica : report.replicas) sum += replica.result.summary;
+    add(sum);
   }
-  void add(const Bulletin& bulletin) {
-    const ScheduleNews news = decode_news(bulletin.news);
-    detail("image", news.image.has_value());
+  void add(const grid::TickSummary& summary) {
+    detail(field("sent", summary.sent.count));
+    detail(field("applied", summary.applied.count));
+  }
+  void add(const ScheduleUpdate& update) {
+    const ScheduleDelta delta = decode_delta(update.delta);
+    detail("image", delta.image.has_value());
     std::set<std::string> changes;
-    for (const ScheduleUpdate& update : news.updates) {
-      for (const ScheduleChange& change : update.changes) changes.insert(kind_of(change));
+    for (const ScheduleEntry& entry : delta.entries) {
+      for (const ScheduleChange& change : entry.changes) changes.insert(kind_of(change));
     }
     for (const std::string& change : changes) detail(change);
   }
-  void add(const WorkerBeat& beat) {
-    say("leaving", beat.leaving);
-    say("overflow", beat.overflow.has_value());
-    detail(field("phase", one_of(beat.phase, {"idle", "loading", "stepping"})));
-    detail(tick_word("whole_tick", beat.whole_tick.value_or(kNoTick)));
+  void add(const WorkerHeartbeat& heartbeat) {
+    say("leaving", heartbeat.leaving);
+    say("overflow", heartbeat.overflow.has_value());
+    detail(field("phase", one_of(heartbeat.phase, {"idle", "loading", "stepping"})));
+    detail(tick_word("whole_tick", heartbeat.whole_tick.value_or(kNoTick)));
   }
   void add(const Leave& leave) { say(leave.now ? "now" : "after_draining"); }
   void add(const Witness& witness) { say("urgent", witness.urgent); }
@@ -128,7 +134,7 @@ class Writer {
   void add(const ChunkPart& part) { add(part.name); }
   void add(const ChunkRequest& request) { add(request.name); }
   void add(const ChunkAck& ack) { say(one_of(ack.state, {"receiving", "synced", "failed"})); }
-  void add(const Feed& feed) { detail(field("state", name_of(feed.status.phase))); }
+  void add(const LogUpdate& update) { detail(field("state", name_of(update.status.phase))); }
   void add(const Published& published) { add(published.record); }
   void add(const TickRecord& record) {
     say(tick_word("tick", record.tick));
@@ -136,7 +142,7 @@ class Writer {
     detail(field("generation", record.generation));
     detail(field("epoch", record.epoch));
     detail(tick_word("saved_tick", record.saved_tick));
-    add(record.tally);
+    add(record.summary);
   }
   void add(const Command& command) { put(command.action); }
   void add(const Command::Drain& drain) { say(name_of(drain.worker)); }
@@ -151,11 +157,12 @@ class Writer {
   void add(const Restart& restart) { say(list("workers", restart.roster)); }
   void add(const Cutover& cutover) {
     std::set<std::string> moves;
-    for (const Move& move : cutover.moves) moves.insert(name_of(move.source) + ">" + name_of(move.target));
+    for (const partition::Move& move : cutover.moves) moves.insert(name_of(move.source) + ">" + name_of(move.target));
     for (const std::string& move : moves) say(field("move", move));
     say(list("joining", cutover.joining), !cutover.joining.empty());
     say(list("leaving", cutover.leaving), !cutover.leaving.empty());
   }
+  void add(const Drop& drop) { say(name_of(drop.worker)); }
   void add(const Seal& seal) {
     detail(tick_word("horizon", seal.horizon));
     detail(tick_word("recorded", seal.recorded));
@@ -180,7 +187,7 @@ class Writer {
     line_.remark = refusal.detail;
   }
 
-  const BatchFormat* format_;
+  const grid::BatchFormat* format_;
   Line line_;
 };
 
@@ -191,7 +198,7 @@ const Words& kinds() {
     Words kinds{"Poll", "Claim", "Touch", "Answer", "Write", "Read", "Remove", "Job", "LinkBroken", "Tick", "Status"};
     add_kinds(kinds, std::type_identity<Message>{});
     add_kinds(kinds, std::type_identity<ScheduleChange>{});
-    add_kinds(kinds, std::type_identity<BookChange>{});
+    add_kinds(kinds, std::type_identity<MetadataChange>{});
     add_kinds(kinds, std::type_identity<Command::Action>{});
     add_kinds(kinds, std::type_identity<gateway::Request>{});
     add_kinds(kinds, std::type_identity<gateway::Result>{});
@@ -200,7 +207,7 @@ const Words& kinds() {
   return all;
 }
 
-Line word(const Message& message, std::string_view sender, const BatchFormat& format) {
+Line word(const Message& message, std::string_view sender, const grid::BatchFormat& format) {
   const auto is_anothers = [&](const auto& held) {
     if constexpr (requires { name_of(held.sender); }) return name_of(held.sender) != sender;
     return false;
@@ -218,7 +225,7 @@ std::vector<Line> word(const Transaction& transaction) {
     if (key == "head") head = decode_head(value).value();
     if (key.starts_with("log/")) entry = value;
   }
-  if (transaction.read_all) return {{{"Claim", field("term", head.term)}}};
+  if (head.writes == 0) return {{{"Claim", field("term", head.term)}}};
 
   std::vector<Line> lines;
   if (entry.empty()) {
@@ -226,7 +233,7 @@ std::vector<Line> word(const Transaction& transaction) {
   } else {
     // The entries of a story are far too small to be written in parts.
     const auto decoded = decode<Entry>(entry);
-    for (const BookChange& change : decoded.books) lines.push_back(Writer().write(change));
+    for (const MetadataChange& change : decoded.metadata) lines.push_back(Writer().write(change));
     for (const ScheduleChange& change : decoded.schedule) lines.push_back(Writer().write(change));
   }
   for (Line& line : lines) line.details.push_back(field("term", head.term));
@@ -275,13 +282,14 @@ Line word(const gateway::Overview& overview) {
   Line line{{"Status", field("state", name_of(overview.status.phase))},
             {tick_word("tick", overview.tick), tick_word("saved_tick", overview.saved_tick),
              field("generation", overview.generation), field("epoch", overview.epoch)},
-            overview.status.reason};
+            overview.status.reason.text};
   if (overview.leader) line.details.push_back(fmt::format("leader=coordinator{}", raw(*overview.leader)));
   if (overview.status.at_rest) line.details.emplace_back("at_rest");
   if (overview.roster) line.details.push_back(list("workers", *overview.roster));
-  std::string reason = overview.status.reason;
+  std::string reason = overview.status.reason.text;
   std::ranges::replace(reason, ' ', '_');
   line.details.push_back(field("reason", reason));
+  line.details.push_back(field("reason_kind", name_of(overview.status.reason.kind)));
   return line;
 }
 

@@ -12,7 +12,7 @@ namespace tickgrid::transcript {
 const Words& kinds();
 
 /// Each of these gives lines that start with their kind. The caller puts the sender and the receiver in front.
-Line word(const Message& message, std::string_view sender, const BatchFormat& format);
+Line word(const Message& message, std::string_view sender, const grid::BatchFormat& format);
 /// A line for each change that the transaction appends to the log, or one line if it appends none.
 std::vector<Line> word(const Transaction& transaction);
 Line word(const TransactionResult& result);

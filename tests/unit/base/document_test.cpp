@@ -23,6 +23,13 @@ TEST(Document, AMisspeltKeyIsRefusedWithTheKnownOnes) {
   EXPECT_NO_THROW(document.refuse_unread_keys());
 }
 
+TEST(Document, AWholeNumberMayBeWrittenWithAPoint) {
+  const Document document = Document::from_toml("a.toml", "whole = 45.0\nhalf = 45.5\nnone = nan\nhuge = 1e30");
+  EXPECT_EQ(document.root()["whole"].integer(0, 80), 45);
+  for (const char* key : {"half", "none", "huge"})
+    EXPECT_THAT([&] { document.root()[key].integer(INT64_MIN, INT64_MAX); }, refused_with("must be a whole number"));
+}
+
 TEST(Document, BadSyntaxNamesTheLine) {
   EXPECT_THAT([] { Document::from_toml("a.toml", "x = 1\ny = "); }, refused_with("a.toml:2: not valid TOML"));
 }

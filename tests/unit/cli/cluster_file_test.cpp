@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 using testing::AllOf;
@@ -11,19 +11,24 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 ClusterFile example() {
-  return {
-      .name = "example",
-      .base_port = 9000,
-      .machines = {"a", "b", "fd00::1", "10.0.0.4"},
-      .coordinators = {"b", "fd00::1"},
-      .gateways = {"a"},
-      .no_workers = {"a"},
-      .external_etcd = {"etcd.example:2379"},
-      .external_etcd_credentials = "odd \"folder\"",
-      .workers_per_machine = 7,
-      .threads = 3,
-      .worker_memory_bytes = 300 * MiB,
-      .run = {.ticks = 12, .tick_ms = 2.5, .cutover = CutoverMode::pause, .balance = false, .use_all_workers = true}};
+  return {.name = "example",
+          .base_port = 9000,
+          .machines = {"a", "b", "fd00::1", "10.0.0.4"},
+          .coordinators = {"b", "fd00::1"},
+          .gateways = {"a"},
+          .no_workers = {"a"},
+          .zones = {{"east", {"a", "b"}}, {"west", {"fd00::1", "10.0.0.4"}}},
+          .external_etcd = {"etcd.example:2379"},
+          .external_etcd_credentials = "odd \"folder\"",
+          .workers_per_machine = 7,
+          .threads = 3,
+          .worker_memory_bytes = 300 * MiB,
+          .run = {.ticks = 12,
+                  .replicas = 2,
+                  .tick_ms = 2.5,
+                  .cutover = protocol::CutoverMode::pause,
+                  .balance = false,
+                  .use_all_workers = true}};
 }
 
 TEST(ClusterFile, ReadsWhatItWrites) {
@@ -31,6 +36,8 @@ TEST(ClusterFile, ReadsWhatItWrites) {
   EXPECT_EQ(read.text(), example().text());
   EXPECT_EQ(read.run.arguments(), example().run.arguments());
   EXPECT_THAT(read.run.arguments(), testing::Contains("--use-all-workers"));
+  EXPECT_THAT(read.run.arguments(), testing::Contains("--replicas=2"));
+  EXPECT_EQ(read.zone_of("fd00::1"), "west");
   EXPECT_THAT(read.addresses(read.coordinators, Port::coordinator), ElementsAre("b:9002", "[fd00::1]:9002"));
   EXPECT_EQ(read.etcd_credentials(), "/etc/tickgrid/odd \"folder\"");
 }
@@ -55,6 +62,11 @@ TEST(ClusterFile, NamesTheKeyOfAMistake) {
   expect_refused("gateways = [\"a\"]", "gateways = [\"z\"]", "machines.gateways[0]");
   expect_refused("no_store = []", "no_store = [\"a\", \"b\"]", "machines.all");
   expect_refused("etcd = []", "etcd = [\"a\"]", "machines.etcd");
+  expect_refused("replicas = 2", "replicas = 3", "run.replicas");
+  expect_refused(R"(machines = ["a", "b"])", R"(machines = ["b"])", "a is in no zone");
+  expect_refused(R"(machines = ["fd00::1",)", R"(machines = ["b", "fd00::1",)", "b is also in zone east");
+  expect_refused(R"(name = "west")", R"(name = "east")", "zones[1].name");
+  expect_refused(R"(no_workers = ["a"])", R"(no_workers = ["a", "b"])", "at least two zones");
   expect_refused("# lasting = []", "lasting = [\"a\", \"b\"]", "machines.lasting");
   expect_refused("300MiB", "3MiB", "run.worker_memory");
   expect_refused("ticks = 12", "tics = 12", "run.tics");
@@ -77,4 +89,4 @@ TEST(WorkerMemory, HasUnitsAndALeast) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

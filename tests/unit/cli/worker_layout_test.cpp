@@ -5,9 +5,9 @@
 
 #include <thread>
 
-#include "io/process/resources.hpp"
+#include "runtime/process/resources.hpp"
 
-namespace tickgrid {
+namespace tickgrid::cli {
 namespace {
 
 using testing::ElementsAre;
@@ -34,21 +34,22 @@ TEST(WorkerLayout, LittleMemoryMeansFewerThreadsUnlessTheyAreAskedFor) {
 }
 
 TEST(NumaNodes, OnlyThoseWithOurCoresCountAndBindingKeepsToThem) {
-  const Path sysfs = Path(testing::TempDir()) / ("numa-" + std::to_string(random_word()));
+  const Path sysfs = Path(testing::TempDir()) / ("numa-" + std::to_string(runtime::random_word()));
   const std::string own = std::to_string(::sched_getcpu());
   for (const auto& [name, cores] : std::map<std::string, std::string>{
            {"node0", "\n"}, {"node1", "2000-2003," + own + "\n"}, {"node12", "0-1023\n"}, {"power", "0-1023\n"}}) {
-    replace_file(create_writable_folder(sysfs / name) / "cpulist", cores, Keeping::transient);
+    runtime::replace_file(runtime::create_writable_folder(sysfs / name) / "cpulist", cores,
+                          runtime::Durability::transient);
   }
-  EXPECT_THAT(usable_numa_nodes(sysfs), ElementsAre(1, 12));
-  EXPECT_THAT(usable_numa_nodes(sysfs / "absent"), ElementsAre(0));
+  EXPECT_THAT(runtime::usable_numa_nodes(sysfs), ElementsAre(1, 12));
+  EXPECT_THAT(runtime::usable_numa_nodes(sysfs / "absent"), ElementsAre(0));
   std::thread([&] {
-    EXPECT_THROW(bind_to_numa_node(0, sysfs), UserError);
-    bind_to_numa_node(1, sysfs);
-    EXPECT_EQ(usable_cores(), 1);
+    EXPECT_THROW(runtime::bind_to_numa_node(0, sysfs), UserError);
+    runtime::bind_to_numa_node(1, sysfs);
+    EXPECT_EQ(runtime::usable_cores(), 1);
   }).join();
   std::filesystem::remove_all(sysfs);
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::cli

@@ -6,7 +6,7 @@
 #include "grid/scenario.hpp"
 #include "tickgrid/model.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 using testing::AllOf;
@@ -99,7 +99,7 @@ std::string verdict_of(Check check) {
 }
 
 template <Flaw kFlaw>
-std::string verdict(const std::vector<Check::Twin>& twins = {}) {
+std::string verdict(const std::vector<Check::Variant>& twins = {}) {
   return verdict_of(Check(flawed<kFlaw>(), twins));
 }
 
@@ -166,4 +166,4 @@ TEST(Check, NamesTheFirstCellInWhichATwinDiffers) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -12,7 +12,7 @@
 #include "runtime/thread_pool.hpp"
 #include "tickgrid/model.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Sends about 10 MiB in each tick, of which a quarter goes to one tile. Some of the tiles addressed do not exist yet.
@@ -49,10 +49,12 @@ struct Funnel {
 struct CrowdedBlock : testing::Test {
   static constexpr u32 kThreads = 3;
 
-  Tally step(Tick tick) { return step_and_wait(*ShardStepper::create(shard), {tick, kernel}, runner).outcome.tally; }
+  TickSummary step(Tick tick) {
+    return step_and_wait(*ShardStepper::create(shard), {tick, kernel}, runner).outcome.summary;
+  }
 
   std::shared_ptr<const Kernel> kernel = model<Funnel>().create({.seed = 1, .settings = Settings(nullptr)});
-  JobRunner runner = blocking_pool(kThreads);
+  JobRunner runner = runtime::blocking_pool(kThreads);
   std::shared_ptr<Shard> shard = Shard::create(kernel->schema(), kThreads);
 };
 
@@ -92,16 +94,16 @@ TEST_F(CrowdedBlock, WhatOneTileSendsLeavesInBuffersOfBoundedSize) {
   } router;
   constexpr u64 kMessages = 1'000'000;
   TileStep tile;
-  tile.far_sent_words = kMessages * (2 + kernel->schema().far_words);
-  tile.far_sent.resize(tile.far_sent_words);
+  tile.sent_words = kMessages * (2 + kernel->schema().message_words);
+  tile.sent_messages.resize(tile.sent_words);
   Outbox outbox(shard->format(), router);
-  outbox.post_far_messages(tile);
+  outbox.post_cell_messages(tile);
   outbox.flush();
   EXPECT_EQ(outbox.take_ledger().count, kMessages);
   EXPECT_EQ(std::reduce(router.sizes.begin(), router.sizes.end()),
-            kMessages * sizeof(FarMessage<4>) + router.sizes.size() * sizeof(BatchHeader));
+            kMessages * sizeof(CellMessage<4>) + router.sizes.size() * sizeof(BatchHeader));
   EXPECT_LE(std::ranges::max(router.sizes), 8 * MiB);
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// The maximum of one patch, in which two cells are active so far apart.
@@ -49,4 +49,4 @@ TEST(Maxima, OfZerosDoNotDependOnWhichPartCameFirst) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

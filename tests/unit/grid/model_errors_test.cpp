@@ -4,7 +4,7 @@
 #include "grid/reference.hpp"
 #include "tickgrid/model.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 using testing::HasSubstr;
@@ -53,4 +53,4 @@ TEST(ModelErrors, WhateverAModelThrowsHasAMessage) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

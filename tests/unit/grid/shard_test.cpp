@@ -10,7 +10,7 @@
 #include "runtime/thread_pool.hpp"
 #include "tickgrid/model.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Uses all that hotspot and life do not: two near fields of different sizes, wide far messages, sleep and the map's
@@ -69,20 +69,20 @@ class Cluster {
  public:
   static constexpr u32 kShards = 3;
 
-  explicit Cluster(u32 threads) : runner_(blocking_pool(threads)) {
+  explicit Cluster(u32 threads) : runner_(runtime::blocking_pool(threads)) {
     cut();
     replace_shards();
   }
 
-  Tally step() {
+  TickSummary step() {
     const auto owned = owned_;
     cut();
-    Tally tally;
+    TickSummary summary;
     std::vector<SendBuffer> sent;
     for (u32 i = 0; i < kShards; ++i) {
       const TickPlan plan{tick_, model_, owned[i], owned_[i], [this](TileKey key) { return route(key); }, i};
       SteppedTick stepped = step_and_wait(*steppers_[i], plan, runner_);
-      tally += stepped.outcome.tally;
+      summary += stepped.outcome.summary;
       std::ranges::move(stepped.sent, std::back_inserter(sent));
     }
     std::ranges::shuffle(sent, random_);
@@ -91,7 +91,7 @@ class Cluster {
       tile_bytes > 0 ? tiles[to].push_back(batches) : shards_[to]->accept_messages(batches);
     for (u32 i = 0; i < kShards; ++i) runner_.run(shards_[i]->adopt_tiles(tiles[i]));
     ++tick_;
-    return tally;
+    return summary;
   }
 
   std::vector<std::shared_ptr<Snapshot>> snapshots(u64 chunk_bytes) {
@@ -151,8 +151,8 @@ std::vector<Snapshot::Chunk> pack(const std::vector<std::shared_ptr<Snapshot>>& 
 }
 
 /// What chunks say that they hold, in the form of the tally that they should match.
-Tally sum_of(const std::vector<Snapshot::Chunk>& chunks) {
-  Tally held;
+TickSummary sum_of(const std::vector<Snapshot::Chunk>& chunks) {
+  TickSummary held;
   for (const Snapshot::Chunk& chunk : chunks) held += {.digest = chunk.digest, .sent = chunk.pending};
   return held;
 }
@@ -163,16 +163,16 @@ INSTANTIATE_TEST_SUITE_P(Shard, OnThreads, testing::Values(1, 2, 7));
 TEST_P(OnThreads, EveryTickIsTheReferencesWhateverMovesOrIsReloaded) {
   Reference reference(*drizzle());
   Cluster cluster(GetParam());
-  Tally before;
+  TickSummary before;
   for (Tick tick = 0; tick < 60; ++tick) {
-    const Tally tally = reference.step();
-    ASSERT_EQ(cluster.step(), tally) << "tick " << tick;
-    ASSERT_EQ(tally.applied, before.sent);
-    ASSERT_EQ(tally.cells, tally.totals[0]);
-    before = tally;
+    const TickSummary summary = reference.step();
+    ASSERT_EQ(cluster.step(), summary) << "tick " << tick;
+    ASSERT_EQ(summary.applied, before.sent);
+    ASSERT_EQ(summary.cells, summary.totals[0]);
+    before = summary;
     if (tick % 7 != 0) continue;
     const std::vector<Snapshot::Chunk> chunks = pack(cluster.snapshots(1));
-    ASSERT_EQ(sum_of(chunks), (Tally{.digest = tally.digest, .sent = tally.sent}));
+    ASSERT_EQ(sum_of(chunks), (TickSummary{.digest = summary.digest, .sent = summary.sent}));
     cluster.load(chunks, tick);
   }
   EXPECT_GT(before.cells, 500);
@@ -180,7 +180,7 @@ TEST_P(OnThreads, EveryTickIsTheReferencesWhateverMovesOrIsReloaded) {
 
 TEST_P(OnThreads, ASnapshotKeepsItsTickWhileItIsPackedBesideLaterTicks) {
   Reference reference(*drizzle());
-  std::vector<Tally> expected(64);
+  std::vector<TickSummary> expected(64);
   std::ranges::generate(expected, [&] { return reference.step(); });
   Cluster cluster(GetParam());
   for (Tick tick = 0; tick < 60; ++tick) {
@@ -190,7 +190,7 @@ TEST_P(OnThreads, ASnapshotKeepsItsTickWhileItIsPackedBesideLaterTicks) {
     auto packed = std::async(tick % 2 == 0 ? std::launch::async : std::launch::deferred, pack, snapshots);
     for (Tick later = tick + 1; later <= tick + 3; ++later) ASSERT_EQ(cluster.step(), expected[later]);
     const std::vector<Snapshot::Chunk> chunks = packed.get();
-    ASSERT_EQ(sum_of(chunks), (Tally{.digest = expected[tick].digest, .sent = expected[tick].sent}));
+    ASSERT_EQ(sum_of(chunks), (TickSummary{.digest = expected[tick].digest, .sent = expected[tick].sent}));
     for (const Snapshot::Chunk& chunk : chunks) ASSERT_LE(chunk.batches.size(), 400 * KiB);
     cluster.load(chunks, tick);
   }
@@ -209,7 +209,7 @@ struct OneShard : testing::Test, Router {
 };
 
 TEST_F(OneShard, RefusesMessagesForKeysThatItDoesNotOwn) {
-  ASSERT_GT(step({0, model}).tally.sent.count, 0);
+  ASSERT_GT(step({0, model}).summary.sent.count, 0);
   const Ranges first_tile{{0, 1}};
   EXPECT_THROW(step({1, model, first_tile, first_tile}), Violation);
 }
@@ -277,9 +277,9 @@ TEST_F(OneShard, MessagesForVeryManyBlocksDoNotWaitInTheirBuckets) {
   Outbox outbox(format, *this);
   TileStep step;
   for (u32 block = 0; block < 20'000; ++block)
-    step.far_sent.insert(step.far_sent.end(), {block * kBlockSide, 0, 1, 2, 3});
-  step.far_sent_words = step.far_sent.size();
-  outbox.post_far_messages(step);
+    step.sent_messages.insert(step.sent_messages.end(), {block * kBlockSide, 0, 1, 2, 3});
+  step.sent_words = step.sent_messages.size();
+  outbox.post_cell_messages(step);
   EXPECT_TRUE(outbox.is_full());
   outbox.flush();
   ASSERT_EQ(buffers.size(), 1);
@@ -312,12 +312,12 @@ TEST(Tiles, CompactingKeepsEveryTileAndFreesTheHoles) {
     writer.drop(*tile, tiles.find(block_of(tile->key)));
   }
   tiles.commit();
-  const Tally sum = tiles.sum();
+  const TickSummary sum = tiles.sum();
   for (std::vector<TileRecord*> moving; !(moving = tiles.begin_compaction()).empty();) {
     for (TileRecord* tile : moving) writer.relocate(*tile);
   }
 
-  Tally found;
+  TickSummary found;
   std::set<std::uintptr_t> huge_pages;
   tiles.for_each(kAllKeys, [&](const TileRecord& tile) {
     EXPECT_EQ(tile.active[0], tile.key + 1);
@@ -330,4 +330,4 @@ TEST(Tiles, CompactingKeepsEveryTileAndFreesTheHoles) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 TEST(Sparse, ShrinksMostlyEmptyBytesAndRestoresThem) {
@@ -25,4 +25,4 @@ TEST(Sparse, LeavesFullBytesAlone) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

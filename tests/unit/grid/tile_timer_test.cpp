@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// A thousand tiles that take 20 microseconds each at the usual speed, and made-up times.
@@ -96,4 +96,4 @@ TEST_F(TileTimerTest, TimeThatIsStolenInEveryTickCounts) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

@@ -6,7 +6,7 @@
 
 #include "grid/tiles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::grid {
 namespace {
 
 /// Cells with one 16-bit field, scattered over the corner where four blocks meet, and a few far away.
@@ -103,4 +103,4 @@ TEST_F(Windows, MaximaTakeNoMemoryForEmptyPatches) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::grid

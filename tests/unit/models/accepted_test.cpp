@@ -7,6 +7,8 @@
 namespace tickgrid::models {
 namespace {
 
+using namespace grid;
+
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 

@@ -12,6 +12,8 @@
 namespace tickgrid::models {
 namespace {
 
+using namespace grid;
+
 constexpr const char* kWildfire = R"(model = "wildfire"
 seed = 7
 ticks = 100000

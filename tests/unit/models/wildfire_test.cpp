@@ -17,6 +17,8 @@
 namespace tickgrid::models::fire {
 namespace {
 
+using namespace grid;
+
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -91,7 +93,7 @@ class Fire {
   }
   void input(const std::string& json, Tick delay = 0) { grid_.add_input(json, next_ + delay); }
 
-  const Tally& tally() const { return tally_; }
+  const TickSummary& tally() const { return tally_; }
   u64 total(std::string_view name) const {
     const auto& totals = scenario_.kernel->schema().totals;
     return tally_.totals.at(std::ranges::find(totals, name, &Total::name) - totals.begin());
@@ -128,7 +130,7 @@ class Fire {
   Scenario scenario_;
   Reference grid_;
   Tick next_ = 0;
-  Tally tally_;
+  TickSummary tally_;
 };
 
 /// The head runs 300 cells along the ground.
@@ -309,6 +311,21 @@ TEST(Wildfire, NoMixtureOfWeatherEmbersAndInputsMakesArrivalsDependOnTheTick) {
     const auto expected = arrivals_of_eventful_fire_s(seed, 4);
     EXPECT_GT(expected.size(), 100) << seed;
     EXPECT_TRUE(arrivals_of_eventful_fire_s(seed, 60) == expected) << seed;
+  }
+}
+
+TEST(Wildfire, ALateFireAtTheCornerOfATileDoesNotDependOnTheTick) {
+  for (const int per_hectare : {0, 100}) {
+    const auto cells = [&](int tick_s) {
+      Fire fire({.wind_m_s = 7,
+                 .from_deg = 262,
+                 .tick_s = double(tick_s),
+                 .more = fmt::format("smoke.g_per_kg = 0\nembers.per_hectare = {}", per_hectare),
+                 .ignition = "x = 1021, y = 1024, time_s = 181"});
+      return fire.run(360 / tick_s).arrivals_s();
+    };
+    EXPECT_GT(cells(60).size(), 100);
+    EXPECT_TRUE(cells(60) == cells(3)) << per_hectare;
   }
 }
 
@@ -495,7 +512,7 @@ TEST(Wildfire, WithoutSmokeATickMayBeAsLongAsItLikes) {
 TEST(Wildfire, AnEnclosedFireBurnsOutSleepsAndCannotBeLitAgain) {
   Fire fire({.wind_m_s = 4, .tick_s = 30, .more = "embers.per_hectare = 0"});
   fire.input(R"({"kind":"firebreak","width_m":0,"line":[[1000,970],[1030,1000],[1000,1030],[990,1000],[1000,970]]})");
-  const Tally before = fire.run(900).tally();
+  const TickSummary before = fire.run(900).tally();
   EXPECT_LT(fire.extent({1, 0}), 30);
   EXPECT_GT(fire.total("burnt_cells"), 1000);
   EXPECT_EQ(fire.total("cells"), fire.total("burnt_cells"));

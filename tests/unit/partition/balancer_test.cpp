@@ -6,7 +6,7 @@
 
 #include "arbitrary.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 /// Workers with tiles that never change, sampled in every tick.
@@ -14,12 +14,12 @@ class Cluster {
  public:
   Cluster(u32 workers, std::vector<RangeLoad> all_tiles, Table first)
       : tiles(std::move(all_tiles)), table(std::move(first)) {
-    for (u32 id = 0; id < workers; ++id) capacities.push_back({WorkerId{id}, 0, u64{1} << 50, MiB});
+    for (u32 id = 0; id < workers; ++id) capacities.push_back({ShardId{id}, 0, u64{1} << 50, MiB});
   }
 
   std::vector<RangeLoad> tiles_of(u32 worker) const {
     std::vector<RangeLoad> own = tiles;
-    std::erase_if(own, [&](const RangeLoad& tile) { return table.owner_of(tile.range.from) != WorkerId{worker}; });
+    std::erase_if(own, [&](const RangeLoad& tile) { return table.owner_of(tile.range.from) != ShardId{worker}; });
     return own;
   }
 
@@ -28,27 +28,27 @@ class Cluster {
   }
 
   /// Plans the next tick without a new sample.
-  MovePlan& replan(std::span<const RangeLoad> ignitions = {}) {
-    balancer.ignite(tick_ + 1, ignitions);
+  MovePlan& replan(std::span<const RangeLoad> activations = {}) {
+    balancer.activate(tick_ + 1, activations);
     return plan = balancer.plan(situation(), plan);
   }
 
-  u32 workers_needed(std::span<const RangeLoad> ignitions = {}) {
-    return replan(ignitions).memory_fit(tick_ + 1, capacities).workers_needed();
+  u32 workers_needed(std::span<const RangeLoad> activations = {}) {
+    return replan(activations).memory_fit(tick_ + 1, capacities).workers_needed(1 / 1.1);
   }
 
-  std::vector<Move> advance(std::span<const RangeLoad> ignitions = {}) {
+  std::vector<Move> advance(std::span<const RangeLoad> activations = {}) {
     LoadSample sample{tick_ + 1};
     for (const WorkerCapacity& capacity : capacities) {
       const auto summary = profile_of(tiles_of(raw(capacity.id)), table.ranges_of(capacity.id));
       sample.profiles.push_back({.worker = capacity.id, .pieces = summary});
     }
     balancer.observe(sample);
-    return advance_without_sample(ignitions);
+    return advance_without_sample(activations);
   }
 
-  std::vector<Move> advance_without_sample(std::span<const RangeLoad> ignitions) {
-    std::vector<Move> moves = replan(ignitions).take_moves(situation());
+  std::vector<Move> advance_without_sample(std::span<const RangeLoad> activations) {
+    std::vector<Move> moves = replan(activations).take_moves(situation());
     table = table.after(moves);
     ++tick_;
     return moves;
@@ -76,8 +76,8 @@ std::vector<RangeLoad> row_of_tiles(TileKey from, u64 count, u64 cost_ns) {
   return tiles;
 }
 
-const Table kAllOnOne{{{0, WorkerId{0}}}};
-const Table kHalves{{{0, WorkerId{0}}, {100, WorkerId{1}}}};
+const Table kAllOnOne{{{0, ShardId{0}}}};
+const Table kHalves{{{0, ShardId{0}}, {100, ShardId{1}}}};
 
 RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
   const u32 workers = 1 + static_cast<u32>(any_up_to(6));
@@ -90,24 +90,24 @@ RC_GTEST_PROP(Balancer, ReturnsOnlyPossibleMovesWhateverItIsTold, ()) {
   for (Tick tick = 0; tick < 12; ++tick) {
     for (u32 id = 0; id < workers; ++id) {
       if (tick == 0 || any_up_to(9) == 0)
-        capacities[id] = {WorkerId{id}, id % 2, any_magnitude(62), any_magnitude(30), any_up_to(4) == 0};
+        capacities[id] = {ShardId{id}, id % 2, any_magnitude(62), any_magnitude(30), any_up_to(4) == 0};
     }
     LoadSample sample{tick - static_cast<Tick>(any_up_to(3))};
     for (u64 left = any_up_to(3); left > 0; --left) {
       const double speed = *rc::gen::element(0.0, 1.0, 2.0, -1.0, 1e300, 1e-300, std::nan(""));
-      sample.profiles.push_back({WorkerId{static_cast<u32>(any_up_to(9))}, speed, any_magnitude(62), any_pieces(12)});
+      sample.profiles.push_back({ShardId{static_cast<u32>(any_up_to(9))}, speed, any_magnitude(62), any_pieces(12)});
     }
     if (any_up_to(1) == 0) balancer.observe(sample);
     if (any_up_to(4) == 0) balancer.request_repartition();
-    const std::vector<RangeLoad> ignitions = any_pieces(any_up_to(3) == 0 ? 8 : 0);
+    const std::vector<RangeLoad> activations = any_pieces(any_up_to(3) == 0 ? 8 : 0);
     const Situation situation{tick, table, capacities, {any_magnitude(30), any_up_to(5) > 0, any_up_to(5) > 0}};
-    balancer.ignite(tick + static_cast<Tick>(any_up_to(2)), ignitions);
+    balancer.activate(tick + static_cast<Tick>(any_up_to(2)), activations);
     if (!next_plan) next_plan = balancer.plan(situation, plan);
     if (any_up_to(2) > 0) {
       plan = *std::exchange(next_plan, std::nullopt);
       plan.catch_up(tick, table, std::exchange(moves_since, {}));
     }
-    const u32 needed = plan.memory_fit(tick, capacities).workers_needed();
+    const u32 needed = plan.memory_fit(tick, capacities).workers_needed(1 / 1.1);
     RC_ASSERT(needed == 0 || needed > std::ranges::count(capacities, false, &WorkerCapacity::leaving));
     const std::vector<Move> moves = plan.take_moves(situation);
     if (next_plan) moves_since.insert(moves_since.end(), moves.begin(), moves.end());
@@ -179,10 +179,20 @@ TEST(Balancer, AnOverloadedSourceRaisesASmallTargetsBudgetByNoMoreThanItsOwn) {
   cluster.capacities[1].slice_bytes = 100 * KiB;
   for (int tick = 0; tick < 100; ++tick) {
     u64 received = 0;
-    for (const Move& move : cluster.advance()) received += move.target == WorkerId{1} ? move.expected_bytes : 0;
+    for (const Move& move : cluster.advance()) received += move.target == ShardId{1} ? move.expected_bytes : 0;
     EXPECT_LE(received, 220 * KiB);
   }
   EXPECT_NEAR(cluster.tiles_of(1).size(), 300, 30);
+}
+
+TEST(Balancer, DoesNotLeaveASourceOverloadedForATargetWithASlowLink) {
+  Cluster cluster(4, row_of_tiles(0, 1200, 100'000),
+                  {{{0, ShardId{0}}, {480, ShardId{1}}, {600, ShardId{2}}, {900, ShardId{3}}}});
+  cluster.capacities[1].slice_bytes = 4 * KiB;
+  cluster.capacities[1].slow_link = true;
+  cluster.settle(30);
+  // Without worker 1, the other three would have 360 tiles each.
+  EXPECT_LT(cluster.tiles_of(0).size(), 400);
 }
 
 TEST(Balancer, GivesEachWorkerLoadInProportionToItsThreads) {
@@ -208,18 +218,18 @@ TEST(Balancer, ShipsForLongerByAsMuchAsTheSourceIsOverloaded) {
 }
 
 TEST(Balancer, ChargesAMoveOnlyForTheTilesThatExistAlready) {
-  // Every hundredth key has a sleeping tile, and all the others ignite.
-  std::vector<RangeLoad> ignition = row_of_tiles(0, 4000, 50'000);
-  std::erase_if(ignition, [](const RangeLoad& tile) { return tile.range.from % 100 == 0; });
+  // Every hundredth key has a sleeping tile, and all the others activate.
+  std::vector<RangeLoad> activation = row_of_tiles(0, 4000, 50'000);
+  std::erase_if(activation, [](const RangeLoad& tile) { return tile.range.from % 100 == 0; });
   Cluster cluster(2, {}, kAllOnOne);
   for (TileKey key = 0; key < 4000; key += 100) cluster.tiles.push_back({{key, key + 1}, 0, 32 * KiB});
   cluster.balance = false;
   cluster.advance();
   cluster.balance = true;
   u64 bytes = 0;
-  for (const Move& move : cluster.advance(ignition)) bytes += move.expected_bytes;
+  for (const Move& move : cluster.advance(activation)) bytes += move.expected_bytes;
   EXPECT_LE(bytes, 40 * 32 * KiB);
-  cluster.tiles = ignition;
+  cluster.tiles = activation;
   EXPECT_NEAR(cluster.tiles_of(1).size(), 2000, 200);
 }
 
@@ -228,7 +238,7 @@ TEST(Balancer, BringsWorkersThatAreInTwoPlacesIntoOne) {
   constexpr TileKey kSecondFire = TileKey{1} << 30;
   Table split;
   for (const TileKey fire : {TileKey{0}, kSecondFire}) {
-    for (u32 id = 0; id < 16; ++id) split.rows.push_back({fire + id * 256, WorkerId{id}});
+    for (u32 id = 0; id < 16; ++id) split.rows.push_back({fire + id * 256, ShardId{id}});
   }
   Cluster cluster(16, overlay(row_of_tiles(0, 4096, 50'000), row_of_tiles(kSecondFire, 4096, 50'000)), split);
   cluster.settle(600);
@@ -270,53 +280,53 @@ TEST(Balancer, LeavesATileThatOutweighsAllElseAlone) {
 
 TEST(Balancer, MovesTilesThatAreCostlierThanAnybodysRoom) {
   Cluster cluster(4, row_of_tiles(0, 307, 90'000),
-                  {{{0, WorkerId{0}}, {7, WorkerId{1}}, {107, WorkerId{2}}, {207, WorkerId{3}}}});
+                  {{{0, ShardId{0}}, {7, ShardId{1}}, {107, ShardId{2}}, {207, ShardId{3}}}});
   for (RangeLoad& tile : std::span(cluster.tiles).first(7)) tile.cost_ns = 2'000'000;
   cluster.settle();
   EXPECT_EQ(cluster.tiles_of(0).size(), 5u);
 }
 
-TEST(Balancer, SpreadsAnIgnitionInItsOwnTickWithoutShippingAnything) {
+TEST(Balancer, SpreadsAnActivationInItsOwnTickWithoutShippingAnything) {
   Cluster cluster(4, row_of_tiles(0, 400, 50'000), kAllOnOne);
   cluster.settle();
-  const std::vector<RangeLoad> ignition = row_of_tiles(1 << 20, 4000, 0);
-  for (const Move& move : cluster.advance(ignition)) {
-    EXPECT_EQ(move.reason, MoveReason::ignition);
+  const std::vector<RangeLoad> activation = row_of_tiles(1 << 20, 4000, 0);
+  for (const Move& move : cluster.advance(activation)) {
+    EXPECT_EQ(move.reason, MoveReason::activation);
     EXPECT_EQ(move.expected_bytes, 0u);
   }
-  cluster.tiles = ignition;
+  cluster.tiles = activation;
   for (u32 worker = 0; worker < 4; ++worker) EXPECT_NEAR(cluster.tiles_of(worker).size(), 1000, 100);
 }
 
-TEST(Balancer, MovesNothingButAnIgnitionUntilItHasMeasuredTheLoad) {
-  const Table quarters{{{0, WorkerId{0}}, {100, WorkerId{1}}, {200, WorkerId{2}}, {300, WorkerId{0}}}};
+TEST(Balancer, MovesNothingButAnActivationUntilItHasMeasuredTheLoad) {
+  const Table quarters{{{0, ShardId{0}}, {100, ShardId{1}}, {200, ShardId{2}}, {300, ShardId{0}}}};
   Cluster cluster(3, row_of_tiles(0, 400, 50'000), quarters);
-  // The unknown tiles lie between two ignitions, as well as before them.
+  // The unknown tiles lie between two activations, as well as before them.
   cluster.tiles.push_back({{500'000, 500'001}, 50'000, 32 * KiB});
-  const std::vector<RangeLoad> ignition = overlay(row_of_tiles(4096, 1000, 0), row_of_tiles(1 << 20, 2000, 0));
-  cluster.advance_without_sample(ignition);
+  const std::vector<RangeLoad> activation = overlay(row_of_tiles(4096, 1000, 0), row_of_tiles(1 << 20, 2000, 0));
+  cluster.advance_without_sample(activation);
   for (const RangeLoad& tile : cluster.tiles)
     EXPECT_EQ(cluster.table.owner_of(tile.range.from), quarters.owner_of(tile.range.from));
-  cluster.tiles = ignition;
+  cluster.tiles = activation;
   for (u32 worker = 0; worker < 3; ++worker) EXPECT_NEAR(cluster.tiles_of(worker).size(), 1000, 100);
 }
 
 /// One tile in each of many blocks that are far apart.
-std::vector<RangeLoad> strikes(TileKey from, u64 count) {
+std::vector<RangeLoad> scattered_tiles(TileKey from, u64 count) {
   std::vector<RangeLoad> tiles;
-  for (u64 strike = 0; strike < count; ++strike) tiles.push_back(row_of_tiles(from + strike * 4096, 1, 0).front());
+  for (u64 n = 0; n < count; ++n) tiles.push_back(row_of_tiles(from + n * 4096, 1, 0).front());
   return tiles;
 }
 
-TEST(Balancer, SpreadsScatteredIgnitionsWithoutARangeForEach) {
+TEST(Balancer, SpreadsScatteredActivationsWithoutARangeForEach) {
   for (const bool measured : {false, true}) {
     Cluster cluster(8, row_of_tiles(0, 8, 50'000), kAllOnOne);
     if (measured) cluster.settle(3);
-    // The second storm falls between the strikes of the first, which no sample has shown yet.
+    // The second set of tiles falls between those of the first, which no sample has shown yet.
     for (const TileKey from : {1 << 20, (1 << 20) + 1024}) {
-      const std::vector<RangeLoad> storm = strikes(from, 600);
-      cluster.advance_without_sample(storm);
-      cluster.tiles = overlay(cluster.tiles, storm);
+      const std::vector<RangeLoad> scattered = scattered_tiles(from, 600);
+      cluster.advance_without_sample(scattered);
+      cluster.tiles = overlay(cluster.tiles, scattered);
       EXPECT_LE(cluster.table.rows.size(), 2 * 8 * kProfilePieces / 3);
       for (u32 worker = 0; worker < 8; ++worker)
         EXPECT_LE(cluster.tiles_of(worker).size(), 1.2 * double(cluster.tiles.size()) / 8);
@@ -332,19 +342,19 @@ TEST(Balancer, ATargetReceivesNoMoreForAPlanThatCameLate) {
   MovePlan late = cluster.balancer.plan(cluster.situation(), cluster.plan);
   const Range planned = late.transfers().at(0).move.range;
   const Range other_end = planned.contains(200) ? Range{700, 1000} : Range{0, 300};
-  const std::vector<Move> meanwhile{{other_end, WorkerId{0}, WorkerId{1}}};
+  const std::vector<Move> meanwhile{{other_end, ShardId{0}, ShardId{1}}};
   cluster.table = cluster.table.after(meanwhile);
   late.catch_up(cluster.situation().tick, cluster.table, meanwhile);
   while (!late.transfers().empty()) cluster.table = cluster.table.after(late.take_moves(cluster.situation()));
   EXPECT_NEAR(cluster.tiles_of(1).size(), 470, 40);
 }
 
-TEST(Balancer, GivesAnEarlyIgnitionToTheWorkersThatACheckpointLeftRoomOn) {
+TEST(Balancer, GivesAnEarlyActivationToTheWorkersThatACheckpointLeftRoomOn) {
   Cluster cluster(2, row_of_tiles(0, 500, 50'000), kHalves);
   cluster.balancer.assume(cluster.tiles);
-  const std::vector<RangeLoad> ignition = row_of_tiles(1 << 20, 300, 0);
-  cluster.advance_without_sample(ignition);
-  cluster.tiles = overlay(cluster.tiles, ignition);
+  const std::vector<RangeLoad> activation = row_of_tiles(1 << 20, 300, 0);
+  cluster.advance_without_sample(activation);
+  cluster.tiles = overlay(cluster.tiles, activation);
   EXPECT_NEAR(cluster.tiles_of(0).size(), 400, 40);
 }
 
@@ -354,7 +364,7 @@ TEST(Balancer, KnowsFromACheckpointThatASourceHasItsTilesAlready) {
   EXPECT_TRUE(cluster.advance_without_sample(row_of_tiles(0, 500, 0)).empty());
 }
 
-TEST(Balancer, TakesNoNoticeOfAnIgnitionThatIsPromisedInEveryTickAndNeverComes) {
+TEST(Balancer, TakesNoNoticeOfAnActivationThatIsPromisedInEveryTickAndNeverComes) {
   Cluster cluster(2, row_of_tiles(0, 200, 50'000), kHalves);
   const std::vector<RangeLoad> promised = row_of_tiles(1 << 20, 1000, 0);
   for (int tick = 0; tick < 5; ++tick) cluster.advance(promised);
@@ -405,25 +415,25 @@ TEST(Balancer, SaysHowManyWorkersAFullClusterNeeds) {
   for (WorkerCapacity& capacity : cluster.capacities) capacity.capacity_bytes = 128 * 32 * KiB;
   cluster.advance();
   EXPECT_EQ(cluster.workers_needed(), 0u);
-  const std::vector<RangeLoad> ignition = row_of_tiles(1000, 200, 0);
-  ASSERT_EQ(cluster.workers_needed(ignition), 4u);
-  for (const u32 id : {2, 3}) cluster.capacities.push_back({WorkerId{id}, 0, 128 * 32 * KiB, MiB});
-  EXPECT_EQ(cluster.workers_needed(ignition), 0u);
-  cluster.advance(ignition);
-  cluster.tiles.insert(cluster.tiles.end(), ignition.begin(), ignition.end());
+  const std::vector<RangeLoad> activation = row_of_tiles(1000, 200, 0);
+  ASSERT_EQ(cluster.workers_needed(activation), 4u);
+  for (const u32 id : {2, 3}) cluster.capacities.push_back({ShardId{id}, 0, 128 * 32 * KiB, MiB});
+  EXPECT_EQ(cluster.workers_needed(activation), 0u);
+  cluster.advance(activation);
+  cluster.tiles.insert(cluster.tiles.end(), activation.begin(), activation.end());
   for (u32 worker = 0; worker < 4; ++worker) EXPECT_LE(cluster.tiles_of(worker).size(), 128u);
 }
 
 TEST(Balancer, MergesScrapsIntoTheirNeighbours) {
-  Table scraps{{{0, WorkerId{0}}}};
+  Table scraps{{{0, ShardId{0}}}};
   for (TileKey key = 20; key < 480; key += 20) {
-    scraps.rows.insert(scraps.rows.end(), {{key, WorkerId{1}}, {key + 1, WorkerId{0}}});
+    scraps.rows.insert(scraps.rows.end(), {{key, ShardId{1}}, {key + 1, ShardId{0}}});
   }
-  scraps.rows.push_back({510, WorkerId{1}});
+  scraps.rows.push_back({510, ShardId{1}});
   Cluster cluster(2, row_of_tiles(0, 1000, 50'000), scraps);
   cluster.settle();
   EXPECT_LE(cluster.table.rows.size(), 4u);
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -7,14 +7,14 @@
 #include "arbitrary.hpp"
 #include "partition/balancer.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 constexpr u64 kPieceBytes = 512 * KiB;
 
 std::vector<WorkerCapacity> capacities_for(u32 workers, u64 capacity_bytes = 1024 * MiB) {
   std::vector<WorkerCapacity> capacities;
-  for (u32 id = 0; id < workers; ++id) capacities.push_back({WorkerId{id}, id / 4, capacity_bytes, MiB});
+  for (u32 id = 0; id < workers; ++id) capacities.push_back({ShardId{id}, id / 4, capacity_bytes, MiB});
   return capacities;
 }
 
@@ -28,7 +28,7 @@ std::vector<OwnedLoad> strip(u32 count, u64 hot = 1) {
 }
 
 double most_held(const Table& table, const std::vector<OwnedLoad>& pieces, u64 RangeLoad::*measure) {
-  std::map<WorkerId, double> held;
+  std::map<ShardId, double> held;
   for (const auto& [piece, owner] : pieces) {
     for (TileKey key = piece.range.from; key < piece.range.end; ++key) {
       held[table.owner_of(key)] += static_cast<double>(piece.*measure) / static_cast<double>(piece.range.width());
@@ -43,7 +43,7 @@ RC_GTEST_PROP(Cut, GivesEveryKeyToAWorkerThatStays, ()) {
   std::vector<OwnedLoad> pieces;
   const bool owned = any_up_to(1) == 0;
   for (const RangeLoad& piece : any_pieces(60)) {
-    pieces.push_back({piece, owned ? std::optional(WorkerId{static_cast<u32>(any_up_to(12))}) : std::nullopt});
+    pieces.push_back({piece, owned ? std::optional(ShardId{static_cast<u32>(any_up_to(12))}) : std::nullopt});
   }
   const Table table = cut(pieces, capacities);
   RC_ASSERT(table.valid());
@@ -89,7 +89,7 @@ TEST(Cut, KeepsToMemoryWhereCheapTilesAreMany) {
 
 TEST(MemoryFit, EvenAnEmptyGridNeedsAWorker) {
   EXPECT_FALSE(MemoryFit(0, {}).fits());
-  EXPECT_EQ(MemoryFit(0, {}).workers_needed(), 1);
+  EXPECT_EQ(MemoryFit(0, {}).workers_needed(1), 1);
   EXPECT_TRUE(MemoryFit(0, capacities_for(1)).fits());
 }
 
@@ -102,7 +102,7 @@ RC_GTEST_PROP(Cut, GivesNoWorkerMoreThanItsCapacityIfTheGridFits, ()) {
   const u64 most_pieces = MemoryFit(0, workers).free_bytes() / kPieceBytes;
   auto pieces = strip(static_cast<u32>(most_pieces - any_up_to(most_pieces / 2)), 1 + any_up_to(30));
   if (const u64 run = any_up_to(400); run >= 40) {
-    for (std::size_t i = 0; i < pieces.size(); ++i) pieces[i].owner = WorkerId{static_cast<u32>(i / run)};
+    for (std::size_t i = 0; i < pieces.size(); ++i) pieces[i].owner = ShardId{static_cast<u32>(i / run)};
   }
   const Table table = cut(pieces, workers);
   std::vector<u64> held(workers.size());
@@ -127,4 +127,4 @@ TEST(Cut, LeavesSurvivorsTheirPiecesAndSpreadsTheRest) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

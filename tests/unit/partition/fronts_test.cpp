@@ -4,13 +4,13 @@
 
 #include <map>
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 constexpr double kTileBytes = 1000;
 constexpr u32 kMiddle = 1 << 20;
 
-TileKey tile_at(int x, int y) { return key_of({kMiddle + x * kTileSide, kMiddle + y * kTileSide}); }
+TileKey tile_at(int x, int y) { return grid::key_of({kMiddle + x * kTileSide, kMiddle + y * kTileSide}); }
 
 // A strip 64 tiles long, whose right edge advances by half a tile in each tick towards a coarse seam of the curve.
 TEST(Fronts, GrowthIsExpectedInTheEmptyTilesJustAheadEvenIfTheyAreFarAlongTheCurve) {
@@ -32,4 +32,4 @@ TEST(Fronts, GrowthIsExpectedInTheEmptyTilesJustAheadEvenIfTheyAreFarAlongTheCur
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -6,15 +6,15 @@
 #include "arbitrary.hpp"
 #include "partition/load_map.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 RC_GTEST_PROP(Summary, AddsUpAndKeepsToItsRangesAndItsLimit, ()) {
   const Table table = any_table(2, 12);
-  const Ranges ranges = table.ranges_of(WorkerId{0});
+  const Ranges ranges = table.ranges_of(ShardId{0});
   std::vector<RangeLoad> tiles;
   for (const TileKey key : any_keys(400)) {
-    if (contains(ranges, key)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
+    if (grid::contains(ranges, key)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
   }
   const std::size_t limit = any_up_to(40);
   const std::vector<RangeLoad> summary = summarise(tiles, ranges, limit);
@@ -36,14 +36,14 @@ RC_GTEST_PROP(Summary, AddsUpAndKeepsToItsRangesAndItsLimit, ()) {
 TEST(Summary, SinglesOutACostlyTile) {
   std::vector<RangeLoad> tiles;
   for (TileKey key = 0; key < 5000; ++key) tiles.push_back({{key, key + 1}, key == 1234 ? 1000u : 1u, 100});
-  const std::vector<RangeLoad> summary = summarise(tiles, std::array{kAllKeys}, kProfilePieces);
+  const std::vector<RangeLoad> summary = summarise(tiles, std::array{grid::kAllKeys}, kProfilePieces);
   EXPECT_EQ(std::ranges::count(summary, Range{1234, 1235}, &RangeLoad::range), 1);
 }
 
 RC_GTEST_PROP(Profile, AddsUpAndHidesNoLump, ()) {
   std::vector<RangeLoad> tiles;
   for (const TileKey key : any_keys(400)) tiles.push_back({{key, key + 1}, any_magnitude(20), any_magnitude(20)});
-  const std::vector<RangeLoad> profile = profile_of(tiles, std::array{kAllKeys});
+  const std::vector<RangeLoad> profile = profile_of(tiles, std::array{grid::kAllKeys});
   RC_ASSERT(total_of(profile).bytes == total_of(tiles).bytes && total_of(profile).cost_ns == total_of(tiles).cost_ns);
   const LoadMap map(profile);
   double bytes = 0;
@@ -69,4 +69,4 @@ TEST(Confine, KeepsAllOfAPieceInTheKeysThatAreLeftToIt) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

@@ -5,24 +5,24 @@
 
 #include "arbitrary.hpp"
 
-namespace tickgrid {
+namespace tickgrid::partition {
 namespace {
 
 constexpr u32 kWorkers = 12;
 
 bool hears(const Table& table, u32 worker, u32 other, u32 reach) {
-  const auto neighbours = owners_within_reach(table, table.ranges_of(WorkerId{worker}), reach);
-  return std::ranges::binary_search(neighbours, WorkerId{other});
+  const auto neighbours = owners_within_reach(table, table.ranges_of(ShardId{worker}), reach);
+  return std::ranges::binary_search(neighbours, ShardId{other});
 }
 
-std::vector<WorkerId> owners_tile_by_tile(const Table& table, const std::vector<Box>& boxes) {
-  std::set<WorkerId> owners;
-  for (const Box& box : boxes) {
+std::vector<ShardId> owners_tile_by_tile(const Table& table, const std::vector<grid::Box>& boxes) {
+  std::set<ShardId> owners;
+  for (const grid::Box& box : boxes) {
     const i64 x_end = std::min(box.x + box.width, kMapSide);
     const i64 y_end = std::min(box.y + box.height, kMapSide);
     for (i64 y = std::max<i64>(box.y, 0); y < y_end; y += kTileSide - y % kTileSide) {
       for (i64 x = std::max<i64>(box.x, 0); x < x_end; x += kTileSide - x % kTileSide) {
-        owners.insert(table.owner_of(key_of({static_cast<u32>(x), static_cast<u32>(y)})));
+        owners.insert(table.owner_of(grid::key_of({static_cast<u32>(x), static_cast<u32>(y)})));
       }
     }
   }
@@ -31,7 +31,8 @@ std::vector<WorkerId> owners_tile_by_tile(const Table& table, const std::vector<
 
 /// 32 x 32 tiles, in a corner of the map or by its central seam.
 Range any_district() {
-  const TileKey from = *rc::gen::element<TileKey>(0, kEndKey / 4 - 1024, kEndKey / 4 * 3, kEndKey - 1024);
+  const TileKey from =
+      *rc::gen::element<TileKey>(0, grid::kEndKey / 4 - 1024, grid::kEndKey / 4 * 3, grid::kEndKey - 1024);
   return {from, from + 1024};
 }
 
@@ -42,11 +43,11 @@ RC_GTEST_PROP(Neighbours, AreThoseThatATileByTileSearchFinds, ()) {
   const i64 margin = std::max<i64>(reach, 1);
   const std::vector<TileKey> edges = any_keys(6, district);
   Ranges ranges;
-  std::vector<Box> boxes;
+  std::vector<grid::Box> boxes;
   for (std::size_t i = 1; i < edges.size(); i += 2) {
     ranges.push_back({edges[i - 1], edges[i]});
     for (TileKey key = edges[i - 1]; key < edges[i]; ++key) {
-      const Point origin = origin_of(key);
+      const Point origin = grid::origin_of(key);
       boxes.push_back({origin.x - margin, origin.y - margin, kTileSide + 2 * margin, kTileSide + 2 * margin});
     }
   }
@@ -66,10 +67,10 @@ RC_GTEST_PROP(Neighbours, AreSymmetricAcrossACutover, ()) {
   const Table after = any_table(kWorkers, 30);
   const auto reach = static_cast<u32>(any_magnitude(15));
   for (u32 sender = 0; sender < kWorkers; ++sender) {
-    const auto told = owners_within_reach(after, before.ranges_of(WorkerId{sender}), reach);
+    const auto told = owners_within_reach(after, before.ranges_of(ShardId{sender}), reach);
     for (u32 receiver = 0; receiver < kWorkers; ++receiver) {
-      const auto awaited = owners_within_reach(before, after.ranges_of(WorkerId{receiver}), reach);
-      RC_ASSERT(std::ranges::count(told, WorkerId{receiver}) == std::ranges::count(awaited, WorkerId{sender}));
+      const auto awaited = owners_within_reach(before, after.ranges_of(ShardId{receiver}), reach);
+      RC_ASSERT(std::ranges::count(told, ShardId{receiver}) == std::ranges::count(awaited, ShardId{sender}));
     }
   }
 }
@@ -77,11 +78,11 @@ RC_GTEST_PROP(Neighbours, AreSymmetricAcrossACutover, ()) {
 RC_GTEST_PROP(OwnersInABox, AreThoseThatATileByTileSearchFinds, ()) {
   const Range district = any_district();
   const Table table = any_table(kWorkers, 40, district);
-  const Point origin = origin_of(district.from);
+  const Point origin = grid::origin_of(district.from);
   const auto any = [](u64 most) { return static_cast<i64>(any_up_to(most)); };
-  const Box box{origin.x + any(2500) - 300, origin.y + any(2500) - 300, any(900), any(900)};
+  const grid::Box box{origin.x + any(2500) - 300, origin.y + any(2500) - 300, any(900), any(900)};
   RC_ASSERT(owners_in(table, box) == owners_tile_by_tile(table, {box}));
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::partition

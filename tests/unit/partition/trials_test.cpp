@@ -9,7 +9,7 @@ namespace {
 constexpr u32 kWorkers = 6;
 constexpr double kTiles = 3000;
 
-Conditions small() { return {.workers = kWorkers, .budget_ns = 0, .spell_speed = 1.1}; }
+Conditions small() { return {.workers = kWorkers, .budget_ns = 0, .uncontended_speed = 1.1}; }
 
 double peak_bytes(const Outcome& outcome) { return outcome.quantile(1, &TickOutcome::state_bytes); }
 
@@ -70,7 +70,7 @@ TEST(Trials, PlansThatComeLateKeepTheBalanceAndTheMemoryLimit) {
   }
 }
 
-TEST(Trials, ASourceThatKeepsIgnitingTakesMemoryOnlyOnce) {
+TEST(Trials, ASourceThatKeepsActivatingTakesMemoryOnlyOnce) {
   for (const Fire& fire : {with_steady_source(kTiles), with_pulsing_source(kTiles)}) {
     Conditions conditions = small();
     conditions.capacity_bytes = static_cast<u64>(kTiles / kWorkers * 1.3) * fire.tile_bytes;
@@ -114,7 +114,7 @@ TEST(Trials, WorkersFollowAFireWithoutBecomingEverybodysNeighbours) {
     return Spot{16, {{0, x, 1e6, from}, {400, x, 1e6, to}}};
   };
   const Fire fire{.ticks = 400, .reach = 2048, .spots = {growing(1e6, 4000, 4000), growing(2e6, 2000, 4000)}};
-  const Outcome outcome = run_trial(fire, {.workers = 100, .budget_ns = 0, .spell_speed = 1.1});
+  const Outcome outcome = run_trial(fire, {.workers = 100, .budget_ns = 0, .uncontended_speed = 1.1});
   EXPECT_LT(outcome.neighbours, 39);  // 29 with one range each, cut afresh
   EXPECT_LT(outcome.quantile(0.8, balance_of), 1.3);
 }

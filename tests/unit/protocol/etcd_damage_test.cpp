@@ -5,7 +5,7 @@
 #include "protocol/coordinator/etcd_scrub.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using testing::ElementsAre;
@@ -58,12 +58,12 @@ struct EtcdDamageTest : testing::Test {
   }
 
   std::optional<StoredLog> take_over() {
-    const std::optional<std::string> seen = run({.expected_head = ""}).head;
-    Head head = head_in(seen).value();
+    const TransactionResult seen = run({.expected_head = kNoSuchHead, .read_all = true});
+    if (seen.outcome == Outcome::unknown) return std::nullopt;
+    Head head = head_in(seen.head).value();
     head.term = successor(head.term);
-    const TransactionResult result = run(claim(seen, head));
-    if (result.outcome == Outcome::unknown) return std::nullopt;
-    return StoredLog(now, head, result.contents);
+    if (run(claim(seen.head, head)).outcome == Outcome::unknown) return std::nullopt;
+    return StoredLog(now, head, seen.contents);
   }
 
   StoredLog::Progress append(std::optional<RunImage> new_base = std::nullopt) {
@@ -122,7 +122,7 @@ TEST_F(SlowEtcdTest, ATransactionIsNotRepeatedBeforeItsAnswerIsDue) {
     quorum.submit(now, {.expected_head = ""});
     return quorum.next_call() - now;
   };
-  EXPECT_EQ(first_repeat_after(2ms), 100ms);
+  EXPECT_EQ(first_repeat_after(2ms), kEtcdRetryInterval);
   EXPECT_EQ(first_repeat_after(200ms), 400ms);
   EXPECT_EQ(first_repeat_after(1500ms), 600ms);
 }
@@ -265,4 +265,4 @@ TEST_F(EtcdDamageTest, AnOutvotedMemberWithTheLongestLogKeepsItsData) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

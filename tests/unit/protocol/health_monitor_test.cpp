@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using testing::ElementsAre;
@@ -18,8 +18,8 @@ std::set<std::string> found_slow(const std::vector<double>& stolen_shares) {
     published.workers.push_back(
         {.worker = WorkerId{id}, .busy = kStep, .stolen = Duration(i64(stolen_shares[id] * double(kStep.count())))});
   }
-  const Roll roll;
-  HealthMonitor monitor(roll, 100ms);
+  const FailureDetector detector;
+  HealthMonitor monitor(detector, 100ms);
   std::set<std::string> found;
   for (Instant now; now < Instant() + 5s; now += 100ms) {
     const ClusterHealth health = monitor.observe(now, published, roster).value_or(ClusterHealth());
@@ -51,8 +51,8 @@ bool overruns_a_tick(Duration step) {
   }
   published.workers.back().busy = step;
   published.workers.back().stolen = step / 2;
-  const Roll roll;
-  HealthMonitor monitor(roll, 100ms);
+  const FailureDetector detector;
+  HealthMonitor monitor(detector, 100ms);
   for (Instant now; now < Instant() + 5s; now += 100ms) {
     if (const auto health = monitor.observe(now, published, roster)) return health->machines.at("4").overran_a_tick;
   }
@@ -65,4 +65,4 @@ TEST(HealthMonitor, AStepWithinTheBudgetIsLateIfItIsHalfABudgetLongerThanTheUsua
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/machine.hpp"
+#include "protocol/state_machine.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 
 /// Runs the jobs that a part of a state machine has started, and those that it starts in turn, and reports back to it.
 void run_jobs(Effects& effects, auto& part) {
@@ -17,4 +17,4 @@ void run_jobs(Effects& effects, auto& part) {
   }
 }
 
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

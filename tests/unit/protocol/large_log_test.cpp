@@ -4,6 +4,7 @@
 
 #include "bundled.hpp"
 #include "cluster.hpp"
+#include "protocol/codec.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -17,21 +18,26 @@ Plan slow_plan() {
   const std::string text =
       "model = 'hotspot'\nseed = 1\nticks = 100000\n[hotspot]\nember_rate = 0\nember_reach = 64\n"
       "[[hotspot.spots]]\nrounds = 1\nkeys = [[0, 1048576, 1048576, 70, 0]]\n";
-  return {.scenario = read_scenario("large-log", text, models::bundled(), {}),
+  return {.scenario = grid::read_scenario("large-log", text, models::bundled(), {}),
           .run = {.expected_workers = kWorkers, .ticks = 100000, .use_all_workers = true},
           .workers = kWorkers,
           .coordinators = 3,
           .etcd_members = 3,
-          .network = {.latency = 500us, .node_bytes_per_s = kLinkBytesPerSecond, .patience = 60s}};
+          .network = {.latency = 500us, .node_bytes_per_s = kLinkBytesPerSecond, .timeout = 60s}};
+}
+
+u64 delta_bytes(const Message& message) {
+  const auto* update = std::get_if<ScheduleUpdate>(&message);
+  return update != nullptr ? update->delta.size() : 0;
 }
 
 class LargeLog : public testing::Test {
  protected:
-  LargeLog() {
+  explicit LargeLog(Plan its_plan = slow_plan()) : plan(std::move(its_plan)) {
     // Values travel in base 64.
     world.etcd.bytes_per_s = kLinkBytesPerSecond * 3 / 4;
-    world.on_note = [this](Process& process, const Note& note) {
-      ++notes[note.event];
+    world.on_log_event = [this](Process& process, const LogEvent& note) {
+      ++log_events[note.event];
       if (note.event == "leading") leader = &process;
     };
     world.on_send = [this](Process&, const Send& send) {
@@ -52,7 +58,12 @@ class LargeLog : public testing::Test {
     return within(limit, [this, before = ticks] { return ticks > before + 20; });
   }
   bool happens_within(Duration limit, std::string_view event) {
-    return within(limit, [this, event, before = notes[event]] { return notes[event] > before; });
+    return within(limit, [this, event, before = log_events[event]] { return log_events[event] > before; });
+  }
+
+  /// Standbys have copies of the log too. After this, only etcd has any.
+  void kill_coordinators() {
+    for (Post* coordinator : cluster.posts_of(Role::coordinator)) coordinator->process.kill();
   }
 
   /// A large one that ignites nothing.
@@ -83,10 +94,10 @@ class LargeLog : public testing::Test {
     ASSERT_TRUE(goes_on_within(20s));
   }
 
-  const Plan plan = slow_plan();
+  const Plan plan;
   World world{1, plan.network, {}};
   Cluster cluster{world, plan};
-  std::map<std::string_view, u32> notes;
+  std::map<std::string_view, u32> log_events;
   Process* leader = nullptr;
   u64 log_bytes = 0;
   u64 ticks = 0;
@@ -96,18 +107,19 @@ class LargeLog : public testing::Test {
 
 TEST_F(LargeLog, ABeatThatWasHeldUpIsNotAnsweredWithTheWholeLog) {
   ASSERT_TRUE(goes_on_within(20s));
-  std::optional<WorkerBeat> first;
-  WorkerBeat last;
-  world.network.swallows = [&](const Endpoint&, const Send& send) {
-    const auto* beat = std::get_if<WorkerBeat>(&send.message);
-    if (beat != nullptr && !first) first = *beat;
-    if (beat != nullptr && beat->member.id == first->member.id) last = *beat;
+  std::optional<WorkerHeartbeat> first;
+  WorkerHeartbeat last;
+  world.network.should_drop = [&](const Endpoint&, const Send& send) {
+    const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message);
+    if (heartbeat != nullptr && !first) first = *heartbeat;
+    if (heartbeat != nullptr && heartbeat->member.id == first->member.id) last = *heartbeat;
     return false;
   };
   ASSERT_NO_FATAL_FAILURE(fill(2 * MiB));
 
   const u64 before = sent_by_leader();
-  for (const WorkerBeat& beat : {first.value(), last}) leader->deliver(Received{beat.member.address, beat});
+  for (const WorkerHeartbeat& heartbeat : {first.value(), last})
+    leader->deliver(Received{heartbeat.member.address, heartbeat});
   ASSERT_TRUE(goes_on_within(20s));
   EXPECT_LT(sent_by_leader() - before, log_bytes / 2);
 }
@@ -116,7 +128,7 @@ TEST_F(LargeLog, ALargeInputIsSentOnceAndItsAnswerAgainAfterABreak) {
   ASSERT_TRUE(goes_on_within(20s));
   int copies = 0;
   bool loses_answers = true;
-  world.network.swallows = [&](const Endpoint&, const Send& send) {
+  world.network.should_drop = [&](const Endpoint&, const Send& send) {
     copies += std::holds_alternative<Command>(send.message);
     return loses_answers && std::holds_alternative<CommandReply>(send.message);
   };
@@ -142,7 +154,7 @@ TEST_F(LargeLog, AWorkerThatNeedsHalfAMinuteForOneEntryIsNotTakenForDeaf) {
   EXPECT_FALSE(happens_within(30s, "generation_over"));
   world.network.impair(kLastNode, {});
   EXPECT_TRUE(goes_on_within(20s));
-  EXPECT_EQ(notes["generation_begun"], 1);
+  EXPECT_EQ(log_events["generation_begun"], 1);
 }
 
 TEST_F(LargeLog, AWorkerThatWouldNeedManyMinutesForOneEntryIsDropped) {
@@ -163,6 +175,60 @@ TEST_F(LargeLog, ASlowLinkCarriesEachInputOnce) {
   EXPECT_LT(received.bytes, 1.5 * double(log_bytes));
 }
 
+TEST_F(LargeLog, ANewLeaderSendsALargeEntryOnlyOnce) {
+  ASSERT_TRUE(goes_on_within(20s));
+  const Address stalled = cluster.posts_of(Role::worker).back()->process.endpoint().address;
+  std::map<Address, int> copies;
+  world.network.should_drop = [&](const Endpoint& from, const Send& send) {
+    const bool is_lost = send.to == stalled && delta_bytes(send.message) > 32 * KiB;
+    copies[from.address] += is_lost;
+    return is_lost;
+  };
+  ASSERT_NO_FATAL_FAILURE(add_input(1));
+  for (Post* coordinator : cluster.posts_of(Role::coordinator)) coordinator->retired = true;
+  leader->kill();
+  copies.clear();
+  ASSERT_TRUE(happens_within(4s, "leading"));
+  EXPECT_FALSE(happens_within(3s, "leading"));
+  EXPECT_EQ(copies[leader->endpoint().address], 1);
+}
+
+/// The last worker is a spare, which gets its updates in answer to its heartbeats.
+class AggregatedLargeLog : public LargeLog {
+ protected:
+  static Plan with_aggregators(Plan base) {
+    base.run.most_direct_senders = 1;
+    base.run.use_all_workers = false;
+    base.run.always_used_workers = 2;
+    return base;
+  }
+
+  AggregatedLargeLog() : LargeLog(with_aggregators(slow_plan())) {}
+};
+
+TEST_F(AggregatedLargeLog, NoUpdateTakesAnAggregatorWhileALargeOneIsUnderWay) {
+  ASSERT_TRUE(goes_on_within(20s));
+  const Address spare = cluster.posts_of(Role::worker).back()->process.endpoint().address;
+  int large = 0;
+  int wrapped_before = 0;
+  int wrapped_after = 0;
+  world.network.should_drop = [&](const Endpoint&, const Send& send) {
+    if (const auto* reply = std::get_if<BatchReply>(&send.message)) {
+      for (const BatchReply::Item& item : reply->items)
+        (large == 0 ? wrapped_before : wrapped_after) +=
+            item.to == spare && delta_bytes(unwrap(item.message).value()) > 0;
+    }
+    large += send.to == spare && delta_bytes(send.message) > 32 * KiB;
+    return large > 0 && send.to == spare && delta_bytes(send.message) > 0;
+  };
+  ASSERT_TRUE(goes_on_within(20s));
+  ASSERT_NO_FATAL_FAILURE(add_input(1));
+  for (int round = 0; round < 2; ++round) ASSERT_TRUE(goes_on_within(20s));
+  EXPECT_GT(wrapped_before, 0);
+  EXPECT_EQ(large, 1);
+  EXPECT_EQ(wrapped_after, 0);
+}
+
 TEST_F(LargeLog, ArchivingItDelaysNoTickAndRepeatsNoPart) {
   ASSERT_NO_FATAL_FAILURE(fill());
   longest_gap = {};
@@ -171,7 +237,7 @@ TEST_F(LargeLog, ArchivingItDelaysNoTickAndRepeatsNoPart) {
   ASSERT_TRUE(goes_on_within(20s));
   EXPECT_LT(in_ms(longest_gap), 200);
   EXPECT_LT(world.etcd.carried_bytes - before, 3 * log_bytes);
-  EXPECT_EQ(notes["leading"], 1);
+  EXPECT_EQ(log_events["leading"], 1);
 }
 
 TEST_F(LargeLog, EachStandbyReadsItOnceAndOneLeads) {
@@ -181,12 +247,33 @@ TEST_F(LargeLog, EachStandbyReadsItOnceAndOneLeads) {
   ASSERT_TRUE(happens_within(4s, "leading"));
   ASSERT_TRUE(goes_on_within(5s));
   EXPECT_LT(world.etcd.carried_bytes - before, 4 * log_bytes);
-  EXPECT_EQ(notes["leading"], 2);
+  EXPECT_EQ(log_events["leading"], 2);
+}
+
+TEST_F(LargeLog, AStandbyThatFollowsItTakesOverWithoutReadingItAgain) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  ASSERT_TRUE(goes_on_within(5s));
+  const u64 before = world.etcd.carried_bytes;
+  leader->pause(1h);
+  ASSERT_TRUE(happens_within(kFastTakeover.longest_takeover(), "sealed"));
+  ASSERT_TRUE(goes_on_within(5s));
+  EXPECT_LT(world.etcd.carried_bytes - before, log_bytes / 4);
+  EXPECT_EQ(log_events["leading"], 2);
+}
+
+TEST_F(LargeLog, CoordinatorsThatStartTogetherReadItOnceEach) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = world.etcd.carried_bytes;
+  kill_coordinators();
+  ASSERT_TRUE(happens_within(10s, "leading"));
+  ASSERT_TRUE(goes_on_within(5s));
+  EXPECT_LT(world.etcd.carried_bytes - before, 4 * log_bytes);
+  EXPECT_EQ(log_events["leading"], 2);
 }
 
 TEST_F(LargeLog, ItIsPiecedTogetherIfEachMemberHasLostSomething) {
   ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
-  leader->kill();
+  kill_coordinators();
   world.etcd.members[0].contents.lower_bound("base/")->second[9] ^= 1;
   std::prev(world.etcd.members[1].contents.end(), 5)->second[9] ^= 1;
   world.etcd.members[2].away = true;
@@ -195,10 +282,10 @@ TEST_F(LargeLog, ItIsPiecedTogetherIfEachMemberHasLostSomething) {
 
 TEST_F(LargeLog, NobodyLeadsUntilSomeMemberHasItSound) {
   ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
-  leader->kill();
+  kill_coordinators();
   for (Etcd::Member& member : world.etcd.members) member.contents.lower_bound("base/")->second[9] ^= 1;
   EXPECT_FALSE(happens_within(20s, "leading"));
-  EXPECT_GT(notes["etcd_unreadable"], 0);
+  EXPECT_GT(log_events["etcd_unreadable"], 0);
   world.etcd.members[1].contents.lower_bound("base/")->second[9] ^= 1;
   EXPECT_TRUE(goes_on_within(15s));
 }
@@ -215,7 +302,7 @@ TEST_F(LargeLog, ALeaderMayDieWhileItWritesTheBase) {
   ASSERT_TRUE(goes_on_within(5s));
   leader->kill();
   EXPECT_TRUE(goes_on_within(10s));
-  EXPECT_EQ(notes["etcd_member_damaged"], 0);
+  EXPECT_EQ(log_events["etcd_member_damaged"], 0);
 }
 
 TEST_F(LargeLog, RestartedWorkersAreSentItOnceEach) {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 class LinkBudgetsTest : public testing::Test {
@@ -12,15 +12,19 @@ class LinkBudgetsTest : public testing::Test {
     for (Tick tick = 0; tick < ticks; ++tick) {
       const u64 bytes = budget();
       const Duration took = delay + Duration(i64(8e3 * double(bytes) / link_mbit_s));
-      budgets.observe(
-          {{WorkerTick{.worker = sender.id, .finished = step, .deliveries = {{tick, WorkerId{1}, bytes, took}}}}},
-          100ms);
+      budgets.observe({{WorkerTick{.worker = sender.id,
+                                   .busy = step,
+                                   .finished = step,
+                                   .deliveries = {{tick, WorkerId{1}, bytes, took}},
+                                   .link = {.second_slowest = round_trip}}}},
+                      100ms);
     }
   }
 
   u64 budget() const { return budgets.of(sender); }
 
-  WorkerCapacity sender{.id = WorkerId{0}};
+  Member sender{.id = WorkerId{0}};
+  Duration round_trip{};
   LinkBudgets budgets;
 };
 
@@ -50,6 +54,26 @@ TEST_F(LinkBudgetsTest, ABudgetDoesNotShrinkBecauseItsSenderIsBusy) {
   EXPECT_EQ(budget(), before);
 }
 
+TEST_F(LinkBudgetsTest, ABudgetDoesNotShrinkBecauseMessagesAreQueueing) {
+  run(20, 400, 10ms);
+  const u64 before = budget();
+  round_trip = 70ms;
+  run(20, 400, 10ms, 50ms);
+  EXPECT_EQ(budget(), before);
+}
+
+TEST_F(LinkBudgetsTest, TilesCostTimeOnTheLinkOnlyWhereThatIsLongerThanTheSteps) {
+  const auto cost_ms_with = [&](Duration step) {
+    run(200, 400, step);
+    partition::LoadSample sample{.profiles = {{.pieces = {{{0, 1}, 0, MiB}}}}};
+    budgets.add_link_time(sample, {{partition::WorkerCapacity{}}});
+    return double(sample.profiles.front().pieces.front().cost_ns) / 1e6;
+  };
+  round_trip = 70ms;
+  EXPECT_EQ(cost_ms_with(70ms), 0);
+  EXPECT_NEAR(cost_ms_with(30ms), 20, 0.1);
+}
+
 TEST_F(LinkBudgetsTest, TicksThatStayLongLeaveMoreTimeForShipping) {
   run(20, 100, 10ms);
   const u64 before = budget();
@@ -60,4 +84,4 @@ TEST_F(LinkBudgetsTest, TicksThatStayLongLeaveMoreTimeForShipping) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

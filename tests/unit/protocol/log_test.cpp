@@ -6,14 +6,18 @@
 #include "protocol/codec.hpp"
 #include "protocol/coordinator/stored_log.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
-constexpr WorkerId kA{1};
-constexpr WorkerId kB{2};
+constexpr ShardId kA{1};
+constexpr ShardId kB{2};
 
 Restart restart(u64 generation, u64 epoch, Tick first_tick) {
-  return {Generation{generation}, Epoch{epoch}, first_tick, Table{{{0, kA}}}, {{kA}, {kB}}};
+  return {Generation{generation},
+          Epoch{epoch},
+          first_tick,
+          partition::Table{{{0, kA}}},
+          {{.id = WorkerId{1}, .shard = kA}, {.id = WorkerId{2}, .shard = kB}}};
 }
 
 Cutover cutover(u64 epoch, Tick first_tick) { return {Epoch{epoch}, first_tick, {{{10, 20}, kA, kB}}}; }
@@ -46,11 +50,11 @@ TEST(RunState, ARollbackRemembersWhatMayHaveBeenPublished) {
     entry.previous_hash = state.position().hash;
     state.apply(entry);
   };
-  const Tally tally{.digest = 7};
+  const grid::TickSummary summary{.digest = 7};
   append({.schedule = {restart(1, 1, 0), Input{3}, Seal{6, kNoTick}}});
-  append({.books = {Records{{{.tick = 0, .tally = tally}}}}, .schedule = {restart(2, 2, 0)}});
-  EXPECT_EQ(state.books().replay_through, 5);
-  EXPECT_EQ(state.original(0), fingerprint(tally));
+  append({.metadata = {Records{{{.tick = 0, .summary = summary}}}}, .schedule = {restart(2, 2, 0)}});
+  EXPECT_EQ(state.metadata().replay_through, 5);
+  EXPECT_EQ(state.original(0), fingerprint(summary));
   EXPECT_EQ(state.schedule().inputs().at(0).tick, 3);
   EXPECT_THROW(state.apply({.index = successor(state.position().index)}), Violation);
 }
@@ -128,4 +132,4 @@ TEST(Codec, RefusesAnotherVersionAndEveryTruncation) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "protocol/coordinator/roll.hpp"
+#include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/memory/budget.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 TEST(MemoryBudget, OnlyAWorkerWithoutTilesTakesTheGridsShareOfMessages) {
@@ -17,15 +17,24 @@ TEST(MemoryBudget, OnlyAWorkerWithoutTilesTakesTheGridsShareOfMessages) {
   EXPECT_EQ(newcomer.capacity_bytes(), veteran.capacity_bytes());
 }
 
+TEST(MemoryBudget, ConnectionsBeyondTheHeadroomComeOutOfTheRoomForTiles) {
+  MemoryBudget budget(256 * MiB, 1);
+  const u64 capacity_bytes = budget.capacity_bytes();
+  budget.set_aside_for_connections(kConnectionBytesInHeadroom);
+  EXPECT_EQ(budget.capacity_bytes(), capacity_bytes);
+  budget.set_aside_for_connections(kConnectionBytesInHeadroom + 64 * MiB);
+  EXPECT_EQ(budget.capacity_bytes(), MemoryBudget(192 * MiB, 1).capacity_bytes());
+}
+
 TEST(MemoryBudget, TheGridsShareOfMessagesIsWeightedByTiles) {
-  Roll roll;
-  roll.pass_time(Instant{});
-  roll.hear(WorkerBeat{.member = {WorkerId{0}}, .tile_bytes = 3 * MiB, .message_share = 1});
-  roll.hear(WorkerBeat{.member = {WorkerId{1}}, .tile_bytes = MiB, .message_share = 3});
-  roll.hear(WorkerBeat{.member = {WorkerId{2}}, .tile_bytes = 0, .message_share = kUsualMessageShare});
-  roll.pass_time(Instant{} + 100ms);
-  EXPECT_EQ(roll.message_share(), 1.5);
+  FailureDetector detector;
+  detector.pass_time(Instant{});
+  detector.hear(WorkerHeartbeat{.member = {WorkerId{0}}, .tile_bytes = 3 * MiB, .message_share = 1});
+  detector.hear(WorkerHeartbeat{.member = {WorkerId{1}}, .tile_bytes = MiB, .message_share = 3});
+  detector.hear(WorkerHeartbeat{.member = {WorkerId{2}}, .tile_bytes = 0, .message_share = kUsualMessageShare});
+  detector.pass_time(Instant{} + 100ms);
+  EXPECT_EQ(detector.message_share(), 1.5);
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

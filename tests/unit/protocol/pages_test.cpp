@@ -5,7 +5,7 @@
 #include "tickgrid/random.hpp"
 #include "unit/protocol/jobs.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using testing::ElementsAre;
@@ -15,7 +15,7 @@ constexpr PageNumber kPages = 40;
 constexpr u32 kPageBytes = 800;
 
 /// Each page starts with its number, and does not compress.
-ImportFiles sample_files() {
+grid::ImportFiles sample_files() {
   Buffer records;
   records.append_value(u64{0});
   for (PageNumber number = 0; number < kPages; ++number) {
@@ -24,7 +24,7 @@ ImportFiles sample_files() {
     Random random(number, {}, 0);
     for (u32 bytes = sizeof(u64); bytes < kPageBytes; bytes += sizeof(u64)) records.append_value(random.bits());
   }
-  return pack_import("sample", records.span());
+  return grid::pack_import("sample", records.span());
 }
 
 /// Every square needs the same pages.
@@ -45,10 +45,10 @@ struct ModelWithPages final : Kernel {
 };
 
 struct FetchingPages : testing::Test {
-  FetchingPages() : cache(index_only(), 5 * kPageBytes + 200), fetcher(cache, {"a", "b"}, 0, effects) {}
+  FetchingPages() : cache(index_only(), 5 * kPageBytes + 200), fetcher(cache, {"a", "b"}, effects) {}
 
-  static std::shared_ptr<PagedFile> index_only() {
-    return std::make_shared<PagedFile>(ImportFiles{"", sample_files().index});
+  static std::shared_ptr<grid::PagedFile> index_only() {
+    return std::make_shared<grid::PagedFile>(grid::ImportFiles{"", sample_files().index});
   }
 
   /// Lets the fetcher send its next request, and returns to whom.
@@ -70,11 +70,11 @@ struct FetchingPages : testing::Test {
     for (const PageNumber number : asked) fetcher.handle({number, holder.packed(number)});
   }
 
-  PagedFile holder{sample_files()};
+  grid::PagedFile holder{sample_files()};
   Effects effects;
-  PageCache cache;
+  grid::PageCache cache;
   PageFetcher fetcher;
-  PageReader reader;
+  grid::PageReader reader;
   Instant now;
   Instant wake;
   Numbers asked;
@@ -147,14 +147,14 @@ TEST_F(FetchingPages, TurnsToAnotherHolderAfterSilenceOrDamage) {
 }
 
 TEST(PagedFile, RefusesDamage) {
-  ImportFiles flipped = sample_files();
+  grid::ImportFiles flipped = sample_files();
   flipped.index.back() ^= 1;
-  EXPECT_THROW(PagedFile{flipped}, UserError);
-  ImportFiles cut = sample_files();
+  EXPECT_THROW(grid::PagedFile{flipped}, UserError);
+  grid::ImportFiles cut = sample_files();
   cut.pages = cut.pages.slice(0, 100);
-  EXPECT_THROW(PagedFile{cut}, UserError);
-  EXPECT_THROW(pack_import("", Bytes::copy_of("\x09\x01\x01\x01").span()), UserError);
+  EXPECT_THROW(grid::PagedFile{cut}, UserError);
+  EXPECT_THROW(grid::pack_import("", Bytes::copy_of("\x09\x01\x01\x01").span()), UserError);
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -7,15 +7,15 @@
 #include "tickgrid/model.hpp"
 #include "unit/protocol/jobs.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
 using Outcome = QueryPart::Outcome;
 
-constexpr Window kSmall{{0, 0, 8, 8}};
-constexpr Window kLarge{{0, 0, 1000, 1000}};
+constexpr grid::Window kSmall{{0, 0, 8, 8}};
+constexpr grid::Window kLarge{{0, 0, 1000, 1000}};
 constexpr u64 kCells = kTileSide * kTileSide;
 constexpr Duration kNoNextTick = Duration::max();
 
@@ -33,7 +33,7 @@ struct Blocks {
 
   explicit Blocks(const tickgrid::Setup& /*setup*/) {}
   static bool ignites(Square square, Tick /*tick*/) {
-    return square.y == 0 && square.x % kBlockSide == 0 && square.x < kBlocks * kBlockSide;
+    return square.y == 0 && square.x % grid::kBlockSide == 0 && square.x < kBlocks * grid::kBlockSide;
   }
   static void step(Tile<Blocks>& tile) { tile.active().fill(~u64{0}); }
 };
@@ -41,12 +41,12 @@ struct Blocks {
 /// A worker that holds one full tile of tick 0.
 struct PendingQueriesTest : testing::Test {
   PendingQueriesTest() {
-    context.schedule.apply(Restart{Generation{1}, Epoch{1}, 0, Table{{{0, WorkerId{}}}}, {Member{}}});
+    context.schedule.apply(Restart{Generation{1}, Epoch{1}, 0, partition::Table{{{0, ShardId{}}}}, {Member{}}});
     context.schedule.apply(Seal{.horizon = 5});
-    step_and_wait(*ShardStepper::create(shard), {0, context.kernel});
+    grid::step_and_wait(*grid::ShardStepper::create(shard), {0, context.kernel});
   }
 
-  void ask(const Window& window, int times = 1, Tick tick = 0) {
+  void ask(const grid::Window& window, int times = 1, Tick tick = 0) {
     for (int i = 0; i < times; ++i) queries.add("gateway", {.request = ++last_request, .tick = tick, .window = window});
   }
 
@@ -73,8 +73,8 @@ struct PendingQueriesTest : testing::Test {
   Instant now;
   WorkerContext context{.options = {.stopwatch = [this] { return now += capture_time; }},
                         .kernel = model<Blocks<1>>().create({.settings = Settings(nullptr)})};
-  u64 large_bytes = kCells * row_bytes(context.kernel->schema());
-  std::shared_ptr<Shard> shard = Shard::create(context.kernel->schema(), 1);
+  u64 large_bytes = kCells * grid::row_bytes(context.kernel->schema());
+  std::shared_ptr<grid::Shard> shard = grid::Shard::create(context.kernel->schema(), 1);
   Effects effects;
   PendingQueries queries{context, effects, 0};
   u64 last_request = 0;
@@ -170,10 +170,11 @@ TEST_F(PendingQueriesTest, ALargeWindowIsNotBegunWhileTheNextTickMayBecomeReady)
 
 TEST_F(PendingQueriesTest, EachBlockOfAWindowIsATaskThatAnyThreadMayTake) {
   constexpr std::size_t kBlocks = 12;
-  shard = Shard::create(context.kernel->schema(), 4);
-  step_and_wait(*ShardStepper::create(shard), {0, model<Blocks<kBlocks>>().create({.settings = Settings(nullptr)})});
-  for (const Reduce reduce : {Reduce::sample, Reduce::max}) {
-    const Window window{{0, 0, kBlocks * kBlockSide, kBlockSide}, 32, reduce};
+  shard = grid::Shard::create(context.kernel->schema(), 4);
+  grid::step_and_wait(*grid::ShardStepper::create(shard),
+                      {0, model<Blocks<kBlocks>>().create({.settings = Settings(nullptr)})});
+  for (const grid::Reduce reduce : {grid::Reduce::sample, grid::Reduce::max}) {
+    const grid::Window window{{0, 0, kBlocks * grid::kBlockSide, grid::kBlockSide}, 32, reduce};
     ask(window);
     ASSERT_TRUE(queries.capture(shard, 0, {100 * MiB, kNoNextTick}));
     std::vector<std::size_t> tasks;
@@ -184,7 +185,7 @@ TEST_F(PendingQueriesTest, EachBlockOfAWindowIsATaskThatAnyThreadMayTake) {
     }
     run_jobs(effects, queries);
     EXPECT_THAT(tasks, ElementsAre(kBlocks, kBlocks, 0));
-    EXPECT_EQ(serve(kNoNextTick).at(0).rows.size(), kBlocks * 4 * row_bytes(context.kernel->schema()));
+    EXPECT_EQ(serve(kNoNextTick).at(0).rows.size(), kBlocks * 4 * grid::row_bytes(context.kernel->schema()));
   }
 }
 
@@ -215,4 +216,4 @@ TEST_F(PendingQueriesTest, AnAnswerIsSentAgainOnlyIfItsLinkHasBroken) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

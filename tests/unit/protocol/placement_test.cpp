@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 std::vector<StoreLocation> stores_of(u32 lasting, u32 others) {
@@ -46,4 +46,4 @@ TEST(Placement, NoThirdOfTheListInARowHoldsAWholeCopyset) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 class QuarantineTest : public testing::Test {
@@ -13,6 +13,7 @@ class QuarantineTest : public testing::Test {
   void find_slow(u32 slow, SlowCause cause) {
     ClusterHealth health{
         .tick_budget = 100ms, .machines_with_workers = machines, .threads = machines, .threads_needed = threads_needed};
+    health.too_small = too_small;
     for (u32 id = 0; id < machines; ++id) {
       health.machines[worker_on(id).machine] = {.symptom = id < slow ? std::optional(cause) : std::nullopt,
                                                 .verdict = id < slow ? Verdict::delays_ticks : Verdict::none,
@@ -26,9 +27,9 @@ class QuarantineTest : public testing::Test {
   Duration wait_for_change(Duration echo = 1ms) {
     const Instant began = now;
     for (const double share = shares().front(); !shares().empty() && shares().front() == share && now < began + 5min;) {
-      roll.pass_time(now += 50ms);
-      if (is_alive) roll.hear(WorkerBeat{.member = worker_on(0)});
-      quarantine.review(now, roll, Schedule(), is_short_of_room);
+      detector.pass_time(now += 50ms);
+      if (is_alive) detector.hear(WorkerHeartbeat{.member = worker_on(0)});
+      quarantine.review(now, detector, Schedule(), is_short_of_memory);
       for (const Send& send : std::exchange(effects.sends, {}))
         quarantine.handle(now + echo, std::get<Probe>(send.message));
     }
@@ -44,10 +45,11 @@ class QuarantineTest : public testing::Test {
   u32 machines = 20;
   u32 threads_needed = 10;
   bool may_evict = true;
-  bool is_short_of_room = false;
+  bool is_short_of_memory = false;
+  bool too_small = false;
   bool is_alive = true;
   Instant now;
-  Roll roll;
+  FailureDetector detector;
   Effects effects;
   Quarantine quarantine{effects};
 };
@@ -72,7 +74,7 @@ TEST_F(QuarantineTest, AnUrgentHandOverGivesTheTilesEightTimesAsLongAsTheMessage
   machine.workers = 1;
   machine.link_bytes_per_ms = 100;
   quarantine.observe(now, health, may_evict);
-  WorkerCapacity capacity;
+  partition::WorkerCapacity capacity;
   quarantine.restrict(worker_on(0), capacity);
   EXPECT_EQ(capacity.slice_bytes, 8 * 300 * 100);
 }
@@ -80,7 +82,7 @@ TEST_F(QuarantineTest, AnUrgentHandOverGivesTheTilesEightTimesAsLongAsTheMessage
 TEST_F(QuarantineTest, OneThatHeldUpTheSavingReturnsUnprobedOnlyIfTheRunHaltsForMemory) {
   find_slow(0, SlowCause::link);
   quarantine.add_too_slow_to_save(now, "0");
-  is_short_of_room = true;
+  is_short_of_memory = true;
   EXPECT_EQ(wait_for_change(1s), 5min);
   quarantine.note_halt_for_memory();
   EXPECT_LE(wait_for_change(1s), 10s);
@@ -111,6 +113,14 @@ TEST_F(QuarantineTest, AnEvictedMachineReturnsWhenItsMemoryIsNeeded) {
   EXPECT_FALSE(quarantine.is_evicted(worker_on(0)));
 }
 
+TEST_F(QuarantineTest, AClusterThatIsTooSmallTakesBackASlowProcessorButNotASlowLink) {
+  find_slow(1, SlowCause::processor);
+  quarantine.add_laggard(now, worker_on(1));
+  too_small = true;
+  find_slow(0, SlowCause::link);
+  EXPECT_THAT(shares(), ElementsAre(1.0 / 8, 0));
+}
+
 TEST_F(QuarantineTest, TheWaitDoublesWithEachFailedTrial) {
   for (const Duration wait : {20s, 40s, 80s}) {
     find_slow(1, SlowCause::processor);
@@ -128,6 +138,15 @@ TEST_F(QuarantineTest, AMachineWithASlowLinkReturnsOnlyOnceItPassesTheProbes) {
   EXPECT_THAT(shares(), ElementsAre(1.0 / 8));
 }
 
+TEST_F(QuarantineTest, AMachineThatLaggedBehindItsPartnerMustPassTheProbesToo) {
+  find_slow(0, SlowCause::link);
+  quarantine.add_laggard(now, worker_on(0));
+  wait_for_change(101ms);
+  EXPECT_THAT(shares(), ElementsAre(0));
+  EXPECT_LT(wait_for_change(99ms), 15s);
+  EXPECT_THAT(shares(), ElementsAre(1.0 / 8));
+}
+
 TEST_F(QuarantineTest, TheWaitDoublesForASlowLinkToo) {
   for (const Duration wait : {20s, 40s, 80s}) {
     find_slow(1, SlowCause::link);
@@ -137,7 +156,7 @@ TEST_F(QuarantineTest, TheWaitDoublesForASlowLinkToo) {
 
 TEST_F(QuarantineTest, ARunThatHasHaltedForMemoryGetsASlowMachineBack) {
   find_slow(1, SlowCause::link);
-  is_short_of_room = true;
+  is_short_of_memory = true;
   EXPECT_EQ(wait_for_change(1h), 20s);
 }
 
@@ -152,16 +171,16 @@ TEST_F(QuarantineTest, ANewLeaderFindsTheSlowMachinesInTheLog) {
   find_slow(3, SlowCause::link);
   Entry entry{.index = LogIndex{1}};
   RunState state;
-  quarantine.propose(state.books(), entry);
+  quarantine.propose(state.metadata(), entry);
   state.apply(entry);
 
   Quarantine next(effects);
-  next.adopt(now, state.books().slow_machines);
+  next.adopt(now, state.metadata().slow_machines);
   EXPECT_EQ(next.list(), quarantine.list());
   Entry later;
-  next.propose(state.books(), later);
-  EXPECT_TRUE(later.books.empty());
+  next.propose(state.metadata(), later);
+  EXPECT_TRUE(later.metadata.empty());
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

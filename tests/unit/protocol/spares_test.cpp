@@ -2,13 +2,13 @@
 
 #include <gmock/gmock.h>
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr u64 kRoomy = 4096 * MiB;
 
 std::size_t worth(const WorkerDemand& demand, RangeLoad load, u64 capacity_bytes = kRoomy, u32 threads = 1) {
-  const WorkerCapacity worker{.capacity_bytes = capacity_bytes, .threads = threads};
+  const partition::WorkerCapacity worker{.capacity_bytes = capacity_bytes, .threads = threads};
   return demand.workers_worth_using(load, {&worker, 1});
 }
 
@@ -77,4 +77,4 @@ TEST(Spares, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

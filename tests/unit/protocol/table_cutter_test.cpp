@@ -7,7 +7,7 @@
 
 #include "grid/tiles.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 constexpr u64 kTiles = 1024;
@@ -29,25 +29,27 @@ struct Boaster {
 };
 
 double least_tiles(const std::optional<Manifest>& saved, const std::shared_ptr<const Kernel>& model) {
-  const auto ignitions = std::make_shared<const IgnitedTiles>(find_ignitions(*model->clone(), 0, 1, MiB).at(0));
+  const auto ignitions = std::make_shared<const ActivatedTiles>(find_activations(*model->clone(), 0, 1, MiB).at(0));
   Effects effects;
   TableCutter cutter(effects);
   EXPECT_FALSE(cutter.least_load(saved, ignitions, {}, model));
   JobOutput output{effects.jobs.at(0).id, run_inline(effects.jobs.at(0).job).at(0)};
   cutter.handle(output);
-  return double(cutter.least_load(saved, ignitions, {}, model)->total.bytes) / double(tile_bytes(model->schema()));
+  return double(cutter.least_load(saved, ignitions, {}, model)->total.bytes) /
+         double(grid::tile_bytes(model->schema()));
 }
 
 TEST(TableCutter, TheLeastLoadLeavesOutIgnitionsThatLightNothingOrMayExistAlready) {
   const std::array models{model<Boaster>()};
-  const auto kernel = read_scenario("test", "model = 'boaster'\nseed = 1\nticks = 9\nboaster = {}", models, {}).kernel;
+  const auto kernel =
+      grid::read_scenario("test", "model = 'boaster'\nseed = 1\nticks = 9\nboaster = {}", models, {}).kernel;
   EXPECT_NEAR(least_tiles(std::nullopt, kernel), kTiles / 4.0, 8);
 
   // The saved tiles could lie anywhere in a piece that is nearly all empty.
-  const RangeLoad sparse{{0, 1000 * kTiles}, 0, kTiles / 4 * tile_bytes(kernel->schema())};
-  EXPECT_NEAR(least_tiles(Manifest{.tick = 3, .chunks = {{.range = kAllKeys, .load = {sparse}}}}, kernel), kTiles / 4.0,
-              8);
+  const RangeLoad sparse{{0, 1000 * kTiles}, 0, kTiles / 4 * grid::tile_bytes(kernel->schema())};
+  EXPECT_NEAR(least_tiles(Manifest{.tick = 3, .chunks = {{.range = grid::kAllKeys, .load = {sparse}}}}, kernel),
+              kTiles / 4.0, 8);
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -1,18 +1,17 @@
-// The model code that a leader runs as jobs: vetting inputs, and looking ahead for ignitions.
+// The model code that a leader runs as jobs: vetting inputs, and looking ahead for activations.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "tickgrid/model.hpp"
-
 #include "bundled.hpp"
-#include "grid/ignition.hpp"
-#include "grid/ignition_trial.hpp"
+#include "grid/activation.hpp"
+#include "grid/activation_trial.hpp"
 #include "grid/shard_stepper.hpp"
 #include "grid/tiles.hpp"
 #include "protocol/coordinator/vetting.hpp"
 #include "protocol/memory/inputs.hpp"
+#include "tickgrid/model.hpp"
 
-namespace tickgrid {
+namespace tickgrid::protocol {
 namespace {
 
 using testing::ElementsAre;
@@ -26,17 +25,18 @@ std::shared_ptr<const Kernel> hotspot(u32 ember_rate = 0, u32 ember_reach = 0) {
   const std::string text =
       fmt::format("model = 'hotspot'\nseed = 1\nticks = 1000000\nhotspot = {{ ember_rate = {}, ember_reach = {} }}",
                   ember_rate, ember_reach);
-  return read_scenario("test", text, models::bundled(), {}).kernel;
+  return grid::read_scenario("test", text, models::bundled(), {}).kernel;
 }
 
-/// A spot on the corner of four tiles, which it ignites `delay` ticks later.
+/// A spot on the corner of four tiles, which it activates `delay` ticks later.
 Input four_tiles(int place, Tick delay = 0) {
   return {10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[{},{},640,9,0]]}}}})", delay, 640 * (place + 1))};
 }
 
 /// With four in each block.
-InputRoom room_for_tiles(u64 tiles) {
-  const u64 bytes = tiles * (tile_bytes(hotspot()->schema()) + Tiles::kTileWeight) + tiles / 4 * Tiles::kBlockWeight;
+InputBudget room_for_tiles(u64 tiles) {
+  const u64 bytes = tiles * (grid::tile_bytes(hotspot()->schema()) + grid::Tiles::kTileWeight) +
+                    tiles / 4 * grid::Tiles::kBlockWeight;
   return {.log_bytes = MiB,
           .most_input_memory_bytes = kAmpleBytes,
           .capacity_bytes = kAmpleBytes,
@@ -51,18 +51,18 @@ std::vector<Outcome> outcomes(const VettedBatch& batch) {
   return all;
 }
 
-TEST(Vetting, EachIgnitionTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
+TEST(Vetting, EachActivationTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
   const std::array inputs{four_tiles(0, 500'000), four_tiles(1), four_tiles(2, 7), four_tiles(1),
                           four_tiles(3, kLastTick)};
   const VettedBatch batch = vet(*hotspot(), inputs, room_for_tiles(11), kLastTick);
-  // The fourth ignites no tile that the second does not, and the fifth comes after the run's end.
+  // The fourth activates no tile that the second does not, and the fifth comes after the run's end.
   EXPECT_THAT(outcomes(batch),
               ElementsAre(Outcome::done, Outcome::done, Outcome::invalid, Outcome::done, Outcome::done));
   ASSERT_EQ(batch.reservations.size(), 2);
   EXPECT_EQ(batch.reservations[0].tick, 500'010);
   EXPECT_EQ(batch.reservations[0].bytes, room_for_tiles(4).free_bytes);
-  EXPECT_EQ(batch.ignitions.at(10).count, 4);
-  EXPECT_EQ(batch.ignitions.at(17).count, 0) << "a refused input has stayed in the model";
+  EXPECT_EQ(batch.activations.at(10).count, 4);
+  EXPECT_EQ(batch.activations.at(17).count, 0) << "a refused input has stayed in the model";
 }
 
 constexpr u32 kEveryCell = 65536;
@@ -87,7 +87,7 @@ TEST(Vetting, AnInputIsWeighedAtItsLargest) {
   const auto spot = [](std::string_view later_key) {
     return Input{10, "key", fmt::format(R"({{"spot":{{"rounds":1,"keys":[[0,5000000,5000000,5,0],{}]}}}})", later_key)};
   };
-  InputRoom room = room_for_tiles(100);
+  InputBudget room = room_for_tiles(100);
   room.growth_bytes = room_for_tiles(1600).free_bytes;
   const std::array inputs{
       spot("[1,5000000,5000000,1000000,0]"),           // a vast disc
@@ -100,10 +100,10 @@ TEST(Vetting, AnInputIsWeighedAtItsLargest) {
   EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::invalid, Outcome::invalid, Outcome::invalid, Outcome::done,
                                            Outcome::done, Outcome::invalid));
   ASSERT_FALSE(batch.reservations.empty());
-  EXPECT_NEAR(double(batch.reservations.back().growth_bytes) / double(tile_bytes(hotspot()->schema())), 830, 20);
+  EXPECT_NEAR(double(batch.reservations.back().growth_bytes) / double(grid::tile_bytes(hotspot()->schema())), 830, 20);
 }
 
-TEST(Vetting, AnIgnitionNeedsRoomForTheMessagesThatItSendsAtOnce) {
+TEST(Vetting, AnActivationNeedsRoomForTheMessagesThatItSendsAtOnce) {
   // The disc has about 830 tiles. An ember from every cell is nearly as many bytes as those.
   const std::array inputs{disc(1000)};
   EXPECT_THAT(outcomes(vet(*hotspot(), inputs, room_for_tiles(900), kLastTick)), ElementsAre(Outcome::done));
@@ -125,7 +125,7 @@ TEST(Vetting, AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick) {
   EXPECT_THAT(outcome(30'000), ElementsAre(Outcome::invalid));
 }
 
-TEST(Vetting, MoreCellsInTilesThatIgniteAnywayNeedRoomForTheirMessages) {
+TEST(Vetting, MoreCellsInTilesThatActivateAnywayNeedRoomForTheirMessages) {
   // Both discs lie in the same four tiles, and the third adds no cell to the second.
   const std::array inputs{disc(2), disc(60), disc(60)};
   EXPECT_THAT(outcomes(vet(*hotspot(kEveryCell), inputs, room_for_tiles(5), kLastTick)),
@@ -135,35 +135,36 @@ TEST(Vetting, MoreCellsInTilesThatIgniteAnywayNeedRoomForTheirMessages) {
 
 TEST(Vetting, ASampleOfTheTilesGivesNearlyTheMessagesOfAll) {
   const std::shared_ptr<Kernel> model = hotspot(kEveryCell)->clone();
-  add_input(*model, disc(2000).json, 10);
-  const auto stepper = ShardStepper::create(Shard::create(model->schema(), 1));
-  const double sent_bytes = double(step_and_wait(*stepper, {.tick = 10, .model = model}).outcome.sent_bytes);
-  const u64 estimate = estimate_sent_bytes(*model, 10, 10, igniting_tiles(*model, 10, {&kAllKeys, 1}));
+  grid::add_input(*model, disc(2000).json, 10);
+  const auto stepper = grid::ShardStepper::create(grid::Shard::create(model->schema(), 1));
+  const double sent_bytes = double(grid::step_and_wait(*stepper, {.tick = 10, .model = model}).outcome.sent_bytes);
+  const u64 estimate =
+      grid::estimate_sent_bytes(*model, 10, 10, grid::activating_tiles(*model, 10, {&grid::kAllKeys, 1}));
   EXPECT_NEAR(double(estimate), sent_bytes, 0.05 * sent_bytes);
 }
 
 TEST(Vetting, AnInputNeedsRoomInTheLogAndInEveryWorker) {
   const std::array inputs{four_tiles(0), four_tiles(0)};
-  const auto second_refusal = [&](const InputRoom& room) {
+  const auto second_refusal = [&](const InputBudget& room) {
     const VettedBatch batch = vet(*hotspot(), inputs, room, kLastTick);
     EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::done, Outcome::conflict));
     return batch.refusals[1].value_or(CommandReply{}).detail;
   };
-  InputRoom short_log = room_for_tiles(4);
+  InputBudget short_log = room_for_tiles(4);
   short_log.log_bytes = 2 * logged_bytes(inputs[0]) - 1;
   EXPECT_THAT(second_refusal(short_log), HasSubstr("input log is full"));
 
-  InputRoom small_worker = room_for_tiles(4);
+  InputBudget small_worker = room_for_tiles(4);
   small_worker.most_input_memory_bytes = 2 * input_memory_bytes(inputs[0]) - 1;
   EXPECT_THAT(second_refusal(small_worker), HasSubstr("--worker-memory"));
 
   // The second would take memory that the first one's tiles will need.
-  InputRoom promised = room_for_tiles(4);
+  InputBudget promised = room_for_tiles(4);
   promised.input_memory_bytes = kInputBytesInHeadroom - input_memory_bytes(inputs[0]);
   EXPECT_THAT(second_refusal(promised), HasSubstr("--worker-memory"));
 }
 
-/// One tile ignites in every tick. It counts how often it is asked.
+/// One tile activates in every tick. It counts how often it is asked.
 struct Spring {
   static constexpr std::string_view name = "spring";
   struct Cells {
@@ -183,7 +184,8 @@ struct Spring {
 
 TEST(Vetting, ItsCostDoesNotDependOnTheLengthOfTheRun) {
   const std::array models{model<Spring>()};
-  const Scenario scenario = read_scenario("test", "model = 'spring'\nseed = 1\nticks = 9\nspring = {}", models, {});
+  const Scenario scenario =
+      grid::read_scenario("test", "model = 'spring'\nseed = 1\nticks = 9\nspring = {}", models, {});
   const auto questions_for = [&](Tick last_tick) {
     Spring::questions = 0;
     const VettedBatch batch = vet(*scenario.kernel, std::array{Input{10, "key", "{}"}}, room_for_tiles(0), last_tick);
@@ -193,9 +195,9 @@ TEST(Vetting, ItsCostDoesNotDependOnTheLengthOfTheRun) {
   EXPECT_EQ(questions_for(kLastTick), questions_for(1000));
 }
 
-TEST(IgnitionLookahead, AJobThatBeganBeforeAnInputSaysNothingOfTheTicksFromThatInputOn) {
+TEST(ActivationLookahead, AJobThatBeganBeforeAnInputSaysNothingOfTheTicksFromThatInputOn) {
   Effects effects;
-  IgnitionLookahead lookahead(effects, 20, kLastTick);
+  ActivationLookahead lookahead(effects, 20, kLastTick);
   const auto finish_job = [&] {
     const JobRequest request = std::exchange(effects.jobs, {}).at(0);
     JobOutput output{request.id, run_inline(request.job).at(0)};
@@ -206,14 +208,14 @@ TEST(IgnitionLookahead, AJobThatBeganBeforeAnInputSaysNothingOfTheTicksFromThatI
   EXPECT_EQ(lookahead.awaited(), 5);
 
   const std::shared_ptr<Kernel> newer = hotspot()->clone();
-  add_input(*newer, four_tiles(0, 3).json, 10);
-  lookahead.revise(find_ignitions(*newer, 10, 1, kAmpleBytes));
+  grid::add_input(*newer, four_tiles(0, 3).json, 10);
+  lookahead.revise(find_activations(*newer, 10, 1, kAmpleBytes));
   finish_job();
-  EXPECT_THAT(lookahead.at(9, newer, kAmpleBytes), testing::Pointee(testing::Field(&IgnitedTiles::count, 0)));
+  EXPECT_THAT(lookahead.at(9, newer, kAmpleBytes), testing::Pointee(testing::Field(&ActivatedTiles::count, 0)));
   EXPECT_FALSE(lookahead.at(13, newer, kAmpleBytes));
   finish_job();
-  EXPECT_THAT(lookahead.at(13, newer, kAmpleBytes), testing::Pointee(testing::Field(&IgnitedTiles::count, 4)));
+  EXPECT_THAT(lookahead.at(13, newer, kAmpleBytes), testing::Pointee(testing::Field(&ActivatedTiles::count, 4)));
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::protocol

@@ -5,7 +5,7 @@
 #include <future>
 #include <map>
 
-namespace tickgrid {
+namespace tickgrid::runtime {
 namespace {
 
 using testing::Each;
@@ -91,4 +91,4 @@ TEST(ThreadPool, ACancelledJobSkipsItsTasksAndReleasesWhatItHolds) {
 }
 
 }  // namespace
-}  // namespace tickgrid
+}  // namespace tickgrid::runtime

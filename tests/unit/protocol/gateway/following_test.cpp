@@ -1,6 +1,6 @@
 #include "stage.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 using testing::ElementsAre;
@@ -37,7 +37,7 @@ TEST_F(GatewayFollows, AReplayThatDiffersIsNeverPublishedAndRaisesTheAlarm) {
   publish({0, 1});
   commit({}, {restart(2, 2, 0), Seal{5, kNoTick}});
   TickRecord changed = record(0);
-  ++changed.tally.sent.hash;
+  ++changed.summary.sent.hash;
   hear(Published{term, changed});
   publish({1, 2});
   EXPECT_EQ(take_stream(), "0 1");
@@ -47,7 +47,7 @@ TEST_F(GatewayFollows, AReplayThatDiffersIsNeverPublishedAndRaisesTheAlarm) {
 
 TEST_F(GatewayFollows, ADeposedLeaderIsIgnored) {
   term = Term{2};
-  feed();
+  update();
   hear(Published{Term{1}, record(0)});
   EXPECT_EQ(take_stream(), "");
 }
@@ -55,31 +55,32 @@ TEST_F(GatewayFollows, ADeposedLeaderIsIgnored) {
 TEST_F(GatewayFollows, LeadersThatKeepDeposingEachOtherAreGivenAsTheReasonForAStall) {
   for (const char* reason : {"", "the leader has changed 2 times", "the leader has changed 3 times"}) {
     term = successor(term);
-    feed();
-    EXPECT_EQ(gateway.overview().status.reason.substr(0, 30), reason);
+    update();
+    EXPECT_EQ(gateway.overview().status.reason.text.substr(0, 30), reason);
   }
   ++status.tick;
-  feed();
-  EXPECT_EQ(gateway.overview().status.reason, "");
+  update();
+  EXPECT_EQ(gateway.overview().status.reason.text, "");
 }
 
-TEST_F(GatewayFollows, AMissedFeedPromptsABeat) {
+TEST_F(GatewayFollows, AMissedLogUpdatePromptsAHeartbeat) {
   const LogPosition held = log.position();
-  take_sent<GatewayBeat>();
+  take_sent<GatewayHeartbeat>();
   append({}, {Seal{6, kNoTick}});
   commit({}, {Seal{7, kNoTick}});
   wait(20ms);
-  EXPECT_EQ(take_sent<GatewayBeat>().at(0).position, held);
+  EXPECT_EQ(take_sent<GatewayHeartbeat>().at(0).position, held);
 }
 
 TEST_F(GatewayFollows, OnlyAFeedThatAnswersALaterBeatIsNews) {
-  take_sent<GatewayBeat>();
+  take_sent<GatewayHeartbeat>();
   ask(AskNews{});
   wait(20ms);
-  const u64 question = take_sent<GatewayBeat>().at(0).question;
-  feed();
+  const u64 question = take_sent<GatewayHeartbeat>().at(0).question;
+  update();
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
-  hear(Feed{.gateway = kIncarnation, .term = term, .position = log.position(), .status = status, .answered = question});
+  hear(LogUpdate{
+      .gateway = kIncarnation, .term = term, .position = log.position(), .status = status, .answered = question});
   take_answer<Done>();
 }
 
@@ -91,12 +92,12 @@ TEST_F(GatewayFollows, SilenceHaltsAllButThePast) {
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
   ask(AskTable{Epoch{1}});
   EXPECT_EQ(take_answer<EpochTable>().table, restart(1, 1, 0).table);
-  feed();
+  update();
   EXPECT_EQ(gateway.overview().status.phase, RunPhase::running);
 }
 
 TEST_F(GatewayFollows, EveryEpochKeepsItsTableThoughARollbackVoidsIt) {
-  std::vector<Table> tables;
+  std::vector<partition::Table> tables;
   for (u64 n = 1; n <= 100; ++n) {
     commit({}, {Cutover{Epoch{n + 1}, Tick(n + 5), {{{2 * n, 2 * n + 1}, kEast, kWest}}}});
     tables.push_back(log.schedule().newest().table);
@@ -114,11 +115,16 @@ TEST_F(GatewayFollows, ConsecutiveSlicesAreOneMove) {
   commit({}, {Cutover{Epoch{2}, 6, {{{1, 3}, kEast, kWest}}}, Cutover{Epoch{3}, 7, {{{3, 4}, kEast, kWest}}},
               Cutover{Epoch{4}, 50, {{{4, 5}, kEast, kWest}}}, Seal{9, kNoTick}});
   publish({0, 1, 2, 3, 4, 5, 6});
-  hear(Published{term, record(7), {}, {{.worker = kEast, .deliveries = {{5, kWest, 100, 2ms}, {6, kWest, 50, 1ms}}}}});
-  const std::vector<MoveStory> moves = gateway.moves(10);
+  hear(Published{term,
+                 record(7),
+                 {},
+                 {{.worker = kEastWorker,
+                   .deliveries = {{5, kWestWorker, 100, 2ms, kWest}, {6, kWestWorker, 50, 1ms, kWest}},
+                   .shard = kEast}}});
+  const std::vector<MoveRecord> moves = gateway.moves(10);
   ASSERT_EQ(moves.size(), 2U);
-  EXPECT_EQ(moves[0].state, MoveStory::State::sealed);
-  EXPECT_EQ(moves[1].state, MoveStory::State::done);
+  EXPECT_EQ(moves[0].state, MoveRecord::State::sealed);
+  EXPECT_EQ(moves[1].state, MoveRecord::State::done);
   EXPECT_THAT(moves[1].ranges, ElementsAre(Range{1, 4}));
   EXPECT_EQ(std::pair(moves[1].bytes, moves[1].took), std::pair(u64{150}, Duration(3ms)));
 }
@@ -126,20 +132,21 @@ TEST_F(GatewayFollows, ConsecutiveSlicesAreOneMove) {
 TEST_F(GatewayFollows, ASlowTickIsBlamedOnWhoeverWasAwaitedButAPauseOnNobody) {
   const auto publish_after = [&](Duration gap, Tick tick, WorkerTick last) {
     wait(gap);
-    hear(Published{term, record(tick), last.finished, {{.worker = kWest, .busy = 450ms, .finished = 10ms}, last}});
+    hear(
+        Published{term, record(tick), last.finished, {{.worker = kWestWorker, .busy = 450ms, .finished = 10ms}, last}});
   };
-  publish_after(100ms, 0, {.worker = kEast});
+  publish_after(100ms, 0, {.worker = kEastWorker});
   publish_after(500ms, 1,
-                {.worker = kEast,
+                {.worker = kEastWorker,
                  .began = 390ms,
                  .finished = 400ms,
                  .waited_for = WorkerTick::Wait::neighbour,
-                 .neighbour = kWest});
+                 .neighbour = kWestWorker});
   EXPECT_THAT(gateway.timings().slow_ticks().at(0).why,
               testing::HasSubstr("waiting for worker 1's messages of tick 0"));
   status.at_rest = true;
-  feed();
-  publish_after(2s, 2, {.worker = kEast});
+  update();
+  publish_after(2s, 2, {.worker = kEastWorker});
   EXPECT_EQ(gateway.timings().slow_count(), 1U);
 }
 
@@ -168,4 +175,4 @@ TEST_F(GatewayFollows, AnUnansweredCommandHasAnUnknownOutcome) {
 }
 
 }  // namespace
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -1,6 +1,6 @@
 #include "stage.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 using testing::IsEmpty;
@@ -14,26 +14,25 @@ class GatewayQueries : public Stage {
     return queries.front();
   }
 
-  void answer(const Query& query, std::initializer_list<WorkerId> owners) {
-    for (const WorkerId owner : owners) {
+  void answer(const Query& query, std::initializer_list<ShardId> owners) {
+    for (const ShardId owner : owners) {
       hear(QueryPart{.request = query.request,
-                     .worker = owner,
+                     .shard = owner,
                      .epoch = log.schedule().layout_at(query.tick + 1).epoch,
                      .rows = Bytes::copy_of("xxxxyyyy")});
     }
   }
 
-  void say_late(const Query& query, WorkerId owner, Tick earliest, bool deferred = false) {
+  void say_late(const Query& query, ShardId owner, Tick earliest, bool deferred = false) {
     hear(QueryPart{.request = query.request,
-                   .worker = owner,
+                   .shard = owner,
                    .outcome = QueryPart::Outcome::late,
                    .earliest = earliest,
                    .deferred = deferred});
   }
 
-  void count(const Query& query, WorkerId owner, u64 cells) {
-    hear(
-        QueryPart{.request = query.request, .worker = owner, .outcome = QueryPart::Outcome::too_large, .cells = cells});
+  void count(const Query& query, ShardId owner, u64 cells) {
+    hear(QueryPart{.request = query.request, .shard = owner, .outcome = QueryPart::Outcome::too_large, .cells = cells});
   }
 };
 
@@ -70,7 +69,7 @@ TEST_F(GatewayQueries, ALateOwnerMovesTheWholeQueryToALaterTick) {
   ask(AskCells{kBothOwners});
   const Query first = take_query();
   answer(first, {kWest});
-  hear(QueryPart{.request = first.request, .worker = kEast, .outcome = QueryPart::Outcome::late, .earliest = 3});
+  hear(QueryPart{.request = first.request, .shard = kEast, .outcome = QueryPart::Outcome::late, .earliest = 3});
   const Query second = take_query();
   EXPECT_GE(second.tick, 3);
   answer(second, {kEast});
@@ -145,7 +144,7 @@ TEST_F(GatewayQueries, AfterARollbackNothingIsAnsweredBelowTheOldHorizon) {
 TEST_F(GatewayQueries, ARunAtRestAnswersFromItsLastTick) {
   publish({0, 1, 2, 3, 4});
   status = {.phase = RunPhase::halted, .tick = 4, .at_rest = true, .last_tick = 99};
-  feed();
+  update();
   ask(AskCells{kBothOwners});
   answer(take_query(), {kWest, kEast});
   EXPECT_EQ(take_answer<Cells>().tick, 4);
@@ -164,12 +163,12 @@ TEST_F(GatewayQueries, AFutureTickIsAwaitedOnlyWhileTheRunMakesProgress) {
   for (Tick tick = 0; tick < 4; ++tick) {
     wait(2s);
     publish({tick});
-    feed();
+    update();
   }
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
   for (int stalled = 0; stalled < 3; ++stalled) {
     wait(2s);
-    feed();
+    update();
   }
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
 }
@@ -177,35 +176,35 @@ TEST_F(GatewayQueries, AFutureTickIsAwaitedOnlyWhileTheRunMakesProgress) {
 TEST_F(GatewayQueries, AHugeWindowIsRefusedOnlyForItsCells) {
   ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
   const Query query = take_query();
-  EXPECT_LE(2 * query.most_cells, kSmallWindowCells);
-  count(query, kWest, kMaxWindowCells / 2);
+  EXPECT_LE(2 * query.most_cells, grid::kSmallWindowCells);
+  count(query, kWest, grid::kMaxWindowCells / 2);
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
-  count(query, kEast, kMaxWindowCells / 2 + 1);
+  count(query, kEast, grid::kMaxWindowCells / 2 + 1);
   EXPECT_THAT(take_sent<Query>(), IsEmpty());
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::too_large);
 }
 
 TEST_F(GatewayQueries, AWorkerWithoutRoomIsNoFaultOfTheRequest) {
   ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
-  hear(QueryPart{.request = take_query().request, .worker = kEast, .outcome = QueryPart::Outcome::no_room});
+  hear(QueryPart{.request = take_query().request, .shard = kEast, .outcome = QueryPart::Outcome::no_room});
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::no_room);
 }
 
 TEST_F(GatewayQueries, ManyOwnersStartWithASmallShareWhichGrowsOnceTheTotalIsKnownToFit) {
   Restart many{Generation{2}, Epoch{2}};
   for (u32 id = 0; id < 8; ++id) {
-    many.table.rows.push_back({id, WorkerId{id}});
-    many.roster.push_back({WorkerId{id}});
+    many.table.rows.push_back({id, ShardId{id}});
+    many.roster.push_back({.id = WorkerId{id}, .shard = ShardId{id}});
   }
   commit({}, {many, Seal{5, kNoTick}});
   ask(AskCells{{{0, 0, kMapSide, kMapSide}}});
   const Query first = take_sent<Query>().at(0);
-  EXPECT_EQ(first.most_cells, kSmallWindowCells / 8);
-  count(first, WorkerId{0}, kMaxWindowCells / 4);
+  EXPECT_EQ(first.most_cells, grid::kSmallWindowCells / 8);
+  count(first, ShardId{0}, grid::kMaxWindowCells / 4);
   EXPECT_THAT(take_sent<Query>(), IsEmpty());
-  for (u32 id = 1; id < 8; ++id) answer(first, {WorkerId{id}});
+  for (u32 id = 1; id < 8; ++id) answer(first, {ShardId{id}});
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
-  EXPECT_EQ(take_sent<Query>().at(0).most_cells, kMaxWindowCells / 2);
+  EXPECT_EQ(take_sent<Query>().at(0).most_cells, grid::kMaxWindowCells / 2);
 }
 
 TEST_F(GatewayQueries, ACountedQueryDoesNotJoinOneThatIsStillToBeCounted) {
@@ -215,15 +214,15 @@ TEST_F(GatewayQueries, ACountedQueryDoesNotJoinOneThatIsStillToBeCounted) {
   publish({0});
   ask(whole_map);
   take_query();
-  for (const WorkerId owner : {kWest, kEast}) count(first, owner, kSmallWindowCells);
-  EXPECT_GE(take_query().most_cells, kSmallWindowCells);
+  for (const ShardId owner : {kWest, kEast}) count(first, owner, grid::kSmallWindowCells);
+  EXPECT_GE(take_query().most_cells, grid::kSmallWindowCells);
 }
 
 TEST_F(GatewayQueries, LargeWindowsPauseAfterDelayingATickEvenIfTheirClientHasGone) {
   const AskCells large{{{0, 0, 1000, 1000}}};
   ask(large);
   gateway.cancel(last_request);
-  hear(QueryPart{.request = take_query().request, .worker = kEast, .tick_delay = 40ms});
+  hear(QueryPart{.request = take_query().request, .shard = kEast, .tick_delay = 40ms});
   ask(large);
   ask(AskCells{kBothOwners});
   wait(279ms);
@@ -246,8 +245,8 @@ TEST_F(GatewayQueries, ACancelledQueryIsForgottenButThoseThatSharedItAreAnswered
 }
 
 TEST_F(GatewayQueries, MapsOfTheSameLandTakeTurns) {
-  ask(AskCells{{{0, 0, 4000, 4000}, 8, Reduce::max}});
-  ask(AskCells{{{0, 0, 3000, 3000}, 8, Reduce::max}});
+  ask(AskCells{{{0, 0, 4000, 4000}, 8, grid::Reduce::max}});
+  ask(AskCells{{{0, 0, 3000, 3000}, 8, grid::Reduce::max}});
   answer(take_query(), {kWest, kEast});
   publish({0});
   EXPECT_EQ(take_query().tick, 1);
@@ -258,7 +257,7 @@ TEST_F(GatewayQueries, SourcesGetEqualSharesOfTheTurnsHoweverManyMapsEachKeepsWa
   commit({}, {Seal{kTicks + 5, kNoTick}});
   i64 maps = 0;
   const auto ask_map = [&](bool greedy) {
-    ask(AskCells{{{0, 0, 4000 + ++maps, 4000}, greedy ? 8 : 16, Reduce::max}, 0, greedy ? "greedy" : "modest"});
+    ask(AskCells{{{0, 0, 4000 + ++maps, 4000}, greedy ? 8 : 16, grid::Reduce::max}, 0, greedy ? "greedy" : "modest"});
   };
   for (int i = 0; i < 500; ++i) ask_map(true);
   for (int i = 0; i < 2; ++i) ask_map(false);
@@ -267,7 +266,7 @@ TEST_F(GatewayQueries, SourcesGetEqualSharesOfTheTurnsHoweverManyMapsEachKeepsWa
     const Query query = take_query();
     answer(query, {kWest, kEast});
     wait(100ms);
-    feed();
+    update();
     publish({tick});
     const bool greedy = query.window.step == 8;
     ++turns[greedy];
@@ -290,4 +289,4 @@ TEST_F(GatewayQueries, ADeferredQueryOvertakesThoseOfASourceWithALongBacklog) {
 }
 
 }  // namespace
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

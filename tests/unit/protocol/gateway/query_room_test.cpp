@@ -1,7 +1,7 @@
 // How the queries of several sources share a gateway, when the model's rows are wide.
 #include "stage.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 namespace {
 
 using testing::IsEmpty;
@@ -23,11 +23,11 @@ class WideRows : public Stage {
     std::ranges::copy(take_sent<Query>(), std::back_inserter(asked));
     for (const Query& query : asked) {
       if (query.tick != tick) continue;
-      for (const WorkerId owner : {kWest, kEast})
-        hear(QueryPart{.request = query.request, .worker = owner, .epoch = Epoch{1}});
+      for (const ShardId owner : {kWest, kEast})
+        hear(QueryPart{.request = query.request, .shard = owner, .epoch = Epoch{1}});
     }
     wait(100ms);
-    feed();
+    update();
     publish({tick});
     std::vector<RequestId> answered;
     for (const Answer& answer : gateway.take_answers()) {
@@ -59,7 +59,7 @@ TEST_F(WideRows, NoOwnerMaySendMoreThanALinkCarries) {
   const Query query = take_sent<Query>().at(0);
   EXPECT_LE(query.most_cells * kRowBytes, 256 * MiB);
   hear(QueryPart{.request = query.request,
-                 .worker = kEast,
+                 .shard = kEast,
                  .outcome = QueryPart::Outcome::too_large,
                  .cells = 256 * MiB / kRowBytes + 1});
   EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::too_large);
@@ -83,10 +83,10 @@ TEST_F(WideRows, ATickIsAwaitedThoughThePaceLeavesLongerBetweenTwoThanAQuerysPat
   run_tick(0);
   ask(AskCells{kBothOwners, 2});
   for (const Tick tick : {1, 2}) {
-    for (int second = 0; second < 7; ++second) wait(1s), feed();
+    for (int second = 0; second < 7; ++second) wait(1s), update();
     EXPECT_EQ(run_tick(tick).size(), std::size_t(tick - 1));
   }
 }
 
 }  // namespace
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -1,30 +1,34 @@
-// A gateway, with the test in the part of its leader, its workers and its clients.
+// A gateway, with the test playing the parts of its leader, its workers and its clients.
 #pragma once
 
 #include <gmock/gmock.h>
 
 #include "protocol/gateway/gateway.hpp"
 
-namespace tickgrid::gateway {
+namespace tickgrid::protocol::gateway {
 
 inline constexpr Incarnation kIncarnation{7};
-inline constexpr WorkerId kWest{1};
-inline constexpr WorkerId kEast{2};
+inline constexpr ShardId kWest{1};
+inline constexpr ShardId kEast{2};
+inline constexpr WorkerId kWestWorker{1};
+inline constexpr WorkerId kEastWorker{2};
 /// Half of it is kWest's first tile.
-inline constexpr Window kBothOwners{{0, 0, 128, 64}};
+inline constexpr grid::Window kBothOwners{{0, 0, 128, 64}};
 
 inline Restart restart(u64 generation, u64 epoch, Tick first_tick) {
-  return {Generation{generation},
-          Epoch{epoch},
-          first_tick,
-          Table{{{0, kWest}, {1, kEast}}},
-          {{kWest, {}, "west"}, {kEast, {}, "east"}}};
+  return {
+      Generation{generation},
+      Epoch{epoch},
+      first_tick,
+      partition::Table{{{0, kWest}, {1, kEast}}},
+      {{.id = kWestWorker, .address = "west", .shard = kWest}, {.id = kEastWorker, .address = "east", .shard = kEast}}};
 }
 
 class Stage : public testing::Test {
  protected:
   explicit Stage(const Schema& schema = {}) : gateway(schema, {kIncarnation, {"leader", "standby"}}) {
-    commit({}, {restart(1, 1, 0), Seal{5, kNoTick}});
+    commit({}, {restart(1, 1, 0)});
+    commit({}, {Seal{5, kNoTick}});
   }
 
   void wait(Duration duration) {
@@ -38,22 +42,22 @@ class Stage : public testing::Test {
     wait(0ms);
   }
 
-  Entry append(std::vector<BookChange> books, std::vector<ScheduleChange> schedule) {
-    Entry entry{successor(log.position().index), term, log.position().hash, std::move(books), std::move(schedule)};
+  Entry append(std::vector<MetadataChange> metadata, std::vector<ScheduleChange> schedule) {
+    Entry entry{successor(log.position().index), term, log.position().hash, std::move(metadata), std::move(schedule)};
     log.apply(entry);
     return entry;
   }
 
-  void feed(std::vector<Entry> entries = {}, std::optional<RunImage> image = {}) {
-    hear(Feed{kIncarnation, term, {}, std::move(image), std::move(entries), log.position(), status});
+  void update(std::vector<Entry> entries = {}, std::optional<RunImage> image = {}) {
+    hear(LogUpdate{kIncarnation, term, {}, std::move(image), std::move(entries), log.position(), status});
   }
 
-  void commit(std::vector<BookChange> books, std::vector<ScheduleChange> schedule) {
-    feed({append(std::move(books), std::move(schedule))});
+  void commit(std::vector<MetadataChange> metadata, std::vector<ScheduleChange> schedule) {
+    update({append(std::move(metadata), std::move(schedule))});
   }
 
   TickRecord record(Tick tick) const {
-    return {.tick = tick, .generation = log.schedule().generation(), .tally = {.digest = u64(tick)}};
+    return {.tick = tick, .generation = log.schedule().generation(), .summary = {.digest = u64(tick)}};
   }
 
   void publish(std::initializer_list<Tick> ticks) {
@@ -95,4 +99,4 @@ class Stage : public testing::Test {
   RequestId last_request{};
 };
 
-}  // namespace tickgrid::gateway
+}  // namespace tickgrid::protocol::gateway

@@ -9,6 +9,8 @@
 
 namespace tickgrid::store_test {
 
+using namespace protocol;
+
 using Lines = std::vector<std::string>;
 
 inline const Copyset kStores{{StoreId{0}, "s0", "m0"}, {StoreId{1}, "s1", "m1"}, {StoreId{2}, "s2", "m2"}};

@@ -38,7 +38,7 @@ class StoreTest : public testing::Test {
   Lines wait(Duration length) {
     Lines lines;
     for (const Instant end = now_ + length; now_ < end;) {
-      now_ += kBeatEvery;
+      now_ += kHeartbeatInterval;
       std::ranges::copy(advance(), std::back_inserter(lines));
       std::ranges::copy(work_disk(), std::back_inserter(lines));
     }
@@ -49,7 +49,7 @@ class StoreTest : public testing::Test {
   std::string write_error;
   std::string read_error;
   std::string witness_read_error;
-  std::optional<StoreBeat> beat;
+  std::optional<StoreHeartbeat> heartbeat;
   std::size_t removals = 0;
   std::vector<PieceRequest> asked;
 
@@ -59,7 +59,7 @@ class StoreTest : public testing::Test {
     const Effects effects = store_->take_effects();
     std::ranges::copy(effects.disk_requests, std::back_inserter(requests_));
     for (const Send& send : effects.sends)
-      if (const auto* sent = std::get_if<StoreBeat>(&send.message)) beat = *sent;
+      if (const auto* sent = std::get_if<StoreHeartbeat>(&send.message)) heartbeat = *sent;
     for (const Send& send : effects.sends)
       if (const auto* sent = std::get_if<PieceRequest>(&send.message)) asked.push_back(*sent);
     return transcript(effects.sends);
@@ -78,7 +78,7 @@ class StoreTest : public testing::Test {
   }
 
   Instant now_{1h};
-  std::unique_ptr<Machine> store_;
+  std::unique_ptr<StateMachine> store_;
   std::vector<DiskRequest> requests_;
 };
 
@@ -106,6 +106,19 @@ TEST_F(StoreTest, RefusesAGapAWrongHashAndTheRestOfAnAbandonedUpload) {
   EXPECT_TRUE(files.empty());
 }
 
+TEST_F(StoreTest, KeepsAnUploadThatItsSenderInterruptsForAnotherChunk) {
+  const Chunk first("0123456789");
+  Chunk second("abcdefghij");
+  second.ref.name.part = 1;
+  start();
+  receive("w", first.part(0, 4));
+  for (u64 sent = 0; sent < 4; ++sent) {
+    wait(kAbandonUploadAfter / 2);
+    receive("w", second.part(sent, sent + 1));
+  }
+  EXPECT_EQ(receive("w", first.part(4, 10)), Lines{"w: receiving 10"});
+}
+
 TEST_F(StoreTest, DoesNotVouchForAFileThatItMerelyFound) {
   const Chunk chunk("0123456789");
   files[chunk.file_name()] = chunk.file();  // perhaps only in the page cache
@@ -121,10 +134,10 @@ TEST_F(StoreTest, ReportsAFailedWriteUntilAProbeWorks) {
   receive("w", Chunk("0123456789").whole());
   EXPECT_EQ(work_disk(), Lines{"w: failed 10"});
   wait(3s);
-  EXPECT_EQ(beat->trouble, "no space left on device");
+  EXPECT_EQ(heartbeat->problem, "no space left on device");
   write_error.clear();
   wait(2s);
-  EXPECT_EQ(beat->trouble, "");
+  EXPECT_EQ(heartbeat->problem, "");
   EXPECT_TRUE(files.empty());
 }
 
@@ -134,10 +147,10 @@ TEST_F(StoreTest, ReportsADiskThatWritesButCannotRead) {
   read_error = "input/output error";
   start();
   wait(3s);
-  EXPECT_EQ(beat->trouble, "input/output error");
+  EXPECT_EQ(heartbeat->problem, "input/output error");
   read_error.clear();
   wait(2s);
-  EXPECT_EQ(beat->trouble, "");
+  EXPECT_EQ(heartbeat->problem, "");
 }
 
 TEST_F(StoreTest, DrainsWithoutALeaderOnlyIfItHasWitnessedNothing) {
@@ -176,8 +189,8 @@ TEST_F(StoreTest, PrunesOnlyDeadCheckpointsAndIgnoresAnOlderKeep) {
   const Chunk dead("a", 1), live("b", 2), under_way("c", 5), archive("d", 1, ChunkName::Kind::archive);
   for (const Chunk* chunk : {&dead, &live, &under_way, &archive}) files[chunk->file_name()] = chunk->file();
   start();
-  receive("leader", Keep{.version = LogIndex{9}, .dead_before = LogIndex{5}, .live = {LogIndex{2}}});
-  receive("deposed", Keep{.version = LogIndex{8}, .dead_before = LogIndex{8}});
+  receive("leader", ChunkAssignment{.version = LogIndex{9}, .dead_before = LogIndex{5}, .live = {LogIndex{2}}});
+  receive("deposed", ChunkAssignment{.version = LogIndex{8}, .dead_before = LogIndex{8}});
   wait(1s);
   EXPECT_THAT(files, testing::UnorderedElementsAre(testing::Key(live.file_name()), testing::Key(under_way.file_name()),
                                                    testing::Key(archive.file_name())));
@@ -186,14 +199,14 @@ TEST_F(StoreTest, PrunesOnlyDeadCheckpointsAndIgnoresAnOlderKeep) {
 TEST_F(StoreTest, DoesNotWriteTheQueuedChunksOfADeadCheckpoint) {
   start();
   for (u64 entry = 1; entry <= 20; ++entry) receive("w", Chunk("a", entry).whole());
-  receive("leader", Keep{.version = LogIndex{30}, .dead_before = LogIndex{20}});
+  receive("leader", ChunkAssignment{.version = LogIndex{30}, .dead_before = LogIndex{20}});
   EXPECT_THAT(work_disk(), testing::Contains("w: synced 1").Times(5)) << "four had begun, and the last is alive";
 }
 
 TEST_F(StoreTest, SpendsNoTimeOfTheDiskOnDeadChunksThatItNeverWrote) {
   start();
   for (u64 entry = 1; entry <= 200; ++entry) receive("w", Chunk("a", entry).whole());
-  receive("leader", Keep{.version = LogIndex{300}, .dead_before = LogIndex{200}});
+  receive("leader", ChunkAssignment{.version = LogIndex{300}, .dead_before = LogIndex{200}});
   wait(1s);
   EXPECT_EQ(removals, 4u) << "only four had begun";
   EXPECT_THAT(files, testing::ElementsAre(testing::Key(Chunk("a", 200).file_name())));
@@ -203,13 +216,13 @@ TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
   Chunk chunk("0123456789");
   chunk.ref.stores.pop_back();
   start();
-  receive("leader", Keep{.version = LogIndex{9}, .chunks = {chunk.ref}, .stores = kStores});
+  receive("leader", ChunkAssignment{.version = LogIndex{9}, .chunks = {chunk.ref}, .stores = kStores});
   EXPECT_EQ(wait(1s), Lines{});
-  EXPECT_EQ(beat->missing_chunks, 1u);
+  EXPECT_EQ(heartbeat->missing_chunks, 1u);
   EXPECT_EQ(wait(1500ms), Lines{"s1: request 0+10"});
   receive("s1", chunk.whole());
   wait(1s);
-  EXPECT_EQ(beat->missing_chunks, 0u);
+  EXPECT_EQ(heartbeat->missing_chunks, 0u);
 
   files[chunk.file_name()] = chunk.file().slice(0, 55);
   EXPECT_THAT(wait(40s), testing::Contains("s1: request 0+10")) << "a scrub finds rot that nobody reads";
@@ -220,11 +233,11 @@ TEST_F(StoreTest, AWitnessThatCannotBeReadIsNotEmpty) {
   witness_read_error = "input/output error";
   start();
   wait(10s);
-  EXPECT_FALSE(beat);
+  EXPECT_FALSE(heartbeat);
   witness_read_error.clear();
   wait(2s);
-  ASSERT_TRUE(beat);
-  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
+  ASSERT_TRUE(heartbeat);
+  EXPECT_EQ(heartbeat->witnessed, (LogPosition{LogIndex{5}, 55}));
 }
 
 TEST_F(StoreTest, ChangesNothingUntilALeaderOfItsRunHasCheckedThisVeryProcess) {
@@ -235,9 +248,9 @@ TEST_F(StoreTest, ChangesNothingUntilALeaderOfItsRunHasCheckedThisVeryProcess) {
   work_disk();
   const auto keeps_its_files = [&](Provenance provenance, Incarnation checked) {
     receive("leader", Witness{{LogIndex{9}, 99}, true, provenance, checked});
-    receive("leader", Keep{.version = LogIndex{9}, .dead_before = LogIndex{9}, .run = provenance.run});
+    receive("leader", ChunkAssignment{.version = LogIndex{9}, .dead_before = LogIndex{9}, .run = provenance.run});
     wait(1s);
-    EXPECT_EQ(beat->witnessed.index == LogIndex{5}, files.contains(chunk.file_name()));
+    EXPECT_EQ(heartbeat->witnessed.index == LogIndex{5}, files.contains(chunk.file_name()));
     return files.contains(chunk.file_name());
   };
   EXPECT_TRUE(keeps_its_files(own, Incarnation{2}));
@@ -249,29 +262,42 @@ TEST_F(StoreTest, IsCurrentOnlyOnceItHasSyncedWhatAProvenLeaderSent) {
   start();
   receive("deposed", Witness{.position = {LogIndex{6}, 66}, .store = Incarnation{1}});
   wait(1s);
-  EXPECT_FALSE(beat->is_current);
+  EXPECT_FALSE(heartbeat->is_current);
   write_error = "no space left on device";
   receive("leader", Witness{.position = {LogIndex{7}, 77}, .store = Incarnation{1}, .is_current = true});
   wait(1s);
-  EXPECT_FALSE(beat->is_current);
+  EXPECT_FALSE(heartbeat->is_current);
   write_error.clear();
   wait(1s);
-  EXPECT_TRUE(beat->is_current);
+  EXPECT_TRUE(heartbeat->is_current);
+}
+
+TEST_F(StoreTest, DoesNotFetchAChunkWhileOthersOfItsCheckpointAreStillArriving) {
+  Chunk listed("0123456789");
+  listed.ref.stores.pop_back();
+  start();
+  receive("leader", ChunkAssignment{.version = LogIndex{9}, .chunks = {listed.ref}, .stores = kStores});
+  for (Chunk other("abc"); other.ref.name.part < 5;) {
+    ++other.ref.name.part;
+    receive("worker", other.whole());
+    ASSERT_THAT(wait(1s), testing::Not(testing::Contains("s1: request 0+10")));
+  }
+  EXPECT_THAT(wait(2s), testing::Contains("s1: request 0+10"));
 }
 
 TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
   start();
-  EXPECT_FALSE(beat);
+  EXPECT_FALSE(heartbeat);
   work_disk();
-  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{5}, 55}));
+  EXPECT_EQ(heartbeat->witnessed, (LogPosition{LogIndex{5}, 55}));
 
   receive("leader", Witness{{LogIndex{7}, 77}, true, {}, Incarnation{1}});
   receive("deposed", Witness{{LogIndex{6}, 66}, true, {}, Incarnation{1}});
-  EXPECT_EQ(beat->witnessed.index, LogIndex{5});
+  EXPECT_EQ(heartbeat->witnessed.index, LogIndex{5});
   work_disk();
-  EXPECT_EQ(beat->witnessed, (LogPosition{LogIndex{7}, 77}));
-  EXPECT_EQ(parse_witness_file(files.at(std::string(kWitnessFile)).span()), beat->witnessed);
+  EXPECT_EQ(heartbeat->witnessed, (LogPosition{LogIndex{7}, 77}));
+  EXPECT_EQ(parse_witness_file(files.at(std::string(kWitnessFile)).span()), heartbeat->witnessed);
 }
 
 /// With a leader whose input log grows.
@@ -285,7 +311,7 @@ class KeptInputs : public StoreTest {
 
   void answer_once() {
     for (const PieceRequest& request : std::exchange(asked, {}))
-      receive("leader", Piece{request.hash, 0, pieces.at(request.hash)});
+      receive("leader", PieceReply{request.hash, 0, pieces.at(request.hash)});
     work_disk();
   }
 
@@ -311,11 +337,11 @@ TEST_F(KeptInputs, AreOnTheDiskBeforeTheyAreWitnessedAndLeaveNoLitter) {
   start();
   log(large);
   wait(1s);
-  EXPECT_EQ(beat->witnessed, LogPosition{});
+  EXPECT_EQ(heartbeat->witnessed, LogPosition{});
   answer_all();
   log("more");
   answer_all();
-  EXPECT_EQ(beat->witnessed, call.position);
+  EXPECT_EQ(heartbeat->witnessed, call.position);
   EXPECT_EQ(text_on_disk(), large + "more");
   EXPECT_EQ(files.size(), 1 + chain_of(pieces, call.essentials.inputs).size());
 }
@@ -324,10 +350,10 @@ TEST_F(KeptInputs, ReachAWitnessThatKeptNoneThoughTheLogStandsStill) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{1}, 0});
   start();
   work_disk();
-  EXPECT_TRUE(beat->lacks_essentials);
+  EXPECT_TRUE(heartbeat->lacks_essentials);
   log(large);
   answer_all();
-  EXPECT_FALSE(beat->lacks_essentials);
+  EXPECT_FALSE(heartbeat->lacks_essentials);
   EXPECT_EQ(text_on_disk(), large);
 }
 
@@ -343,10 +369,10 @@ TEST_F(KeptInputs, AreMendedFromMemoryAndAfterARestartFromTheLeader) {
   files.at(first) = Bytes::copy_of("rotten to the core");
   start();
   wait(1s);
-  EXPECT_TRUE(beat->lacks_essentials);
+  EXPECT_TRUE(heartbeat->lacks_essentials);
   receive("leader", call);
   answer_all();
-  EXPECT_FALSE(beat->lacks_essentials);
+  EXPECT_FALSE(heartbeat->lacks_essentials);
   EXPECT_EQ(text_on_disk(), large);
 }
 
@@ -356,14 +382,14 @@ TEST_F(KeptInputs, AreWitnessedThoughMoreComeFasterThanTheyAreFetched) {
     log(large);
     answer_once();
   }
-  EXPECT_NE(beat->witnessed, LogPosition{});
+  EXPECT_NE(heartbeat->witnessed, LogPosition{});
 }
 
 TEST_F(KeptInputs, AreAskedForEverMoreRarelyOnASlowLink) {
   start();
   log(large);
-  for (Duration waited{}; waited < 20s; waited += kBeatEvery) {
-    wait(kBeatEvery);
+  for (Duration waited{}; waited < 20s; waited += kHeartbeatInterval) {
+    wait(kHeartbeatInterval);
     receive("leader", call);
   }
   EXPECT_THAT(asked.size(), testing::AllOf(testing::Ge(2), testing::Le(6)));
@@ -380,7 +406,7 @@ TEST_F(KeptInputs, ThatDiedWithTheirLeaderDoNotHoldUpTheNext) {
   call.essentials = {};
   log("another");
   answer_all();
-  EXPECT_EQ(beat->witnessed, call.position);
+  EXPECT_EQ(heartbeat->witnessed, call.position);
   EXPECT_EQ(text_on_disk(), "another");
 }
 

@@ -13,10 +13,10 @@ constexpr u64 kChunkBytes = 4'000'000;
 constexpr u32 kChunks = 10;
 
 /// Uploads one checkpoint, and meanwhile sends a small frame every 7 ms to see how long frames wait.
-class Writer final : public Machine {
+class Writer final : public StateMachine {
  public:
   Writer(const Timeline& timeline, u32 id, u32 sharers, const Copyset& stores)
-      : timeline_(timeline), uploader_(sharers) {
+      : timeline_(timeline), uploader_(sharers, "here") {
     static const Bytes bytes = Bytes::copy_of(std::string(kChunkBytes, 'x'));
     static const u64 hash = hash_bytes(bytes.span());
     for (u32 part = 0; part < kChunks; ++part)
@@ -69,7 +69,7 @@ Outcome write_checkpoint(const Setting& setting) {
   std::deque<Process> processes;
   Copyset stores;
   for (u32 id = 0; id < kCopies; ++id) {
-    stores.push_back({StoreId{id}, fmt::format("store{}", id), ""});
+    stores.push_back({StoreId{id}, fmt::format("store{}", id), id < setting.local_stores ? "here" : ""});
     Drive& drive = drives.emplace_back(world.timeline, world.random);
     drive.on_change = [&drive](const std::string&, bool) { drive.overwrite({}); };  // spares the test's memory
     processes.emplace_back(world, stores[id].address, id < setting.local_stores ? 0 : id + 1, &drive)
@@ -95,7 +95,7 @@ Outcome write_checkpoint(const Setting& setting) {
     world.timeline.run_until(60s, [&] { return std::ranges::all_of(writers, done); });
     return in_ms(world.timeline.now()) / 1000;
   };
-  Outcome outcome{seconds_until([](const Writer* writer) { return writer->uploader().all_count(); }),
+  Outcome outcome{seconds_until([](const Writer* writer) { return writer->uploader().all_durable(); }),
                   seconds_until([](const Writer* writer) { return !writer->uploader().busy(); })};
   std::ranges::sort(delays_ms);
   outcome.median_frame_ms = delays_ms[delays_ms.size() / 2];
@@ -110,6 +110,18 @@ TEST(BulkBytes, FillASlowLinkAndKeepItsQueueShort) {
     const Outcome outcome = write_checkpoint({.node_bytes_per_s = bytes_per_s, .round_trip = 200us});
     EXPECT_LT(outcome.released_s, 1.2 * kCopies * kChunks * kChunkBytes / bytes_per_s);
     EXPECT_LT(outcome.worst_frame_ms, 25);
+  }
+}
+
+TEST(BulkBytes, ReachTheirQuorumBeforeTheLastCopiesTakeTheLink) {
+  for (const double bytes_per_s : {2.5e6, 12.5e6, 62.5e6}) {
+    for (const u32 local : {0, 1}) {
+      const Outcome outcome =
+          write_checkpoint({.node_bytes_per_s = bytes_per_s, .round_trip = 200us, .local_stores = local});
+      const double copy_s = kChunks * kChunkBytes / bytes_per_s;
+      EXPECT_LT(outcome.counted_s, 1.4 * double(kQuorum - local) * copy_s);
+      EXPECT_GT(outcome.released_s, double(kCopies - local) * copy_s) << "a copy was left to repair";
+    }
   }
 }
 

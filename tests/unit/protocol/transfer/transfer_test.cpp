@@ -27,11 +27,11 @@ TEST_F(UploaderTest, YieldsThenCountsOnAQuorumAndLetsALaggardGo) {
   uploader.handle(now, chunk.ack(0, synced));
   uploader.handle(now, chunk.ack(1, receiving, 10));
   uploader.handle(now, Chunk("other bytes by that name").ack(2, synced));
-  EXPECT_FALSE(uploader.all_count());
+  EXPECT_FALSE(uploader.all_durable());
   uploader.handle(now, chunk.ack(1, synced));
-  EXPECT_TRUE(uploader.all_count());
+  EXPECT_TRUE(uploader.all_durable());
   EXPECT_TRUE(uploader.busy());
-  after(Uploader::kLinger);
+  after(kLeaveCopyToRepairAfter);
   EXPECT_FALSE(uploader.busy());
 }
 
@@ -97,6 +97,18 @@ TEST_F(FetcherTest, AsksTheNearestStoreAndCarriesOnElsewhereWhenItFallsSilent) {
   EXPECT_TRUE(fetcher.busy());
   EXPECT_EQ(fetcher.take_fetched().at(0).bytes.text(), "0123456789");
   EXPECT_FALSE(fetcher.busy());
+}
+
+TEST_F(FetcherTest, LeavesASuspectStoreAtOnceUnlessAllAreSuspect) {
+  EXPECT_EQ(asked_after(0ms), StoreId{1});
+  fetcher.handle(now, chunk.part(0, 4));
+  for (const u32 store : {0, 1}) fetcher.suspect(now, StoreId{store});
+  EXPECT_EQ(asked_after(0ms), StoreId{2});
+  EXPECT_EQ(asked, "request 4+6");
+  fetcher.suspect(now, StoreId{2});
+  Effects effects;
+  fetcher.advance(now, effects);
+  EXPECT_TRUE(effects.sends.empty());
 }
 
 TEST_F(FetcherTest, NeverHandsOverBytesThatMissTheirHash) {

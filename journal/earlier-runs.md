@@ -1,0 +1,283 @@
+# Earlier runs
+
+These runs have been superseded by those in [docs/performance.md](../docs/performance.md). Each names its commit.
+
+## With threads
+
+These runs compare workers that have threads with commit 063af41, at which every core was a process. Every run of the two commits that the tables name is listed, and every
+tick that the golden files have was right. The later sections describe 063af41 and the commits before it.
+
+### One machine, 24 cores, unpaced
+
+Commit 6d566e6 and 063af41 ran in turn, three times, on a virtual machine with 32 AMD EPYC cores. Checkpoints were ordered every 5 s, and the saved tick was
+never more than 9.4 s old. No model's stepping kernel has changed. Each cell has the seconds from tick 29 to the end, and the ratio of the medians.
+
+| | 063af41, 24 workers | 1 worker of 24 threads | 4 of 6 | 24 of 1 |
+| --- | --- | --- | --- | --- |
+| valleys-120m | 17.1, 14.0, 12.8 | 13.0, 11.9, 12.5: **0.89** | 13.5, 13.3, 14.1: **0.96** | 19.1, 19.5, 19.2: **1.37** |
+| storm-120m | 28.9, 24.5, 23.8 | 23.5, 22.2, 23.5: **0.96** | 25.2, 23.4, 24.4: **1.00** | 32.7, 32.3, 31.7: **1.32** |
+| light-120m | 13.5, 12.9, 12.3 | 11.5, 10.1, 10.8: 0.84 | 12.6, 10.7, 11.2: 0.86 | 15.3, 14.4, 14.4: **1.12** |
+| Santa Ana | 8.7, 7.8, 8.2 | 7.2, 6.8, 7.1: **0.87** | 7.3, 6.7, 7.0: 0.86 | 9.4, 8.8, 9.1: **1.12** |
+| target | | 0.85 | 0.90 | 1.10 |
+
+Ratios in bold miss their targets. **Many single-threaded workers on one machine are now slower than they were.**
+[The journal](threads.md#single-threaded-workers-are-slower) has an earlier batch, and what we know of the cause.
+
+| the workers' peak memory in the worst run, MiB | 063af41 | 1 of 24 | 4 of 6 | 24 of 1 |
+| --- | --- | --- | --- | --- |
+| valleys-120m, with 915 MiB of cells | 3,217 | 2,274 | **2,605** | 3,479 |
+| storm-120m, with 967 | 3,375 | 2,437 | 2,675 | 3,595 |
+| light-120m, with 911 | 3,044 | 2,238 | 2,418 | 3,518 |
+| Santa Ana, with 2,330 | 6,072 | 3,252 | 3,489 | 4,315 |
+
+The target is 2.2 times the cells, plus 48 MiB for each worker and 16 for each thread. The one figure in bold is over it, by 16 MiB.
+### Five-core cloud machines with TLS, unpaced
+
+Commit dfc8a67 with one worker of five threads on each machine, against 063af41 with five workers. Three more machines held etcd, the
+coordinators and the gateway, and the timing client had its own. Checkpoints were ordered every 10 s. The machines' traffic goes through
+tunnels that use their cores, and their speeds differ. Half of the 80 machines were replaced between the old program's runs and the new
+one's. Two earlier runs of storm-2b, made in turn with the old program on the same 80 machines, took 40.2 and 40.0 s (commit dda92f1, which
+has [another upload throttle](threads.md#checkpoints-fell-behind)).
+
+| | machines | 063af41 | dfc8a67 | gain | target |
+| --- | --- | --- | --- | --- | --- |
+| storm-2b, seconds | 80 | 82.9, 86.1 | 41.8, 40.7 | 2.05x | 1.5x |
+| peak-2b at 2 billion cells, ticks a second | 40 | 10.0, 10.2 | 13.2, 13.8 | 1.34x | 13, but see below |
+| 5 million cells a core, ticks a second | 8 | 29.3, 26.3 | 39.3, 37.8 | 1.39x | |
+| | 80 | 20.2, 19.9 | 26.5, 25.3 | 1.29x | |
+| the rate on 80 over that on 8 | | 72% | **67%** | | 75%, **missed** |
+
+**Checkpoints did not keep up in the peak-2b runs of dfc8a67.** It completed 3 in each, and its saved tick grew 27 and 32 s old, where 063af41
+completed 6 and stayed within 18.4 s. That flatters its rate. Commit fde2bda removes the cause, and the full size has not been run on it. On
+storm-2b the saved tick was at most 18 to 21 s old for both programs. The runs at 5 million cells a core lasted 9 to 19 s and held at most one
+checkpoint, and the new program's runs on 8 machines held almost none of one.
+
+| for the mean machine | storm-2b: 063af41 | dfc8a67 | peak-2b: 063af41 | dfc8a67 |
+| --- | --- | --- | --- | --- |
+| neighbours of a worker | 103, 108 | 21, 21 | 29, 28 | 12, 12 |
+| machines that it exchanges frames with | 75, 75 | 18, 18 | 28, 31 | 11, 12 |
+| packets sent in a tick | 1,393, 1,407 | 229, 227 | 963, 957 | 432, 397 |
+| MiB sent in a tick, with checkpoints and moves | 7.7, 7.7 | 4.9, 4.9 | 16.3, 16.2 | 10.1, 9.5 |
+| the mean worker's step, ms | 17, 18 | 20, 20 | 43, 43 | 49, 49 |
+| the busiest worker's step, ms | 66, 66 | 36, 35 | 82, 82 | 69, 67 |
+| the worst gap at the client, ms | 719, 966 | 128, 125 | 224, 228 | 145, 138 |
+
+`bench/series.py` makes such a series: see [measuring.md](../docs/measuring.md#on-separate-machines).
+
+## On one machine
+
+Virtual machines with 32 AMD EPYC cores (AVX2) that ran nothing else, a fresh one for each batch. 24 workers; etcd, coordinators,
+stores, the gateway and the client share the same 32 cores. Checkpoints are on, every 5 s. Every run in the tables had the golden
+totals in every tick. The hosts have other tenants: "stolen" is how many seconds the 32 cores, added up, waited for the host.
+
+### Paced at 100 ms
+
+Commit 5f3d5e3. **Each row is one run**, and none is left out. Times are in ms. "Late" counts gaps over 200 ms, and "moved" is in peak states.
+The `peer` ran in turn with us, and the stolen time of our run includes that of the `peer`'s run after it.
+
+| | options | gap p99 | worst gap | late | worst lag | balance p95 | moved | saved tick's age, s | stolen, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| valleys-120m | `--repartition-every 30 --forecasters --input-every 5` | 119 | 137 | 0 | 93 | 1.77 | 1.85 | 9.3 | 139 |
+| | again | 107 | 111 | 0 | 62 | 1.43 | 1.68 | 9.3 | 10 |
+| | again | 109 | **228** | **1** | 177 | 1.43 | 1.68 | 9.2 | 7 |
+| | `--repartition-every 3 --worker-memory 160MiB` | **133** | 169 | 0 | **497** | 1.83 | 3.76 | 13.9 | 296 |
+| | the same on another host, at 24cedcb | 113 | 126 | 0 | 76 | 1.51 | 3.16 | 9.3 | 18 |
+| | `--kill coordinator@780 --kill worker@905` | 114 | 3,848 | 1 | 3,871 | 1.59 | 1.92 | 14.4 | 128 |
+| flash-100m | `--repartition-every 30` | **125** | **217** | **1** | 184 | 1.58 | 2.39 | 9.2 | 38 |
+| | again | 115 | 130 | 0 | 82 | 1.62 | 2.08 | 9.2 | 46 |
+| | again | 111 | 117 | 0 | 55 | 1.51 | 2.08 | 9.2 | 2 |
+| light-120m | none | 110 | 112 | 0 | 41 | 1.47 | 3.20 | 9.3 | 1 |
+| | again | 109 | 111 | 0 | 44 | 1.46 | 3.03 | 9.4 | 1 |
+| | again | 108 | 115 | 0 | 44 | 1.43 | 2.86 | 9.3 | 1 |
+
+    make build
+    bench/measure.py scenarios/valleys-120m.toml --workers 24 OPTIONS
+
+| worst gap of each run, ms | valleys-120m | flash-100m | light-120m |
+| --- | --- | --- | --- |
+| tickgrid, as above | 137, 111, 228 | 217, 130, 117 | 112, 111, 115 |
+| `peer`, saving every 5 s; each run had 11 to 13 late gaps | 1,290, 1,223 | 1,111, 1,027 | 881, 824 |
+| `peer`, never saving | not run | 112 | 110 |
+
+These runs, the controls among them, are older and were not repeated:
+
+| | options | gap p99 | worst gap | late | worst lag | balance p95 | moved | saved tick's age, s | commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| valleys-120m | `--repartition-every 3` | 110 | **230** | **1** | 175 | 1.38 | 2.86 | 9.3 | 58d1d5a |
+| | `--worker-memory 160MiB` | 108 | 112 | 0 | 66 | 1.40 | 1.71 | 9.2 | 58d1d5a |
+| | `--workers 12 --scale 24@700 --scale 12@950` | 114 | 181 | 0 | **201** | 1.44 | 2.21 | 9.2 | 0672314 |
+| | control: `--cutover pause` | 110 | 116 | 0 | 71 | 1.43 | 0.89 | 7.5 | 0672314 |
+| | control: `--balance off` | 318 | 394 | 182 | 36,896 | 7.2 overall | 0 | 9.9 | 0672314 |
+| flash-100m | `--repartition-every 3` | 110 | 120 | 0 | 61 | 1.47 | 3.63 | 9.3 | 58d1d5a |
+| | control: `--cutover pause` | 116 | 148 | 0 | 92 | 1.67 | 1.32 | 7.4 | 0672314 |
+| | control: `--balance off` | 369 | 412 | 202 | 38,352 | 6.95 | 0 | 11.2 | 0672314 |
+
+![Gaps, the busiest worker's time and balance over three of the older runs of valleys-120m](../docs/images/valleys-120m.png)
+
+Balancing is what keeps the pace. On one machine's free links, stopping to move costs little, and `pause` does about as well as
+the default; they part on slow links, in [journal/cutover.md](cutover.md).
+
+| target | figure, at 5f3d5e3 unless it says otherwise | |
+| --- | --- | --- |
+| with forced moves, no gap over 200 ms | two in eight runs, each during a move and a checkpoint. For 217 ms, one worker took 163 ms over its cells, where the median was 59. For 228 ms, on a quiet host, one waited 138 ms for messages from a neighbour that had worked for only 46; we do not know why | **missed** |
+| with forced moves, gap p99 within 120 ms and lag within 200 ms | p99 in six of the eight, and lag in seven. The worst run, 133 and 497 ms, had the busiest host; on a quieter one the same options gave 113 and 76 | **missed** |
+| a smaller worst gap than the `peer`'s | 228, 217 and 115 ms against its best of 1,223, 1,027 and 824, when both save. If it never saves, it is the steadier | met |
+| the busiest worker within 1.15x of the mean in 95% of loaded ticks | in 2% of valleys-120m's at best; 95% are within 1.43x to 1.83x. These cores' speeds jump from tick to tick, and a steady, even load misses it too ([journal](balancer-noise.md)) | **missed** |
+| valleys-120m's unforced moves within 3x the peak state | 1.92x, in the run with two deaths | met |
+| no worker passes `--worker-memory 160MiB` | the largest peak resident size was 137 MiB | met |
+| the saved tick at most 15 s old | 9.4 s; 13.9 s under the memory limit, and 14.4 s across a rollback | met |
+| 12 to 24 workers and back with no gap over 200 ms | at 0672314: 118 ms on the way up, which took 8 ticks; 181 ms after the way down, which took 19. Twelve workers barely carry the peak (the busiest took up to 104 ms), and lag reached 201 ms | met for gaps, **missed** for lag |
+| a worker killed at the peak: a new tick within 8 s | 3.8 s | met |
+| the leading coordinator killed: within 2 s | a gap of 186 ms, and no rollback. That was not a takeover: `up` started the same coordinator again at once, and it led again. A standby takes over from a frozen leader in 542 to 620 ms with one replica, measured later ([journal](takeover.md#measurements)) | met |
+| under the forecasters: the same gaps, query p99 within 250 ms, an input within 1 s | the gap of 228 ms above; 111 to 121 ms (worst 284) at 979 a second with no errors; 714 ms at worst of 54 | **missed** by that one gap |
+| workers' memory within 2.5x the state plus 48 MiB each | up to 3,184 MiB of 3,440 allowed on valleys-120m, 2,817 of 3,040 on flash-100m, and 3,163 of 3,432 on light-120m | met |
+| a paused cluster uses next to no CPU | at 0672314, once, on a busy Xeon: 0.22 of a core over 10 s, of which etcd has 0.18 and all 24 workers 0.02 | met, but for etcd |
+
+A paced valleys-120m under the forecasters costs about 5.2 cores on average: in CPU seconds over its 102 s, workers 422, the gateway 48
+(1 with no queries), stores 34, etcd 23 and coordinators 6.
+
+### As fast as possible
+
+Commit 937b59a. Time to finish in seconds, **every run**, with the median in bold. The programs ran in turn on one machine, in three rounds.
+Its host was busier in the first round of valleys-120m and of flash-100m (38 and 24 s stolen, against 1 s or less in the rest).
+
+| | valleys-120m | flash-100m | light-120m |
+| --- | --- | --- | --- |
+| tickgrid | 18.9, 14.1, **15.4** | 18.3, **14.3**, 13.3 | 12.9, **12.2**, 11.3 |
+| [the baseline](baseline.md), 3d33922 | 23.1, **23.3**, 23.4 | 22.5, **22.7**, 22.8 | 18.0, 18.7, **18.2** |
+| `ceiling`, which is the limit here | 14.8, **14.0**, 12.6 | 14.4, **13.3**, 12.2 | **9.5**, 9.6, 9.4 |
+| `peer`, never saving | 16.4, **14.1**, 12.5 | 16.4, **16.1**, 13.5 | 10.3, **10.7**, 10.7 |
+| `peer`, saving twice | 18.5, **14.2**, 12.8 | 19.1, **17.8**, 15.0 | 11.6, 12.4, **11.9** |
+| checkpoints that we completed, at one every 5 s | 2, 1, 2 | 2, 2, 1 | 1, 1, 1 |
+| worst gap of any run, ms: tickgrid, and the saving `peer` | 117 and 425 | 89 and 867 | 57 and 728 |
+
+    bench/compare.py scenarios/valleys-120m.toml --workers 24 --tick-ms 0 --yardsticks FOLDER --peer-saves-every 351 \
+        --variant 'baseline=--tickgrid ../baseline/build/bin/tickgrid'       # 201 for flash-100m and light-120m
+
+| target | by medians | round by round | |
+| --- | --- | --- | --- |
+| within 1.2x of the limit on valleys-120m | 1.10x | 1.27, 1.01, 1.24 | met by medians, but in only one round of three |
+| within 1.2x on flash-100m | 1.07x | 1.28, 1.07, 1.09 | met by medians, and in two rounds |
+| within 1.5x on light-120m | 1.29x | 1.37, 1.27, 1.20 | met |
+| finish valleys-120m before a `peer` that saves as often | 1.08x its time | 1.02, 0.99, 1.20 | **missed**: in the round that we won, we saved once to its twice |
+| the same on flash-100m | 0.81x | 0.96, 0.81, 0.88 | met; in the third round we saved once to its twice |
+
+The three ratios to the limit were 1.56, 1.49 and 1.84 at 58d1d5a and 0672314; [journal/one-machine.md](one-machine.md) tells what changed.
+Read the new ones with this in mind:
+
+- **Part of the gain is the model's, not the runtime's.** On one thread, `reference` takes 6.15 and 6.12 s over valleys-8m, and `ceiling` 7.13
+  and 7.10. That 1.16x is more than our margin on valleys-120m and flash-100m, and [the same changes](hotspot-kernel.md)
+  could speed up the yardsticks. light-120m shows the runtime's own cost best.
+- Unpaced workers spin while they wait, as the yardsticks do, so both keep 24 cores busy. Our other roles add one or two more.
+
+The wildfire model's figures are in [wildfire.md](../docs/wildfire.md#the-benchmark).
+
+## On many machines
+
+Cloud VMs (AMD EPYC) with TLS on, on a tunnelled network whose tunnel takes about half as much processor time as the workers. 400 workers
+and 80 stores ran on 80 five-core machines, because 100 four-core ones were not to be had. Four more, of four cores, had etcd, the
+coordinators and three gateways: **416 cores in all**. The client that timed the ticks shared the leader's machine, and each gateway's
+machine made a third of the forecasters' load, so answers did not cross the network. Every tick of every run had the golden totals.
+Checkpoints were taken every 10 s, and a tenth of the cells was moved every 30 s in the paced runs.
+
+    tickgrid init scenarios/valleys-2b.toml --dir cluster --machines 'head[0-3],w[0-79]' --etcd 'head[0-2]' \
+        --coordinators head0,head3 --gateways 'head[1-3]' --no-workers 'head[0-3]' --no-store 'head[0-3]' \
+        --workers-per-machine 5 --repartition-every 30 --checkpoint-every 10
+    tickgrid node cluster                                                     # on every machine
+    bench/measure.py scenarios/valleys-2b.toml --attach https://head1:8700 --input-every 3 \
+        --ca cluster/credentials/authority.pem --token-file cluster/credentials/operator.token
+    bench/measure.py ... --forecasters --share 0/3                            # and 1/3, 2/3, at the other gateways
+
+| paced | target | valleys-2b, whole (cec834e) | the same again | peak-2b (03ccb32) | the bare probe |
+| --- | --- | --- | --- | --- | --- |
+| ticks right | all | 4,200 | 4,200 | 900 | |
+| cells, and cross-worker messages a tick, at the peak | | 2.01 billion, 48 million | 2.01 billion, 49 million | 2.01 billion, 48 million | |
+| gap p99, ms | 150 | 131 | 127 | 123 | 141 |
+| worst gap, and how many over 200 ms | none | 181, none of 4,170 | **235, 1 of 4,170, missed** | 166, none of 870 | 390, 2 of 590 |
+| gap p99 and worst, in ticks with a move | | 132, 181 | 127, 235 | all of them | |
+| in ticks with neither a move nor a checkpoint | | 111, 135 | 109, 113 | | |
+| drift behind the schedule; worst lag, ms | none | none; 145 | none; 207 | none; 111 | |
+| age of the saved tick, s | 25 | 18.7 | 18.5 | 18.7 | |
+| query p99 at the three gateways, ms | | 129 to 133 | 126 to 128 | 122 to 210 | |
+| input delay, worst, ms | | 807 | 751 | 747 | |
+
+![Cells, gaps, tick time and balance over valleys-2b](../docs/images/valleys-2b.png)
+
+The bare probe does 20 ms of arithmetic and sends like bytes, on the same machines, with no runtime at all: these networks stall by
+themselves, and [relays](stalls.md) hide most of that. In the one long gap, tick 3,788, the frames of all five workers of one
+machine came late to dozens of others, and to the last by 187 ms, though its sender had worked for only 18. So all of that machine's way out was slow, and no relay
+avoids that. peak-2b also had two gaps over 200 ms among its first 30 ticks, which are start-up. valleys-2b starts on 64 workers, and [calls up the
+rest](reserve.md) as it grows. The busiest worker takes about twice the mean, since machines differ and share their hosts.
+
+**Other machines did worse.**
+
+| valleys-2b, whole, one run each | gap p99 | worst | over 200 ms | worst lag | age of the saved tick |
+| --- | --- | --- | --- | --- | --- |
+| 100 four-core machines, before the reserve (f6e8614 with baa0b8f) | 188 | 460 | 34 | 2.2 s | 22 s |
+| 50 eight-core machines, [one of them overloaded](overload.md) (06de37a) | 431 | 1,517 | 102 | 34 s | 192 s |
+
+We have mended three things that the second showed, but have not repeated it. The balancer still does not see a link that is too slow for its machine.
+
+| faults at the peak of peak-2b, in one run (cec834e) | target | |
+| --- | --- | --- |
+| the leading coordinator killed while ranges were moving | no rollback | none; a gap of 828 ms (it was started again at once, and led again) |
+| 8 s later, a machine destroyed for good | a new tick within 25 s | 20.5 s, replaying 273 ticks |
+| age of the saved tick | 25 s | **missed under these faults**: the checkpoint under way died with the leader, so it was 27 s old when the machine went, and 46 s at worst |
+
+| unpaced, peak-2b scaled to 5 million cells a worker (`bench/scale_scenario.py`) | 40 workers | 100 | 400 | share at 400; the target is 70% |
+| --- | --- | --- | --- | --- |
+| ticks a second, over the whole run (03ccb32) | 27.9 | 25.1 | 18.3 | **66%, missed** |
+| again (cec834e) | 27.0 | 24.0 | 17.3 | **64%, missed** |
+| on 50 eight-core machines (06de37a) | 18.8 | | 10.9 | 58% |
+| earlier, on four-core machines and from 36 workers (5722a03; 8f32efb for 400) | 24.6 | 21.8 | 15.8 | 64% |
+
+The smallest size is 40, not 36, to fill whole machines. The mean worker is busy 18 or 19 ms at every size, and the busiest 30 ms of 40 workers and
+40 of 400. [Fewer packets](fewer-packets.md) made every size faster, and left the share where it was. The bare probe kept 74% on the
+four-core machines.
+
+### The control plane with 2,000 processes
+
+The same 80 machines, with 25 workers each. The scenario is peak-2b scaled to a quarter, with `ember_reach = 128` so that frames do not
+[drown all else](overload.md), unpaced for 200 ticks; the table changed in 192 of them. Each cell has a run that saved only its last
+tick (03ccb32), and then one that saved every 2 s (cec834e).
+
+| | 400 workers | 2,000 |
+| --- | --- | --- |
+| from starting the machines to the first ticks, s | 1.0, 1.6 | 3.4, 4.4 |
+| ticks a second | 63, 59 | 24, 14 |
+| the leader's children in the tree | 45 | 48 |
+| etcd over the run: transactions | 225, 215 | 268, 333 |
+| and MB written | 0.6, 0.8 | 3.1, 9.6 |
+| a worker's neighbours, mean | 15, 16 | 25, 25 |
+| its open links, mean (of 2,000, a third were asked) | 98, 98 | 189, 278 |
+| and most | 219, 213 | 590, 653 |
+
+With 2,000 workers the leader took 17,000 messages a second and 0.56 of a core. Those messages and its 4,200 links grow with the workers, because
+beats and profiles do not use the tree. That keeps up with 100 ms ticks, so we have left it. 1,000 machines would add 920 stores' beats,
+which we have not run. A worker's links grow faster than its neighbours; a link stays open for a minute after its last use.
+
+### A smaller cluster, and what TLS costs
+
+Commit 0af52e2. valleys-120m ran paced on 13 machines, 6 of them with workers, with TLS and forced moves. A machine joined at tick 481
+and another was drained by SIGTERM at ticks 855 to 865. All 1,050 ticks were right, with no rollback, and the worst gap was 130 ms.
+
+With 36 workers on 9 machines, unpaced, in turn: 40.4 and 39.1 s with TLS, 35.5 and 34.4 s with `--insecure`. So TLS costs about 14%.
+
+## An hour's soak
+
+f6e8614 with baa0b8f, on a busy machine: 36,000 ticks on 4 workers, 1,431 epochs and no rollback. Each figure is for all processes of the role.
+
+    tickgrid up bench/soak.toml --workers 4 --dir run --repartition-every 30 --stay &
+    bench/soak.py run
+
+| minute | 5 | 15 | 30 | 45 | 59 |
+| --- | --- | --- | --- | --- | --- |
+| resident MiB: workers | 104 | 106 | 105 | 103 | 103 |
+| stores | 70 | 73 | 65 | 73 | 67 |
+| coordinators and gateway | 32 | 35 | 35 | 36 | 36 |
+| etcd | 168 | 176 | 175 | 176 | 179 |
+| descriptors, all roles | 397 | 397 | 395 | 389 | 395 |
+| disk MiB: stores | 42 | 60 | 45 | 48 | 48 |
+| etcd | 366 | 366 | 366 | 366 | 366 |
+
+The stores' archive of tick records does grow, but too slowly to show beside the checkpoints.

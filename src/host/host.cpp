@@ -1,0 +1,308 @@
+#include "host/host.hpp"
+
+#include <fmt/format.h>
+
+#include "runtime/sockets.hpp"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+#include <thread>
+
+#include "etcd/client.hpp"
+#include "runtime/disk/threads.hpp"
+#include "runtime/failpoint.hpp"
+#include "runtime/links/links.hpp"
+#include "runtime/log.hpp"
+#include "runtime/metrics_server.hpp"
+#include "runtime/process.hpp"
+#include "runtime/process/build.hpp"
+#include "runtime/thread_pool.hpp"
+
+namespace tickgrid::host {
+namespace {
+
+/// While both have more to do, I/O and the state machine take turns of about this length.
+constexpr Duration kTurn = 1ms;
+/// How long a process goes on writing its last messages, before it exits or a failpoint kills it.
+constexpr Duration kLinger = 200ms;
+/// How often idle memory goes back to the system. This is longer than the usual time between checkpoints, so that each
+/// can reuse the memory of the one before.
+constexpr Duration kReleaseEvery = 12s;
+
+}  // namespace
+
+runtime::LinkOptions HostOptions::for_links() const {
+  return {.listen = listen,
+          .advertised_host = advertised_host,
+          .cluster = cluster,
+          .scenario_fingerprint = scenario_fingerprint,
+          .credentials = credentials,
+          .threads = threads,
+          .most_handshakes = most_handshakes,
+          .ports_are_kept = ports_are_kept,
+          .aliases = aliases};
+}
+
+const protocol::Ending* ending_in(const protocol::Event& event) {
+  const auto* received = std::get_if<protocol::Received>(&event);
+  return received != nullptr ? std::get_if<protocol::Ending>(&received->message) : nullptr;
+}
+
+class Host::Loop {
+ public:
+  explicit Loop(const HostOptions& options)
+      : links_(context_, events_, options.for_links()),
+        pool_may_poll_(options.cores >= options.threads),
+        loop_may_poll_(options.cores > options.threads),
+        shed_memory_(options.shed_memory),
+        on_ending_(options.on_ending),
+        coordinators_(options.coordinators) {
+    if (options.etcd) etcd_.emplace(context_, events_, *options.etcd);
+    if (options.folder) disk_.emplace(context_, events_, *options.folder);
+    if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
+    if (options.metrics_listen)
+      metrics_server_.emplace(
+          context_, *options.metrics_listen, [this] { return metrics(); }, options.ports_are_kept);
+    await_signal();
+    release_memory_now_and_then();
+    if (on_ending_) ask_for_ending_now_and_then();
+  }
+
+  int run(protocol::StateMachine& machine) {
+    machine_ = &machine;
+    int status = 0;
+    try {
+      while (!exiting_) take_turns();
+      linger();
+    } catch (const std::exception& error) {
+      runtime::write_log(protocol::LogEvent::Level::error, "fatal", error.what());
+      status = 1;
+    }
+    machine_ = nullptr;
+    runtime::flush_log();
+    return status;
+  }
+
+  std::string metrics() const {
+    runtime::MetricsPage page;
+    runtime::add_process_metrics(page);
+    links_.add_metrics(page);
+    if (etcd_) etcd_->add_metrics(page);
+    if (disk_) disk_->add_metrics(page);
+    page.histogram("tickgrid_turn_seconds", "How long the loop went without looking at its sockets.", turns_);
+    for (const auto& [event, count] : event_counts_) {
+      page.counter("tickgrid_notes_total", "Steps of the protocol.", static_cast<double>(count),
+                   runtime::label("event", event));
+    }
+    for (const auto& [name, help, value, labels] :
+         machine_ != nullptr ? machine_->metrics() : std::vector<protocol::Metric>{}) {
+      name.ends_with("_total") ? page.counter(name, help, value, labels) : page.gauge(name, help, value, labels);
+    }
+    return page.text();
+  }
+
+ private:
+  friend class Host;
+
+  /// Only jobs run model code. If a library has changed since the build was identified, the job fails and its results
+  /// are discarded.
+  runtime::ThreadPool::Callbacks job_callbacks() {
+    const auto report = [this](protocol::Event event) {
+      asio::post(context_, [this, event = std::move(event)]() mutable { events_.push_back(std::move(event)); });
+    };
+    return {.output =
+                [report](JobId job, std::any value) {
+                  runtime::require_unchanged_build();
+                  report(protocol::JobOutput{job, std::move(value)});
+                },
+            .done =
+                [report](JobId job, std::exception_ptr error) {
+                  try {
+                    runtime::require_unchanged_build();
+                  } catch (const std::exception&) {
+                    error = std::current_exception();
+                  }
+                  report(protocol::JobDone{job, std::move(error)});
+                },
+            .after_task = shed_memory_};
+  }
+
+  void take_turns() {
+    if (events_.empty() && runtime::clock_now() < due_ && !busy_poll()) sleep();
+    const Instant began = runtime::clock_now();
+    do {
+      deliver_events();
+    } while (context_.poll_one() > 0 && runtime::clock_now() < began + kTurn);
+
+    // Answers and relayed messages should not wait for the state machine's own work.
+    carry_out(machine_->take_effects());
+    if (const Instant now = runtime::clock_now(); now >= due_ && !exiting_) {
+      due_ = machine_->advance(now);
+      carry_out(machine_->take_effects());
+    }
+    if (shed_memory_) shed_memory_();
+    turns_.observe(runtime::clock_now() - began);
+  }
+
+  /// Polls for I/O without sleeping, for as long as the state machine asks. Returns whether an event has come, or the
+  /// state machine's deadline has passed.
+  bool busy_poll() {
+    for (const Instant end = loop_may_poll_ ? machine_->busy_poll_until() : Instant::min();
+         runtime::clock_now() < end;) {
+      if (context_.poll_one() > 0 || runtime::clock_now() >= due_) return true;
+      std::this_thread::yield();
+    }
+    return false;
+  }
+
+  /// Sleeps until an event comes, or until the state machine's deadline. Setting the timer costs a system call, so a
+  /// timer that will fire too early is left as it is.
+  void sleep() {
+    if (due_ < alarm_at_) {
+      alarm_at_ = due_;
+      alarm_.expires_at(due_);
+      alarm_.async_wait([this](runtime::ErrorCode cancelled) {
+        if (!cancelled) alarm_at_ = kNever;
+      });
+    }
+    context_.run_one();
+  }
+
+  void deliver_events() {
+    if (events_.empty()) return;
+    const Instant now = runtime::clock_now();
+    for (protocol::Event& event : events_) {
+      if (const protocol::Ending* ending = ending_in(event); ending != nullptr && on_ending_) {
+        on_ending_(*ending);
+      } else {
+        machine_->handle(now, std::move(event));
+      }
+    }
+    events_.clear();
+    wake();
+  }
+
+  void wake() { due_ = Instant::min(); }
+
+  void carry_out(protocol::Effects effects) {
+    if (pool_ && pool_may_poll_) pool_->busy_poll_until(machine_->busy_poll_until());
+    for (protocol::JobRequest& request : effects.jobs) pool_.value().submit(request.id, std::move(request.job));
+    for (const JobId job : effects.cancelled_jobs) pool_.value().cancel(job);
+    if (!effects.sends.empty()) links_.send(std::move(effects.sends));
+    for (const protocol::Transaction& transaction : effects.transactions) etcd_.value().submit(transaction);
+    for (protocol::DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
+    bool hit_failpoint = false;
+    for (const protocol::LogEvent& line : effects.log_events) {
+      runtime::write_log(line.level, line.event, line.text);
+      const u64 count = ++event_counts_[std::string(line.event)];
+      hit_failpoint |= failpoint_ && failpoint_->event == line.event && failpoint_->nth == count;
+    }
+    if (hit_failpoint) failpoint();
+    exiting_ |= effects.exit;
+  }
+
+  void failpoint() {
+    runtime::write_log(protocol::LogEvent::Level::warning, "strike",
+                       fmt::format("TICKGRID_STRIKE strikes at {}", failpoint_->event));
+    linger();
+    runtime::flush_log();
+    std::raise(failpoint_->signal);
+  }
+
+  /// Sends what is still queued. No events are delivered to the state machine meanwhile.
+  void linger() {
+    const Instant deadline = runtime::clock_now() + kLinger;
+    while (runtime::clock_now() < deadline &&
+           (context_.poll_one() > 0 || (links_.sending() && context_.run_one_until(deadline) > 0))) {
+    }
+  }
+
+  void await_signal() {
+    signals_.async_wait([this](runtime::ErrorCode cancelled, int signal) {
+      if (cancelled) return;
+      events_.emplace_back(protocol::Terminate{signal == SIGUSR1});
+      await_signal();
+    });
+  }
+
+  void release_memory_now_and_then() {
+    release_timer_.expires_after(kReleaseEvery);
+    release_timer_.async_wait([this](runtime::ErrorCode cancelled) {
+      if (cancelled) return;
+      runtime::release_idle_memory();
+      release_memory_now_and_then();
+    });
+  }
+
+  void ask_for_ending_now_and_then() {
+    ending_timer_.expires_after(kAskForEndingEvery);
+    ending_timer_.async_wait([this](runtime::ErrorCode cancelled) {
+      if (cancelled) return;
+      protocol::Effects questions;
+      for (const Address& coordinator : coordinators_)
+        questions.send(coordinator, protocol::Lane::control, protocol::AskEnding{});
+      links_.send(std::move(questions.sends));
+      ask_for_ending_now_and_then();
+    });
+  }
+
+  asio::io_context context_{1};
+  std::vector<protocol::Event> events_;
+  runtime::Links links_;
+  const bool pool_may_poll_;
+  const bool loop_may_poll_;
+  const std::function<void()> shed_memory_;
+  const std::function<void(const protocol::Ending&)> on_ending_;
+  const std::vector<Address> coordinators_;
+  std::optional<etcd::EtcdClient> etcd_;
+  std::optional<runtime::DiskThreads> disk_;
+  std::optional<runtime::ThreadPool> pool_;
+  std::optional<runtime::MetricsServer> metrics_server_;
+  asio::signal_set signals_{context_, SIGTERM, SIGINT, SIGUSR1};
+  asio::steady_timer release_timer_{context_};
+  asio::steady_timer ending_timer_{context_};
+
+  protocol::StateMachine* machine_ = nullptr;
+  Instant due_ = Instant::min();
+  bool exiting_ = false;
+  asio::steady_timer alarm_{context_};
+  Instant alarm_at_ = kNever;
+
+  std::optional<runtime::Failpoint> failpoint_ = runtime::failpoint_from_environment();
+  std::map<std::string, u64> event_counts_;
+  runtime::Histogram turns_;
+};
+
+Host::Host(HostOptions options) {
+  runtime::raise_descriptor_limit();
+  loop_ = std::make_unique<Loop>(options);
+}
+
+Host::~Host() = default;
+
+const Address& Host::address() const { return loop_->links_.address(); }
+
+std::optional<Address> Host::metrics_address() const {
+  if (!loop_->metrics_server_) return std::nullopt;
+  return runtime::join_address(loop_->metrics_server_->bound());
+}
+
+std::vector<std::string> Host::files() const { return loop_->disk_.value().files(); }
+
+int Host::run(protocol::StateMachine& machine) { return loop_->run(machine); }
+
+boost::asio::io_context& Host::context() { return loop_->context_; }
+
+void Host::wake() { loop_->wake(); }
+
+void Host::post(std::function<void()> task) {
+  asio::post(loop_->context_, [this, task = std::move(task)] {
+    task();
+    wake();
+  });
+}
+
+std::string Host::metrics() const { return loop_->metrics(); }
+
+}  // namespace tickgrid::host

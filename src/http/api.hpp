@@ -1,0 +1,32 @@
+// The routes of docs/http.md.
+#pragma once
+
+#include "http/access.hpp"
+#include "http/gateway_metrics.hpp"
+#include "http/input_log_text.hpp"
+#include "http/response_budget.hpp"
+#include "http/tick_streams.hpp"
+
+namespace tickgrid::http {
+
+/// All that a route's handler may use, from any thread.
+struct Services {
+  const Scenario& scenario;
+  const Description description;
+  const std::vector<std::string> other_gateways;
+  const host::Host& host;
+  GatewayQueue& gateway;
+  TickStreams& streams;
+  GatewayMetrics& metrics;
+  /// For work that would hold up other connections.
+  asio::thread_pool& renderers;
+  ResponseBudget responses;
+  InputLogText input_log;  ///< only within GatewayQueue::inspect()
+  std::once_flag backdrop_rendered;
+  Response backdrop;
+};
+
+/// Answers one request, with a Problem if need be.
+Task<void> answer(Services& services, const Access& access, Connection& connection, Request request);
+
+}  // namespace tickgrid::http

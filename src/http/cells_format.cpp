@@ -1,0 +1,72 @@
+#include "http/cells_format.hpp"
+
+#include <fmt/compile.h>
+
+#include "grid/field_type.hpp"
+#include "http/json.hpp"
+
+namespace tickgrid::http {
+namespace {
+
+void append_value(fmt::memory_buffer& text, const FieldLayout& field, const std::byte* bytes) {
+  grid::visit_type(field, [&]<class T>(T) {
+    const T value = read_value<T>(bytes);
+    if (std::isfinite(value)) {
+      fmt::format_to(fmt::appender(text), FMT_COMPILE(",{}"), +value);
+    } else {
+      text.append(std::string_view(",null"));
+    }
+  });
+}
+
+std::string npy_header(const Schema& schema, std::size_t rows) {
+  std::string header = "{'descr': [('x', '<u4'), ('y', '<u4')";
+  for (const FieldLayout& field : schema.fields) {
+    header += fmt::format(", ('{}', '<{}{}')", field.name, type_name(field).front(), field.value_bytes);
+  }
+  header += fmt::format("], 'fortran_order': False, 'shape': ({},), }}", rows);
+  constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
+  constexpr std::size_t kAlignment = 64;
+  header.append(kAlignment - (kMagic.size() + 2 + header.size() + 1) % kAlignment, ' ') += '\n';
+  return std::string(kMagic) + char(header.size() % 256) + char(header.size() / 256) + header;
+}
+
+}  // namespace
+
+std::string type_name(const FieldLayout& field) {
+  const char* kind = field.number == Number::floating         ? "float"
+                     : field.number == Number::signed_integer ? "int"
+                                                              : "uint";
+  return fmt::format("{}{}", kind, 8 * field.value_bytes);
+}
+
+Response cells_as_json(const Schema& schema, const grid::Window& window, const gateway::Cells& cells) {
+  json::array columns{"x", "y"};
+  for (const FieldLayout& field : schema.fields) columns.emplace_back(field.name);
+  const auto text = std::make_shared<fmt::memory_buffer>();
+  fmt::format_to(fmt::appender(*text), R"({{"tick":{},"epoch":{},"columns":{},"rows":[)", cells.tick, raw(cells.epoch),
+                 json_text(columns));
+  const Bytes rows = grid::join_rows(cells.parts, schema, window);
+  for (const std::byte* value = rows.data(); value != rows.data() + rows.size();) {
+    if (value != rows.data()) text->push_back(',');
+    const auto point = read_value<Point>(std::exchange(value, value + sizeof(Point)));
+    fmt::format_to(fmt::appender(*text), FMT_COMPILE("[{},{}"), point.x, point.y);
+    for (const FieldLayout& field : schema.fields) {
+      append_value(*text, field, std::exchange(value, value + field.value_bytes));
+    }
+    text->push_back(']');
+  }
+  text->append(std::string_view("]}"));
+  return {.content_type = "application/json", .body = {text, std::as_bytes(std::span(text->data(), text->size()))}};
+}
+
+Response cells_as_npy(const Schema& schema, const grid::Window& window, const gateway::Cells& cells) {
+  const Bytes rows = grid::join_rows(cells.parts, schema, window);
+  const std::string header = npy_header(schema, rows.size() / grid::row_bytes(schema));
+  Buffer file(header.size() + rows.size());
+  file.append(std::as_bytes(std::span(header)));
+  file.append(rows.span());
+  return {.content_type = "application/x-npy", .body = file.share()};
+}
+
+}  // namespace tickgrid::http

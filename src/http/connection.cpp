@@ -1,0 +1,240 @@
+#include "http/connection.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <atomic>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+
+#include "runtime/toll.hpp"
+
+namespace tickgrid::http {
+namespace {
+
+namespace beast = boost::beast;
+using asio::use_awaitable;
+constexpr auto kWithError = asio::as_tuple(use_awaitable);
+using Parser = beast::http::request_parser<beast::http::string_body>;
+
+constexpr u32 kMaxHeaderBytes = 16 * KiB;
+/// Each takes 80 bytes or more to keep, however short it is.
+constexpr std::ptrdiff_t kMaxHeaders = 128;
+constexpr u64 kMaxBodyBytes = 256 * KiB;
+/// With the sizes, extensions and trailer of a body that comes in chunks.
+constexpr u64 kMaxFramedBodyBytes = 8 * kMaxBodyBytes;
+/// How much of a request that was not read is discarded, so that its sender gets to read the refusal.
+constexpr u64 kMaxDiscardedBytes = 2 * MiB;
+
+constexpr Duration kTimeForRequest = 10s;
+constexpr Duration kTimeBetweenRequests = 120s;
+/// How long a client may go without reading any of a response. A stream holds little memory, so its client is given
+/// longer.
+constexpr Duration kTimeForResponse = 30s;
+constexpr Duration kTimeForEvents = 600s;
+constexpr Duration kTimeToClose = 1s;
+
+Request head_of_request(const Parser::value_type& message) {
+  Request request{.method = message.method_string()};
+  for (const auto& field : message) {
+    request.headers.emplace(boost::to_lower_copy(std::string(field.name_string())), field.value());
+  }
+  parse_target(message.target(), request);
+  return request;
+}
+
+/// Throws a Problem for an error that is the request's fault, and a system_error for any other.
+void check_read(const beast::error_code& error) {
+  using enum beast::http::error;
+  if (!error) return;
+  if (error == body_limit) throw Problem(413, fmt::format("a body may hold {} bytes", kMaxBodyBytes));
+  if (error == header_limit)
+    throw Problem(431, fmt::format("there may be {} headers, of {} bytes in all", kMaxHeaders, kMaxHeaderBytes));
+  if (error.category() == make_error_code(bad_method).category() && error != end_of_stream) {
+    throw Problem(400, "this is not HTTP/1.1: " + error.message());
+  }
+  throw beast::system_error(error);
+}
+
+/// Sets a connection's deadline for as long as it lives.
+class TimeLimit {
+ public:
+  TimeLimit(std::atomic<Instant>& deadline, Duration timeout) : deadline_(deadline) {
+    deadline_ = std::chrono::steady_clock::now() + timeout;
+  }
+  TimeLimit(const TimeLimit&) = delete;
+  ~TimeLimit() { deadline_ = kNever; }
+
+ private:
+  std::atomic<Instant>& deadline_;
+};
+
+template <class Stream>
+class ConnectionOver final : public Connection {
+ public:
+  explicit ConnectionOver(Stream stream) : stream_(std::move(stream)), descriptor_(socket().native_handle()) {}
+
+  Task<Request> read_head() override {
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxBodyBytes);
+    const bool is_first = !std::exchange(reusable_, false);
+    wants_body_ = true;
+    const TimeLimit limit(deadline_, is_first ? kTimeForRequest : kTimeBetweenRequests);
+    if constexpr (kUsesTls) {
+      if (is_first) co_await stream_.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+    }
+    check_read(co_await parse(Part::head));
+    chunked_ = parser_->get().version() >= 11;
+    wants_body_ = parser_->get().method() != beast::http::verb::head;
+    co_return head_of_request(parser_->get());
+  }
+
+  Task<std::string> read_body() override {
+    if (!parser_->is_done()) {
+      if (beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) {
+        co_await send(kTimeForRequest, "HTTP/1.1 100 Continue\r\n\r\n", "");
+      }
+      const TimeLimit limit(deadline_, kTimeForRequest);
+      check_read(co_await parse(Part::body));
+    }
+    reusable_ = parser_->get().keep_alive() && chunked_;
+    co_return std::move(parser_->release().body());
+  }
+
+  Task<void> write(const Response& response) override {
+    std::string head = head_of(response.status, response.content_type, response.headers);
+    head += fmt::format("Content-Length: {}\r\n\r\n", response.body.size());
+    co_await send(kTimeForResponse, head, wants_body_ ? response.body.text() : "");
+  }
+
+  bool reusable() const override { return reusable_; }
+
+  Task<void> close() override {
+    const TimeLimit limit(deadline_, kTimeToClose);
+    if constexpr (kUsesTls) co_await stream_.async_shutdown(kWithError);
+    // Closing with bytes unread would reset the connection, and could take the response with it.
+    socket().shutdown(asio::socket_base::shutdown_send);
+    buffer_.clear();
+    if (runtime::Toll* toll = tolled().toll()) toll->expect_waste();
+    for (u64 discarded = 0; discarded < kMaxDiscardedBytes;) {
+      discarded += co_await tolled().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
+    }
+  }
+
+  Task<void> begin_events(const Headers& headers) override {
+    reusable_ = false;
+    const std::string head = head_of(200, "text/event-stream", headers) + "X-Accel-Buffering: no\r\n" +
+                             (chunked_ ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
+    co_await send(kTimeForEvents, head, "");
+  }
+
+  Task<void> write_events(std::string_view events) override {
+    const std::string framed = chunked_ ? fmt::format("{:x}\r\n{}\r\n", events.size(), events) : std::string(events);
+    co_await send(kTimeForEvents, framed, "");
+  }
+
+  Instant deadline() const override { return deadline_; }
+
+  bool has_hung_up() const override {
+    pollfd watched{descriptor_, POLLRDHUP, 0};
+    return ::poll(&watched, 1, 0) > 0;
+  }
+
+  // Unlike closing the socket, these are safe from any thread, and wake whatever waits on it.
+  void abort() override { ::shutdown(descriptor_, SHUT_RDWR); }
+  void stop_reading() override { ::shutdown(descriptor_, SHUT_RD); }
+
+ private:
+  static constexpr bool kUsesTls = !std::is_same_v<Stream, runtime::TolledSocket>;
+  enum class Part : u8 { head, body };
+
+  runtime::Tcp::socket& socket() { return beast::get_lowest_layer(stream_); }
+  runtime::TolledSocket& tolled() {
+    if constexpr (kUsesTls) {
+      return stream_.next_layer();
+    } else {
+      return stream_;
+    }
+  }
+
+  /// In place of Beast's own reading, which applies the limit on headers to each piece and not to their sum, and lets
+  /// the parser throw where no coroutine can catch it.
+  Task<beast::error_code> parse(Part part) {
+    const bool is_head = part == Part::head;
+    const beast::error_code too_long = is_head ? beast::http::error::header_limit : beast::http::error::body_limit;
+    u64 room = is_head ? kMaxHeaderBytes : kMaxFramedBodyBytes;
+    while (!(is_head ? parser_->is_header_done() : parser_->is_done())) {
+      const beast::error_code error = parse_buffered(room);
+      if (!error) continue;
+      if (error != beast::http::error::need_more) co_return error;
+      if (buffer_.size() >= std::min<u64>(room, buffer_.max_size())) co_return too_long;
+      const auto [failure, bytes] =
+          co_await stream_.async_read_some(buffer_.prepare(beast::read_size(buffer_, kMaxHeaderBytes)), kWithError);
+      buffer_.commit(bytes);
+      if (failure == asio::error::eof)
+        co_return parser_->got_some() ? beast::http::error::partial_message : beast::http::error::end_of_stream;
+      if (failure) co_return failure;
+    }
+    co_return beast::error_code();
+  }
+
+  /// Parses no more than `room` bytes, and takes those that it has used off that.
+  beast::error_code parse_buffered(u64& room) try {
+    if (buffer_.size() == 0 || room == 0) return beast::http::error::need_more;
+    beast::error_code error;
+    const std::size_t used = parser_->put(asio::buffer(buffer_.data(), room), error);
+    buffer_.consume(used);
+    room -= used;
+    auto& headers = parser_->get().base();
+    if (std::distance(headers.begin(), headers.end()) <= kMaxHeaders) return error;
+    headers.clear();
+    return beast::http::error::header_limit;
+  } catch (const std::length_error&) {
+    return beast::http::error::header_limit;
+  }
+
+  std::string head_of(unsigned status, std::string_view content_type, const Headers& headers) const {
+    std::string head = fmt::format(
+        "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n{}",
+        status, std::string_view(obsolete_reason(beast::http::int_to_status(status))), content_type,
+        reusable_ ? "" : "Connection: close\r\n");
+    for (const auto& [name, value] : headers) head += fmt::format("{}: {}\r\n", name, value);
+    return head;
+  }
+
+  Task<void> send(Duration timeout, std::string_view head, std::string_view body) {
+    const std::array both{asio::buffer(head.data(), head.size()), asio::buffer(body.data(), body.size())};
+    for (beast::buffers_suffix<std::decay_t<decltype(both)>> rest(both); beast::buffer_bytes(rest) > 0;) {
+      const TimeLimit limit(deadline_, timeout);
+      rest.consume(co_await stream_.async_write_some(rest, use_awaitable));
+    }
+  }
+
+  Stream stream_;
+  const int descriptor_;
+  std::atomic<Instant> deadline_ = kNever;
+  std::optional<Parser> parser_;
+  beast::flat_buffer buffer_{kMaxHeaderBytes};
+  bool reusable_ = false;
+  bool chunked_ = true;
+  bool wants_body_ = true;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> Connection::over(asio::ip::tcp::socket socket, asio::ssl::context* tls,
+                                             std::shared_ptr<runtime::Toll> toll) {
+  runtime::TolledSocket tolled(std::move(socket), std::move(toll));
+  if (!tls) return std::make_unique<ConnectionOver<runtime::TolledSocket>>(std::move(tolled));
+  using Secure = beast::ssl_stream<runtime::TolledSocket>;
+  Secure secure(std::move(tolled), *tls);
+  if (runtime::Toll* owed = secure.next_layer().toll()) owed->expect_tls(secure.native_handle());
+  return std::make_unique<ConnectionOver<Secure>>(std::move(secure));
+}
+
+}  // namespace tickgrid::http

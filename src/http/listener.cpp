@@ -1,0 +1,183 @@
+#include "http/listener.hpp"
+
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/url/authority_view.hpp>
+
+#include "runtime/log.hpp"
+#include "runtime/tls_context.hpp"
+#include "runtime/toll.hpp"
+
+namespace tickgrid::http {
+namespace {
+
+constexpr std::size_t kMostAuthenticated = 4096;
+constexpr std::size_t kMostUnauthenticated = 2048;
+/// Without this limit the kernel takes megabytes of each response that is not being read, outside the ResponseBudget.
+constexpr int kMostUnsentInKernel = 128 * KiB;
+
+constexpr Duration kCheckDeadlinesEvery = 500ms;
+constexpr Duration kTimeToFinish = 1s;
+constexpr Duration kRestAfterError = 50ms;
+
+asio::ssl::context load_certificate(const HttpOptions& options) try {
+  asio::ssl::context context(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_RENEGOTIATION);
+  // A stranger could fill a cache of sessions. Tickets serve the same purpose, and are kept by the client.
+  SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
+  runtime::offer_cheap_groups(context.native_handle());
+  context.use_certificate_chain_file(options.certificate_file);
+  context.use_private_key_file(options.key_file, asio::ssl::context::pem);
+  return context;
+} catch (const boost::system::system_error& failure) {
+  throw UserError(fmt::format("{}, {}: not a certificate and its key in PEM: {}", options.certificate_file,
+                              options.key_file, failure.code().message()));
+}
+
+runtime::Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::any_io_executor& executor) try {
+  const auto parts = boost::urls::parse_authority(address).value();
+  const auto found = runtime::Tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
+  runtime::Tcp::acceptor acceptor(executor, found.begin()->endpoint().protocol());
+  acceptor.set_option(runtime::Tcp::acceptor::reuse_address(true));
+  const int shares = port_is_kept ? 1 : 0;
+  ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
+  acceptor.bind(found.begin()->endpoint());
+  acceptor.listen();
+  return acceptor;
+} catch (const boost::system::system_error& failure) {
+  throw UserError(fmt::format("cannot listen on {}: {}; choose another HOST:PORT", address, failure.code().message()));
+}
+
+}  // namespace
+
+Listener::Listener(const HttpOptions& options, std::size_t threads)
+    : threads_(threads),
+      acceptor_(listen_on(options.listen, options.port_is_kept, threads_.front().get_executor())),
+      deadline_timer_(acceptor_.get_executor()),
+      unauthenticated_(kMostUnauthenticated),
+      authenticated_(kMostAuthenticated) {
+  if (!options.certificate_file.empty()) tls_ = load_certificate(options);
+}
+
+void Listener::start(const Access& access, Answerer answerer) {
+  access_ = &access;
+  answerer_ = std::move(answerer);
+  asio::co_spawn(acceptor_.get_executor(), accept(), asio::detached);
+  asio::co_spawn(acceptor_.get_executor(), enforce_deadlines(), asio::detached);
+}
+
+Task<void> Listener::accept() {
+  for (std::size_t turn = 0; acceptor_.is_open(); ++turn) {
+    const asio::any_io_executor thread = threads_[turn % threads_.size()].get_executor();
+    auto [error, socket] = co_await acceptor_.async_accept(thread, asio::as_tuple(asio::use_awaitable));
+    if (error) {
+      asio::steady_timer rest(acceptor_.get_executor(), acceptor_.is_open() ? kRestAfterError : 0ms);
+      co_await rest.async_wait(asio::use_awaitable);
+    } else {
+      admit(std::move(socket));
+    }
+  }
+}
+
+void Listener::admit(runtime::Tcp::socket socket) {
+  // Other users can dial from the owner's address, and must not use up its share.
+  const bool is_other_user = access_->is_other_user(socket);
+  const runtime::Source source = is_other_user ? "other users" : runtime::source_of(socket);
+  const Instant now = runtime::clock_now();
+  const std::scoped_lock lock(mutex_);
+  if (stopping_) return;
+  Clients arrived(1);
+  const auto client = arrived.begin();
+  client->ticket = unauthenticated_.admit(now, source, [client] { client->connection->abort(); });
+  if (!client->ticket) return;
+  client->toll = std::make_shared<runtime::Toll>(
+      unauthenticated_, source, tls_ ? runtime::kTlsConnectionCost : runtime::kPlainConnectionCost, &mutex_);
+
+  runtime::set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  runtime::set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
+  const asio::any_io_executor thread = socket.get_executor();
+  client->source = source;
+  client->is_other_user = is_other_user;
+  client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr, client->toll);
+  clients_.splice(clients_.end(), arrived);
+  asio::co_spawn(thread, serve(client), asio::detached);
+}
+
+Task<void> Listener::enforce_deadlines() {
+  while (acceptor_.is_open()) {
+    deadline_timer_.expires_after(kCheckDeadlinesEvery);
+    co_await deadline_timer_.async_wait(asio::as_tuple(asio::use_awaitable));
+    const Instant now = runtime::clock_now();
+    const std::scoped_lock lock(mutex_);
+    for (const Client& client : clients_) {
+      if (now >= client.connection->deadline()) client.connection->abort();
+    }
+  }
+}
+
+Task<void> Listener::serve(Clients::iterator client) {
+  try {
+    do {
+      co_await serve_request(*client);
+    } while (client->connection->reusable());
+    co_await client->connection->close();
+  } catch (const boost::system::system_error& failure) {
+    runtime::write_log(protocol::LogEvent::Level::debug, "client_gone", failure.code().message());
+  } catch (const std::exception& failure) {
+    runtime::write_log(protocol::LogEvent::Level::error, "request_failed", failure.what());
+  }
+  std::unique_ptr<Connection> to_close_unlocked;
+  const std::scoped_lock lock(mutex_);
+  to_close_unlocked = std::move(client->connection);
+  clients_.erase(client);
+  if (clients_.empty()) all_ended_.notify_all();
+}
+
+Task<void> Listener::serve_request(Client& client) {
+  Connection& connection = *client.connection;
+  std::optional<Response> refusal;
+  try {
+    Request request = co_await connection.read_head();
+    request.from_other_user = client.is_other_user;
+    if (authenticate(client, request)) request.body = co_await connection.read_body();
+    request.source = client.source;
+    request.is_abandoned = [&connection] { return connection.has_hung_up(); };
+    co_await answerer_(connection, std::move(request));
+  } catch (const Problem& problem) {
+    refusal = problem.response();
+  }
+  if (refusal) co_await connection.write(*refusal);
+}
+
+bool Listener::authenticate(Client& client, const Request& request) {
+  if (client.ticket && !access_->authenticates(request)) return false;
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(client.ticket, std::nullopt)) client.toll->lift();
+  // A new slot for each request makes a source's oldest connection its least recently used.
+  client.slot.reset();
+  client.slot = authenticated_.add(client.source, [&client] { client.connection->abort(); });
+  return true;
+}
+
+void Listener::stop() {
+  asio::post(acceptor_.get_executor(), [this] {
+    acceptor_.close();
+    deadline_timer_.cancel();
+  });
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  for (const Client& client : clients_) client.connection->stop_reading();
+  all_ended_.wait_for(lock, kTimeToFinish, [this] { return clients_.empty(); });
+  for (const Client& client : clients_) client.connection->abort();
+  lock.unlock();
+  for (Thread& thread : threads_) thread.join();
+}
+
+}  // namespace tickgrid::http

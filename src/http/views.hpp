@@ -1,0 +1,22 @@
+// The JSON documents of docs/http.md, except those for ticks and cells.
+#pragma once
+
+#include "grid/scenario.hpp"
+#include "protocol/gateway/move_log.hpp"
+#include "protocol/gateway/overview.hpp"
+
+namespace tickgrid::http {
+
+std::string name_of(protocol::RunId run);
+std::string_view name_of(protocol::RunPhase phase);
+std::string_view name_of(protocol::SlowCause cause);
+
+std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways);
+std::string model_json(const Scenario& scenario, const Description& description, const protocol::Status& status);
+std::string table_json(const gateway::EpochTable& epoch);
+std::string moves_json(std::span<const gateway::MoveRecord> moves);
+std::string slow_ticks_json(const std::deque<gateway::SlowTick>& slow_ticks);
+/// In the Trace Event Format of Chrome and Perfetto.
+std::string trace_json(const gateway::TickTimings& timings, Duration period);
+
+}  // namespace tickgrid::http

@@ -1,0 +1,138 @@
+#include "partition/forwarding.hpp"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "partition/load.hpp"
+#include "partition/neighbours.hpp"
+
+namespace tickgrid::partition {
+namespace {
+
+/// How many shards are asked for their neighbours, to judge a whole table.
+constexpr std::size_t kSamples = 5;
+
+/// The shards that own keys in both tables, ordered along the curve by their middle rows. The balancer keeps most of a
+/// shard's rows in one region, so shards that are close in this order are close on the map.
+std::vector<ShardId> along_the_curve(const Table& now, const Table& next) {
+  struct Rows {
+    u32 count = 0;
+    u32 passed = 0;
+    bool stays = false;
+  };
+  boost::unordered_flat_map<ShardId, Rows> rows;
+  for (const Table::Row& row : now.rows) ++rows[row.worker].count;
+  for (const Table::Row& row : next.rows) rows[row.worker].stays = true;
+  std::vector<ShardId> shards;
+  for (const Table::Row& row : now.rows) {
+    Rows& own = rows[row.worker];
+    if (own.passed++ == own.count / 2 && own.stays) shards.push_back(row.worker);
+  }
+  return shards;
+}
+
+bool is_crowded(const Table& table, std::span<const ShardId> shards, u32 reach, u32 most_neighbours) {
+  if (shards.size() <= most_neighbours + 1) return false;
+  std::size_t crowded = 0;
+  for (std::size_t sample = 0; sample < kSamples; ++sample) {
+    const ShardId shard = shards[(2 * sample + 1) * shards.size() / (2 * kSamples)];
+    crowded += owners_within_reach(table, table.ranges_of(shard), reach).size() > most_neighbours + 1 ? 1 : 0;
+    if (crowded > kSamples / 2 || sample + 1 - crowded > kSamples / 2) break;
+  }
+  return crowded > kSamples / 2;
+}
+
+/// Cuts a list of shards into groups whose sizes differ by at most one.
+class Groups {
+ public:
+  Groups(std::vector<ShardId> shards, u32 most_members)
+      : shards_(std::move(shards)), count_((shards_.size() + most_members - 1) / most_members) {
+    for (std::size_t group = 0; group < count_; ++group) {
+      for (std::size_t rank = 0; rank < members(group).size(); ++rank) places_[members(group)[rank]] = {group, rank};
+    }
+  }
+
+  /// Nothing for a shard that is in no group.
+  std::span<const ShardId> group_of(ShardId shard) const {
+    const auto place = places_.find(shard);
+    return place != places_.end() ? members(place->second.group) : std::span<const ShardId>{};
+  }
+
+  /// The member of the receiver's group that has the same rank as the sender has in its own. Nothing unless the two are
+  /// in different groups.
+  std::optional<ShardId> forwarder(ShardId sender, ShardId receiver) const {
+    const auto from = places_.find(sender);
+    const auto to = places_.find(receiver);
+    if (from == places_.end() || to == places_.end() || from->second.group == to->second.group) return std::nullopt;
+    const std::span<const ShardId> group = members(to->second.group);
+    // A rank that this group lacks goes to a different member for each sending group.
+    const auto [sending_group, rank] = from->second;
+    return group[rank < group.size() ? rank : sending_group % group.size()];
+  }
+
+ private:
+  struct Place {
+    std::size_t group = 0;
+    std::size_t rank = 0;
+  };
+
+  std::span<const ShardId> members(std::size_t group) const {
+    const auto first = [&](std::size_t one) { return shards_.data() + one * shards_.size() / count_; };
+    return {first(group), first(group + 1)};
+  }
+
+  std::vector<ShardId> shards_;
+  std::size_t count_;
+  boost::unordered_flat_map<ShardId, Place> places_;
+};
+
+/// `shards` are in ascending order.
+Ranges ranges_of_all(const Table& table, std::span<const ShardId> shards) {
+  Ranges ranges;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    if (std::ranges::binary_search(shards, table.rows[row].worker)) extend(ranges, table.range_of(row));
+  }
+  return ranges;
+}
+
+}  // namespace
+
+std::vector<ShardId> Forwarding::forwarders() const {
+  std::vector<ShardId> shards;
+  for (const auto& [receiver, forwarder] : forwarder_of) shards.push_back(forwarder);
+  std::ranges::sort(shards);
+  shards.erase(std::ranges::unique(shards).begin(), shards.end());
+  return shards;
+}
+
+std::vector<ShardId> Forwarding::grouped_with(ShardId shard) const {
+  std::vector<ShardId> shards;
+  if (std::ranges::binary_search(group, shard)) shards = group;
+  const ShardId its_forwarder = forwarder_of.contains(shard) ? forwarder_of.at(shard) : shard;
+  for (const auto& [receiver, forwarder] : forwarder_of) {
+    if (forwarder == its_forwarder) shards.push_back(receiver);
+  }
+  std::erase(shards, shard);
+  return shards;
+}
+
+Forwarding find_forwarding(const Table& now, const Table& next, u32 reach, ShardId self,
+                           std::span<const ShardId> receivers, const ForwardingOptions& options) {
+  std::vector<ShardId> shards = along_the_curve(now, next);
+  if (!is_crowded(now, shards, reach, options.most_direct_neighbours)) return {};
+  const Groups groups(std::move(shards), options.group_size);
+  const std::span<const ShardId> own_group = groups.group_of(self);
+
+  Forwarding forwarding{.group = {own_group.begin(), own_group.end()}};
+  std::ranges::sort(forwarding.group);
+  forwarding.feeders = owners_within_reach(now, ranges_of_all(next, forwarding.group), reach);
+  std::erase_if(forwarding.feeders, [&](ShardId sender) { return groups.forwarder(sender, self) != self; });
+  std::erase(forwarding.group, self);
+  for (const ShardId receiver : receivers) {
+    if (const std::optional<ShardId> forwarder = groups.forwarder(self, receiver))
+      forwarding.forwarder_of.emplace(receiver, *forwarder);
+  }
+  return forwarding;
+}
+
+}  // namespace tickgrid::partition

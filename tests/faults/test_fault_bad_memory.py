@@ -1,0 +1,124 @@
+"""Bits flip in the memory of one replica. Clients may then see wrong ticks, but only those that the alarm names."""
+
+import contextlib
+import re
+import struct
+import time
+
+import numpy
+import pytest
+
+from faultlab import checker
+from faultlab.history import History, Truth
+from faultlab.machine import crash_together, read_proc
+from faultlab.program import HOTSPOT, where_to_look
+from test_fault_replicas import pairs, replicated
+
+CELL_COUNT, KEY, ACTIVE_CELLS, FIRST_PLANE = 8, 64, 192, 704  # offsets in a tile record, from docs/formats.md
+CHECKS_OF_CONTENT = [
+    checker.ticks_equal_one_machine,
+    checker.replays_match_originals,
+    checker.messages_are_applied_once,
+    checker.windows_are_of_one_tick,
+    checker.patches_are_of_one_tick,
+    checker.halts_have_reasons_and_no_alarm_rings,
+]
+
+
+def keys_around_the_fire():
+    def spread(number):
+        return int("0".join(f"{number:b}"), 2)
+
+    _, (x, y, _, _) = where_to_look(HOTSPOT)
+    return [spread(x // 64 + right) | spread(y // 64 + down) << 1 for right in range(-4, 6) for down in range(-4, 6)]
+
+
+def flip_a_bit_in_each_tile(pid):
+    """In the heat of its first active cell. A tile is recognised by its key, and by a count that fits its mask."""
+    flipped = 0
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for bounds in re.findall(r"(?m)^(\w+)-(\w+) rw-p", read_proc(pid, "maps")):
+            begin, end = (int(bound, 16) for bound in bounds)
+            memory.seek(begin)
+            region = memory.read(end - begin)
+            keys = numpy.frombuffer(region, "<u8", offset=KEY)
+            for tile in (8 * numpy.flatnonzero(numpy.isin(keys, keys_around_the_fire()))).tolist():
+                active = int.from_bytes(region[tile + ACTIVE_CELLS : tile + FIRST_PLANE], "little")
+                if active and active.bit_count() == struct.unpack_from("<I", region, tile + CELL_COUNT)[0]:
+                    heat = tile + FIRST_PLANE + 4 * ((active & -active).bit_length() - 1)
+                    memory.seek(begin + heat)
+                    flipped += memory.write(bytes([region[heat] ^ 1]))
+    return flipped
+
+
+def ticks_in_doubt(halt):
+    return tuple(map(int, re.search(r"from (\d+) to (\d+) may be wrong", halt["alarm"]).groups()))
+
+
+def without_doubtful_answers(history, halt, flipped_s, stopped_s):
+    """The record of clients that do as docs/operating.md says, and discard the alarm and the ticks in doubt.
+
+    The replicas compare reports and not windows. So a window of the tick before is discarded too, if it may have been
+    read from the damaged memory. A status loses only its alarm, and only in the halt or while the run starts again.
+    """
+    first, last = ticks_in_doubt(halt)
+    earliest = {"tick": first, "window": first - 1, "patches": first - 1}
+
+    def is_in_doubt(entry):
+        if entry["code"] != 200 or entry["kind"] not in earliest or entry["got_s"] < flipped_s:
+            return False
+        return earliest[entry["kind"]] <= entry["answer"]["tick"] <= last and entry["asked_s"] < stopped_s
+
+    def may_show_the_alarm(entry):
+        if entry["code"] != 200 or entry["kind"] != "status" or entry["got_s"] < flipped_s:
+            return False
+        status = entry["answer"]
+        is_halted = status["state"] == "halted" and entry["asked_s"] < stopped_s
+        is_starting = status["state"] == "starting" and status["tick"] is None and entry["got_s"] > stopped_s
+        return (is_halted or is_starting) and all(status[key] == halt[key] for key in ("alarm", "generation"))
+
+    def without_the_alarm(entry):
+        return entry | {"answer": entry["answer"] | {"alarm": None}} if may_show_the_alarm(entry) else entry
+
+    return History([without_the_alarm(entry) for entry in history.entries if not is_in_doubt(entry)])
+
+
+@pytest.mark.parametrize("late", ["sound", "damaged", "neither"])
+def test_replicas_that_differ_halt_the_run_and_leave_no_trace(tmp_path, late):
+    """The bits flip while the run rests on a saved tick, so the first tick that differs is known.
+
+    The checks of content are put off until the end, when the ticks in doubt are known.
+    """
+    options = ["--balance=off"]  # a tile that is on its way to another worker would be found damaged by its hash
+    with replicated(tmp_path, defaults=True, tick_ms=100, options=options, waived=CHECKS_OF_CONTENT) as trial:
+        trial.wait_for_move()
+        trial.goes_on()
+        saved = trial.command("pause")
+        trial.wait_for("it rests", lambda status: status["tick"] == saved)
+        assert trial.command("save") == saved
+        damaged, sound = pairs(trial)[0]
+        shard = trial.shard_on(damaged)[0]["shard"]
+        flipped_s = time.monotonic()
+        assert flip_a_bit_in_each_tile(damaged.pid("worker"))
+        with {"sound": sound.paused(), "damaged": damaged.paused(), "neither": contextlib.nullcontext()}[late]:
+            trial.command("resume")
+            trial.wait_for("ticks are published", lambda status: status["tick"] > saved + 1 or status["alarm"])
+        trial.halts("differ")
+        for gateway in (0, 1):
+            halt = trial.wait_for("the alarm rings", lambda status: status["alarm"], gateway)
+            assert f"shard {shard} " in halt["alarm"] and f"differ in tick {saved + 1}," in halt["alarm"]
+            assert halt["saved_tick"] == saved
+            assert ticks_in_doubt(halt)[1] <= halt["runnable_tick"], "it doubts ticks that nobody can have stepped"
+        crash_together(trial.machines)
+        stopped_s = time.monotonic()
+        trial.restart_everything()
+        trial.is_whole_again()
+    history = History.read(tmp_path / "history.jsonl")
+    truth = Truth.compute(HOTSPOT, history)
+    assert late != "sound" or any(checker.ticks_equal_one_machine(history, truth)), "no wrong tick was ever published"
+    read_back = [entry["answer"] for entry in history.answered("tick") if entry["asked_s"] > stopped_s]
+    old_ticks = {record["tick"] for record in read_back if record["generation"] <= halt["generation"]}
+    assert max(old_ticks) == saved, "the history has kept the record of a tick in doubt"
+    kept = without_doubtful_answers(history, halt, flipped_s, stopped_s)
+    breaches = checker.judge(kept, truth, waived=set(checker.CHECKS) - set(CHECKS_OF_CONTENT))
+    assert not breaches, checker.describe(breaches)

@@ -1,0 +1,33 @@
+#include "runtime/process/signals.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+namespace tickgrid::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(StopSignals, APauseDoesNotCutAWaitShort) {
+  const pid_t child = ::fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    const Instant began = std::chrono::steady_clock::now();
+    StopSignals().wait(300ms);
+    ::_exit(std::chrono::steady_clock::now() - began >= 300ms ? 0 : 1);
+  }
+  int status = 0;
+  while (::waitpid(child, &status, WNOHANG) == 0) {
+    for (const int signal : {SIGSTOP, SIGCONT}) {
+      ::kill(child, signal);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  EXPECT_EQ(status, 0);
+}
+
+}  // namespace
+}  // namespace tickgrid::runtime

@@ -1,0 +1,51 @@
+// A background fetch over one link. All times are simulated.
+#include <deque>
+
+#include "protocol/transfer/fetcher.hpp"
+#include "unit/protocol/store/fixtures.hpp"
+
+namespace tickgrid::store_test {
+namespace {
+
+struct Outcome {
+  double seconds = 0;
+  Duration longest_own_queue{};
+};
+
+/// Fetches 4 MB.
+Outcome repair(i64 link_bytes_per_s) {
+  const Chunk chunk(std::string(4'000'000, 'x'));
+  Fetcher fetcher("elsewhere", Fetcher::Urgency::background);
+  fetcher.want(chunk.ref, kStores);
+  const Instant began{1h};
+  Instant now = began;
+  Instant link_free_at = began;
+  std::deque<std::pair<Instant, ChunkPart>> flying;
+  Outcome outcome;
+  while (fetcher.take_fetched().empty() && now < began + 10min) {
+    Effects effects;
+    const Instant next = fetcher.advance(now, effects);
+    for (const Send& send : effects.sends) {
+      const auto& request = std::get<ChunkRequest>(send.message);
+      link_free_at = std::max(link_free_at, now) + Duration(1s) * i64(request.length) / link_bytes_per_s;
+      outcome.longest_own_queue = std::max(outcome.longest_own_queue, link_free_at - now);
+      flying.emplace_back(link_free_at, chunk.part(request.offset, request.offset + request.length));
+    }
+    now = flying.empty() ? next : std::min(next, flying.front().first);
+    for (; !flying.empty() && flying.front().first <= now; flying.pop_front())
+      fetcher.handle(now, flying.front().second);
+  }
+  outcome.seconds = in_ms(now - began) / 1000;
+  return outcome;
+}
+
+TEST(Repair, FillsAnIdleLinkAndKeepsItsQueueShort) {
+  const Outcome outcome = repair(12'500'000);
+  EXPECT_LT(outcome.seconds, 0.5);
+  EXPECT_LT(outcome.longest_own_queue, 25ms);
+}
+
+TEST(Repair, BuildsNoLongQueueOnAVerySlowLink) { EXPECT_LT(repair(1'000'000).longest_own_queue, 150ms); }
+
+}  // namespace
+}  // namespace tickgrid::store_test

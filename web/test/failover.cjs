@@ -1,0 +1,44 @@
+// Loses the gateway that served the map page: node failover.cjs URL PID SIGNAL. tests/cluster/test_map.py runs it.
+const assert = require("node:assert/strict");
+const { expectToast, resume, withPage } = require("./browser.cjs");
+
+const [url, pid, signal] = process.argv.slice(2);
+
+const tickIn = (selector) => Number(document.querySelector(selector).textContent.match(/[\d,]+/)[0].replace(/,/g, ""));
+
+async function awaitTicks(page, selector, count) {
+  const from = await page.evaluate(tickIn, selector);
+  while ((await page.evaluate(tickIn, selector)) < from + count) await page.waitForTimeout(50);
+}
+
+withPage(async (page) => {
+  const [errors, streams, windows] = [[], new Set(), []];
+  page.on("pageerror", (error) => errors.push(error.stack));
+  page.on("response", (response) => {
+    const { origin, pathname, searchParams } = new URL(response.url());
+    if (pathname === "/v1/ticks" && response.ok()) streams.add(origin);
+    if (pathname === "/v1/cells" && origin !== url) windows.push(Number(searchParams.get("min_tick")));
+  });
+  // A local cluster ignores the token, but with one the browser asks the other gateway for permission first.
+  await page.addInitScript(() => sessionStorage.setItem("token", "secret"));
+  await page.goto(url);
+  await page.locator("#frame", { hasText: "tick" }).waitFor();
+  while (streams.size < 2) await page.waitForTimeout(50);
+
+  const shown = await page.evaluate(tickIn, "#frame");
+  windows.length = 0;
+  process.kill(Number(pid), signal);
+  await awaitTicks(page, "#frame", 30);
+  assert.ok(windows.every((minTick) => minTick >= shown));
+  await page.click("#wind");
+  await expectToast(page, "Wind: takes effect in tick", () => page.click("text=Turn the wind"));
+  await expectToast(page, "Pausing", () => page.click("#pause"));
+  await page.locator("#banner", { hasText: "paused" }).waitFor();
+  await resume(page);
+
+  // With no status to go by, only a tick stream can advance the tick that is shown.
+  await page.route("**/v1/status", (route) => route.abort());
+  await page.locator("#state", { hasText: "offline" }).waitFor();
+  await awaitTicks(page, "#figure-tick dd", 10);
+  assert.deepEqual(errors, []);
+});
