@@ -11,9 +11,7 @@ endif()
 # The runtime comes with the libraries that it was built against, so a model's author needs only a compiler.
 set(runtime lib/tickgrid)
 install(DIRECTORY include/tickgrid TYPE INCLUDE)
-install(TARGETS tickgrid_base tickgrid_grid tickgrid_partition tickgrid_protocol tickgrid_runtime
-  tickgrid_supervisor tickgrid_etcd tickgrid_host tickgrid_http tickgrid_cli
-        ARCHIVE DESTINATION ${runtime})
+install(TARGETS ${tickgrid_layers} ARCHIVE DESTINATION ${runtime})
 install(FILES $<TARGET_FILE:Boost::json> $<TARGET_FILE:Boost::url> $<TARGET_FILE:Boost::container>
               $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${LZ4} ${MSGPUCK}
         DESTINATION ${runtime})

@@ -5,8 +5,10 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-LAYERS = ["base", "grid", "partition", "protocol", "runtime", "supervisor", "etcd", "host", "http", "cli"]
+LAYERS = "base grid partition protocol os net runtime supervisor etcd host http scenario cluster data cli".split()
 PURE_LAYERS = ["partition", "protocol"]
+# Folders of protocol/ that no other part of it may include. Roles know each other only by their messages.
+ROLES = ["coordinator", "worker", "store", "gateway"]
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]')
 OS_HEADER = re.compile(
@@ -31,6 +33,14 @@ def include_problem(place, header):
     return None
 
 
+def role_problem(path, header):
+    role = next((role for role in ROLES if header.startswith(f"protocol/{role}/")), None)
+    protocol = ROOT / "src" / "protocol"
+    if role and protocol in path.parent.parents and protocol / role not in path.parents:
+        return f"only the {role} may use this"
+    return None
+
+
 def problems(place, path):
     text = path.read_text()
     if place in LAYERS and place != "base" and not re.search(rf"^namespace tickgrid::{place}\b", text, re.MULTILINE):
@@ -38,7 +48,7 @@ def problems(place, path):
     for number, line in enumerate(text.splitlines(), 1):
         code = line.split("//")[0]
         if include := INCLUDE.match(code):
-            if problem := include_problem(place, include[1]):
+            if problem := include_problem(place, include[1]) or role_problem(path, include[1]):
                 yield f"{path.relative_to(ROOT)}:{number}: {include[1]}: {problem}"
         elif place in PURE_LAYERS and OS_CALL.search(code):
             yield f"{path.relative_to(ROOT)}:{number}: {place} gets time and randomness from its caller"

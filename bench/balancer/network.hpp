@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "processor.hpp"
-#include "protocol/coordinator/link_budgets.hpp"
+#include "protocol/coordinator/balance/link_budgets.hpp"
 #include "trial.hpp"
 
 namespace tickgrid::balancing {

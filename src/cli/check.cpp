@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "cli/commands.hpp"
-#include "cli/input_log.hpp"
-#include "runtime/process/build.hpp"
+#include "os/build.hpp"
 #include "runtime/thread_pool.hpp"
+#include "scenario/input_log.hpp"
 #include "tickgrid/simd.hpp"
 
 namespace tickgrid::cli {
@@ -18,10 +18,10 @@ constexpr Duration kProgressInterval = 2s;
 
 }  // namespace
 
-int run(const CheckArguments& check, Models models) {
-  const Scenario scenario = load_scenario(check.scenario, models);
-  const Tick ticks = ticks_to_run(scenario, check.ticks);
-  const std::shared_ptr<const Kernel> model = model_with_inputs(scenario, check.inputs);
+int run(const CheckArguments& check, scenario::Models models) {
+  const Scenario scenario = scenario::load_scenario(check.scenario, models);
+  const Tick ticks = cluster::ticks_to_run(scenario, check.ticks);
+  const std::shared_ptr<const Kernel> model = scenario::model_with_inputs(scenario, check.inputs);
 
   std::vector<grid::Check::Variant> variants;
   for (const u32 threads : {2, 7})
@@ -29,14 +29,17 @@ int run(const CheckArguments& check, Models models) {
   if (!check.inputs.empty()) {
     Scenario learning = scenario;
     learning.kernel = grid::Check::learning_at_each_tick(scenario.kernel);
-    variants.push_back({"when it learns of each input only at its tick", model_with_inputs(learning, check.inputs)});
+    variants.push_back(
+        {"when it learns of each input only at its tick", scenario::model_with_inputs(learning, check.inputs)});
   }
   const simd::Level best = simd::level();
   for (const auto& [level, name] : {std::pair(simd::Level::avx2, "avx2"), std::pair(simd::Level::sse2, "sse2")}) {
     if (level >= best) continue;
     ::setenv("TICKGRID_SIMD", name, 1);  // A model chooses its instruction set when it is constructed.
     variants.push_back({fmt::format("with {} instructions", name),
-                        model_with_inputs(load_scenario(check.scenario, models, Acceptance::offered, Notes::skip), check.inputs)});
+                        scenario::model_with_inputs(
+                            scenario::load_scenario(check.scenario, models, Acceptance::offered, scenario::Notes::skip),
+                            check.inputs)});
   }
 
   grid::Check checker(model, variants);
@@ -46,7 +49,7 @@ int run(const CheckArguments& check, Models models) {
       fmt::print("{} fails in {}\n", scenario.model, *fault);
       return 1;
     }
-    runtime::require_unchanged_build();
+    os::require_unchanged_build();
     if (const auto now = std::chrono::steady_clock::now(); now >= next_report) {
       fmt::print(stderr, "checked {} of {} ticks\n", tick + 1, ticks);
       next_report = now + kProgressInterval;

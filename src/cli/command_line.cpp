@@ -4,10 +4,10 @@
 
 #include <charconv>
 
+#include "net/ports.hpp"
+#include "os/build.hpp"
+#include "os/own_folder.hpp"
 #include "protocol/codec.hpp"
-#include "runtime/process/build.hpp"
-#include "runtime/process/own_folder.hpp"
-#include "runtime/process/ports.hpp"
 #include "tickgrid/main.hpp"
 
 namespace tickgrid::cli {
@@ -52,15 +52,14 @@ CLI::Validator within(std::string_view kind, Number least, Number most) {
 
 }  // namespace
 
-CommandLine::CommandLine(Models models)
+CommandLine::CommandLine(scenario::Models models)
     : models_(models), app_("Keeps a growing, sharded grid simulation balanced while it runs.", "tickgrid") {
   app_.require_subcommand(0, 1);
   app_.get_formatter()->column_width(34);
   // A function, since asking for the build's id now would leave out the libraries that a model's constructor loads.
   app_.set_version_flag("--version", [] {
-    return fmt::format("tickgrid {}, build {}, wire format {}, storage format {}{}", TICKGRID_VERSION,
-                       runtime::build_id(), protocol::kWireVersion, protocol::kStorageVersion,
-                       runtime::list_build_libraries());
+    return fmt::format("tickgrid {}, build {}, wire format {}, storage format {}{}", TICKGRID_VERSION, os::build_id(),
+                       protocol::kWireVersion, protocol::kStorageVersion, os::list_build_libraries());
   });
 }
 
@@ -74,7 +73,7 @@ int CommandLine::execute(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     const std::string command = app_.get_subcommands().empty() ? "" : app_.get_subcommands()[0]->get_name() + " ";
     return print_error(kMisused, fmt::format("{}; see `tickgrid {}--help`", error.what(), command));
-  } catch (const runtime::DiskError& error) {
+  } catch (const os::DiskError& error) {
     return print_error(kFailed, error.what());
   } catch (const UserError& error) {
     return print_error(kMisused, error.what());
@@ -85,7 +84,7 @@ int CommandLine::execute(int argc, char** argv) {
 
 CLI::Validator whole_number(i64 least, i64 most) { return within("a whole number", least, most); }
 CLI::Validator number(double least, double most) { return within("a number", least, most); }
-CLI::Validator host_and_port() { return readable_by(runtime::parse_address); }
+CLI::Validator host_and_port() { return readable_by(net::parse_address); }
 
 void add_scenario(CLI::App& command, Path& scenario) {
   command.add_option("SCENARIO", scenario, "A scenario's TOML file")->type_name("")->required();
@@ -97,41 +96,42 @@ void add_ticks(CLI::App& command, std::optional<Tick>& ticks) {
       ->transform(whole_number(1, std::numeric_limits<std::int32_t>::max()));
 }
 
-void add_run_options(CLI::App& command, RunOptions& run) {
+void add_run_options(CLI::App& command, cluster::RunOptions& run) {
   const auto add_time = [&](const char* name, const char* unit, double& value, double most, const char* summary) {
     command.add_option(name, value, summary)->type_name(unit)->transform(number(0, most))->capture_default_str();
   };
   add_ticks(command, run.ticks);
   command.add_option("--replicas", run.replicas, "How many workers step each shard; with 2, losing one costs no tick")
       ->type_name("1|2")
-      ->transform(whole_number(1, RunOptions::kMostReplicas))
+      ->transform(whole_number(1, cluster::RunOptions::kMostReplicas))
       ->capture_default_str();
-  add_time("--tick-ms", "MS", run.tick_ms, RunOptions::kMostMs, "A tick's period; 0 is as fast as possible");
+  add_time("--tick-ms", "MS", run.tick_ms, cluster::RunOptions::kMostMs, "A tick's period; 0 is as fast as possible");
   command
       .add_option_function<std::string>(
-          "--cutover", [&](const std::string& name) { run.cutover = cutover_modes().at(name); }, "How tiles are moved")
+          "--cutover", [&](const std::string& name) { run.cutover = cluster::cutover_modes().at(name); },
+          "How tiles are moved")
       ->type_name("MODE")
-      ->check(CLI::IsMember(cutover_modes()))
-      ->default_str(name_of(run.cutover));
+      ->check(CLI::IsMember(cluster::cutover_modes()))
+      ->default_str(cluster::name_of(run.cutover));
   command.add_option("--balance", run.balance, "With off, the load is never rebalanced")
       ->type_name("SWITCH")
       ->check(CLI::IsMember({"on", "off"}))
       ->default_str("on");
   command.add_flag("--use-all-workers", run.use_all_workers,
                    "Use every worker, even if the load is too small to need them all");
-  add_time("--repartition-every", "SECONDS", run.repartition_every_s, RunOptions::kMostSeconds,
+  add_time("--repartition-every", "SECONDS", run.repartition_every_s, cluster::RunOptions::kMostSeconds,
            "For testing: force a move this often, even in a balanced run; 0 is never");
-  add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, RunOptions::kMostSeconds,
+  add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, cluster::RunOptions::kMostSeconds,
            "The time between checkpoints; 0 saves only the last tick");
 }
 
 void add_memory(CLI::App& command, const std::string& name, u64& bytes) {
   command
       .add_option_function<std::string>(
-          name, [&](const std::string& text) { bytes = parse_worker_memory(text); },
+          name, [&](const std::string& text) { bytes = cluster::parse_worker_memory(text); },
           "A worker's limit, such as 256MiB; by default a share of the machine's")
       ->type_name("SIZE")
-      ->check(readable_by(parse_worker_memory));
+      ->check(readable_by(cluster::parse_worker_memory));
 }
 
 }  // namespace tickgrid::cli

@@ -5,15 +5,16 @@
 #include <functional>
 #include <memory>
 
-#include "cli/run_options.hpp"
-#include "cli/scenario_files.hpp"
-#include "cli/worker_layout.hpp"
+#include "cli/commands.hpp"
+#include "cluster/run_options.hpp"
+#include "cluster/worker_layout.hpp"
+#include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cli {
 
 class CommandLine {
  public:
-  explicit CommandLine(Models models);
+  explicit CommandLine(scenario::Models models);
 
   /// Adds a command, which calls the run() that takes its Arguments. Returns both, for its options to be declared.
   template <class Arguments>
@@ -34,7 +35,7 @@ class CommandLine {
   int execute(int argc, char** argv);
 
  private:
-  Models models_;
+  scenario::Models models_;
   CLI::App app_;
   int exit_status_ = 0;
 };
@@ -44,7 +45,7 @@ void add_role_commands(CommandLine& line);
 
 void add_scenario(CLI::App& command, Path& scenario);
 void add_ticks(CLI::App& command, std::optional<Tick>& ticks);
-void add_run_options(CLI::App& command, RunOptions& run);
+void add_run_options(CLI::App& command, cluster::RunOptions& run);
 void add_memory(CLI::App& command, const std::string& name, u64& bytes);
 
 /// Validators whose messages say which values are allowed. CLI11's own do not.
@@ -53,7 +54,9 @@ CLI::Validator number(double least, double most);
 CLI::Validator host_and_port();
 
 CLI::Option* add_threads(CLI::App& command, auto& threads, const char* summary) {
-  return command.add_option("--threads", threads, summary)->type_name("N")->transform(whole_number(1, kMostThreads));
+  return command.add_option("--threads", threads, summary)
+      ->type_name("N")
+      ->transform(whole_number(1, cluster::kMostThreads));
 }
 
 }  // namespace tickgrid::cli

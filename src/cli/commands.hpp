@@ -2,17 +2,12 @@
 // the arguments, which gives status 2.
 #pragma once
 
-#include "cli/cluster_file.hpp"
-#include "cli/run_options.hpp"
-#include "cli/scenario_files.hpp"
+#include "cluster/arguments.hpp"
+#include "cluster/cluster_file.hpp"
+#include "cluster/run_options.hpp"
+#include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cli {
-
-/// The workers of a `node` have consecutive ports, which must end where the ports for metrics begin.
-inline constexpr u32 kMostWorkersOnAMachine = 990;
-/// The workers of an `up` take any free ports, two each, from a range of 16,384.
-inline constexpr u32 kMostLocalWorkers = 8000;
-inline constexpr u32 kMostLocalGateways = 16;
 
 struct ReferenceArguments {
   Path scenario;
@@ -27,33 +22,6 @@ struct CheckArguments {
   Path inputs;
 };
 
-struct UpArguments {
-  Path scenario;
-  std::optional<u32> workers;
-  std::optional<u32> threads;
-  Path dir;
-  Address listen = "127.0.0.1:8700";
-  u32 gateways = 1;
-  RunOptions run;
-  u64 worker_memory_bytes = 0;  ///< 0: a share of the machine's
-  /// Gains queries and the map after the last tick. Off, so that a script gets its exit status and the machine back: an
-  /// idle cluster costs about 0.12 cores. Turn it on to look at the result (journal/supervision.md).
-  bool stay = false;
-  /// Gains every tick's record on standard output, at a cost that was not measured. Off, since people read the progress
-  /// display. Turn it on to feed another program (journal/bug-stalled-reader.md).
-  bool json = false;
-  /// Skips the replay that checks a new build; the time saved was not measured. Off, since the run may then mix two
-  /// models. Turn it on if you mean the model to change, or the check does not fit one machine (journal/upgrades.md).
-  bool force_upgrade = false;
-  /// Lets other machines reach the gateway, and gains no speed. Off, since whoever connects may then command the run.
-  /// Turn it on only on a network of your own (journal/bug-other-user-joins-up.md).
-  bool insecure = false;
-  /// Gains a run back after most of etcd's disks are lost, which is nothing to measure. Off, since waiting for a lost
-  /// disk is safer than going on from one survivor. Turn it on for one start, once the disks are gone for good
-  /// (journal/bug-two-lost-etcd-disks.md).
-  bool refound_etcd = false;
-};
-
 struct ScaleArguments {
   Path dir;
   u32 workers = 0;
@@ -63,26 +31,9 @@ struct InitArguments {
   Path scenario;
   Path dir;
   /// Its lists may hold patterns such as "node[0-9]", and those of its roles may be empty.
-  ClusterFile cluster;
+  cluster::ClusterFile cluster;
   /// Each is NAME=MACHINES.
   std::vector<std::string> zones;
-};
-
-struct NodeArguments {
-  Path cluster;
-  std::string name;
-  std::string zone;
-  Path data = "/var/lib/tickgrid";
-  std::optional<u32> workers;
-  double grace_s = 60;
-  /// As UpArguments::stay, and for the same reasons (journal/supervision.md). Off, a batch job ends with its run.
-  bool stay = false;
-  /// Ends the wait for all of etcd's machines after a power cut, however long that would be. Off, since an old disk
-  /// looks just like a sound one. Turn it on for one start if a machine stays away and no disk was restored
-  /// (journal/etcd-membership.md).
-  bool trust_etcd_disk = false;
-  /// As UpArguments::refound_etcd, and for the same reasons (journal/bug-two-lost-etcd-disks.md).
-  bool refound_etcd = false;
 };
 
 /// Which run an operator means. One of `dir`, `cluster` and `urls` is given.
@@ -127,7 +78,7 @@ struct DrainArguments {
 
 struct ForgetArguments {
   RunLocation where;
-  Names machines;
+  cluster::Names machines;
   /// Gains a run back whose remaining stores cannot confirm the log, which is nothing to measure. Off, since a log that
   /// has gone back would then lose inputs. Turn it on if no disk was restored (journal/lasting-machines.md).
   bool trust_log = false;
@@ -163,19 +114,19 @@ struct ExportArguments {
   i64 step = 1;
 };
 
-int run(const ReferenceArguments& reference, Models models);
-int run(const CheckArguments& check, Models models);
-int run(const VerifyArguments& verify, Models models);
-int run(const UpArguments& up, Models models);
+int run(const ReferenceArguments& reference, scenario::Models models);
+int run(const CheckArguments& check, scenario::Models models);
+int run(const VerifyArguments& verify, scenario::Models models);
+int run(const cluster::UpArguments& up, scenario::Models models);
 int run(const ScaleArguments& scale);
-int run(const InitArguments& init, Models models);
-int run(const NodeArguments& node, Models models);
+int run(const InitArguments& init, scenario::Models models);
+int run(const cluster::NodeArguments& node, scenario::Models models);
 int run(const StatusArguments& status);
 int run(const OrderArguments& order);
-int run(const UpgradeArguments& upgrade, Models models);
+int run(const UpgradeArguments& upgrade, scenario::Models models);
 int run(const DrainArguments& drain);
 int run(const ForgetArguments& forget);
 int run(const SnapshotArguments& snapshot);
-int run(const ExportArguments& arguments, Models models);
+int run(const ExportArguments& arguments, scenario::Models models);
 
 }  // namespace tickgrid::cli

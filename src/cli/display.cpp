@@ -34,11 +34,11 @@ std::string count_text(u64 count) {
 
 std::string tick_text(Tick tick) { return tick == kNoTick ? "none" : std::to_string(tick); }
 
-std::string state_text(const RunStatus& status) {
+std::string state_text(const cluster::RunStatus& status) {
   return status.reason.empty() ? status.state : fmt::format("{} ({})", status.state, status.reason);
 }
 
-std::string protection_text(const RunStatus& status) {
+std::string protection_text(const cluster::RunStatus& status) {
   if (status.replicas == 1) return "1 replica";
   const u32 count = status.unprotected_shards;
   const std::string shards = count == 0 ? "no shard" : fmt::format("{} shard{}", count, count == 1 ? "" : "s");
@@ -46,7 +46,7 @@ std::string protection_text(const RunStatus& status) {
 }
 
 /// The part of the status whose change is printed at once, without waiting for the next periodic line.
-std::string condition_text(const RunStatus& status) {
+std::string condition_text(const cluster::RunStatus& status) {
   return status.replicas == 1 ? state_text(status) : protection_text(status) + "  " + state_text(status);
 }
 
@@ -57,7 +57,7 @@ std::string repeat(std::string_view text, std::size_t times) {
 }
 
 /// Saved ticks are green, published ones yellow.
-std::string progress_bar(const RunStatus& status) {
+std::string progress_bar(const cluster::RunStatus& status) {
   const auto width_through = [&](Tick tick) {
     return std::min<std::size_t>(kBarWidth, (tick + 1) * kBarWidth / (status.last_tick + 1));
   };
@@ -76,7 +76,7 @@ std::string chart(const std::vector<double>& values) {
 }
 
 /// With more workers than the chart has room for, each bar is the busiest of several.
-std::vector<double> loads_ms(const std::vector<WorkerStatus>& workers) {
+std::vector<double> loads_ms(const std::vector<cluster::WorkerStatus>& workers) {
   std::vector<double> bars(std::min(workers.size(), kChartWidth));
   for (std::size_t i = 0; i < workers.size(); ++i) {
     double& bar = bars[i * bars.size() / workers.size()];
@@ -85,7 +85,7 @@ std::vector<double> loads_ms(const std::vector<WorkerStatus>& workers) {
   return bars;
 }
 
-std::string panel_of(const RunStatus& status, const std::vector<double>& recent_tick_ms) {
+std::string panel_of(const cluster::RunStatus& status, const std::vector<double>& recent_tick_ms) {
   const bool well = status.state == "running" || status.state == "finished";
   const std::string_view colour = well ? kGreen : status.state == "halted" ? kRed : kYellow;
   const auto figure = [](std::string_view label, const std::string& value) {
@@ -101,14 +101,14 @@ std::string panel_of(const RunStatus& status, const std::vector<double>& recent_
                      paint(status.unprotected_shards > 0 ? kYellow : kDim, protection_text(status)));
 }
 
-std::string loss_lines(const RunStatus& status) {
+std::string loss_lines(const cluster::RunStatus& status) {
   std::string lines;
   if (status.missing_copies > 0) lines += fmt::format("missing     {} copies of chunks\n", status.missing_copies);
   if (status.given_up_tick != kNoTick) lines += fmt::format("given up    saved tick {}\n", status.given_up_tick);
   return lines;
 }
 
-std::string summary_line(const RunStatus& status) {
+std::string summary_line(const cluster::RunStatus& status) {
   return fmt::format(
       "tick {} of {}  cells {}  workers {}  tick time {:.1f} ms  balance {:.2f}x  epoch {}  saved {}  {}",
       tick_text(status.tick), tick_text(status.last_tick), count_text(status.cells), status.worker_count,
@@ -117,7 +117,7 @@ std::string summary_line(const RunStatus& status) {
 
 }  // namespace
 
-std::string status_table(const RunStatus& status) {
+std::string status_table(const cluster::RunStatus& status) {
   std::string table = fmt::format(
       "state       {}\ntick        {} of {}\nsaved tick  {}\n{}epoch       {}\nleader      {}\ncells       {}\n"
       "tick time   {:.1f} ms\nbalance     {:.2f}x\nprotection  {}\n\n{:>7}  {:<20} {:>7} {:>7} {:>9} {:>11}\n",
@@ -125,7 +125,7 @@ std::string status_table(const RunStatus& status) {
       loss_lines(status), status.epoch, status.leader ? fmt::format("coordinator {}", *status.leader) : "none",
       count_text(status.cells), status.busy_ms, status.balance, protection_text(status), "WORKER", "MACHINE", "SHARD",
       "CELLS", "BUSY MS", "MEMORY MiB");
-  for (const WorkerStatus& worker : status.workers) {
+  for (const cluster::WorkerStatus& worker : status.workers) {
     table += fmt::format("{:>7}  {:<20} {:>7} {:>7} {:>9.1f} {:>11}{}\n", worker.id, worker.machine,
                          worker.shard ? std::to_string(*worker.shard) : "spare", count_text(worker.cells),
                          worker.busy_ms, worker.memory_bytes / MiB, worker.leaving ? "  leaving" : "");
@@ -138,7 +138,7 @@ bool is_terminal(std::FILE* stream) {
   return ::isatty(::fileno(stream)) != 0 && term != nullptr && std::string_view(term) != "dumb";
 }
 
-void Display::show(const RunStatus& status) {
+void Display::show(const cluster::RunStatus& status) {
   const std::lock_guard guard(mutex_);
   if (output_.is_behind()) return;
   const bool news = has_news(status);
@@ -155,7 +155,7 @@ void Display::show(const RunStatus& status) {
   }
 }
 
-bool Display::has_news(const RunStatus& status) const {
+bool Display::has_news(const cluster::RunStatus& status) const {
   return shown_state_ != condition_text(status) ||
          (shown_tick_ != status.tick && std::chrono::steady_clock::now() >= next_line_);
 }

@@ -6,12 +6,12 @@
 #include <mutex>
 
 #include "cli/output_queue.hpp"
-#include "cli/run_status.hpp"
+#include "cluster/run_status.hpp"
 
 namespace tickgrid::cli {
 
 /// The run's figures, and a row for each worker.
-std::string status_table(const RunStatus& status);
+std::string status_table(const cluster::RunStatus& status);
 
 /// Whether a person is watching the stream, on a terminal that can move its cursor.
 bool is_terminal(std::FILE* stream);
@@ -27,11 +27,11 @@ class Display {
 
   explicit Display(Style style, Duration line_every) : style_(style), line_every_(line_every) {}
 
-  void show(const RunStatus& status);
+  void show(const cluster::RunStatus& status);
   void notify(const std::string& text);
 
  private:
-  bool has_news(const RunStatus& status) const;
+  bool has_news(const cluster::RunStatus& status) const;
   void draw(std::string panel);
 
   const Style style_;

@@ -5,17 +5,17 @@
 #include <map>
 
 #include "cli/hold.hpp"
-#include "cli/input_log.hpp"
 #include "cli/operate.hpp"
-#include "cli/raster_writer.hpp"
-#include "cli/run_storage.hpp"
+#include "data/raster_writer.hpp"
+#include "data/run_storage.hpp"
 #include "grid/reference.hpp"
 #include "grid/snapshot.hpp"
 #include "http/problem_types.hpp"
 #include "http/views.hpp"
-#include "runtime/process.hpp"
-#include "runtime/process/build.hpp"
-#include "runtime/process/resources.hpp"
+#include "os/build.hpp"
+#include "os/process.hpp"
+#include "os/resources.hpp"
+#include "scenario/input_log.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -80,13 +80,13 @@ std::string model_of(const Scenario& scenario) {
   return http::model_json(scenario, scenario.kernel->describe(), {.last_tick = scenario.ticks - 1});
 }
 
-Tick export_scenario(const ExportArguments& arguments, Models models) {
-  const Scenario scenario = load_scenario(arguments.scenario, models);
+Tick export_scenario(const ExportArguments& arguments, scenario::Models models) {
+  const Scenario scenario = scenario::load_scenario(arguments.scenario, models);
   const std::string model = model_of(scenario);
   const grid::Window whole = whole_grid(model, arguments.step);
-  const Tick last = ticks_to_run(scenario, arguments.ticks) - 1;
-  RasterWriter writer(model, last, arguments.step, arguments.out);
-  grid::Reference grid(*model_with_inputs(scenario, arguments.inputs));
+  const Tick last = cluster::ticks_to_run(scenario, arguments.ticks) - 1;
+  data::RasterWriter writer(model, last, arguments.step, arguments.out);
+  grid::Reference grid(*scenario::model_with_inputs(scenario, arguments.inputs));
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
   for (const grid::Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());
@@ -110,24 +110,24 @@ std::vector<std::string> builds_of_saved_tick(const protocol::RunState& log) {
 /// A checkpoint holds only the planes' bytes. Their names, units and place on the map come from this program's model.
 void require_build_of_saved_tick(const protocol::RunState& log) {
   const std::vector<std::string> ids = builds_of_saved_tick(log);
-  if (std::ranges::count(ids, runtime::build_id()) > 0) return;
+  if (std::ranges::count(ids, os::build_id()) > 0) return;
   throw UserError(
       fmt::format("tick {} was computed by build {}, and this is build {}, whose model may read its cells differently; "
                   "export with that build, or let `up` check this one first, or say --force",
-                  log.saved_tick(), ids.at(0), runtime::build_id()));
+                  log.saved_tick(), ids.at(0), os::build_id()));
 }
 
-Tick export_saved(const ExportArguments& arguments, Models models) {
-  const RunStorage storage(arguments.where.dir, models);
+Tick export_saved(const ExportArguments& arguments, scenario::Models models) {
+  const data::RunStorage storage(arguments.where.dir, models);
   const std::string model = model_of(storage.scenario());
   const grid::Window whole = whole_grid(model, arguments.step);
-  const protocol::RunState log = read_log(storage.etcd(), storage.folders());
+  const protocol::RunState log = data::read_log(storage.etcd(), storage.folders());
   if (!log.metadata().saved) throw UserError(fmt::format("{}: no tick is saved yet", arguments.where.dir.string()));
   if (!arguments.force) require_build_of_saved_tick(log);
 
-  const Audit files(log, storage.folders());
+  const data::Audit files(log, storage.folders());
   const auto kernel = storage.scenario().kernel->clone();
-  RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
+  data::RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
   const std::vector<grid::Window> edge = edge_windows(model, arguments.step);
   for (const protocol::CheckpointChunk& chunk : log.metadata().saved->chunks) {
     if (chunk.ref.size == 0) continue;
@@ -145,7 +145,7 @@ struct Cells {
   std::string rows;
 };
 
-bool is_problem(const runtime::HttpAnswer& answer, const http::ProblemType& type) {
+bool is_problem(const net::HttpAnswer& answer, const http::ProblemType& type) {
   if (answer.status != type.status) return false;
   json::error_code error;
   const json::value problem = json::parse(answer.body, error);
@@ -154,13 +154,13 @@ bool is_problem(const runtime::HttpAnswer& answer, const http::ProblemType& type
 }
 
 /// Returns nothing if the window has too many cells for one answer, or for a worker's memory.
-std::optional<Cells> ask_cells(GatewayClient& gateway, const grid::Window& window, Tick min_tick) {
+std::optional<Cells> ask_cells(cluster::GatewayClient& gateway, const grid::Window& window, Tick min_tick) {
   const auto& [x, y, width, height] = window.box;
   const std::string target = fmt::format("/v1/cells?format=npy&x={}&y={}&width={}&height={}&step={}&min_tick={}", x, y,
                                          width, height, window.step, min_tick);
   bool too_large = false;
-  runtime::HttpAnswer answer = retry_while_unavailable(gateway, [&] {
-    runtime::HttpAnswer attempt = gateway.get(target, kTimeout);
+  net::HttpAnswer answer = retry_while_unavailable(gateway, [&] {
+    net::HttpAnswer attempt = gateway.get(target, kTimeout);
     too_large = is_problem(attempt, http::kWindowTooLarge) || is_problem(attempt, http::kWorkerShortOfMemory);
     // Asking for less is better than waiting for memory, so this must not be retried as other 503s are.
     if (too_large) attempt.status = http::kWindowTooLarge.status;
@@ -174,7 +174,8 @@ std::optional<Cells> ask_cells(GatewayClient& gateway, const grid::Window& windo
   return Cells{std::stoll(answer.headers["Tickgrid-Tick"]), std::move(answer.body)};
 }
 
-void copy_in_pieces(GatewayClient& gateway, const grid::Window& window, i64 samples, Hold& hold, RasterWriter& writer) {
+void copy_in_pieces(cluster::GatewayClient& gateway, const grid::Window& window, i64 samples, Hold& hold,
+                    data::RasterWriter& writer) {
   const Tick tick = hold.tick();
   for (const grid::Window& piece : pieces_of(window, samples)) {
     if (hold.is_interrupted()) throw std::runtime_error("interrupted");
@@ -191,7 +192,8 @@ void copy_in_pieces(GatewayClient& gateway, const grid::Window& window, i64 samp
 }
 
 /// The run need not wait for this, as a cell keeps the time at which it was reached.
-void copy_edge(GatewayClient& gateway, const std::vector<grid::Window>& windows, Tick tick, RasterWriter& writer) {
+void copy_edge(cluster::GatewayClient& gateway, const std::vector<grid::Window>& windows, Tick tick,
+               data::RasterWriter& writer) {
   for (const grid::Window& window : windows) {
     if (const std::optional<Cells> cells = ask_cells(gateway, window, tick)) {
       writer.add_edge(cells->rows);
@@ -203,16 +205,15 @@ void copy_edge(GatewayClient& gateway, const std::vector<grid::Window>& windows,
 }
 
 Tick export_live(const ExportArguments& arguments) {
-  const std::vector<runtime::HttpServer> servers = gateways_of(arguments.where);
-  GatewayClient gateway(servers);
+  const std::vector<net::HttpServer> servers = gateways_of(arguments.where);
+  cluster::GatewayClient gateway(servers);
   gateway.keep_to_one_run();
-  const runtime::HttpAnswer model =
-      retry_while_unavailable(gateway, [&] { return gateway.get("/v1/model", kTimeout); });
+  const net::HttpAnswer model = retry_while_unavailable(gateway, [&] { return gateway.get("/v1/model", kTimeout); });
   require_success(gateway, model);
   const grid::Window whole = whole_grid(model.body, arguments.step);
   const std::vector<grid::Window> edge = edge_windows(model.body, arguments.step);
   if (const std::optional<Cells> cells = ask_cells(gateway, whole, 0)) {
-    RasterWriter writer(model.body, cells->tick, arguments.step, arguments.out);
+    data::RasterWriter writer(model.body, cells->tick, arguments.step, arguments.out);
     writer.add(cells->rows);
     copy_edge(gateway, edge, cells->tick, writer);
     writer.finish();
@@ -220,7 +221,7 @@ Tick export_live(const ExportArguments& arguments) {
   }
   std::optional<Hold> hold(std::in_place, gateway, servers);
   const Tick tick = hold->tick();
-  RasterWriter writer(model.body, tick, arguments.step, arguments.out);
+  data::RasterWriter writer(model.body, tick, arguments.step, arguments.out);
   copy_in_pieces(gateway, whole, kPieceSide, *hold, writer);
   hold.reset();
   copy_edge(gateway, edge, tick, writer);
@@ -228,17 +229,17 @@ Tick export_live(const ExportArguments& arguments) {
   return tick;
 }
 
-Tick export_from_source(const ExportArguments& arguments, Models models) {
+Tick export_from_source(const ExportArguments& arguments, scenario::Models models) {
   if (!arguments.scenario.empty()) return export_scenario(arguments, models);
   const Path& dir = arguments.where.dir;
-  if (!dir.empty() && (arguments.saved || !runtime::FolderLock::is_held(dir))) return export_saved(arguments, models);
+  if (!dir.empty() && (arguments.saved || !os::FolderLock::is_held(dir))) return export_saved(arguments, models);
   return export_live(arguments);
 }
 
 }  // namespace
 
-int run(const ExportArguments& arguments, Models models) {
-  runtime::raise_descriptor_limit();
+int run(const ExportArguments& arguments, scenario::Models models) {
+  os::raise_descriptor_limit();
   const Tick tick = export_from_source(arguments, models);
   fmt::print("wrote tick {} to {}\n", tick, arguments.out.string());
   return 0;

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "cli/operate.hpp"
-#include "runtime/process/resources.hpp"
-#include "runtime/sockets.hpp"
+#include "net/sockets.hpp"
+#include "os/resources.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -19,12 +19,12 @@ constexpr Duration kGrace = 3s;
 constexpr Duration kLifeOfAnOrder = 10s;
 
 /// It does so twice, since the first may overtake a pause that is still on its way.
-void lift_unattended(const std::vector<runtime::HttpServer>& servers, const std::string& resume) {
-  GatewayClient gateway(servers);
-  const Instant deadline = runtime::clock_now() + kPatience;
+void lift_unattended(const std::vector<net::HttpServer>& servers, const std::string& resume) {
+  cluster::GatewayClient gateway(servers);
+  const Instant deadline = net::clock_now() + kPatience;
   const auto lift = [&] {
-    for (; runtime::clock_now() < deadline; std::this_thread::sleep_for(500ms)) {
-      const unsigned status = gateway.post(resume, deadline - runtime::clock_now()).status;
+    for (; net::clock_now() < deadline; std::this_thread::sleep_for(500ms)) {
+      const unsigned status = gateway.post(resume, deadline - net::clock_now()).status;
       if (status != 0 && status != 503) return;
     }
   };
@@ -35,9 +35,9 @@ void lift_unattended(const std::vector<runtime::HttpServer>& servers, const std:
 
 }  // namespace
 
-Hold::Hold(GatewayClient& gateway, const std::vector<runtime::HttpServer>& servers) : gateway_(gateway) {
-  gateway.give_up_when([this] { return is_interrupted() && runtime::clock_now() >= give_up_at_; });
-  const std::optional<RunStatus> status = gateway.status(kPatience);
+Hold::Hold(cluster::GatewayClient& gateway, const std::vector<net::HttpServer>& servers) : gateway_(gateway) {
+  gateway.give_up_when([this] { return is_interrupted() && net::clock_now() >= give_up_at_; });
+  const std::optional<cluster::RunStatus> status = gateway.status(kPatience);
   if (!status) throw std::runtime_error(fmt::format("no answer from {}", gateway.url()));
   tick_ = status->tick;
   if (status->at_rest) return;
@@ -57,17 +57,17 @@ Hold::~Hold() {
 }
 
 bool Hold::is_interrupted() {
-  if (!give_up_at_ && signals_.wait(0s)) give_up_at_ = runtime::clock_now() + kGrace;
+  if (!give_up_at_ && signals_.wait(0s)) give_up_at_ = net::clock_now() + kGrace;
   return give_up_at_.has_value();
 }
 
-void Hold::pause(const std::vector<runtime::HttpServer>& servers) {
-  const u64 holder = 1 + (runtime::random_word() >> 2);
+void Hold::pause(const std::vector<net::HttpServer>& servers) {
+  const u64 holder = 1 + (os::random_word() >> 2);
   const std::string pause = fmt::format("/v1/pause?holder={}", holder);
   const std::string resume = fmt::format("/v1/resume?holder={}", holder);
   will_.emplace([&] { lift_unattended(servers, resume); });
   resume_ = resume;
-  const runtime::HttpAnswer answer = retry_while_unavailable(gateway_, [&] { return gateway_.post(pause, kPatience); });
+  const net::HttpAnswer answer = retry_while_unavailable(gateway_, [&] { return gateway_.post(pause, kPatience); });
   is_pause_settled_ = answer.status != 0 && answer.status != 503;
   if (answer.status == 401 || answer.status == 403) resume_.clear();
   require_success(gateway_, answer);
@@ -75,7 +75,7 @@ void Hold::pause(const std::vector<runtime::HttpServer>& servers) {
 }
 
 void Hold::release() noexcept {
-  if (give_up_at_) give_up_at_ = runtime::clock_now() + kGrace;
+  if (give_up_at_) give_up_at_ = net::clock_now() + kGrace;
   try {
     if (!resume_.empty()) send_order(gateway_, resume_);
     if (will_ && is_pause_settled_) will_->revoke();

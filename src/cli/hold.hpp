@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cli/gateway_client.hpp"
-#include "runtime/process/last_will.hpp"
-#include "runtime/process/signals.hpp"
+#include "cluster/gateway_client.hpp"
+#include "os/exit_action.hpp"
+#include "os/signals.hpp"
 
 namespace tickgrid::cli {
 
@@ -11,7 +11,7 @@ namespace tickgrid::cli {
 class Hold {
  public:
   /// `servers` are those of `gateway`.
-  Hold(GatewayClient& gateway, const std::vector<runtime::HttpServer>& servers);
+  Hold(cluster::GatewayClient& gateway, const std::vector<net::HttpServer>& servers);
   Hold(const Hold&) = delete;
   ~Hold();
 
@@ -20,17 +20,17 @@ class Hold {
   bool is_interrupted();
 
  private:
-  void pause(const std::vector<runtime::HttpServer>& servers);
+  void pause(const std::vector<net::HttpServer>& servers);
   void release() noexcept;
 
-  GatewayClient& gateway_;
-  runtime::StopSignals signals_;
+  cluster::GatewayClient& gateway_;
+  os::StopSignals signals_;
   std::optional<Instant> give_up_at_;
   /// Empty if there is no pause of ours to lift.
   std::string resume_;
   /// Whether a gateway has said what became of the pause.
   bool is_pause_settled_ = false;
-  std::optional<runtime::LastWill> will_;
+  std::optional<os::ExitAction> will_;
   Tick tick_ = 0;
 };
 

@@ -2,104 +2,106 @@
 
 #include <boost/json.hpp>
 
-#include "cli/begun_mark.hpp"
 #include "cli/commands.hpp"
-#include "cli/worker_layout.hpp"
-#include "runtime/process/resources.hpp"
+#include "cluster/begun_mark.hpp"
+#include "cluster/worker_layout.hpp"
+#include "os/resources.hpp"
 
 namespace tickgrid::cli {
 namespace {
 
-Zone parse_zone(const std::string& text) {
+cluster::Zone parse_zone(const std::string& text) {
   const std::size_t equals = text.find('=');
   if (equals == std::string::npos) {
     throw UserError(fmt::format("--zone: \"{}\" names no machines; write it as in rack1=node[1-40]", text));
   }
-  return {text.substr(0, equals), expand_names({text.substr(equals + 1)})};
+  return {text.substr(0, equals), cluster::expand_names({text.substr(equals + 1)})};
 }
 
 /// The first machine of each zone, then the second of each, and so on. Without zones, the machines keep their order.
-Names across_zones(const ClusterFile& cluster) {
+cluster::Names across_zones(const cluster::ClusterFile& cluster) {
   std::map<std::string, u32> seen_in_zone;
   std::multimap<u32, std::string> by_turn;
   for (const std::string& machine : cluster.machines)
     by_turn.emplace(seen_in_zone[cluster.zone_of(machine)]++, machine);
-  Names order;
+  cluster::Names order;
   for (const auto& [turn, machine] : by_turn) order.push_back(machine);
   return order;
 }
 
 /// Expands the patterns of machine names. A role for which no machine was named goes to the first machines, taken from
 /// the zones in turn.
-ClusterFile complete(const InitArguments& init) {
-  ClusterFile cluster = init.cluster;
+cluster::ClusterFile complete(const InitArguments& init) {
+  cluster::ClusterFile cluster = init.cluster;
   for (const std::string& zone : init.zones) cluster.zones.push_back(parse_zone(zone));
-  for (Names* names : {&cluster.machines, &cluster.etcd, &cluster.coordinators, &cluster.gateways, &cluster.no_workers,
-                       &cluster.no_store, &cluster.lasting}) {
-    *names = expand_names(*names);
+  for (cluster::Names* names : {&cluster.machines, &cluster.etcd, &cluster.coordinators, &cluster.gateways,
+                                &cluster.no_workers, &cluster.no_store, &cluster.lasting}) {
+    *names = cluster::expand_names(*names);
   }
-  const Names order = across_zones(cluster);
-  const auto fill = [&](Names& role, int from, int to) {
+  const cluster::Names order = across_zones(cluster);
+  const auto fill = [&](cluster::Names& role, int from, int to) {
     if (role.empty() && std::ssize(order) >= to) role.assign(order.begin() + from, order.begin() + to);
   };
   if (cluster.external_etcd.empty()) fill(cluster.etcd, 0, 3);
   fill(cluster.gateways, 0, 3);
   fill(cluster.coordinators, 1, 3);
-  cluster.name = fmt::format("cluster-{:016x}", runtime::random_word());
+  cluster.name = fmt::format("cluster-{:016x}", os::random_word());
   return cluster;
 }
 
 /// Writes the files for Prometheus's file-based service discovery. Unless the cluster file says otherwise, each machine
 /// is assumed to have one worker.
-void write_prometheus_targets(const ClusterFile& cluster) {
+void write_prometheus_targets(const cluster::ClusterFile& cluster) {
   boost::json::array roles;
-  const auto add = [&](const char* role, const Names& machines, const Names& but, Port port, u32 count) {
+  const auto add = [&](const char* role, const cluster::Names& machines, const cluster::Names& but, cluster::Port port,
+                       u32 count) {
     boost::json::array targets;
     for (const std::string& machine : machines) {
-      if (place_of(machine, but)) continue;
-      for (u32 i = 0; i < count; ++i) targets.emplace_back(cluster.address(machine, port, kMetricsOffset + i));
+      if (cluster::place_of(machine, but)) continue;
+      for (u32 i = 0; i < count; ++i) targets.emplace_back(cluster.address(machine, port, cluster::kMetricsOffset + i));
     }
     roles.push_back({{"labels", {{"role", role}}}, {"targets", std::move(targets)}});
   };
   if (cluster.open_metrics) {
-    add("etcd", cluster.etcd, {}, Port::etcd_client, 1);
-    add("coordinator", cluster.coordinators, {}, Port::coordinator, 1);
-    add("store", cluster.machines, cluster.no_store, Port::store, 1);
-    add("worker", cluster.machines, cluster.no_workers, Port::first_worker, cluster.workers_per_machine.value_or(1));
+    add("etcd", cluster.etcd, {}, cluster::Port::etcd_client, 1);
+    add("coordinator", cluster.coordinators, {}, cluster::Port::coordinator, 1);
+    add("store", cluster.machines, cluster.no_store, cluster::Port::store, 1);
+    add("worker", cluster.machines, cluster.no_workers, cluster::Port::first_worker,
+        cluster.workers_per_machine.value_or(1));
   }
   boost::json::array gateways;
-  gateways.push_back(
-      boost::json::object{{"targets", boost::json::value_from(cluster.addresses(cluster.gateways, Port::http))}});
-  const Path folder = runtime::create_writable_folder(cluster.folder / "prometheus");
-  runtime::replace_file(folder / "roles.json", boost::json::serialize(roles), runtime::Durability::durable);
-  runtime::replace_file(folder / "gateways.json", boost::json::serialize(gateways), runtime::Durability::durable);
+  gateways.push_back(boost::json::object{
+      {"targets", boost::json::value_from(cluster.addresses(cluster.gateways, cluster::Port::http))}});
+  const Path folder = os::create_writable_folder(cluster.folder / "prometheus");
+  os::replace_file(folder / "roles.json", boost::json::serialize(roles), os::Durability::durable);
+  os::replace_file(folder / "gateways.json", boost::json::serialize(gateways), os::Durability::durable);
 }
 
 }  // namespace
 
-int run(const InitArguments& init, Models models) {
-  const Scenario scenario = load_scenario(init.scenario, models);
-  ticks_to_run(scenario, init.cluster.run.ticks);
+int run(const InitArguments& init, scenario::Models models) {
+  const Scenario scenario = scenario::load_scenario(init.scenario, models);
+  cluster::ticks_to_run(scenario, init.cluster.run.ticks);
   if (init.cluster.threads && init.cluster.worker_memory_bytes != 0)
-    require_room_for_threads(init.cluster.worker_memory_bytes, *init.cluster.threads);
-  const Path file = init.dir / kClusterFileName;
+    cluster::require_room_for_threads(init.cluster.worker_memory_bytes, *init.cluster.threads);
+  const Path file = init.dir / cluster::kClusterFileName;
   const std::string text = complete(init).text();
-  const ClusterFile cluster = ClusterFile::parse(file, text);
+  const cluster::ClusterFile cluster = cluster::ClusterFile::parse(file, text);
   if (std::filesystem::exists(file)) {
     throw UserError(fmt::format("{}: already there, and a run may depend on it; use another --dir", file.string()));
   }
 
-  runtime::create_writable_folder(init.dir);
-  holds_scenario(init.dir, scenario);
-  copy_scenario(scenario, init.dir);
+  os::create_writable_folder(init.dir);
+  scenario::holds_scenario(init.dir, scenario);
+  scenario::copy_scenario(scenario, init.dir);
   if (!cluster.insecure) {
-    Names servers = cluster.etcd;
+    cluster::Names servers = cluster.etcd;
     servers.insert(servers.end(), cluster.gateways.begin(), cluster.gateways.end());
-    CredentialsFolder{cluster.credentials()}.create(cluster.name, servers);
+    cluster::CredentialsFolder{cluster.credentials()}.create(cluster.name, servers);
   }
   write_prometheus_targets(cluster);
-  std::filesystem::remove(begun_mark_in(init.dir));
-  runtime::replace_file(file, text, runtime::Durability::durable);
+  std::filesystem::remove(cluster::begun_mark_in(init.dir));
+  os::replace_file(file, text, os::Durability::durable);
 
   fmt::print(
       "Wrote {0}, for {1} machines. Copy {2} to each of them, and run there:\n\n    tickgrid node {2}\n\n"

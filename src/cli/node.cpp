@@ -4,14 +4,14 @@
 
 #include "base/hash.hpp"
 #include "cli/display.hpp"
-#include "cli/ending_file.hpp"
-#include "cli/gateway_client.hpp"
-#include "cli/machine_roles.hpp"
+#include "cluster/ending_file.hpp"
+#include "cluster/gateway_client.hpp"
+#include "cluster/machine_roles.hpp"
+#include "os/build.hpp"
+#include "os/process.hpp"
+#include "os/resources.hpp"
+#include "os/signals.hpp"
 #include "protocol/store/files.hpp"
-#include "runtime/process.hpp"
-#include "runtime/process/build.hpp"
-#include "runtime/process/resources.hpp"
-#include "runtime/process/signals.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -31,11 +31,11 @@ constexpr Duration kTimeToStepDown = 10s;
 constexpr u32 kLooksToStepDown = 10;
 
 /// Every machine polls the run's status, so each starts with a gateway that its name picks.
-std::vector<runtime::HttpServer> gateways_for(const NodeArguments& node, const ClusterFile& cluster) {
-  std::vector<runtime::HttpServer> gateways =
-      cluster.gateway_servers(CredentialsFolder{cluster.credentials()}.operator_token());
+std::vector<net::HttpServer> gateways_for(const cluster::NodeArguments& node, const cluster::ClusterFile& cluster) {
+  std::vector<net::HttpServer> gateways =
+      cluster.gateway_servers(cluster::CredentialsFolder{cluster.credentials()}.operator_token());
   std::ranges::rotate(gateways,
-                      gateways.begin() + std::ptrdiff_t(hash_text(node.name + runtime::host_name()) % gateways.size()));
+                      gateways.begin() + std::ptrdiff_t(hash_text(node.name + os::host_name()) % gateways.size()));
   return gateways;
 }
 
@@ -53,7 +53,7 @@ Instant when_all_have_obeyed(const Path& obeyed_stop) {
 /// reason to end them.
 class Node {
  public:
-  Node(const NodeArguments& node, const ClusterFile& cluster, const Scenario& scenario)
+  Node(const cluster::NodeArguments& node, const cluster::ClusterFile& cluster, const Scenario& scenario)
       : node_(node),
         gateway_(gateways_for(node, cluster)),
         roles_(node, cluster, scenario, [this](const std::string& text) { display_.notify(text); }) {}
@@ -89,19 +89,19 @@ class Node {
     if (std::exchange(has_begun_, true)) return;
     // A store that still has another run's data is left out, and the status says so.
     if (store_was_empty_) {
-      for (const Path& mark : roles_.begun_marks()) refuse_mark_of_other_run(mark, status_.run);
+      for (const Path& mark : roles_.begun_marks()) cluster::refuse_mark_of_other_run(mark, status_.run);
     }
     for (const Path& mark : roles_.begun_marks())
-      write_begun_mark(mark, status_.run, [this](const std::string& text) { display_.notify(text); });
+      cluster::write_begun_mark(mark, status_.run, [this](const std::string& text) { display_.notify(text); });
   }
 
   /// This machine's roles are refused in that case, but only their own logs say so, and the run's status may look well.
   void warn_of_other_build(const std::string& gateway_build) {
-    if (gateway_build == runtime::build_id()) return;
+    if (gateway_build == os::build_id()) return;
     display_.notify(
         fmt::format("this machine runs build {}, and the gateway at {} runs build {}; different builds "
                     "refuse each other, so install the same program on every machine",
-                    runtime::build_id(), gateway_.url(), gateway_build));
+                    os::build_id(), gateway_.url(), gateway_build));
   }
 
   /// A gateway that hears no leader knows less than this machine's roles may have heard.
@@ -109,7 +109,7 @@ class Node {
     if (gateway_answered && status_.stopped())
       return {{}, protocol::Ending::Kind::stopped, status_.saved_tick, status_.stop_id};
     if (gateway_answered && status_.finished()) return {{}, protocol::Ending::Kind::finished, status_.saved_tick};
-    return gateway_answered && status_.leader ? protocol::Ending{} : read_ending(roles_.data().ending());
+    return gateway_answered && status_.leader ? protocol::Ending{} : cluster::read_ending(roles_.data().ending());
   }
 
   bool ends_this_launch(const protocol::Ending& ending) const {
@@ -131,7 +131,7 @@ class Node {
     say_it_stops(ending.saved_tick);
     const bool may_stay = !signals_.wait(kLinger) && ending.kind == protocol::Ending::Kind::stopped;
     const bool is_led = may_stay && poll_status() && status_.leader;
-    if (is_led ? status_.intent != "stop" : may_stay && is_lifted(roles_.data().ending(), ending.stop)) {
+    if (is_led ? status_.intent != "stop" : may_stay && cluster::is_lifted(roles_.data().ending(), ending.stop)) {
       display_.notify("the run has been resumed, so this machine goes on");
       return false;
     }
@@ -150,8 +150,7 @@ class Node {
   }
 
   void remember_stop(u64 stop) try {
-    if (stop != 0)
-      runtime::replace_file(roles_.data().obeyed_stop(), std::to_string(stop), runtime::Durability::transient);
+    if (stop != 0) os::replace_file(roles_.data().obeyed_stop(), std::to_string(stop), os::Durability::transient);
   } catch (const UserError& error) {
     display_.notify(error.what());
   }
@@ -167,7 +166,7 @@ class Node {
     roles_.drain_workers();
     const Instant began = std::chrono::steady_clock::now();
     const auto waited = [&] { return std::chrono::steady_clock::now() - began; };
-    const Duration grace = from_seconds(node_.grace_s);
+    const Duration grace = cluster::from_seconds(node_.grace_s);
     Duration last_answer{};
     bool is_saved = false;
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
@@ -192,7 +191,7 @@ class Node {
         is_saved = is_saved || save();
         if (is_saved && (store_is_done || have_chunks_nowhere_to_go())) return linger_after_save(status_.saved_tick);
       } else if (answered && status_.everyone_is_leaving && !roles_.any_worker_runs() &&
-                 std::ranges::none_of(status_.workers, &WorkerStatus::leaving)) {
+                 std::ranges::none_of(status_.workers, &cluster::WorkerStatus::leaving)) {
         display_.notify("every machine is stopping, and so does this one; keep its disk");
         signals_.wait(kLinger);
         return 0;
@@ -220,7 +219,7 @@ class Node {
 
   bool have_chunks_nowhere_to_go() const {
     return status_.everyone_is_leaving ||
-           read_ending(roles_.data().ending()).leavers == protocol::Ending::Leavers::everybody;
+           cluster::read_ending(roles_.data().ending()).leavers == protocol::Ending::Leavers::everybody;
   }
 
   /// Returns whether the machine has no tiles and no chunks left.
@@ -262,16 +261,15 @@ class Node {
     return leaving > 0 && (2 * leaving >= status_.worker_count || status_.state == "recovering");
   }
 
-  const NodeArguments& node_;
-  runtime::StopSignals signals_;
+  const cluster::NodeArguments& node_;
+  os::StopSignals signals_;
   Display display_{Display::Style::lines, 60s};
-  GatewayClient gateway_;
-  MachineRoles roles_;
-  const u64 obeyed_stop_ =
-      std::strtoull(runtime::read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
+  cluster::GatewayClient gateway_;
+  cluster::MachineRoles roles_;
+  const u64 obeyed_stop_ = std::strtoull(os::read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
   const Instant may_lift_at_ = when_all_have_obeyed(roles_.data().obeyed_stop());
-  const bool store_was_empty_ = !runtime::read_file(roles_.data().store() / protocol::kWitnessFile);
-  RunStatus status_;
+  const bool store_was_empty_ = !os::read_file(roles_.data().store() / protocol::kWitnessFile);
+  cluster::RunStatus status_;
   std::optional<Tick> tick_to_save_;
   bool said_it_cannot_lift_ = false;
   bool has_begun_ = false;
@@ -279,11 +277,11 @@ class Node {
 
 }  // namespace
 
-int run(const NodeArguments& node, Models models) {
-  runtime::raise_descriptor_limit();
-  const ClusterFile cluster = ClusterFile::load(node.cluster);
-  const Scenario scenario = load_scenario(scenario_copy_in(cluster.folder), models);
-  ticks_to_run(scenario, cluster.run.ticks);
+int run(const cluster::NodeArguments& node, scenario::Models models) {
+  os::raise_descriptor_limit();
+  const cluster::ClusterFile cluster = cluster::ClusterFile::load(node.cluster);
+  const Scenario scenario = scenario::load_scenario(scenario::scenario_copy_in(cluster.folder), models);
+  cluster::ticks_to_run(scenario, cluster.run.ticks);
   return Node(node, cluster, scenario).run();
 }
 

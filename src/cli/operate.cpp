@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "cli/display.hpp"
-#include "cli/local_cluster.hpp"
+#include "cluster/local_cluster.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -20,7 +20,7 @@ constexpr Duration kOrderTimeout = 120s;
 /// A gateway answers `trust-log` within 8 s.
 constexpr Duration kWordPatience = 15s;
 
-std::string describe_failure(const GatewayClient& gateway, const runtime::HttpAnswer& answer) {
+std::string describe_failure(const cluster::GatewayClient& gateway, const net::HttpAnswer& answer) {
   if (answer.status == 0) return fmt::format("no answer from {}: {}", gateway.url(), answer.body);
   json::error_code error;
   const json::value problem = json::parse(answer.body, error);
@@ -29,57 +29,57 @@ std::string describe_failure(const GatewayClient& gateway, const runtime::HttpAn
                      detail != nullptr && detail->is_string() ? detail->get_string().c_str() : answer.body);
 }
 
-std::string body_of(const GatewayClient& gateway, runtime::HttpAnswer answer) {
+std::string body_of(const cluster::GatewayClient& gateway, net::HttpAnswer answer) {
   require_success(gateway, answer);
   answer.body.erase(answer.body.find_last_not_of('\n') + 1);
   return std::move(answer.body);
 }
 
-RunStatus status_from(const std::string& body) {
-  auto status = RunStatus::parse(body);
+cluster::RunStatus status_from(const std::string& body) {
+  auto status = cluster::RunStatus::parse(body);
   if (!status) throw std::runtime_error("the answer is not a run's status; is that a tickgrid gateway?");
   return std::move(*status);
 }
 
-std::string status_page(GatewayClient& gateway, bool as_json) {
+std::string status_page(cluster::GatewayClient& gateway, bool as_json) {
   const std::string body = body_of(gateway, gateway.get("/v1/status", kStatusTimeout));
   return as_json ? body + "\n" : status_table(status_from(body));
 }
 
 }  // namespace
 
-std::vector<runtime::HttpServer> gateways_of(const RunLocation& where) {
+std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
   if (!where.dir.empty()) {
-    const RunFolder folder{where.dir};
+    const cluster::RunFolder folder{where.dir};
     folder.require_running();
     return folder.gateways();
   }
   if (!where.cluster.empty()) {
-    const ClusterFile cluster = ClusterFile::load(where.cluster);
+    const cluster::ClusterFile cluster = cluster::ClusterFile::load(where.cluster);
     if (!where.token_file.empty()) return cluster.gateway_servers(where.token_file);
     // Somebody who may only watch is given the folder without the operator's token.
-    const CredentialsFolder secrets{cluster.credentials()};
-    return cluster.gateway_servers(runtime::read_file(secrets.operator_token()) ? secrets.operator_token()
-                                                                                : secrets.read_token());
+    const cluster::CredentialsFolder secrets{cluster.credentials()};
+    return cluster.gateway_servers(os::read_file(secrets.operator_token()) ? secrets.operator_token()
+                                                                           : secrets.read_token());
   }
-  std::vector<runtime::HttpServer> gateways;
-  const std::string token = where.token_file.empty() ? "" : read_token(where.token_file);
+  std::vector<net::HttpServer> gateways;
+  const std::string token = where.token_file.empty() ? "" : cluster::read_token(where.token_file);
   const auto add = [&](const std::vector<std::string>& urls) {
     for (const std::string& url : urls) gateways.push_back({url, token, where.authority});
   };
   add(where.urls);
   if (gateways.size() > 1) return gateways;
-  GatewayClient first(gateways);
+  cluster::GatewayClient first(gateways);
   if (const auto status = first.brief_status(kStatusTimeout)) add(status->other_gateways);
-  for (runtime::HttpServer& gateway : gateways) gateway.run = first.run();
+  for (net::HttpServer& gateway : gateways) gateway.run = first.run();
   return gateways;
 }
 
-runtime::HttpAnswer retry_while_unavailable(const GatewayClient& gateway,
-                                            const std::function<runtime::HttpAnswer()>& request) {
+net::HttpAnswer retry_while_unavailable(const cluster::GatewayClient& gateway,
+                                        const std::function<net::HttpAnswer()>& request) {
   const Instant deadline = std::chrono::steady_clock::now() + kOrderTimeout;
   const bool was_there = gateway.has_answered();
-  runtime::HttpAnswer answer = request();
+  net::HttpAnswer answer = request();
   const auto may_pass = [&] { return answer.status == 503 || (answer.status == 0 && was_there); };
   if (may_pass()) fmt::print(stderr, "tickgrid: {}; trying again\n", describe_failure(gateway, answer));
   while (may_pass() && std::chrono::steady_clock::now() < deadline) {
@@ -89,16 +89,16 @@ runtime::HttpAnswer retry_while_unavailable(const GatewayClient& gateway,
   return answer;
 }
 
-void require_success(const GatewayClient& gateway, const runtime::HttpAnswer& answer) {
+void require_success(const cluster::GatewayClient& gateway, const net::HttpAnswer& answer) {
   if (answer.status / 100 != 2) throw std::runtime_error(describe_failure(gateway, answer));
 }
 
-std::string send_order(GatewayClient& gateway, const std::string& target) {
+std::string send_order(cluster::GatewayClient& gateway, const std::string& target) {
   return body_of(gateway, retry_while_unavailable(gateway, [&] { return gateway.post(target, kOrderTimeout); }));
 }
 
 int run(const StatusArguments& status) {
-  GatewayClient gateway(gateways_of(status.where));
+  cluster::GatewayClient gateway(gateways_of(status.where));
   if (!status.watch) {
     fmt::print("{}", status_page(gateway, status.json));
     return 0;
@@ -118,7 +118,7 @@ int run(const StatusArguments& status) {
 int run(const OrderArguments& order) {
   static const std::map<std::string, std::string_view> outcomes{
       {"pause", "pausing at tick"}, {"save", "saved tick"}, {"stop", "saving and stopping at tick"}};
-  GatewayClient gateway(gateways_of(order.where));
+  cluster::GatewayClient gateway(gateways_of(order.where));
   gateway.keep_to_one_run();
   const std::string target = "/v1/" + order.order + (order.keep_pause ? "?keep_pause=true" : "");
   // The operator has vouched for the log as it is now. A repetition might reach a leader that has read another.
@@ -133,11 +133,12 @@ int run(const OrderArguments& order) {
 }
 
 int run(const ForgetArguments& forget) {
-  const Names machines = expand_names(forget.machines);
+  const cluster::Names machines = cluster::expand_names(forget.machines);
   for (const std::string& name : machines) {
-    if (!is_machine_name(name)) throw UserError(fmt::format("\"{}\" is not a host name or an IP address", name));
+    if (!cluster::is_machine_name(name))
+      throw UserError(fmt::format("\"{}\" is not a host name or an IP address", name));
   }
-  GatewayClient gateway(gateways_of(forget.where));
+  cluster::GatewayClient gateway(gateways_of(forget.where));
   const std::string target =
       fmt::format("/v1/forget?machines={}&trust_log={}", fmt::join(machines, ","), forget.trust_log);
   require_success(gateway, gateway.post_once(target, kWordPatience));
@@ -146,11 +147,11 @@ int run(const ForgetArguments& forget) {
 }
 
 int run(const DrainArguments& drain) {
-  GatewayClient gateway(gateways_of(drain.where));
+  cluster::GatewayClient gateway(gateways_of(drain.where));
   gateway.keep_to_one_run();
   std::vector<u32> workers = drain.workers;
   if (!drain.machine.empty()) {
-    for (const WorkerStatus& worker : status_from(status_page(gateway, true)).workers) {
+    for (const cluster::WorkerStatus& worker : status_from(status_page(gateway, true)).workers) {
       if (worker.machine == drain.machine) workers.push_back(worker.id);
     }
   }

@@ -9,16 +9,16 @@
 
 namespace tickgrid::cli {
 
-RecordPrinter::RecordPrinter(const std::vector<runtime::HttpServer>& gateways, const RunStatus& before)
+RecordPrinter::RecordPrinter(const std::vector<net::HttpServer>& gateways, const cluster::RunStatus& before)
     : last_(before.generation, std::numeric_limits<Tick>::max()),
       saved_tick_(before.saved_tick),
       printed_(before.saved_tick) {
-  for (const runtime::HttpServer& gateway : gateways)
+  for (const net::HttpServer& gateway : gateways)
     threads_.emplace_back([this, gateway](const std::stop_token& stop) { follow(gateway, stop); });
 }
 
-void RecordPrinter::follow(const runtime::HttpServer& gateway, const std::stop_token& stop) {
-  runtime::HttpClient client(gateway);
+void RecordPrinter::follow(const net::HttpServer& gateway, const std::stop_token& stop) {
+  net::HttpClient client(gateway);
   do {
     client.follow(
         fmt::format("/v1/ticks?from={}&replays=true", saved_tick_ + 1), [&](auto record) { print(record, stop); },

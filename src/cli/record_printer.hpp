@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "cli/output_queue.hpp"
-#include "cli/run_status.hpp"
-#include "runtime/process/http_client.hpp"
+#include "cluster/run_status.hpp"
+#include "net/http_client.hpp"
 
 namespace tickgrid::cli {
 
@@ -14,14 +14,14 @@ namespace tickgrid::cli {
 class RecordPrinter {
  public:
   /// It prints what is published after `before`, a status from when no worker was running.
-  RecordPrinter(const std::vector<runtime::HttpServer>& gateways, const RunStatus& before);
+  RecordPrinter(const std::vector<net::HttpServer>& gateways, const cluster::RunStatus& before);
 
   /// The tick of the last record printed, or else the one that the run started from.
   Tick printed() const { return printed_; }
   bool reader_is_gone() const { return reader_is_gone_; }
 
  private:
-  void follow(const runtime::HttpServer& gateway, const std::stop_token& stop);
+  void follow(const net::HttpServer& gateway, const std::stop_token& stop);
   void print(std::string_view record, const std::stop_token& stop);
 
   std::mutex mutex_;

@@ -1,7 +1,7 @@
 // The options of the commands in roles.hpp.
 #include "cli/command_line.hpp"
-#include "cli/etcd_guard.hpp"
-#include "cli/roles.hpp"
+#include "cli/guard_command.hpp"
+#include "cluster/roles.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -13,7 +13,7 @@ CLI::Option* add_address(CLI::App& command, const char* name, auto& address, con
   return command.add_option(name, address, summary)->type_name("HOST:PORT")->check(host_and_port());
 }
 
-void add_role(CLI::App& command, RoleArguments& role) {
+void add_role(CLI::App& command, cluster::RoleArguments& role) {
   add_scenario(command, role.scenario);
   command.add_option("--id", role.id, "Unique among the processes of this role")
       ->required()
@@ -31,11 +31,11 @@ void add_role(CLI::App& command, RoleArguments& role) {
   command.add_option("--ending-file", role.ending_file, "Say in this file when the leader finds the run over");
 }
 
-CLI::Option* add_coordinators(CLI::App& command, RoleArguments& role, const char* summary) {
+CLI::Option* add_coordinators(CLI::App& command, cluster::RoleArguments& role, const char* summary) {
   return add_address(command, "--coordinators", role.coordinators, summary)->delimiter(',')->allow_extra_args(false);
 }
 
-void add_follower(CLI::App& command, RoleArguments& role) {
+void add_follower(CLI::App& command, cluster::RoleArguments& role) {
   add_role(command, role);
   add_coordinators(command, role, "The addresses of all coordinators, separated by commas")->required();
   command.add_option("--machine", role.machine, "By default the host's name. Copies never share a machine");
@@ -43,7 +43,7 @@ void add_follower(CLI::App& command, RoleArguments& role) {
 }
 
 void add_worker(CommandLine& line) {
-  auto [command, worker] = line.add<WorkerArguments>(kGroup, "worker", "Step tiles, until drained by SIGTERM");
+  auto [command, worker] = line.add<cluster::WorkerArguments>(kGroup, "worker", "Step tiles, until drained by SIGTERM");
   add_follower(command, worker.role);
   add_memory(command, "--memory", worker.memory_bytes);
   add_threads(command, worker.threads, "How many threads step its tiles")->capture_default_str();
@@ -55,7 +55,8 @@ void add_worker(CommandLine& line) {
 }
 
 void add_coordinator(CommandLine& line) {
-  auto [command, coordinator] = line.add<CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
+  auto [command, coordinator] =
+      line.add<cluster::CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
   add_role(command, coordinator.role);
   add_coordinators(command, coordinator.role, "All of them, if it is to write an --ending-file");
   add_address(command, "--etcd", coordinator.etcd, "etcd's client addresses, separated by commas")
@@ -82,7 +83,7 @@ void add_coordinator(CommandLine& line) {
 }
 
 void add_store(CommandLine& line) {
-  auto [command, store] = line.add<StoreArguments>(kGroup, "store", "Keep checkpoints and tick records");
+  auto [command, store] = line.add<cluster::StoreArguments>(kGroup, "store", "Keep checkpoints and tick records");
   add_follower(command, store.role);
   command.add_option("--data", store.data, "The folder for its data")->required();
   command.add_flag("!--not-lasting", store.is_lasting, "Its machine may vanish, together with all others of that kind");
@@ -90,7 +91,7 @@ void add_store(CommandLine& line) {
 }
 
 void add_gateway(CommandLine& line) {
-  auto [command, gateway] = line.add<GatewayArguments>(kGroup, "gateway", "Serve HTTP to clients");
+  auto [command, gateway] = line.add<cluster::GatewayArguments>(kGroup, "gateway", "Serve HTTP to clients");
   add_follower(command, gateway.role);
   add_address(command, "--http", gateway.http, "For clients; HTTPS and tokens with --credentials")
       ->capture_default_str();

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
-#include "cli/snapshot_folder.hpp"
-#include "cli/store_remains.hpp"
+#include "data/snapshot_folder.hpp"
+#include "data/store_remains.hpp"
 #include "http/input_log_text.hpp"
 #include "protocol/codec.hpp"
 
@@ -12,7 +12,7 @@ namespace {
 /// Copies the newest catalogue, and the chunks that it names.
 class CatalogueCopier {
  public:
-  CatalogueCopier(const StoreRemains& remains, SnapshotWriter& out) : remains_(remains), out_(out) {}
+  CatalogueCopier(const data::StoreRemains& remains, data::SnapshotWriter& out) : remains_(remains), out_(out) {}
 
   /// Returns the saved tick, or the one before if only that is whole.
   std::optional<Tick> copy() {
@@ -70,8 +70,8 @@ class CatalogueCopier {
     return false;
   }
 
-  const StoreRemains& remains_;
-  SnapshotWriter& out_;
+  const data::StoreRemains& remains_;
+  data::SnapshotWriter& out_;
   std::vector<std::string> gaps_;
 };
 
@@ -82,12 +82,12 @@ void print_error(std::string_view heading, std::span<const std::string> lines) {
 }  // namespace
 
 int run(const SnapshotArguments& snapshot) {
-  const StoreRemains remains = StoreRemains::read(snapshot.stores);
+  const data::StoreRemains remains = data::StoreRemains::read(snapshot.stores);
   print_error("warning", remains.remarks);
   const protocol::Salvage salvage = salvage_inputs(remains.testimonies, remains.pieces);
   print_error("acknowledged inputs may be missing", salvage.doubts);
 
-  SnapshotWriter out(snapshot.out);
+  data::SnapshotWriter out(snapshot.out);
   out.add("inputs.jsonl", http::InputLogText().of(salvage.inputs).text());
   CatalogueCopier catalogue(remains, out);
   const std::optional<Tick> tick = catalogue.copy();

@@ -3,14 +3,14 @@
 #include <csignal>
 #include <future>
 
-#include "cli/begun_mark.hpp"
 #include "cli/display.hpp"
-#include "cli/gateway_client.hpp"
-#include "cli/local_cluster.hpp"
 #include "cli/record_printer.hpp"
 #include "cli/upgrade.hpp"
-#include "runtime/process.hpp"
-#include "runtime/process/signals.hpp"
+#include "cluster/begun_mark.hpp"
+#include "cluster/gateway_client.hpp"
+#include "cluster/local_cluster.hpp"
+#include "os/process.hpp"
+#include "os/signals.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -24,7 +24,7 @@ constexpr Duration kLinger = 300ms;
 /// Once the run is over, for the reader of `--json` to take the next record.
 constexpr Duration kReaderPatience = 60s;
 
-Display::Style style_for(const UpArguments& up) {
+Display::Style style_for(const cluster::UpArguments& up) {
   if (up.json) return Display::Style::none;
   return is_terminal(stdout) ? Display::Style::panel : Display::Style::lines;
 }
@@ -32,7 +32,7 @@ Display::Style style_for(const UpArguments& up) {
 /// Starts a local cluster, and watches it through its gateways until there is a reason to end it.
 class Up {
  public:
-  Up(const UpArguments& up, const Scenario& scenario, Tick last_tick)
+  Up(const cluster::UpArguments& up, const Scenario& scenario, Tick last_tick)
       : up_(up),
         scenario_(scenario),
         display_(style_for(up), 1s),
@@ -70,7 +70,8 @@ class Up {
     status_.last_tick = last_tick_;
     display_.show(status_);
     if (status_.generation > 0 && !std::exchange(has_begun_, true))
-      write_begun_mark(begun_mark_in(up_.dir), status_.run, [this](const std::string& text) { display_.notify(text); });
+      cluster::write_begun_mark(cluster::begun_mark_in(up_.dir), status_.run,
+                                [this](const std::string& text) { display_.notify(text); });
     return status.has_value();
   }
 
@@ -153,20 +154,20 @@ class Up {
                         : fmt::format("stopped; the same command resumes after tick {}", status_.saved_tick));
   }
 
-  const UpArguments& up_;
+  const cluster::UpArguments& up_;
   const Scenario& scenario_;
-  runtime::StopSignals signals_;
+  os::StopSignals signals_;
   Display display_;
   /// Destroyed after the cluster, since it may be stuck behind a reader that does not read.
   std::optional<RecordPrinter> printer_;
   /// Likewise, since it may be waiting for the gateway.
   std::jthread upgrader_;
   std::future<void> upgraded_;
-  LocalCluster cluster_;
-  const std::vector<runtime::HttpServer> gateways_;
-  GatewayClient gateway_;
+  cluster::LocalCluster cluster_;
+  const std::vector<net::HttpServer> gateways_;
+  cluster::GatewayClient gateway_;
   const Tick last_tick_;
-  RunStatus status_;
+  cluster::RunStatus status_;
   bool has_begun_ = false;
   /// What had been printed when the reader was last seen to get on, after the run's end.
   std::optional<Tick> printed_;
@@ -175,10 +176,10 @@ class Up {
 
 }  // namespace
 
-int run(const UpArguments& up, Models models) {
-  runtime::raise_descriptor_limit();
-  const Scenario scenario = load_scenario(up.scenario, models, acceptance_in(up.dir));
-  return Up(up, scenario, ticks_to_run(scenario, up.run.ticks) - 1).run();
+int run(const cluster::UpArguments& up, scenario::Models models) {
+  os::raise_descriptor_limit();
+  const Scenario scenario = scenario::load_scenario(up.scenario, models, scenario::acceptance_in(up.dir));
+  return Up(up, scenario, cluster::ticks_to_run(scenario, up.run.ticks) - 1).run();
 }
 
 }  // namespace tickgrid::cli

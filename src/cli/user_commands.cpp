@@ -33,9 +33,9 @@ void add_refound_etcd(CLI::App& command, bool& refound) {
 }
 
 void add_up(CommandLine& line) {
-  auto [command, up] = line.add<UpArguments>(kLocal, "up", "Start a whole cluster, or resume one");
+  auto [command, up] = line.add<cluster::UpArguments>(kLocal, "up", "Start a whole cluster, or resume one");
   add_scenario(command, up.scenario);
-  add_workers(command, "--workers", up.workers, 1, kMostLocalWorkers,
+  add_workers(command, "--workers", up.workers, 1, cluster::kMostLocalWorkers,
               "How many workers to start; by default one for each NUMA node and replica");
   add_threads(command, up.threads, "Threads in each worker; by default 1 with --workers, or else a share of the cores");
   add_path(command, "--dir", "DIR", up.dir, "Where the run keeps everything")->required();
@@ -45,7 +45,7 @@ void add_up(CommandLine& line) {
       ->capture_default_str();
   command.add_option("--gateways", up.gateways, "How many; all but the first listen on free ports")
       ->type_name("N")
-      ->transform(whole_number(1, kMostLocalGateways))
+      ->transform(whole_number(1, cluster::kMostLocalGateways))
       ->capture_default_str();
   add_run_options(command, up.run);
   add_memory(command, "--worker-memory", up.worker_memory_bytes);
@@ -60,14 +60,15 @@ void add_up(CommandLine& line) {
 void add_scale(CommandLine& line) {
   auto [command, scale] = line.add<ScaleArguments>(kLocal, "scale", "Have a running `up` add or drain workers");
   add_path(command, "--dir", "DIR", scale.dir, "The folder of that `up`")->required();
-  add_workers(command, "--workers", scale.workers, 1, kMostLocalWorkers, "The number of workers to end up with")
+  add_workers(command, "--workers", scale.workers, 1, cluster::kMostLocalWorkers,
+              "The number of workers to end up with")
       ->required();
 }
 
 void add_init(CommandLine& line) {
   auto [command, init] = line.add<InitArguments>(kMany, "init", "Write a cluster file and its credentials");
-  ClusterFile& cluster = init.cluster;
-  const auto add_names = [&app = command](const char* name, Names& names, const char* summary) {
+  cluster::ClusterFile& cluster = init.cluster;
+  const auto add_names = [&app = command](const char* name, cluster::Names& names, const char* summary) {
     return app.add_option(name, names, summary)->type_name("NAMES")->allow_extra_args(false);
   };
   add_scenario(command, init.scenario);
@@ -88,9 +89,9 @@ void add_init(CommandLine& line) {
            "Holds authority.pem, member.pem and member.key; relative to --dir");
   command.add_option("--base-port", cluster.base_port, "The gateways' HTTP port; the other ports follow it")
       ->type_name("PORT")
-      ->transform(whole_number(ClusterFile::kLeastBasePort, ClusterFile::kMostBasePort))
+      ->transform(whole_number(cluster::ClusterFile::kLeastBasePort, cluster::ClusterFile::kMostBasePort))
       ->capture_default_str();
-  add_workers(command, "--workers-per-machine", cluster.workers_per_machine, 1, kMostWorkersOnAMachine,
+  add_workers(command, "--workers-per-machine", cluster.workers_per_machine, 1, cluster::kMostWorkersOnAMachine,
               "By default one for each NUMA node");
   add_threads(command, cluster.threads,
               "Threads in each worker; by default the workers share all of the machine's cores");
@@ -101,16 +102,16 @@ void add_init(CommandLine& line) {
 }
 
 void add_node(CommandLine& line) {
-  auto [command, node] = line.add<NodeArguments>(kMany, "node", "Start and watch this machine's roles");
+  auto [command, node] = line.add<cluster::NodeArguments>(kMany, "node", "Start and watch this machine's roles");
   add_path(command, "CLUSTER", "", node.cluster, "The folder that `init` wrote")->required();
   command.add_option("--name", node.name, "The name by which others reach this machine; by default its host name");
   command.add_option("--zone", node.zone, "For a machine that is not in the cluster file, if that names zones");
   add_path(command, "--data", "DIR", node.data, "The data folder, on this machine's own disk")->default_str(node.data);
-  add_workers(command, "--workers", node.workers, 0, kMostWorkersOnAMachine,
+  add_workers(command, "--workers", node.workers, 0, cluster::kMostWorkersOnAMachine,
               "Overrides the cluster file, for this machine");
   command.add_option("--grace", node.grace_s, "How long it may take to drain or save after SIGTERM")
       ->type_name("SECONDS")
-      ->transform(number(0, RunOptions::kMostSeconds))
+      ->transform(number(0, cluster::RunOptions::kMostSeconds))
       ->capture_default_str();
   command.add_flag("--stay", node.stay, "Keep running after the last tick");
   command.add_flag("--trust-etcd-disk", node.trust_etcd_disk, "Start etcd without waiting to compare all its disks");

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
-#include "cli/machine_roles.hpp"
 #include "cli/operate.hpp"
-#include "cli/run_storage.hpp"
-#include "runtime/process.hpp"
-#include "runtime/process/resources.hpp"
+#include "cluster/machine_roles.hpp"
+#include "data/run_storage.hpp"
+#include "os/process.hpp"
+#include "os/resources.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -13,16 +13,18 @@ constexpr Duration kStatusTimeout = 5s;
 
 /// A live run deletes old checkpoints. So this opens the files, and starts again if another tick has been saved
 /// meanwhile.
-AuditReport audit_saved(const etcd::EtcdOptions& etcd, const StoreFolders& folders, const Scenario& scenario) {
-  for (protocol::RunState log = read_log(etcd, {});;) {
-    const Audit opened(log, folders);
+data::AuditReport audit_saved(const etcd::EtcdOptions& etcd, const data::StoreFolders& folders,
+                              const Scenario& scenario) {
+  for (protocol::RunState log = data::read_log(etcd, {});;) {
+    const data::Audit opened(log, folders);
     const Tick saved = log.saved_tick();
-    log = read_log(etcd, {});
+    log = data::read_log(etcd, {});
     if (log.saved_tick() == saved) return opened.report(*scenario.kernel);
   }
 }
 
-void report_witnesses(const LogInspection& inspection, const StoreFolders& folders, AuditReport& report) {
+void report_witnesses(const data::LogInspection& inspection, const data::StoreFolders& folders,
+                      data::AuditReport& report) {
   for (const std::string& forgotten : inspection.forgotten) report.fail(forgotten);
   for (const Path& file : inspection.unread_witnesses) {
     report.complete = false;
@@ -36,11 +38,11 @@ void report_witnesses(const LogInspection& inspection, const StoreFolders& folde
     report.doubt("unknown: whether etcd has gone back, as no store here has witnessed its log");
 }
 
-AuditReport audit(etcd::EtcdOptions etcd, const StoreFolders& folders, const Scenario& scenario) try {
-  const LogInspection inspection = inspect_log(etcd, folders);
+data::AuditReport audit(etcd::EtcdOptions etcd, const data::StoreFolders& folders, const Scenario& scenario) try {
+  const data::LogInspection inspection = data::inspect_log(etcd, folders);
   // Reading one member is quicker, and the log must be read twice before a live run saves again.
   if (!inspection.sound.empty()) etcd.endpoints = {inspection.sound.front()};
-  AuditReport report = inspection.log ? audit_saved(etcd, folders, scenario) : audit_files(folders);
+  data::AuditReport report = inspection.log ? audit_saved(etcd, folders, scenario) : data::audit_files(folders);
   for (const Address& member : inspection.silent)
     report.lines.push_back(fmt::format("not checked: etcd at {}", member));
   if (!inspection.silent.empty() || folders.empty()) report.complete = false;
@@ -49,33 +51,35 @@ AuditReport audit(etcd::EtcdOptions etcd, const StoreFolders& folders, const Sce
   if (!inspection.log) report.fail("etcd has no sound copy of the log, so whether any chunk is missing is unknown");
   return report;
 } catch (const etcd::EtcdError& error) {
-  AuditReport report = audit_files(folders);
+  data::AuditReport report = data::audit_files(folders);
   report.doubt(fmt::format("etcd does not answer ({}), so whether any chunk is missing is unknown", error.what()));
   return report;
 }
 
 /// Also checks the imported pages, if this machine has them. One that runs no coordinator may have only their index.
-AuditReport with_imported_pages(AuditReport report, const Scenario& scenario, bool coordinates) {
+data::AuditReport with_imported_pages(data::AuditReport report, const Scenario& scenario, bool coordinates) {
   const auto& imported = scenario.kernel->imported;
   if (!imported || (imported->lacks_pages() && !coordinates)) return report;
   if (const std::string damage = find_damage(imported->files()); !damage.empty()) report.fail("damaged: " + damage);
   return report;
 }
 
-AuditReport audit_local_run(const Path& dir, Models models) {
-  const RunStorage run(dir, models);
-  AuditReport report = run.has_etcd() ? audit(run.etcd(), run.folders(), run.scenario()) : audit_files(run.folders());
+data::AuditReport audit_local_run(const Path& dir, scenario::Models models) {
+  const data::RunStorage run(dir, models);
+  data::AuditReport report =
+      run.has_etcd() ? audit(run.etcd(), run.folders(), run.scenario()) : data::audit_files(run.folders());
   run.require_undisturbed();
-  const AuditReport disks = run.etcd_disks();
+  const data::AuditReport disks = run.etcd_disks();
   report.lines.insert(report.lines.end(), disks.lines.begin(), disks.lines.end());
   report.sound &= disks.sound;
   return with_imported_pages(std::move(report), run.scenario(), true);
 }
 
 /// Only a leader that hears the other machines can tell that they still exist.
-AuditReport with_unseen_chunks(AuditReport report, const RunLocation& where) {
+data::AuditReport with_unseen_chunks(data::AuditReport report, const RunLocation& where) {
   if (report.unseen_chunks == 0) return report;
-  const std::optional<RunStatus> status = GatewayClient(gateways_of(where)).brief_status(kStatusTimeout);
+  const std::optional<cluster::RunStatus> status =
+      cluster::GatewayClient(gateways_of(where)).brief_status(kStatusTimeout);
   if (!status || !status->leader || !status->saved_tick_is_held || status->missing_copies > 0) {
     report.doubt(
         fmt::format("unknown: whether {} chunks have any copy; none is here, and no leader vouches for all the others",
@@ -84,23 +88,23 @@ AuditReport with_unseen_chunks(AuditReport report, const RunLocation& where) {
   return report;
 }
 
-AuditReport audit_machines(const VerifyArguments& verify, Models models) {
-  const ClusterFile cluster = ClusterFile::load(verify.cluster);
-  StoreFolders folders;
+data::AuditReport audit_machines(const VerifyArguments& verify, scenario::Models models) {
+  const cluster::ClusterFile cluster = cluster::ClusterFile::load(verify.cluster);
+  data::StoreFolders folders;
   bool coordinates = false;
   for (const Path& data : verify.data) {
-    const std::string machine = DataFolder{data}.machine();
-    if (!place_of(machine, cluster.no_store)) folders[machine] = DataFolder{data}.store();
-    coordinates |= place_of(machine, cluster.coordinators).has_value();
+    const std::string machine = cluster::DataFolder{data}.machine();
+    if (!cluster::place_of(machine, cluster.no_store)) folders[machine] = cluster::DataFolder{data}.store();
+    coordinates |= cluster::place_of(machine, cluster.coordinators).has_value();
   }
-  const Scenario scenario = load_scenario(scenario_copy_in(cluster.folder), models);
-  AuditReport report =
+  const Scenario scenario = scenario::load_scenario(scenario::scenario_copy_in(cluster.folder), models);
+  data::AuditReport report =
       with_unseen_chunks(audit(cluster.etcd_options(), folders, scenario), {.cluster = verify.cluster});
   return with_imported_pages(std::move(report), scenario, coordinates);
 }
 
 /// The last line, and the exit status.
-std::pair<std::string_view, int> verdict_on(const AuditReport& report) {
+std::pair<std::string_view, int> verdict_on(const data::AuditReport& report) {
   if (!report.sound) return {"NOT SOUND", 1};
   if (!report.decided) return {"UNKNOWN", 3};
   return {report.complete ? "sound" : "sound as far as it was read; the rest is out of sight", 0};
@@ -108,9 +112,10 @@ std::pair<std::string_view, int> verdict_on(const AuditReport& report) {
 
 }  // namespace
 
-int run(const VerifyArguments& verify, Models models) {
-  runtime::raise_descriptor_limit();
-  const AuditReport report = verify.dir.empty() ? audit_machines(verify, models) : audit_local_run(verify.dir, models);
+int run(const VerifyArguments& verify, scenario::Models models) {
+  os::raise_descriptor_limit();
+  const data::AuditReport report =
+      verify.dir.empty() ? audit_machines(verify, models) : audit_local_run(verify.dir, models);
   const auto [verdict, exit_status] = verdict_on(report);
   fmt::print("{}\n{}\n", fmt::join(report.lines, "\n"), verdict);
   return exit_status;

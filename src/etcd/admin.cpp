@@ -16,13 +16,13 @@ constexpr Duration kCopyTimeout = 20s;
 constexpr std::size_t kPadding = 2 * KiB;
 
 json::object call(const EtcdOptions& options, Duration timeout, std::string_view path, const std::string& request) {
-  const runtime::TlsContext tls = options.credentials ? runtime::load_credentials(*options.credentials) : nullptr;
+  const net::TlsContext tls = options.credentials ? net::load_credentials(*options.credentials) : nullptr;
   EtcdAnswer failure{"etcd has no endpoints"};
   for (const Address& address : options.endpoints) {
     asio::io_context context(1);
     EtcdEndpoint endpoint(context, address, tls, options.socket_of(address));
     EtcdAnswer answer;
-    endpoint.post(path, request, runtime::clock_now() + timeout, [&](EtcdAnswer given) { answer = std::move(given); });
+    endpoint.post(path, request, net::clock_now() + timeout, [&](EtcdAnswer given) { answer = std::move(given); });
     context.run();
     if (answer.error.empty()) return std::move(answer.body);
     // An error message from etcd is more useful than another member's timeout, so it is kept.

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "protocol/coordinator/etcd_scrub.hpp"
+#include "net/tls.hpp"
+#include "protocol/log/etcd_scrub.hpp"
 #include "protocol/state_machine.hpp"
-#include "runtime/tls.hpp"
 
 namespace tickgrid::etcd {
 
@@ -18,7 +18,7 @@ struct EtcdOptions {
   std::vector<Address> endpoints;
   /// Put before every key, so that runs can share an etcd.
   std::string prefix = "/tickgrid/";
-  std::optional<runtime::Credentials> credentials;
+  std::optional<net::Credentials> credentials;
   /// For any of the endpoints, a Unix socket that is dialled in its place.
   std::map<Address, std::filesystem::path> sockets;
 

@@ -1,7 +1,7 @@
 #include "etcd/client.hpp"
 
 #include "etcd/transaction_json.hpp"
-#include "runtime/log.hpp"
+#include "os/log.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::etcd {
@@ -14,18 +14,18 @@ constexpr std::array<std::string_view, 3> kOutcomeNames{"applied", "refused", "u
 EtcdClient::EtcdClient(asio::io_context& context, std::vector<protocol::Event>& events, const EtcdOptions& options)
     : events_(events), prefix_(options.prefix) {
   if (options.endpoints.empty()) throw UserError("etcd has no endpoints: give at least one, as HOST:PORT");
-  const runtime::TlsContext tls = options.credentials ? runtime::load_credentials(*options.credentials) : nullptr;
+  const net::TlsContext tls = options.credentials ? net::load_credentials(*options.credentials) : nullptr;
   for (const Address& address : options.endpoints)
     members_.emplace_back(context, address, tls, options.socket_of(address));
 }
 
 void EtcdClient::submit(const protocol::Transaction& transaction) {
-  const Instant began = runtime::clock_now();
+  const Instant began = net::clock_now();
   const protocol::Transaction without_values{
       .id = transaction.id, .read_all = transaction.read_all, .read_after = transaction.read_after};
   const auto deliver = [this, without_values, began](const EtcdAnswer& answer) {
     protocol::TransactionResult result = interpret(without_values, answer);
-    result.took = runtime::clock_now() - began;
+    result.took = net::clock_now() - began;
     if (result.outcome != protocol::TransactionResult::Outcome::unknown) latency_.observe(result.took);
     ++outcomes_.at(raw(result.outcome));
     events_.emplace_back(std::move(result));
@@ -39,16 +39,16 @@ protocol::TransactionResult EtcdClient::interpret(const protocol::Transaction& t
   if (answer.error.empty()) {
     if (auto result = transaction_result(transaction, prefix_, answer.body)) return *std::move(result);
   }
-  runtime::write_log_rate_limited(protocol::LogEvent::Level::warning, "etcd_unavailable",
-                                  answer.error.empty() ? "etcd's answer to a transaction is malformed" : answer.error);
+  os::write_log_rate_limited(protocol::LogEvent::Level::warning, "etcd_unavailable",
+                             answer.error.empty() ? "etcd's answer to a transaction is malformed" : answer.error);
   return {transaction.id, protocol::TransactionResult::Outcome::unknown};
 }
 
-void EtcdClient::add_metrics(runtime::MetricsPage& page) const {
+void EtcdClient::add_metrics(os::MetricsPage& page) const {
   page.histogram("tickgrid_etcd_transaction_seconds", "How long members took to answer transactions.", latency_);
   for (std::size_t i = 0; i < outcomes_.size(); ++i) {
     page.counter("tickgrid_etcd_transactions_total", "Transactions sent to a member, by outcome.",
-                 static_cast<double>(outcomes_[i]), runtime::label("outcome", kOutcomeNames[i]));
+                 static_cast<double>(outcomes_[i]), os::label("outcome", kOutcomeNames[i]));
   }
 }
 

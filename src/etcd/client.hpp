@@ -4,8 +4,8 @@
 
 #include "etcd/admin.hpp"
 #include "etcd/endpoint.hpp"
+#include "os/metrics.hpp"
 #include "protocol/state_machine.hpp"
-#include "runtime/metrics.hpp"
 
 namespace tickgrid::etcd {
 
@@ -16,7 +16,7 @@ class EtcdClient {
   EtcdClient(asio::io_context& context, std::vector<protocol::Event>& events, const EtcdOptions& options);
 
   void submit(const protocol::Transaction& transaction);
-  void add_metrics(runtime::MetricsPage& page) const;
+  void add_metrics(os::MetricsPage& page) const;
 
  private:
   protocol::TransactionResult interpret(const protocol::Transaction& transaction, const EtcdAnswer& answer) const;
@@ -25,7 +25,7 @@ class EtcdClient {
   std::string prefix_;
   std::deque<EtcdEndpoint> members_;
 
-  runtime::Histogram latency_;
+  os::Histogram latency_;
   std::array<u64, 3> outcomes_{};
 };
 

@@ -64,7 +64,7 @@ u64 fnv1a(std::string_view bytes) {
 /// Each of its functions throws if it does not find what it looks for.
 class Database {
  public:
-  explicit Database(const Path& path) : file_(runtime::open_to_read(path)) {}
+  explicit Database(const Path& path) : file_(os::open_to_read(path)) {}
 
   std::string get(std::string_view bucket_name, std::string_view key) const {
     const std::string bucket = find(page(root()), bucket_name);
@@ -114,7 +114,7 @@ class Database {
     throw std::out_of_range("there is no such key");
   }
 
-  runtime::UniqueFd file_;
+  os::UniqueFd file_;
 };
 
 }  // namespace

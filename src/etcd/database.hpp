@@ -1,7 +1,7 @@
 // The only code that knows the format of etcd's database, which is the same in 3.4 and 3.5.
 #pragma once
 
-#include "runtime/process/files.hpp"
+#include "os/files.hpp"
 
 namespace tickgrid::etcd {
 

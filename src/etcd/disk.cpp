@@ -12,7 +12,7 @@
 #include <system_error>
 
 #include "etcd/database.hpp"
-#include "runtime/process/resources.hpp"
+#include "os/resources.hpp"
 
 namespace tickgrid::etcd {
 namespace {
@@ -35,7 +35,7 @@ Path run_file_in(const Path& folder) { return folder / "member" / "run"; }
 std::string run_file_contents(u64 run) { return fmt::format("{:016x} {:016x}\n", run, ~run); }
 
 void sync(const Path& path) {
-  if (::fsync(runtime::open_to_read(path).get()) != 0)
+  if (::fsync(os::open_to_read(path).get()) != 0)
     throw fs::filesystem_error("cannot sync", path, std::error_code(errno, std::system_category()));
 }
 
@@ -44,13 +44,13 @@ void sync(const Path& path) {
 std::optional<u64> find_difference_from_cache(const Path& path) {
   struct alignas(4 * KiB) Block : std::array<char, 256 * KiB> {};
   constexpr int kLooks = 4;
-  const runtime::UniqueFd cached = runtime::open_to_read(path);
+  const os::UniqueFd cached = os::open_to_read(path);
   // By its descriptor, since etcd may put another file in its place.
-  const runtime::UniqueFd direct(
+  const os::UniqueFd direct(
       ::open(fmt::format("/proc/self/fd/{}", cached.get()).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
   if (!cached || !direct) return std::nullopt;
   const auto block = std::make_unique<Block>();
-  const auto read = [&](const runtime::UniqueFd& file, u64 offset) -> std::optional<std::string> {
+  const auto read = [&](const os::UniqueFd& file, u64 offset) -> std::optional<std::string> {
     const ssize_t got = ::pread(file.get(), block->data(), block->size(), off_t(offset));
     if (got < 0) return errno == EIO ? std::optional("unreadable") : std::nullopt;
     return std::string(block->data(), got);
@@ -75,8 +75,7 @@ bool EtcdDisk::has_database() const { return fs::exists(database_in(folder_)) &&
 u64 EtcdDisk::applied_index() const { return read_applied_index(database_in(folder_)); }
 
 std::string EtcdDisk::find_rot() const {
-  for (const Path& file : wal_files(folder_))
-    ::posix_fadvise(runtime::open_to_read(file).get(), 0, 0, POSIX_FADV_DONTNEED);
+  for (const Path& file : wal_files(folder_)) ::posix_fadvise(os::open_to_read(file).get(), 0, 0, POSIX_FADV_DONTNEED);
   // A write that is under way looks like damage only once.
   if (const std::string damage = read_log().damage; !damage.empty() && read_log().damage == damage)
     return "has a damaged write-ahead log, at " + damage;
@@ -86,7 +85,7 @@ std::string EtcdDisk::find_rot() const {
 
 u64 EtcdDisk::used_bytes() const {
   u64 bytes = fs::file_size(database_in(folder_));
-  for (const Path& file : wal_files(folder_)) bytes += ::lseek(runtime::open_to_read(file).get(), 0, SEEK_HOLE);
+  for (const Path& file : wal_files(folder_)) bytes += ::lseek(os::open_to_read(file).get(), 0, SEEK_HOLE);
   return bytes;
 }
 
@@ -96,50 +95,49 @@ bool EtcdDisk::has_room_for_member(u64 database_bytes) const {
   // To go beyond this limit would be a fatal signal.
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < bytes) return false;
   const Path trial = folder_ / "room";
-  const runtime::UniqueFd file(::open(trial.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const os::UniqueFd file(::open(trial.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   fs::remove(trial);
   return ::posix_fallocate(file.get(), 0, off_t(bytes)) == 0;
 }
 
 std::optional<i64> EtcdDisk::stamp_ms() const {
   if (!fs::exists(folder_ / "stamp")) return std::nullopt;
-  return std::atoll(runtime::read_required_file(folder_ / "stamp").c_str());
+  return std::atoll(os::read_required_file(folder_ / "stamp").c_str());
 }
 
-i64 EtcdDisk::stamp(runtime::Durability durability) const {
+i64 EtcdDisk::stamp(os::Durability durability) const {
   const auto now_ms = i64(in_ms(std::chrono::system_clock::now().time_since_epoch()));
   const i64 next_ms = std::max(now_ms, stamp_ms().value_or(0) + 1);
-  runtime::replace_file(folder_ / "stamp", std::to_string(next_ms), durability);
+  os::replace_file(folder_ / "stamp", std::to_string(next_ms), durability);
   return next_ms;
 }
 
 u64 EtcdDisk::run() const {
   if (!fs::exists(run_file_in(folder_))) return 0;
-  const std::string text = runtime::read_required_file(run_file_in(folder_));
+  const std::string text = os::read_required_file(run_file_in(folder_));
   const u64 run = std::strtoull(text.c_str(), nullptr, 16);
   return text == run_file_contents(run) ? run : 0;
 }
 
 void EtcdDisk::note_run(u64 run) const {
-  runtime::replace_file(run_file_in(folder_), run_file_contents(run), runtime::Durability::durable);
+  os::replace_file(run_file_in(folder_), run_file_contents(run), os::Durability::durable);
 }
 
 u64 EtcdDisk::lot() const {
-  const u64 kept = std::strtoull(runtime::read_file(folder_ / "lot").value_or("").c_str(), nullptr, 10);
-  return kept != 0 ? kept : runtime::random_word();
+  const u64 kept = std::strtoull(os::read_file(folder_ / "lot").value_or("").c_str(), nullptr, 10);
+  return kept != 0 ? kept : os::random_word();
 }
 
 void EtcdDisk::keep_lot(u64 lot) const {
   const std::string text = std::to_string(lot);
-  if (runtime::read_file(folder_ / "lot") != text)
-    runtime::replace_file(folder_ / "lot", text, runtime::Durability::durable);
+  if (os::read_file(folder_ / "lot") != text) os::replace_file(folder_ / "lot", text, os::Durability::durable);
 }
 
 bool EtcdDisk::is_joining() const { return fs::exists(folder_ / "joining"); }
 
 void EtcdDisk::set_joining(bool joining) const {
-  if (joining) return runtime::replace_file(folder_ / "joining", "", runtime::Durability::durable);
-  if (fs::remove(folder_ / "joining")) ::fsync(runtime::open_to_read(folder_).get());
+  if (joining) return os::replace_file(folder_ / "joining", "", os::Durability::durable);
+  if (fs::remove(folder_ / "joining")) ::fsync(os::open_to_read(folder_).get());
 }
 
 Path EtcdDisk::make_room_aside() const {
@@ -192,7 +190,7 @@ void EtcdDisk::discard(const Path& data) const {
 }
 
 StampMemory::StampMemory(std::string_view member) {
-  runtime::UniqueFd memory(::shm_open(fmt::format("/tickgrid-{}", member).c_str(), O_RDWR | O_CREAT, 0600));
+  os::UniqueFd memory(::shm_open(fmt::format("/tickgrid-{}", member).c_str(), O_RDWR | O_CREAT, 0600));
   struct stat status {};
   if (::fstat(memory.get(), &status) == 0 && status.st_uid == ::geteuid()) memory_ = std::move(memory);
 }

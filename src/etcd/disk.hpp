@@ -32,7 +32,7 @@ class EtcdDisk {
   /// The stamp is the time at which the member was last seen running, and it only rises. A disk with no stamp has never
   /// been in a cluster.
   std::optional<i64> stamp_ms() const;
-  i64 stamp(runtime::Durability durability) const;
+  i64 stamp(os::Durability durability) const;
 
   /// The id of the run whose log this is, or 0 if that is not known. It is kept inside etcd's data, and goes with that.
   u64 run() const;
@@ -77,7 +77,7 @@ class StampMemory {
   std::vector<RaftPosition> recall_heard(std::size_t members) const;
 
  private:
-  runtime::UniqueFd memory_;
+  os::UniqueFd memory_;
 };
 
 }  // namespace tickgrid::etcd

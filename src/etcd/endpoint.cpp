@@ -9,7 +9,7 @@
 #include <boost/beast/ssl.hpp>
 #include <boost/json/parse.hpp>
 
-#include "runtime/process/socket_file.hpp"
+#include "net/socket_file.hpp"
 
 namespace tickgrid::etcd {
 namespace {
@@ -24,7 +24,7 @@ constexpr u64 kLargestAnswerBytes = 1024 * MiB;
 constexpr Duration kLongestPause = 2s;
 
 EtcdAnswer interpret(const http::response<http::string_body>& response) {
-  runtime::ErrorCode not_json;
+  net::ErrorCode not_json;
   boost::json::value value = boost::json::parse(response.body(), not_json);
   boost::json::object* const body = value.if_object();
   // Every answer has a header, except the empty one to a transfer of leadership.
@@ -36,7 +36,7 @@ EtcdAnswer interpret(const http::response<http::string_body>& response) {
   return {fmt::format("an answer that is not etcd's, with status {}", response.result_int())};
 }
 
-asio::ssl::context share_with_asio(const runtime::TlsContext& tls) {
+asio::ssl::context share_with_asio(const net::TlsContext& tls) {
   SSL_CTX_up_ref(tls.get());
   return asio::ssl::context(tls.get());
 }
@@ -71,19 +71,18 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
     }
     if (!endpoint_.socket_.empty())
       return asio::post(endpoint_.context_, [self = shared_from_this()] { self->connect_to_socket(); });
-    runtime::resolve(
-        endpoint_.context_, endpoint_.address_,
-        [self = shared_from_this()](const std::vector<runtime::Tcp::endpoint>& found) { self->connect(found); });
+    net::resolve(endpoint_.context_, endpoint_.address_,
+                 [self = shared_from_this()](const std::vector<net::Tcp::endpoint>& found) { self->connect(found); });
   }
 
  private:
   auto then(void (Exchange::*step)()) {
-    return [self = shared_from_this(), step](runtime::ErrorCode error, const auto&... /*details*/) {
+    return [self = shared_from_this(), step](net::ErrorCode error, const auto&... /*details*/) {
       error ? self->finish({error.message()}) : std::invoke(step, *self);
     };
   }
 
-  void connect(const std::vector<runtime::Tcp::endpoint>& found) {
+  void connect(const std::vector<net::Tcp::endpoint>& found) {
     if (found.empty()) return finish({"its name does not resolve"});
     begin_connection();
     connection_->tcp.async_connect(found, then(&Exchange::secure));
@@ -91,7 +90,7 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void connect_to_socket() {
     begin_connection();
-    connection_->tcp.socket() = runtime::connect_to_socket_file(endpoint_.context_.get_executor(), endpoint_.socket_);
+    connection_->tcp.socket() = net::connect_to_socket_file(endpoint_.context_.get_executor(), endpoint_.socket_);
     connection_->tcp.socket().is_open() ? secure() : finish({"its socket takes no connection"});
   }
 
@@ -103,11 +102,11 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
 
   /// The authority of an external etcd may have signed many other certificates, so the host name is checked too.
   void secure() {
-    runtime::set_option(connection_->tcp.socket(), IPPROTO_TCP, TCP_NODELAY, 1);
+    net::set_option(connection_->tcp.socket(), IPPROTO_TCP, TCP_NODELAY, 1);
     if (!endpoint_.tls_) return send();
     asio::ssl::context context = share_with_asio(endpoint_.tls_);
     auto& tls = connection_->tls.emplace(connection_->tcp, context);
-    SSL_set1_host(tls.native_handle(), runtime::split_address(endpoint_.address_)->host.c_str());
+    SSL_set1_host(tls.native_handle(), net::split_address(endpoint_.address_)->host.c_str());
     tls.async_handshake(asio::ssl::stream_base::client, then(&Exchange::send));
   }
 
@@ -123,7 +122,7 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void received_some() {
     if (parser_.is_done()) return received();
-    connection_->tcp.expires_at(std::max(deadline_, runtime::clock_now() + kLongestPause));
+    connection_->tcp.expires_at(std::max(deadline_, net::clock_now() + kLongestPause));
     receive();
   }
 
@@ -148,7 +147,7 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
   http::response_parser<http::string_body> parser_;
 };
 
-EtcdEndpoint::EtcdEndpoint(asio::io_context& context, Address address, runtime::TlsContext tls,
+EtcdEndpoint::EtcdEndpoint(asio::io_context& context, Address address, net::TlsContext tls,
                            std::filesystem::path socket)
     : context_(context), address_(std::move(address)), tls_(std::move(tls)), socket_(std::move(socket)) {}
 

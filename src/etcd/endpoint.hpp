@@ -7,8 +7,8 @@
 #include <memory>
 #include <vector>
 
-#include "runtime/sockets.hpp"
-#include "runtime/tls_context.hpp"
+#include "net/sockets.hpp"
+#include "net/tls_context.hpp"
 
 namespace tickgrid::etcd {
 
@@ -27,7 +27,7 @@ struct EtcdAnswer {
 class EtcdEndpoint {
  public:
   /// If there is a `socket`, that is dialled, and the address only names the member.
-  EtcdEndpoint(asio::io_context& context, Address address, runtime::TlsContext tls, std::filesystem::path socket = {});
+  EtcdEndpoint(asio::io_context& context, Address address, net::TlsContext tls, std::filesystem::path socket = {});
   ~EtcdEndpoint();
 
   /// Calls `done` later, and by the deadline unless a name takes longer than that to resolve, or the answer is still
@@ -40,7 +40,7 @@ class EtcdEndpoint {
 
   asio::io_context& context_;
   Address address_;
-  runtime::TlsContext tls_;
+  net::TlsContext tls_;
   std::filesystem::path socket_;
   std::vector<std::unique_ptr<Connection>> idle_;
 };

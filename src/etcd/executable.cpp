@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "etcd/wal.hpp"
-#include "runtime/process/child.hpp"
-#include "runtime/process/resources.hpp"
+#include "os/child.hpp"
+#include "os/resources.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::etcd {
@@ -26,8 +26,7 @@ Path search_for_etcd() {
   }
   const char* path = std::getenv("PATH");
   std::istringstream folders(fmt::format("{0}:{0}/../libexec/tickgrid:{1}:/usr/libexec/tickgrid",
-                                         runtime::own_executable().parent_path().string(),
-                                         path != nullptr ? path : ""));
+                                         os::own_executable().parent_path().string(), path != nullptr ? path : ""));
   for (std::string folder; std::getline(folders, folder, ':');) {
     if (is_program(Path(folder) / "etcd")) return std::filesystem::absolute(Path(folder) / "etcd");
   }
@@ -38,12 +37,12 @@ Path search_for_etcd() {
 
 Path find_etcd() {
   Path program = search_for_etcd();
-  const runtime::UniqueFd printed(::memfd_create("printed", MFD_CLOEXEC));
-  const runtime::Child etcd({.program = program, .arguments = {"--version"}}, printed.get(), printed.get());
-  std::optional<runtime::Exit> exit;
+  const os::UniqueFd printed(::memfd_create("printed", MFD_CLOEXEC));
+  const os::Child etcd({.program = program, .arguments = {"--version"}}, printed.get(), printed.get());
+  std::optional<os::Exit> exit;
   while (!exit) exit = etcd.wait(std::chrono::minutes(1));
   // A program that cannot even say its version writes no log, and its supervisor reports each failure to start it.
-  if (exit->status == 0) require_known_wal_format(program, runtime::map_file(printed).text());
+  if (exit->status == 0) require_known_wal_format(program, os::map_file(printed).text());
   return program;
 }
 

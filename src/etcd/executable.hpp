@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/process/files.hpp"
+#include "os/files.hpp"
 
 namespace tickgrid::etcd {
 

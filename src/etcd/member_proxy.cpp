@@ -12,8 +12,8 @@
 #include <boost/asio/write.hpp>
 #include <future>
 
-#include "runtime/local_user.hpp"
-#include "runtime/process/socket_file.hpp"
+#include "net/local_user.hpp"
+#include "net/socket_file.hpp"
 
 namespace tickgrid::etcd {
 namespace {
@@ -35,25 +35,24 @@ constexpr std::string_view kSocksWelcome = "\5\0"sv;
 constexpr std::string_view kSocksConnect = "\5\1\0\3"sv;
 constexpr std::string_view kSocksConnected = "\5\0\0\1\0\0\0\0\0\0"sv;
 
-void keep_alive(runtime::Tcp::socket& socket) {
-  runtime::set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+void keep_alive(net::Tcp::socket& socket) {
+  net::set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
-    runtime::set_option(socket, IPPROTO_TCP, option, kKeepAliveSeconds);
+    net::set_option(socket, IPPROTO_TCP, option, kKeepAliveSeconds);
 }
 
 /// The kernel names no user for a connection that has been hung up, or whose socket is bound to a device. Some
 /// sandboxes name none at all, and etcd must still dial there.
-bool may_be_our_own_user(runtime::Tcp::socket& socket) {
-  if (const std::optional<uid_t> user = runtime::local_user_of(socket)) return *user == ::geteuid();
+bool may_be_our_own_user(net::Tcp::socket& socket) {
+  if (const std::optional<uid_t> user = net::local_user_of(socket)) return *user == ::geteuid();
   pollfd hung_up{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return !runtime::kernel_knows(socket) && ::poll(&hung_up, 1, 0) == 0;
+  return !net::kernel_knows(socket) && ::poll(&hung_up, 1, 0) == 0;
 }
 
 /// One member's connection, and ours to the target. When either ends, so does the other.
 class Tunnel : public std::enable_shared_from_this<Tunnel> {
  public:
-  Tunnel(std::shared_ptr<MemberStream> member, runtime::Tcp::socket target, runtime::TlsContext tls,
-         RequestGuard guard = {})
+  Tunnel(std::shared_ptr<MemberStream> member, net::Tcp::socket target, net::TlsContext tls, RequestGuard guard = {})
       : member_(std::move(member)),
         target_(std::move(target), std::move(tls)),
         deadline_(target_.socket().get_executor()),
@@ -92,7 +91,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   /// A handler that keeps the tunnel alive, and takes the next step unless there was an error.
   template <class Step>
   struct Then {
-    void operator()(runtime::ErrorCode error, std::size_t bytes = 0) const { error ? tunnel->close() : step(bytes); }
+    void operator()(net::ErrorCode error, std::size_t bytes = 0) const { error ? tunnel->close() : step(bytes); }
 
     std::shared_ptr<Tunnel> tunnel;
     Step step;
@@ -104,7 +103,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
   void close_after(Duration timeout) {
     deadline_.expires_after(timeout);
-    deadline_.async_wait([self = shared_from_this()](runtime::ErrorCode cancelled) {
+    deadline_.async_wait([self = shared_from_this()](net::ErrorCode cancelled) {
       if (!cancelled) self->close();
     });
   }
@@ -132,21 +131,20 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     const std::size_t length = u8(request_.back());
     receive(length + sizeof port, [this, length, port] {
       if (u8(request_[length]) * 256 + u8(request_[length + 1]) != port) return close();
-      look_up(runtime::join_address({request_.substr(0, length), port}), kSocksConnected);
+      look_up(net::join_address({request_.substr(0, length), port}), kSocksConnected);
     });
   }
 
   void look_up(const Address& target, std::string_view answer) {
     answer_ = answer;
-    runtime::resolve(
-        static_cast<asio::io_context&>(deadline_.get_executor().context()), target,
-        [self = shared_from_this()](const std::vector<runtime::Tcp::endpoint>& found) { self->dial(found); });
+    net::resolve(static_cast<asio::io_context&>(deadline_.get_executor().context()), target,
+                 [self = shared_from_this()](const std::vector<net::Tcp::endpoint>& found) { self->dial(found); });
   }
 
-  void dial(const std::vector<runtime::Tcp::endpoint>& endpoints) {
+  void dial(const std::vector<net::Tcp::endpoint>& endpoints) {
     if (!member_->socket().is_open()) return;
     asio::async_connect(target_.socket(), endpoints,
-                        [self = shared_from_this()](runtime::ErrorCode error, const runtime::Tcp::endpoint&) {
+                        [self = shared_from_this()](net::ErrorCode error, const net::Tcp::endpoint&) {
                           error ? self->close() : self->answer();
                         });
   }
@@ -182,7 +180,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     if (verdict.wait_for(0s) == std::future_status::ready) return verdict.get() ? next() : close();
     deadline_.expires_after(kAskGuardEvery);
     deadline_.async_wait(
-        [self = shared_from_this(), verdict, next](runtime::ErrorCode) { self->once_allowed(verdict, next); });
+        [self = shared_from_this(), verdict, next](net::ErrorCode) { self->once_allowed(verdict, next); });
   }
 
   void close() {
@@ -203,27 +201,27 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
 }  // namespace
 
-MemberProxy::MemberProxy(const Address& listen, const Path& target,
-                         const std::optional<runtime::Credentials>& credentials, const RequestGuard& guard) {
-  const runtime::TlsContext tls = credentials ? runtime::load_credentials(*credentials) : nullptr;
+MemberProxy::MemberProxy(const Address& listen, const Path& target, const std::optional<net::Credentials>& credentials,
+                         const RequestGuard& guard) {
+  const net::TlsContext tls = credentials ? net::load_credentials(*credentials) : nullptr;
   server_ = std::make_unique<MemberServer>(listen, tls, [target, tls, guard](std::shared_ptr<MemberStream> member) {
-    runtime::Tcp::socket socket = runtime::connect_to_socket_file(member->socket().get_executor(), target);
+    net::Tcp::socket socket = net::connect_to_socket_file(member->socket().get_executor(), target);
     std::make_shared<Tunnel>(std::move(member), std::move(socket), tls, guard)->open();
   });
 }
 
 MemberProxy::~MemberProxy() = default;
 
-MemberDialler::MemberDialler(const std::optional<runtime::Credentials>& credentials, std::uint16_t peer_port)
+MemberDialler::MemberDialler(const std::optional<net::Credentials>& credentials, std::uint16_t peer_port)
     : is_secure_(credentials.has_value()) {
   const auto serve = [is_secure = is_secure_, peer_port](std::shared_ptr<MemberStream> member) {
     if (!is_secure && !may_be_our_own_user(member->socket())) return;
-    runtime::Tcp::socket socket(member->socket().get_executor());
+    net::Tcp::socket socket(member->socket().get_executor());
     const auto tunnel = std::make_shared<Tunnel>(std::move(member), std::move(socket), nullptr);
     is_secure ? tunnel->open_as_asked() : tunnel->open_as_asked_in_socks(peer_port);
   };
-  server_ = std::make_unique<MemberServer>("127.0.0.1:0",
-                                           credentials ? runtime::load_credentials(*credentials) : nullptr, serve);
+  server_ =
+      std::make_unique<MemberServer>("127.0.0.1:0", credentials ? net::load_credentials(*credentials) : nullptr, serve);
 }
 
 MemberDialler::~MemberDialler() = default;

@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/address.hpp"
-#include "runtime/process/files.hpp"
-#include "runtime/tls.hpp"
+#include "net/address.hpp"
+#include "net/tls.hpp"
+#include "os/files.hpp"
 
 namespace tickgrid::etcd {
 
@@ -24,7 +24,7 @@ struct RequestGuard {
 class MemberProxy {
  public:
   /// `target` is a Unix socket. Throws a UserError if it cannot listen.
-  MemberProxy(const Address& listen, const Path& target, const std::optional<runtime::Credentials>& credentials,
+  MemberProxy(const Address& listen, const Path& target, const std::optional<net::Credentials>& credentials,
               const RequestGuard& guard = {});
   ~MemberProxy();
 
@@ -39,7 +39,7 @@ class MemberProxy {
 class MemberDialler {
  public:
   /// Throws a UserError if it cannot listen.
-  MemberDialler(const std::optional<runtime::Credentials>& credentials, std::uint16_t peer_port);
+  MemberDialler(const std::optional<net::Credentials>& credentials, std::uint16_t peer_port);
   ~MemberDialler();
 
   std::string url() const;

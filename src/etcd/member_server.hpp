@@ -1,8 +1,8 @@
 // The ports of a supervisor, which only the cluster's members may use.
 #pragma once
 
-#include "runtime/tls_context.hpp"
-#include "runtime/toll.hpp"
+#include "net/handshake_budget.hpp"
+#include "net/tls_context.hpp"
 
 #include <boost/asio/ssl/stream.hpp>
 #include <thread>
@@ -12,21 +12,22 @@ namespace tickgrid::etcd {
 /// One end of a connection between members. It uses mutual TLS, unless `tls` is null.
 class MemberStream {
  public:
-  MemberStream(runtime::Tcp::socket socket, runtime::TlsContext tls, std::shared_ptr<runtime::Toll> toll = nullptr)
-      : tls_(std::move(tls)), socket_(std::move(socket), std::move(toll)) {}
+  MemberStream(net::Tcp::socket socket, net::TlsContext tls,
+               std::shared_ptr<net::HandshakeBudget> handshake_budget = nullptr)
+      : tls_(std::move(tls)), socket_(std::move(socket), std::move(handshake_budget)) {}
   MemberStream(const MemberStream&) = delete;
 
-  runtime::Tcp::socket& socket() { return socket_.next_layer(); }
+  net::Tcp::socket& socket() { return socket_.next_layer(); }
   /// The stream must live until `done` has been called.
-  void handshake(asio::ssl::stream_base::handshake_type side, std::function<void(runtime::ErrorCode)> done);
+  void handshake(asio::ssl::stream_base::handshake_type side, std::function<void(net::ErrorCode)> done);
   /// After the handshake, calls `operation` with the Asio stream to read or write.
   void use(auto operation) { secure_ ? operation(*secure_) : operation(socket()); }
   void close();
 
  private:
-  runtime::TlsContext tls_;
-  runtime::TolledSocket socket_;
-  std::optional<asio::ssl::stream<runtime::TolledSocket&>> secure_;
+  net::TlsContext tls_;
+  net::TolledSocket socket_;
+  std::optional<asio::ssl::stream<net::TolledSocket&>> secure_;
 };
 
 /// Accepts connections on a thread of its own. Each is under an Admission until it has shown the cluster's certificate.
@@ -36,23 +37,23 @@ class MemberServer {
 
   /// `serve` gets each member's connection, on that thread. If it throws, only that connection is lost.
   /// Throws a UserError if it cannot listen.
-  MemberServer(const Address& address, runtime::TlsContext tls, Handler serve);
+  MemberServer(const Address& address, net::TlsContext tls, Handler serve);
   ~MemberServer() { context_.stop(); }
 
-  const runtime::HostAndPort& bound() const { return listener_.bound(); }
+  const net::HostAndPort& bound() const { return listener_.bound(); }
 
  private:
   struct Stranger;
 
-  void accept(runtime::Tcp::socket socket);
+  void accept(net::Tcp::socket socket);
   void run();
 
-  runtime::TlsContext tls_;
+  net::TlsContext tls_;
   Handler serve_;
   /// Declared before the context, whose handlers hold its tickets.
-  runtime::Admission admission_;
+  net::Admission admission_;
   asio::io_context context_{1};
-  runtime::Listener listener_;
+  net::Listener listener_;
   std::jthread thread_;
 };
 

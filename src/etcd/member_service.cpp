@@ -12,7 +12,7 @@
 #include "etcd/member_status.hpp"
 #include "etcd/scrubber.hpp"
 #include "etcd/status_port.hpp"
-#include "protocol/coordinator/log_copy.hpp"
+#include "protocol/log/log_copy.hpp"
 #include "protocol/timing.hpp"
 #include "tickgrid/settings.hpp"
 
@@ -82,7 +82,7 @@ std::vector<std::string> environment_for_etcd(const std::string& dialler_url) {
 std::string heading_of(const EtcdMemberConfig& config) { return config.name + "\n"; }
 
 std::optional<MemberStatus> status_of(const EtcdMemberConfig& config,
-                                      const std::optional<runtime::Credentials>& credentials) {
+                                      const std::optional<net::Credentials>& credentials) {
   const std::string answer = StatusPort::read(config.status, credentials);
   const std::string heading = heading_of(config);
   return answer.starts_with(heading) ? parse_member_status(answer.substr(heading.size())) : std::nullopt;
@@ -125,7 +125,7 @@ class EtcdService final : public supervisor::Service {
         status_port_(options_.listen_status, options_.credentials,
                      [this] { return heading_of(self_) + to_text(own_status()); }) {}
 
-  std::optional<runtime::Invocation> prepare(const std::stop_token& stop) override try {
+  std::optional<os::Invocation> prepare(const std::stop_token& stop) override try {
     if (std::exchange(has_stepped_down_, false)) supervisor::sleep_for(kTimeToElect, stop);
     served_ = false;
     is_stopped_ = false;
@@ -141,7 +141,7 @@ class EtcdService final : public supervisor::Service {
     if (!disk_.stamp_ms()) disk_.keep_lot(lot_);
     if (was_swapped) {
       forget_the_data();
-      stamp(runtime::Durability::durable);
+      stamp(os::Durability::durable);
     }
     const bool is_in_doubt = may_refound_ || is_rotten_ || failed_starts_ >= kMostFailedStarts || disk_.is_joining() ||
                              is_database_ahead_of(log().position);
@@ -161,7 +161,7 @@ class EtcdService final : public supervisor::Service {
     return !is_stopped_;
   }
 
-  void ended(const runtime::Exit& exit) override {
+  void ended(const os::Exit& exit) override {
     if (served_ || is_taker_) return;
     ++failed_starts_;
     if (blames_its_data(exit.output)) ++failures_on_data_;
@@ -200,7 +200,7 @@ class EtcdService final : public supervisor::Service {
       return false;
     }
     if (!served_) served_ = become_voter();
-    if (stamp_ms_ || served_) stamp(stamp_ms_ ? runtime::Durability::transient : runtime::Durability::durable);
+    if (stamp_ms_ || served_) stamp(stamp_ms_ ? os::Durability::transient : os::Durability::durable);
     if (!served_) return checks_left_out_ < most_looks_left_out_;
     if (!has_noted_run_) note_run();
     if (options_.remembers_disk) listen_to_the_others();
@@ -341,7 +341,7 @@ class EtcdService final : public supervisor::Service {
 
   bool disk_was_swapped() const { return stamp_ms_ && disk_.stamp_ms() != stamp_ms_; }
 
-  void stamp(runtime::Durability durability) {
+  void stamp(os::Durability durability) {
     if (!cleared_) memory_.keep(std::nullopt, {});
     stamp_ms_ = disk_.stamp(durability);
     if (cleared_) memory_.keep(stamp_ms_, log().position);
@@ -424,7 +424,7 @@ class EtcdService final : public supervisor::Service {
   }
 
   /// For a disk that is empty or damaged, that may be old, or on which etcd has not served.
-  std::optional<runtime::Invocation> decide_from_peers(const std::stop_token& stop) {
+  std::optional<os::Invocation> decide_from_peers(const std::stop_token& stop) {
     AllStatuses all = ask_everybody();
     if (may_be_foreign(all, options_.own_index)) {
       cleared_ = false;
@@ -508,7 +508,7 @@ class EtcdService final : public supervisor::Service {
   }
 
   /// The others have taken a write without it, so a majority holds whatever it may have forgotten.
-  std::optional<runtime::Invocation> follow_the_quorum() {
+  std::optional<os::Invocation> follow_the_quorum() {
     const std::optional<Leader> leader = find_leader();
     if (leader && has_lost(leader->own_status, own_status())) {
       report_waiting(kHasWhatOthersLost);
@@ -545,19 +545,19 @@ class EtcdService final : public supervisor::Service {
   }
 
   /// Even if the others have a quorum, for its leader might replace this member's log as soon as they met.
-  std::optional<runtime::Invocation> wait_to_compare() {
+  std::optional<os::Invocation> wait_to_compare() {
     report_waiting(fmt::format("{} no majority of the members, and waits to compare its log with theirs",
                                last_in_company_ && has_been_away() ? "has long heard" : "hears"));
     return std::nullopt;
   }
 
-  runtime::Invocation start_from_disk() {
+  os::Invocation start_from_disk() {
     if (!cleared_) is_excused_ = true;
     cleared_ = true;
     is_rotten_ = false;
     is_leaving_ = false;
     next_watch_ = std::chrono::steady_clock::now() + kWatchEvery;
-    if (disk_.stamp_ms()) stamp(runtime::Durability::transient);
+    if (disk_.stamp_ms()) stamp(os::Durability::transient);
     return with_configured_peers("existing");
   }
 
@@ -626,7 +626,7 @@ class EtcdService final : public supervisor::Service {
 
   /// etcd derives the cluster's id from the token, and takes no message from a member that has another. So the disk of
   /// an earlier run of the same name can do no harm, even while no supervisor sees it.
-  runtime::Invocation bootstrap(const AllStatuses& all, const std::stop_token& stop) {
+  os::Invocation bootstrap(const AllStatuses& all, const std::stop_token& stop) {
     // A founder that died before its first entry has left a log from which etcd would learn of no member.
     if (disk_.has_data()) disk_.set_data_aside();
     check_log();
@@ -634,28 +634,28 @@ class EtcdService final : public supervisor::Service {
     u64 lots = 0;
     for (const auto& member : all) lots += member.value().lot;
     supervisor::sleep_for(options_.own_index * kBootstrapStagger, stop);
-    runtime::Invocation founder = with_configured_peers("new");
+    os::Invocation founder = with_configured_peers("new");
     founder.arguments.push_back(fmt::format("--initial-cluster-token={}-{:016x}", options_.cluster, lots));
     return founder;
   }
 
   /// It becomes the only member, and the others rejoin. The stores halt the run if they have witnessed more than it
   /// has.
-  runtime::Invocation refound() {
+  os::Invocation refound() {
     if (!has_refounded_) disk_.copy_data_aside();
     has_refounded_ = true;
     discard_old_copies(own_status());
     // etcd would drop the entries that it does not know to be committed, though they may have been acknowledged.
     disk_.commit_whole_log();
     report("founds the cluster again from its own log, which the stores must now confirm");
-    runtime::Invocation alone = start_from_disk();
+    os::Invocation alone = start_from_disk();
     alone.arguments.emplace_back("--force-new-cluster");
     return alone;
   }
 
   /// Replaces this member by a learner with an empty disk. After any step, prepare() can begin again. The old data is
   /// kept until the old member has been removed.
-  runtime::Invocation rejoin(const Leader& leader) {
+  os::Invocation rejoin(const Leader& leader) {
     const std::optional<EtcdMember> old_self = find_self(leader.members);
     disk_.set_joining(true);
     if (old_self) leader.admin.remove(old_self->id);
@@ -667,7 +667,7 @@ class EtcdService final : public supervisor::Service {
     forget_the_data();
     is_excused_ = true;
     cleared_ = true;
-    stamp(runtime::Durability::durable);
+    stamp(os::Durability::durable);
     std::vector<std::string> peers;
     for (const EtcdMember& member : leader.admin.add_learner(self_.peer_url)) {
       // A member has no name until it has started, and etcd takes any for it meanwhile.
@@ -721,13 +721,13 @@ class EtcdService final : public supervisor::Service {
     if (was_joining) report("has caught up, and votes again");
   }
 
-  runtime::Invocation with_configured_peers(const std::string& state) const {
+  os::Invocation with_configured_peers(const std::string& state) const {
     std::vector<std::string> peers;
     for (const EtcdMemberConfig& config : options_.members) peers.push_back(config.name + "=" + config.peer_url);
     return invocation(peers, state);
   }
 
-  runtime::Invocation invocation(const std::vector<std::string>& peers, const std::string& state) const {
+  os::Invocation invocation(const std::vector<std::string>& peers, const std::string& state) const {
     const std::string scheme = options_.credentials ? "https://" : "http://";
     std::vector<std::string> arguments{
         "--name=" + self_.name, "--data-dir=" + options_.folder.string(),
@@ -764,12 +764,12 @@ class EtcdService final : public supervisor::Service {
 
   /// etcd replaces the other sockets that a crash has left, but would take its clients' one to be in use.
   Path prepare_socket_folder() const {
-    Path folder = runtime::create_private_folder(options_.socket_folder);
+    Path folder = os::create_private_folder(options_.socket_folder);
     if (!clients_socket().empty()) fs::remove(clients_socket());
     return folder;
   }
 
-  static void add_tls(std::vector<std::string>& arguments, const runtime::Credentials& credentials) {
+  static void add_tls(std::vector<std::string>& arguments, const net::Credentials& credentials) {
     for (const std::string side : {"--", "--peer-"}) {
       arguments.push_back(side + "client-cert-auth");
       arguments.push_back(side + "trusted-ca-file=" + credentials.authority.string());

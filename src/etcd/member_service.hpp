@@ -39,7 +39,7 @@ struct EtcdServiceOptions {
   Path socket_folder;
   /// As in EtcdOptions, for members on this machine.
   std::map<Address, Path> client_sockets;
-  std::optional<runtime::Credentials> credentials;
+  std::optional<net::Credentials> credentials;
   /// The operator guarantees that the disk was not restored from an old copy.
   bool trusts_disk = false;
   /// The operator says that most of the disks are lost for good, so the best that is left may found the cluster again.

@@ -14,18 +14,18 @@ constexpr Duration kTimeout = 1s;
 constexpr int kMostWaits = 20;
 constexpr std::size_t kMostBytes = 64 * MiB;
 
-runtime::TlsContext tls_of(const std::optional<runtime::Credentials>& credentials) {
-  return credentials ? runtime::load_credentials(*credentials) : nullptr;
+net::TlsContext tls_of(const std::optional<net::Credentials>& credentials) {
+  return credentials ? net::load_credentials(*credentials) : nullptr;
 }
 
 }  // namespace
 
-StatusPort::StatusPort(const Address& address, const std::optional<runtime::Credentials>& credentials,
+StatusPort::StatusPort(const Address& address, const std::optional<net::Credentials>& credentials,
                        std::function<std::string()> make_status) {
   const auto answer = [make_status = std::move(make_status)](const std::shared_ptr<MemberStream>& caller) {
     const auto text = std::make_shared<std::string>(make_status());
     caller->use([&](auto& stream) {
-      asio::async_write(stream, asio::buffer(*text), [caller, text](runtime::ErrorCode, std::size_t) {});
+      asio::async_write(stream, asio::buffer(*text), [caller, text](net::ErrorCode, std::size_t) {});
     });
   };
   server_ = std::make_unique<MemberServer>(address, tls_of(credentials), answer);
@@ -33,27 +33,27 @@ StatusPort::StatusPort(const Address& address, const std::optional<runtime::Cred
 
 StatusPort::~StatusPort() = default;
 
-std::string StatusPort::read(const Address& address, const std::optional<runtime::Credentials>& credentials) {
+std::string StatusPort::read(const Address& address, const std::optional<net::Credentials>& credentials) {
   asio::io_context context(1);
-  std::vector<runtime::Tcp::endpoint> endpoints;
-  runtime::resolve(context, address, [&](std::vector<runtime::Tcp::endpoint> found) { endpoints = std::move(found); });
+  std::vector<net::Tcp::endpoint> endpoints;
+  net::resolve(context, address, [&](std::vector<net::Tcp::endpoint> found) { endpoints = std::move(found); });
   context.run();
 
-  MemberStream call(runtime::Tcp::socket(context), tls_of(credentials));
+  MemberStream call(net::Tcp::socket(context), tls_of(credentials));
   std::string text;
   // Asio would read into the text itself, and leave it padded with zeros if the time ran out.
   std::array<char, 16 * KiB> block{};
   const std::function<void()> listen = [&] {
     call.use([&](auto& stream) {
-      stream.async_read_some(asio::buffer(block), [&](runtime::ErrorCode ended, std::size_t size) {
+      stream.async_read_some(asio::buffer(block), [&](net::ErrorCode ended, std::size_t size) {
         text.append(block.data(), size);
         if (!ended && text.size() < kMostBytes) listen();
       });
     });
   };
-  asio::async_connect(call.socket(), endpoints, [&](runtime::ErrorCode not_connected, const runtime::Tcp::endpoint&) {
+  asio::async_connect(call.socket(), endpoints, [&](net::ErrorCode not_connected, const net::Tcp::endpoint&) {
     if (not_connected) return;
-    call.handshake(asio::ssl::stream_base::client, [&](runtime::ErrorCode refused) {
+    call.handshake(asio::ssl::stream_base::client, [&](net::ErrorCode refused) {
       if (!refused) listen();
     });
   });

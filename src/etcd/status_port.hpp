@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "runtime/address.hpp"
-#include "runtime/tls.hpp"
+#include "net/address.hpp"
+#include "net/tls.hpp"
 
 namespace tickgrid::etcd {
 
@@ -19,12 +19,12 @@ class StatusPort {
  public:
   /// `make_status` is called on another thread. If it throws, the caller gets no text. The constructor throws a
   /// UserError if it cannot listen.
-  StatusPort(const Address& address, const std::optional<runtime::Credentials>& credentials,
+  StatusPort(const Address& address, const std::optional<net::Credentials>& credentials,
              std::function<std::string()> make_status);
   ~StatusPort();
 
   /// As much as was said in time, which may be nothing. A long answer is given more time while it keeps arriving.
-  static std::string read(const Address& address, const std::optional<runtime::Credentials>& credentials);
+  static std::string read(const Address& address, const std::optional<net::Credentials>& credentials);
 
  private:
   std::unique_ptr<MemberServer> server_;

@@ -5,7 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
-#include "protocol/coordinator/log_copy.hpp"
+#include "protocol/log/log_copy.hpp"
 
 namespace tickgrid::etcd {
 namespace {

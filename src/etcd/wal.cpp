@@ -118,7 +118,7 @@ struct Payload {
 /// Reads one file through a small buffer. A mapping would kill the supervisor on a read error, or if etcd cut the file.
 class FileWindow {
  public:
-  explicit FileWindow(const Path& path) : file_(runtime::open_to_read(path)), size_(fs::file_size(path)) {
+  explicit FileWindow(const Path& path) : file_(os::open_to_read(path)), size_(fs::file_size(path)) {
     if (!file_) throw UserError(fmt::format("{}: cannot open it", path.string()));
     // What the system reads ahead no longer counts as a hole, so all of the file's unused space would be read.
     ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
@@ -166,7 +166,7 @@ class FileWindow {
   }
 
  private:
-  runtime::UniqueFd file_;
+  os::UniqueFd file_;
   u64 size_;
   u64 start_ = 0;
   std::string buffer_;
@@ -333,7 +333,7 @@ class WalWriter {
   }
 
   void write() const {
-    const runtime::UniqueFd file(::open(end_.file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+    const os::UniqueFd file(::open(end_.file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
     if (::ftruncate(file.get(), off_t(end_.frame)) != 0 ||
         ::write(file.get(), frames_.data(), frames_.size()) != std::ssize(frames_) || ::fsync(file.get()) != 0)
       throw UserError(fmt::format("{}: cannot write it", end_.file.string()));

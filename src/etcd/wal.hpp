@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "runtime/process/files.hpp"
+#include "os/files.hpp"
 
 namespace tickgrid::etcd {
 

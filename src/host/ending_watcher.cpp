@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "runtime/links/links.hpp"
-#include "runtime/log.hpp"
+#include "net/links/links.hpp"
+#include "os/log.hpp"
 
 namespace tickgrid::host {
 
@@ -17,10 +17,9 @@ class EndingWatcher::Running {
     while (!context_.stopped()) {
       try {
         ask();
-        for (const Instant next = runtime::clock_now() + kAskForEndingEvery; context_.run_one_until(next) > 0;)
-          listen();
+        for (const Instant next = net::clock_now() + kAskForEndingEvery; context_.run_one_until(next) > 0;) listen();
       } catch (const std::exception& error) {
-        runtime::write_log_rate_limited(protocol::LogEvent::Level::warning, "ending_unheard", error.what());
+        os::write_log_rate_limited(protocol::LogEvent::Level::warning, "ending_unheard", error.what());
         std::this_thread::sleep_for(kAskForEndingEvery);
       }
     }
@@ -42,7 +41,7 @@ class EndingWatcher::Running {
   const HostOptions options_;
   asio::io_context context_{1};
   std::vector<protocol::Event> events_;
-  runtime::Links links_{context_, events_, options_.for_links()};
+  net::Links links_{context_, events_, options_.for_links()};
   std::jthread thread_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "runtime/sockets.hpp"
+#include "net/sockets.hpp"
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -10,13 +10,13 @@
 #include <thread>
 
 #include "etcd/client.hpp"
-#include "runtime/disk/threads.hpp"
-#include "runtime/failpoint.hpp"
-#include "runtime/links/links.hpp"
-#include "runtime/log.hpp"
-#include "runtime/metrics_server.hpp"
-#include "runtime/process.hpp"
-#include "runtime/process/build.hpp"
+#include "net/links/links.hpp"
+#include "net/metrics_server.hpp"
+#include "os/build.hpp"
+#include "os/failpoint.hpp"
+#include "os/log.hpp"
+#include "os/process.hpp"
+#include "runtime/disk_threads.hpp"
 #include "runtime/thread_pool.hpp"
 
 namespace tickgrid::host {
@@ -32,7 +32,7 @@ constexpr Duration kReleaseEvery = 12s;
 
 }  // namespace
 
-runtime::LinkOptions HostOptions::for_links() const {
+net::LinkOptions HostOptions::for_links() const {
   return {.listen = listen,
           .advertised_host = advertised_host,
           .cluster = cluster,
@@ -76,24 +76,24 @@ class Host::Loop {
       while (!exiting_) take_turns();
       linger();
     } catch (const std::exception& error) {
-      runtime::write_log(protocol::LogEvent::Level::error, "fatal", error.what());
+      os::write_log(protocol::LogEvent::Level::error, "fatal", error.what());
       status = 1;
     }
     machine_ = nullptr;
-    runtime::flush_log();
+    os::flush_log();
     return status;
   }
 
   std::string metrics() const {
-    runtime::MetricsPage page;
-    runtime::add_process_metrics(page);
+    os::MetricsPage page;
+    os::add_process_metrics(page);
     links_.add_metrics(page);
     if (etcd_) etcd_->add_metrics(page);
     if (disk_) disk_->add_metrics(page);
     page.histogram("tickgrid_turn_seconds", "How long the loop went without looking at its sockets.", turns_);
     for (const auto& [event, count] : event_counts_) {
       page.counter("tickgrid_notes_total", "Steps of the protocol.", static_cast<double>(count),
-                   runtime::label("event", event));
+                   os::label("event", event));
     }
     for (const auto& [name, help, value, labels] :
          machine_ != nullptr ? machine_->metrics() : std::vector<protocol::Metric>{}) {
@@ -113,13 +113,13 @@ class Host::Loop {
     };
     return {.output =
                 [report](JobId job, std::any value) {
-                  runtime::require_unchanged_build();
+                  os::require_unchanged_build();
                   report(protocol::JobOutput{job, std::move(value)});
                 },
             .done =
                 [report](JobId job, std::exception_ptr error) {
                   try {
-                    runtime::require_unchanged_build();
+                    os::require_unchanged_build();
                   } catch (const std::exception&) {
                     error = std::current_exception();
                   }
@@ -129,28 +129,27 @@ class Host::Loop {
   }
 
   void take_turns() {
-    if (events_.empty() && runtime::clock_now() < due_ && !busy_poll()) sleep();
-    const Instant began = runtime::clock_now();
+    if (events_.empty() && net::clock_now() < due_ && !busy_poll()) sleep();
+    const Instant began = net::clock_now();
     do {
       deliver_events();
-    } while (context_.poll_one() > 0 && runtime::clock_now() < began + kTurn);
+    } while (context_.poll_one() > 0 && net::clock_now() < began + kTurn);
 
     // Answers and relayed messages should not wait for the state machine's own work.
     carry_out(machine_->take_effects());
-    if (const Instant now = runtime::clock_now(); now >= due_ && !exiting_) {
+    if (const Instant now = net::clock_now(); now >= due_ && !exiting_) {
       due_ = machine_->advance(now);
       carry_out(machine_->take_effects());
     }
     if (shed_memory_) shed_memory_();
-    turns_.observe(runtime::clock_now() - began);
+    turns_.observe(net::clock_now() - began);
   }
 
   /// Polls for I/O without sleeping, for as long as the state machine asks. Returns whether an event has come, or the
   /// state machine's deadline has passed.
   bool busy_poll() {
-    for (const Instant end = loop_may_poll_ ? machine_->busy_poll_until() : Instant::min();
-         runtime::clock_now() < end;) {
-      if (context_.poll_one() > 0 || runtime::clock_now() >= due_) return true;
+    for (const Instant end = loop_may_poll_ ? machine_->busy_poll_until() : Instant::min(); net::clock_now() < end;) {
+      if (context_.poll_one() > 0 || net::clock_now() >= due_) return true;
       std::this_thread::yield();
     }
     return false;
@@ -162,7 +161,7 @@ class Host::Loop {
     if (due_ < alarm_at_) {
       alarm_at_ = due_;
       alarm_.expires_at(due_);
-      alarm_.async_wait([this](runtime::ErrorCode cancelled) {
+      alarm_.async_wait([this](net::ErrorCode cancelled) {
         if (!cancelled) alarm_at_ = kNever;
       });
     }
@@ -171,7 +170,7 @@ class Host::Loop {
 
   void deliver_events() {
     if (events_.empty()) return;
-    const Instant now = runtime::clock_now();
+    const Instant now = net::clock_now();
     for (protocol::Event& event : events_) {
       if (const protocol::Ending* ending = ending_in(event); ending != nullptr && on_ending_) {
         on_ending_(*ending);
@@ -194,7 +193,7 @@ class Host::Loop {
     for (protocol::DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
     bool hit_failpoint = false;
     for (const protocol::LogEvent& line : effects.log_events) {
-      runtime::write_log(line.level, line.event, line.text);
+      os::write_log(line.level, line.event, line.text);
       const u64 count = ++event_counts_[std::string(line.event)];
       hit_failpoint |= failpoint_ && failpoint_->event == line.event && failpoint_->nth == count;
     }
@@ -203,23 +202,23 @@ class Host::Loop {
   }
 
   void failpoint() {
-    runtime::write_log(protocol::LogEvent::Level::warning, "strike",
-                       fmt::format("TICKGRID_STRIKE strikes at {}", failpoint_->event));
+    os::write_log(protocol::LogEvent::Level::warning, "strike",
+                  fmt::format("TICKGRID_STRIKE strikes at {}", failpoint_->event));
     linger();
-    runtime::flush_log();
+    os::flush_log();
     std::raise(failpoint_->signal);
   }
 
   /// Sends what is still queued. No events are delivered to the state machine meanwhile.
   void linger() {
-    const Instant deadline = runtime::clock_now() + kLinger;
-    while (runtime::clock_now() < deadline &&
+    const Instant deadline = net::clock_now() + kLinger;
+    while (net::clock_now() < deadline &&
            (context_.poll_one() > 0 || (links_.sending() && context_.run_one_until(deadline) > 0))) {
     }
   }
 
   void await_signal() {
-    signals_.async_wait([this](runtime::ErrorCode cancelled, int signal) {
+    signals_.async_wait([this](net::ErrorCode cancelled, int signal) {
       if (cancelled) return;
       events_.emplace_back(protocol::Terminate{signal == SIGUSR1});
       await_signal();
@@ -228,16 +227,16 @@ class Host::Loop {
 
   void release_memory_now_and_then() {
     release_timer_.expires_after(kReleaseEvery);
-    release_timer_.async_wait([this](runtime::ErrorCode cancelled) {
+    release_timer_.async_wait([this](net::ErrorCode cancelled) {
       if (cancelled) return;
-      runtime::release_idle_memory();
+      os::release_idle_memory();
       release_memory_now_and_then();
     });
   }
 
   void ask_for_ending_now_and_then() {
     ending_timer_.expires_after(kAskForEndingEvery);
-    ending_timer_.async_wait([this](runtime::ErrorCode cancelled) {
+    ending_timer_.async_wait([this](net::ErrorCode cancelled) {
       if (cancelled) return;
       protocol::Effects questions;
       for (const Address& coordinator : coordinators_)
@@ -249,7 +248,7 @@ class Host::Loop {
 
   asio::io_context context_{1};
   std::vector<protocol::Event> events_;
-  runtime::Links links_;
+  net::Links links_;
   const bool pool_may_poll_;
   const bool loop_may_poll_;
   const std::function<void()> shed_memory_;
@@ -258,7 +257,7 @@ class Host::Loop {
   std::optional<etcd::EtcdClient> etcd_;
   std::optional<runtime::DiskThreads> disk_;
   std::optional<runtime::ThreadPool> pool_;
-  std::optional<runtime::MetricsServer> metrics_server_;
+  std::optional<net::MetricsServer> metrics_server_;
   asio::signal_set signals_{context_, SIGTERM, SIGINT, SIGUSR1};
   asio::steady_timer release_timer_{context_};
   asio::steady_timer ending_timer_{context_};
@@ -269,13 +268,13 @@ class Host::Loop {
   asio::steady_timer alarm_{context_};
   Instant alarm_at_ = kNever;
 
-  std::optional<runtime::Failpoint> failpoint_ = runtime::failpoint_from_environment();
+  std::optional<os::Failpoint> failpoint_ = os::failpoint_from_environment();
   std::map<std::string, u64> event_counts_;
-  runtime::Histogram turns_;
+  os::Histogram turns_;
 };
 
 Host::Host(HostOptions options) {
-  runtime::raise_descriptor_limit();
+  os::raise_descriptor_limit();
   loop_ = std::make_unique<Loop>(options);
 }
 
@@ -285,7 +284,7 @@ const Address& Host::address() const { return loop_->links_.address(); }
 
 std::optional<Address> Host::metrics_address() const {
   if (!loop_->metrics_server_) return std::nullopt;
-  return runtime::join_address(loop_->metrics_server_->bound());
+  return net::join_address(loop_->metrics_server_->bound());
 }
 
 std::vector<std::string> Host::files() const { return loop_->disk_.value().files(); }

@@ -10,14 +10,14 @@
 #include <vector>
 
 #include "etcd/admin.hpp"
+#include "net/tls.hpp"
 #include "protocol/state_machine.hpp"
-#include "runtime/tls.hpp"
 
 namespace boost::asio {
 class io_context;
 }
 
-namespace tickgrid::runtime {
+namespace tickgrid::net {
 struct LinkOptions;
 }
 
@@ -32,7 +32,7 @@ struct HostOptions {
   std::string cluster;
   u64 scenario_fingerprint = 0;
   /// For mutual TLS on every link. Without them, links are plain TCP.
-  std::optional<runtime::Credentials> credentials;
+  std::optional<net::Credentials> credentials;
   /// How many connections may be in the middle of a TLS handshake, which takes about 50 KiB.
   std::size_t most_handshakes = 192;
   /// How many threads run the state machine's jobs.
@@ -56,7 +56,7 @@ struct HostOptions {
   std::function<void(const protocol::Ending&)> on_ending;
   std::vector<Address> coordinators;
 
-  runtime::LinkOptions for_links() const;
+  net::LinkOptions for_links() const;
 };
 
 inline constexpr Duration kAskForEndingEvery = std::chrono::seconds(1);

@@ -10,7 +10,7 @@
 #include <boost/url/authority_view.hpp>
 #include <boost/url/parse.hpp>
 
-#include "runtime/local_user.hpp"
+#include "net/local_user.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -88,9 +88,9 @@ Headers Access::cross_origin_headers(const Request& request) const {
   return headers;
 }
 
-bool Access::is_other_user(const runtime::Tcp::socket& socket) const {
+bool Access::is_other_user(const net::Tcp::socket& socket) const {
   if (!owner_only_) return false;
-  const std::optional<uid_t> user = runtime::local_user_of(socket);
+  const std::optional<uid_t> user = net::local_user_of(socket);
   return user != ::geteuid() && user != uid_t{0};
 }
 

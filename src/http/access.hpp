@@ -3,7 +3,7 @@
 
 #include "http/exchange.hpp"
 #include "http/server.hpp"
-#include "runtime/sockets.hpp"
+#include "net/sockets.hpp"
 
 namespace tickgrid::http {
 
@@ -16,7 +16,7 @@ class Access {
   Access(const HttpOptions& options, bool on_loopback);
 
   /// Whether only the owner is served, and this connection is not known to be the owner's or root's.
-  bool is_other_user(const runtime::Tcp::socket& socket) const;
+  bool is_other_user(const net::Tcp::socket& socket) const;
   /// Whether the request has any valid token, or none is needed.
   bool authenticates(const Request& request) const;
   /// Throws a Problem unless the request has the right.

@@ -4,7 +4,7 @@
 
 #include "http/handlers.hpp"
 #include "http/views.hpp"
-#include "runtime/log.hpp"
+#include "os/log.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -152,7 +152,7 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
     response = problem.response();
   } catch (const std::logic_error& bug) {
     if (is_streaming) throw;
-    runtime::write_log(protocol::LogEvent::Level::error, "request_failed", bug.what());
+    os::write_log(protocol::LogEvent::Level::error, "request_failed", bug.what());
     response = Problem(500, bug.what()).response();
   }
   if (const protocol::RunId run = services.gateway.run(); may_read && run != protocol::RunId{})

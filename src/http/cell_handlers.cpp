@@ -24,7 +24,7 @@ Task<Response> render_shared(const Reply& reply, std::string_view format, const 
 /// Requests for one window that name the same `format` must render it in the same way.
 Task<Response> query(Services& services, const Request& request, gateway::AskCells ask, std::string_view format,
                      const Render& render) {
-  const Instant asked = runtime::clock_now();
+  const Instant asked = net::clock_now();
   ask.source = request.source;
   const gateway::Request cells_request = ask;
   const auto reply = co_await services.gateway.ask(cells_request, request.is_abandoned);
@@ -40,7 +40,7 @@ Task<Response> query(Services& services, const Request& request, gateway::AskCel
                                                      format == "json" ? kJsonGrowth * bytes : bytes);
     response = co_await asio::co_spawn(services.renderers, render_shared(*reply, format, render), asio::use_awaitable);
   }
-  services.metrics.count_query(asked, cells.times, runtime::clock_now());
+  services.metrics.count_query(asked, cells.times, net::clock_now());
   response.headers.emplace_back("Tickgrid-Tick", std::to_string(cells.tick));
   response.headers.emplace_back("Tickgrid-Epoch", std::to_string(raw(cells.epoch)));
   co_return response;

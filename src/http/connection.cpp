@@ -11,7 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 
-#include "runtime/toll.hpp"
+#include "net/handshake_budget.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -120,7 +120,7 @@ class ConnectionOver final : public Connection {
     // Closing with bytes unread would reset the connection, and could take the response with it.
     socket().shutdown(asio::socket_base::shutdown_send);
     buffer_.clear();
-    if (runtime::Toll* toll = tolled().toll()) toll->expect_waste();
+    if (net::HandshakeBudget* handshake_budget = tolled().handshake_budget()) handshake_budget->expect_waste();
     for (u64 discarded = 0; discarded < kMaxDiscardedBytes;) {
       discarded += co_await tolled().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
     }
@@ -150,11 +150,11 @@ class ConnectionOver final : public Connection {
   void stop_reading() override { ::shutdown(descriptor_, SHUT_RD); }
 
  private:
-  static constexpr bool kUsesTls = !std::is_same_v<Stream, runtime::TolledSocket>;
+  static constexpr bool kUsesTls = !std::is_same_v<Stream, net::TolledSocket>;
   enum class Part : u8 { head, body };
 
-  runtime::Tcp::socket& socket() { return beast::get_lowest_layer(stream_); }
-  runtime::TolledSocket& tolled() {
+  net::Tcp::socket& socket() { return beast::get_lowest_layer(stream_); }
+  net::TolledSocket& tolled() {
     if constexpr (kUsesTls) {
       return stream_.next_layer();
     } else {
@@ -228,12 +228,12 @@ class ConnectionOver final : public Connection {
 }  // namespace
 
 std::unique_ptr<Connection> Connection::over(asio::ip::tcp::socket socket, asio::ssl::context* tls,
-                                             std::shared_ptr<runtime::Toll> toll) {
-  runtime::TolledSocket tolled(std::move(socket), std::move(toll));
-  if (!tls) return std::make_unique<ConnectionOver<runtime::TolledSocket>>(std::move(tolled));
-  using Secure = beast::ssl_stream<runtime::TolledSocket>;
+                                             std::shared_ptr<net::HandshakeBudget> handshake_budget) {
+  net::TolledSocket tolled(std::move(socket), std::move(handshake_budget));
+  if (!tls) return std::make_unique<ConnectionOver<net::TolledSocket>>(std::move(tolled));
+  using Secure = beast::ssl_stream<net::TolledSocket>;
   Secure secure(std::move(tolled), *tls);
-  if (runtime::Toll* owed = secure.next_layer().toll()) owed->expect_tls(secure.native_handle());
+  if (net::HandshakeBudget* owed = secure.next_layer().handshake_budget()) owed->expect_tls(secure.native_handle());
   return std::make_unique<ConnectionOver<Secure>>(std::move(secure));
 }
 

@@ -12,8 +12,8 @@ namespace boost::asio::ssl {
 class context;
 }
 
-namespace tickgrid::runtime {
-class Toll;
+namespace tickgrid::net {
+class HandshakeBudget;
 }
 
 namespace tickgrid::http {
@@ -29,7 +29,7 @@ class Connection {
  public:
   /// `tls` and `toll` may be null.
   static std::unique_ptr<Connection> over(asio::ip::tcp::socket socket, asio::ssl::context* tls,
-                                          std::shared_ptr<runtime::Toll> toll = nullptr);
+                                          std::shared_ptr<net::HandshakeBudget> handshake_budget = nullptr);
   virtual ~Connection() = default;
 
   /// A request without its body. This and read_body() throw a Problem for one that is malformed or too large.

@@ -5,11 +5,11 @@
 namespace tickgrid::http {
 namespace {
 
-void add_run(runtime::MetricsPage& page, const gateway::Overview& run) {
+void add_run(os::MetricsPage& page, const gateway::Overview& run) {
   using enum protocol::RunPhase;
   for (const protocol::RunPhase phase : {starting, running, recovering, halted, finished}) {
     page.gauge("tickgrid_run_state", "1 for the run's state.", phase == run.status.phase,
-               runtime::label("state", name_of(phase)));
+               os::label("state", name_of(phase)));
   }
   page.gauge("tickgrid_run_tick", "The highest published tick, or -1.", double(run.tick));
   page.gauge("tickgrid_run_saved_tick", "The saved tick, or -1.", double(run.saved_tick));
@@ -20,14 +20,14 @@ void add_run(runtime::MetricsPage& page, const gateway::Overview& run) {
   page.gauge("tickgrid_run_workers", "Workers in the roster.", run.roster ? double(run.roster->size()) : 0);
   page.gauge("tickgrid_run_replicas", "How many replicas each shard should have.", run.status.replicas);
   page.gauge("tickgrid_run_unprotected_shards", "How many shards lack a replica.", run.unprotected_shards);
-  page.gauge("tickgrid_run_period_seconds", "A tick's budget; 0 if unpaced.", runtime::in_seconds(run.status.period));
+  page.gauge("tickgrid_run_period_seconds", "A tick's budget; 0 if unpaced.", os::in_seconds(run.status.period));
   page.counter("tickgrid_run_moves_total", "Moves that this gateway has seen sealed.", double(run.moves));
   page.counter("tickgrid_run_slow_ticks_total", "Slow ticks that this gateway has seen.", double(run.slow_ticks));
   page.gauge("tickgrid_run_damaged_etcd_members", "How many members of etcd are known to be damaged.",
              double(run.status.damaged_etcd_members.size()));
   for (const Address& member : run.status.damaged_etcd_members) {
     page.gauge("tickgrid_run_etcd_member_damaged", "1 for each of them, by its address.", 1,
-               runtime::label("member", member));
+               os::label("member", member));
   }
   page.gauge("tickgrid_run_missing_etcd_members", "How many members of etcd are down, cut off or without a vote.",
              double(run.status.missing_etcd_members.size()));
@@ -40,19 +40,16 @@ void add_run(runtime::MetricsPage& page, const gateway::Overview& run) {
   page.gauge("tickgrid_run_slow_machines", "How many machines or workers are in quarantine, or slow in etcd.",
              double(run.status.slow_machines.size()));
   for (const protocol::SlowMachine& slow : run.status.slow_machines) {
-    const std::string worker = slow.worker ? "," + runtime::label("worker", std::to_string(raw(*slow.worker))) : "";
+    const std::string worker = slow.worker ? "," + os::label("worker", std::to_string(raw(*slow.worker))) : "";
     page.gauge("tickgrid_run_slow_machine_share", "For each of them, its part of its usual load; 0 if it is evicted.",
-               slow.share,
-               runtime::label("machine", slow.machine) + worker + "," + runtime::label("cause", name_of(slow.cause)));
+               slow.share, os::label("machine", slow.machine) + worker + "," + os::label("cause", name_of(slow.cause)));
   }
   if (!run.timing) return;
   const gateway::Effort effort = gateway::effort_of(run.timing->workers);
   page.gauge("tickgrid_run_lateness_seconds", "From when the latest tick was due until it was published.",
-             runtime::in_seconds(run.timing->lateness));
-  page.gauge("tickgrid_run_max_busy_seconds", "The busiest worker's working time.",
-             runtime::in_seconds(effort.max_busy));
-  page.gauge("tickgrid_run_mean_busy_seconds", "The workers' mean working time.",
-             runtime::in_seconds(effort.mean_busy));
+             os::in_seconds(run.timing->lateness));
+  page.gauge("tickgrid_run_max_busy_seconds", "The busiest worker's working time.", os::in_seconds(effort.max_busy));
+  page.gauge("tickgrid_run_mean_busy_seconds", "The workers' mean working time.", os::in_seconds(effort.mean_busy));
 }
 
 }  // namespace
@@ -93,7 +90,7 @@ std::string GatewayMetrics::page(const gateway::Overview& run, u64 response_byte
       std::tuple(requests_, request_times_, send_times_, query_phases_, gaps_);
   lock.unlock();
 
-  runtime::MetricsPage page;
+  os::MetricsPage page;
   add_run(page, run);
   page.histogram("tickgrid_gateway_gap_seconds", "Time between two new ticks.", gaps);
   page.gauge("tickgrid_gateway_waiting_queries", "Queries that have no answer yet.", double(run.waiting_queries));
@@ -105,23 +102,23 @@ std::string GatewayMetrics::page(const gateway::Overview& run, u64 response_byte
                                      {"counted", rebound.counted},
                                      {"stranded", rebound.stranded}}) {
     page.counter("tickgrid_gateway_rebound_queries_total", "Times that a query had to be bound to another tick.",
-                 double(count), runtime::label("cause", cause));
+                 double(count), os::label("cause", cause));
   }
   for (const auto& [phase, times] : query_phases) {
     page.histogram("tickgrid_gateway_query_phase_seconds", "Where the time of each answered query went.", times,
-                   runtime::label("phase", phase));
+                   os::label("phase", phase));
   }
   for (const auto& [key, count] : requests) {
     page.counter("tickgrid_gateway_requests_total", "HTTP requests that were answered.", double(count),
-                 runtime::label("route", key.first) + "," + runtime::label("code", std::to_string(key.second)));
+                 os::label("route", key.first) + "," + os::label("code", std::to_string(key.second)));
   }
   for (const auto& [route, times] : request_times) {
     page.histogram("tickgrid_gateway_request_seconds", "Time until a response was ready.", times,
-                   runtime::label("route", route));
+                   os::label("route", route));
   }
   for (const auto& [route, times] : send_times) {
     page.histogram("tickgrid_gateway_send_seconds", "Time from then until the network had taken all but its end.",
-                   times, runtime::label("route", route));
+                   times, os::label("route", route));
   }
   return page.text();
 }

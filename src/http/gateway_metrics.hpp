@@ -3,8 +3,8 @@
 #include <map>
 #include <mutex>
 
+#include "os/metrics.hpp"
 #include "protocol/gateway/overview.hpp"
-#include "runtime/metrics.hpp"
 
 namespace tickgrid::http {
 
@@ -23,10 +23,10 @@ class GatewayMetrics {
  private:
   mutable std::mutex mutex_;
   std::map<std::pair<std::string_view, unsigned>, u64> requests_;
-  std::map<std::string_view, runtime::Histogram> request_times_;
-  std::map<std::string_view, runtime::Histogram> send_times_;
-  std::map<std::string_view, runtime::Histogram> query_phases_;
-  runtime::Histogram gaps_;
+  std::map<std::string_view, os::Histogram> request_times_;
+  std::map<std::string_view, os::Histogram> send_times_;
+  std::map<std::string_view, os::Histogram> query_phases_;
+  os::Histogram gaps_;
   std::optional<Instant> last_tick_;
 };
 

@@ -4,7 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "runtime/sockets.hpp"
+#include "net/sockets.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -83,10 +83,10 @@ Task<std::shared_ptr<const Reply>> GatewayQueue::ask(gateway::Request request, s
   enqueue([this, id, completion, request = std::move(request)]() mutable {
     if (closed_) return completion->finish(closing_reply());
     awaited_[id] = completion;
-    gateway_.ask(runtime::clock_now(), id, std::move(request));
+    gateway_.ask(net::clock_now(), id, std::move(request));
   });
   for (bool cancelled = false;;) {
-    const bool finished = co_await completion->wait_until(runtime::clock_now() + kCheckClientEvery);
+    const bool finished = co_await completion->wait_until(net::clock_now() + kCheckClientEvery);
     if (finished) break;
     if (cancelled || !is_abandoned || !is_abandoned()) continue;
     cancelled = true;
@@ -130,7 +130,7 @@ void GatewayQueue::request_serve() {
 void GatewayQueue::serve() {
   run_ = gateway_.run();
   std::unique_lock lock(mutex_);
-  for (const Instant end = runtime::clock_now() + kSlice; is_ready() && runtime::clock_now() < end;) {
+  for (const Instant end = net::clock_now() + kSlice; is_ready() && net::clock_now() < end;) {
     const std::function<void()> call = std::move(calls_.front());
     calls_.pop_front();
     lock.unlock();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
-#include "protocol/schedule.hpp"
+#include "protocol/log/schedule.hpp"
 
 namespace tickgrid::http {
 

@@ -10,9 +10,9 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/url/authority_view.hpp>
 
-#include "runtime/log.hpp"
-#include "runtime/tls_context.hpp"
-#include "runtime/toll.hpp"
+#include "net/handshake_budget.hpp"
+#include "net/tls_context.hpp"
+#include "os/log.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -32,7 +32,7 @@ asio::ssl::context load_certificate(const HttpOptions& options) try {
   SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_RENEGOTIATION);
   // A stranger could fill a cache of sessions. Tickets serve the same purpose, and are kept by the client.
   SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
-  runtime::offer_cheap_groups(context.native_handle());
+  net::offer_cheap_groups(context.native_handle());
   context.use_certificate_chain_file(options.certificate_file);
   context.use_private_key_file(options.key_file, asio::ssl::context::pem);
   return context;
@@ -41,11 +41,11 @@ asio::ssl::context load_certificate(const HttpOptions& options) try {
                               options.key_file, failure.code().message()));
 }
 
-runtime::Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::any_io_executor& executor) try {
+net::Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::any_io_executor& executor) try {
   const auto parts = boost::urls::parse_authority(address).value();
-  const auto found = runtime::Tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
-  runtime::Tcp::acceptor acceptor(executor, found.begin()->endpoint().protocol());
-  acceptor.set_option(runtime::Tcp::acceptor::reuse_address(true));
+  const auto found = net::Tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
+  net::Tcp::acceptor acceptor(executor, found.begin()->endpoint().protocol());
+  acceptor.set_option(net::Tcp::acceptor::reuse_address(true));
   const int shares = port_is_kept ? 1 : 0;
   ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
   acceptor.bind(found.begin()->endpoint());
@@ -86,26 +86,26 @@ Task<void> Listener::accept() {
   }
 }
 
-void Listener::admit(runtime::Tcp::socket socket) {
+void Listener::admit(net::Tcp::socket socket) {
   // Other users can dial from the owner's address, and must not use up its share.
   const bool is_other_user = access_->is_other_user(socket);
-  const runtime::Source source = is_other_user ? "other users" : runtime::source_of(socket);
-  const Instant now = runtime::clock_now();
+  const net::Source source = is_other_user ? "other users" : net::source_of(socket);
+  const Instant now = net::clock_now();
   const std::scoped_lock lock(mutex_);
   if (stopping_) return;
   Clients arrived(1);
   const auto client = arrived.begin();
   client->ticket = unauthenticated_.admit(now, source, [client] { client->connection->abort(); });
   if (!client->ticket) return;
-  client->toll = std::make_shared<runtime::Toll>(
-      unauthenticated_, source, tls_ ? runtime::kTlsConnectionCost : runtime::kPlainConnectionCost, &mutex_);
+  client->handshake_budget = std::make_shared<net::HandshakeBudget>(
+      unauthenticated_, source, tls_ ? net::kTlsConnectionCost : net::kPlainConnectionCost, &mutex_);
 
-  runtime::set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  runtime::set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
+  net::set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  net::set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentInKernel);
   const asio::any_io_executor thread = socket.get_executor();
   client->source = source;
   client->is_other_user = is_other_user;
-  client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr, client->toll);
+  client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr, client->handshake_budget);
   clients_.splice(clients_.end(), arrived);
   asio::co_spawn(thread, serve(client), asio::detached);
 }
@@ -114,7 +114,7 @@ Task<void> Listener::enforce_deadlines() {
   while (acceptor_.is_open()) {
     deadline_timer_.expires_after(kCheckDeadlinesEvery);
     co_await deadline_timer_.async_wait(asio::as_tuple(asio::use_awaitable));
-    const Instant now = runtime::clock_now();
+    const Instant now = net::clock_now();
     const std::scoped_lock lock(mutex_);
     for (const Client& client : clients_) {
       if (now >= client.connection->deadline()) client.connection->abort();
@@ -129,9 +129,9 @@ Task<void> Listener::serve(Clients::iterator client) {
     } while (client->connection->reusable());
     co_await client->connection->close();
   } catch (const boost::system::system_error& failure) {
-    runtime::write_log(protocol::LogEvent::Level::debug, "client_gone", failure.code().message());
+    os::write_log(protocol::LogEvent::Level::debug, "client_gone", failure.code().message());
   } catch (const std::exception& failure) {
-    runtime::write_log(protocol::LogEvent::Level::error, "request_failed", failure.what());
+    os::write_log(protocol::LogEvent::Level::error, "request_failed", failure.what());
   }
   std::unique_ptr<Connection> to_close_unlocked;
   const std::scoped_lock lock(mutex_);
@@ -159,7 +159,7 @@ Task<void> Listener::serve_request(Client& client) {
 bool Listener::authenticate(Client& client, const Request& request) {
   if (client.ticket && !access_->authenticates(request)) return false;
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(client.ticket, std::nullopt)) client.toll->lift();
+  if (std::exchange(client.ticket, std::nullopt)) client.handshake_budget->lift();
   // A new slot for each request makes a source's oldest connection its least recently used.
   client.slot.reset();
   client.slot = authenticated_.add(client.source, [&client] { client.connection->abort(); });

@@ -8,7 +8,7 @@
 
 #include "http/access.hpp"
 #include "http/connection.hpp"
-#include "runtime/admission.hpp"
+#include "net/admission.hpp"
 
 namespace tickgrid::http {
 
@@ -33,17 +33,17 @@ class Listener {
  private:
   struct Client {
     std::unique_ptr<Connection> connection;
-    runtime::Source source;
+    net::Source source;
     bool is_other_user = false;
     /// It has the ticket until it authenticates, and the slot from then on.
-    std::optional<runtime::Admission::Ticket> ticket;
-    std::shared_ptr<runtime::Toll> toll;
-    runtime::ConnectionTable::Slot slot;
+    std::optional<net::Admission::Ticket> ticket;
+    std::shared_ptr<net::HandshakeBudget> handshake_budget;
+    net::ConnectionTable::Slot slot;
   };
   using Clients = std::list<Client>;
 
   Task<void> accept();
-  void admit(runtime::Tcp::socket socket);
+  void admit(net::Tcp::socket socket);
   Task<void> enforce_deadlines();
   Task<void> serve(Clients::iterator client);
   Task<void> serve_request(Client& client);
@@ -59,12 +59,12 @@ class Listener {
     Thread() : thread_pool(1) {}
   };
   std::vector<Thread> threads_;
-  runtime::Tcp::acceptor acceptor_;
+  net::Tcp::acceptor acceptor_;
   asio::steady_timer deadline_timer_;
 
   std::mutex mutex_;  ///< for all that follows
-  runtime::Admission unauthenticated_;
-  runtime::ConnectionTable authenticated_;
+  net::Admission unauthenticated_;
+  net::ConnectionTable authenticated_;
   Clients clients_;
   std::condition_variable all_ended_;
   bool stopping_ = false;

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "protocol/log.hpp"
+#include "protocol/log/log.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid::http {

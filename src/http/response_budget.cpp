@@ -4,7 +4,7 @@
 
 namespace tickgrid::http {
 
-ResponseBudget::Reservation::Reservation(ResponseBudget& budget, runtime::Source source, u64 bytes)
+ResponseBudget::Reservation::Reservation(ResponseBudget& budget, net::Source source, u64 bytes)
     : budget_(budget), source_(std::move(source)), bytes_(bytes) {
   const std::scoped_lock lock(budget_.mutex_);
   const auto found = budget_.by_source_.find(source_);

@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "runtime/connection_table.hpp"
+#include "net/connection_table.hpp"
 
 namespace tickgrid::http {
 
@@ -20,13 +20,13 @@ class ResponseBudget {
   class Reservation {
    public:
     /// Throws a Problem if there is no room.
-    Reservation(ResponseBudget& budget, runtime::Source source, u64 bytes);
+    Reservation(ResponseBudget& budget, net::Source source, u64 bytes);
     Reservation(const Reservation&) = delete;
     ~Reservation();
 
    private:
     ResponseBudget& budget_;
-    runtime::Source source_;
+    net::Source source_;
     u64 bytes_;
   };
 
@@ -35,7 +35,7 @@ class ResponseBudget {
  private:
   mutable std::mutex mutex_;
   u64 reserved_bytes_ = 0;
-  std::map<runtime::Source, u64> by_source_;
+  std::map<net::Source, u64> by_source_;
 };
 
 }  // namespace tickgrid::http

@@ -7,7 +7,7 @@
 #include "http/handlers.hpp"
 #include "http/json.hpp"
 #include "http/views.hpp"
-#include "runtime/process/build.hpp"
+#include "os/build.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -149,8 +149,8 @@ Task<Response> post_upgrade(Services& services, const Request& request) {
     const auto given = request.parameters.find(name);
     return given != request.parameters.end() ? given->second : otherwise;
   };
-  if (text_of("build", runtime::build_id()) != runtime::build_id())
-    throw Problem(409, "the cluster runs build " + runtime::build_id());
+  if (text_of("build", os::build_id()) != os::build_id())
+    throw Problem(409, "the cluster runs build " + os::build_id());
   protocol::Command::Upgrade upgrade{.force = request.choice("force", {"false", "true"}) == "true",
                                      .ticks = request.find_integer("ticks", 0, kLastPossibleTick).value_or(0)};
   const std::string fingerprint = text_of("fingerprint", "0");

@@ -4,7 +4,7 @@
 
 #include "http/cells_format.hpp"
 #include "http/json.hpp"
-#include "runtime/process/build.hpp"
+#include "os/build.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -70,9 +70,9 @@ json::object build_of(const protocol::Build& build) {
 }
 
 json::value pending_upgrade_of(const gateway::Overview& run) {
-  if (run.builds.empty() || run.builds.back().id == runtime::build_id()) return nullptr;
+  if (run.builds.empty() || run.builds.back().id == os::build_id()) return nullptr;
   return json::object{
-      {"from", run.builds.back().id}, {"to", runtime::build_id()}, {"through_tick", json_tick(run.highest_recorded)}};
+      {"from", run.builds.back().id}, {"to", os::build_id()}, {"through_tick", json_tick(run.highest_recorded)}};
 }
 
 json::object slow_machine_of(const protocol::SlowMachine& slow) {
@@ -180,7 +180,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"saved_tick_is_held", run.status.saved_tick_is_held},
        {"given_up_tick", json_tick(run.status.given_up_tick)},
        {"everyone_is_leaving", run.status.everyone_is_leaving},
-       {"gateway_build", runtime::build_id()},
+       {"gateway_build", os::build_id()},
        {"builds", array_of(run.builds, build_of)},
        {"pending_upgrade", pending_upgrade_of(run)},
        {"slow_machines", array_of(run.status.slow_machines, slow_machine_of)},

@@ -16,8 +16,8 @@ struct HaltReason {
     requested,    ///< the operator has paused or stopped the run
 
     // These need an operator.
-    alarm,     ///< the model has failed, or one of the run's own checks has
-    log_lost,  ///< etcd has lost or changed an entry that some process had seen
+    alarm,            ///< the model has failed, or one of the run's own checks has
+    log_lost,         ///< etcd has lost or changed an entry that some process had seen
     log_unconfirmed,  ///< the stores that are up cannot show that it has not
     other_build,
     past_last_tick,

@@ -9,7 +9,7 @@
 #include "base/bytes.hpp"
 #include "grid/window.hpp"
 #include "protocol/halt_reason.hpp"
-#include "protocol/log.hpp"
+#include "protocol/log/log.hpp"
 
 namespace tickgrid::protocol {
 
@@ -316,7 +316,7 @@ struct WorkerHeartbeat {
   /// Numbers its heartbeats, since those that go through an aggregator can arrive out of order.
   u64 sequence = 0;
   /// The first tick that it will then never report. It has reported one that it has stepped, but cannot hold whole.
-  Impasse impasse;
+  OverflowedTick overflowed_tick;
   WorkerFigures figures;
 
   bool is_receiving(Lane lane) const { return std::ranges::count(receiving_lanes, lane) > 0; }

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/pages.hpp"
-#include "runtime/threads.hpp"
+#include "os/threads.hpp"
 
 namespace tickgrid::runtime {
 namespace {
@@ -25,7 +25,7 @@ SpareMemory::SpareMemory(u64 limit_bytes, u32 threads, std::function<u64()> resi
     : high_bytes_(limit_bytes - std::min(limit_bytes / 2, std::max(kLeastMarginBytes + threads * kMarginBytesPerThread,
                                                                    limit_bytes / 32))),
       resident_bytes_(std::move(resident_bytes)),
-      warming_thread_(start_background_thread([this] { keep_warming(); })) {}
+      warming_thread_(os::start_background_thread([this] { keep_warming(); })) {}
 
 SpareMemory::~SpareMemory() {
   expected_bytes_ = 0;
@@ -61,7 +61,7 @@ void SpareMemory::expect(u64 total_bytes) {
 }
 
 void SpareMemory::keep_warming() {
-  lower_thread_priority(kWarmingNiceness);
+  os::lower_thread_priority(kWarmingNiceness);
   for (std::unique_lock lock(warming_mutex_);; lock.lock()) {
     warming_changed_.wait(lock, [&] { return std::exchange(warming_wanted_, false) || stopping_; });
     if (stopping_) return;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/threads.hpp"
+#include "os/threads.hpp"
 
 namespace tickgrid::runtime {
 namespace {
@@ -55,7 +55,7 @@ class BlockingPool {
 
 ThreadPool::ThreadPool(u32 threads, Callbacks callbacks) : callbacks_(std::move(callbacks)), size_(threads) {
   for (u32 index = 0; index < threads; ++index)
-    threads_.push_back(start_background_thread([this, index] { serve(index); }));
+    threads_.push_back(os::start_background_thread([this, index] { serve(index); }));
 }
 
 ThreadPool::~ThreadPool() {

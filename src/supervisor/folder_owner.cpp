@@ -58,7 +58,7 @@ void leave_mark(const Path& folder, const FolderOwner& owner) try {
   for (const Path& other : marks_in(folder)) {
     if (other != mark) std::filesystem::remove(other);
   }
-  if (!std::filesystem::exists(mark)) runtime::replace_file(mark, "", runtime::Durability::durable);
+  if (!std::filesystem::exists(mark)) os::replace_file(mark, "", os::Durability::durable);
 } catch (const std::exception&) {
   // The disk may be full, and the owner files are enough to start.
 }
@@ -84,12 +84,12 @@ RunIdentity RunIdentity::of_cluster(std::string_view cluster, u64 scenario) {
 
 std::optional<FolderOwner> read_owner(const Path& folder) {
   for (const char* name : kOwnerFiles) {
-    if (auto owner = parse_owner(runtime::read_file(folder / name).value_or(""))) return owner;
+    if (auto owner = parse_owner(os::read_file(folder / name).value_or(""))) return owner;
   }
   // A file that cannot be read is not a damaged one.
   for (const char* name : kOwnerFiles) {
     std::error_code unknown;
-    if (std::filesystem::exists(folder / name, unknown) || unknown) runtime::read_required_file(folder / name);
+    if (std::filesystem::exists(folder / name, unknown) || unknown) os::read_required_file(folder / name);
   }
   return std::nullopt;
 }
@@ -116,15 +116,15 @@ void claim_folder(const Path& folder, const FolderOwner& owner, const Notify& no
   refuse_other_owner(folder, owner);
   const std::string contents = file_contents(owner);
   for (const char* name : kOwnerFiles) {
-    if (runtime::read_file(folder / name) == contents) {
+    if (os::read_file(folder / name) == contents) {
       // Both may just have been put back by hand, and one power cut would then take both.
-      ::fsync(runtime::open_to_read(folder / name).get());
+      ::fsync(os::open_to_read(folder / name).get());
       continue;
     }
     if (std::error_code unknown; std::filesystem::exists(folder / name, unknown))
       notify(fmt::format("{} is damaged, and is written anew for {}", (folder / name).string(), describe(owner)));
     try {
-      runtime::replace_file(runtime::create_writable_folder(folder) / name, contents, runtime::Durability::durable);
+      os::replace_file(os::create_writable_folder(folder) / name, contents, os::Durability::durable);
     } catch (const UserError&) {
       // One of them is enough to start on a disk that is full.
       if (read_owner(folder) != owner && !is_marked_for(folder, owner)) throw;

@@ -25,19 +25,19 @@ constexpr u64 kMaxLogBytes = 8 * MiB;
 
 class PlainService final : public Service {
  public:
-  explicit PlainService(runtime::Invocation invocation) : invocation_(std::move(invocation)) {}
-  std::optional<runtime::Invocation> prepare(const std::stop_token&) override { return invocation_; }
+  explicit PlainService(os::Invocation invocation) : invocation_(std::move(invocation)) {}
+  std::optional<os::Invocation> prepare(const std::stop_token&) override { return invocation_; }
 
  private:
-  runtime::Invocation invocation_;
+  os::Invocation invocation_;
 };
 
 /// Whatever is in its place and is not a plain file is removed, so that no link is ever followed.
-runtime::UniqueFd open_log(const Path& log, int flags) {
+os::UniqueFd open_log(const Path& log, int flags) {
   std::error_code ignored;
   if (const auto found = fs::symlink_status(log, ignored); fs::exists(found) && !fs::is_regular_file(found))
     fs::remove(log, ignored);
-  return runtime::UniqueFd(::open(log.c_str(), flags | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
+  return os::UniqueFd(::open(log.c_str(), flags | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
 }
 
 /// The child appends to the file itself, so that it never waits for us. The price is that a line written between the
@@ -45,19 +45,19 @@ runtime::UniqueFd open_log(const Path& log, int flags) {
 void bound_log(const Path& log) {
   struct stat status {};
   if (::lstat(log.c_str(), &status) != 0 || u64(status.st_size) < kMaxLogBytes) return;
-  const runtime::UniqueFd full = open_log(log, O_RDWR);
-  const runtime::UniqueFd copy = open_log(Path(log) += ".1", O_WRONLY | O_TRUNC);
+  const os::UniqueFd full = open_log(log, O_RDWR);
+  const os::UniqueFd copy = open_log(Path(log) += ".1", O_WRONLY | O_TRUNC);
   ::sendfile(copy.get(), full.get(), nullptr, status.st_size);
   std::ignore = ::ftruncate(full.get(), 0);
 }
 
 std::string read_log_from(const Path& log, off_t start) {
-  const runtime::UniqueFd file = runtime::open_to_read(log);
-  return ::lseek(file.get(), start, SEEK_SET) == start ? runtime::read_file(file).value_or("") : "";
+  const os::UniqueFd file = os::open_to_read(log);
+  return ::lseek(file.get(), start, SEEK_SET) == start ? os::read_file(file).value_or("") : "";
 }
 
 /// With the reason, if the process is one of ours that has refused to run.
-std::string describe(const runtime::Exit& exit) {
+std::string describe(const os::Exit& exit) {
   constexpr std::string_view kComplaint = "\ntickgrid: ";
   const std::string lines = "\n" + exit.output;
   const std::size_t found = lines.rfind(kComplaint);
@@ -88,7 +88,7 @@ class Supervisor::Supervised {
   void join() { thread_.join(); }
 
   const ProcessInfo info;
-  const runtime::Child* child = nullptr;
+  const os::Child* child = nullptr;
   bool retired = false;
   std::atomic<bool> draining = false;
 
@@ -108,15 +108,14 @@ class Supervisor::Supervised {
   }
 
   /// Returns whether to run it again.
-  bool run(const runtime::Invocation& invocation) {
+  bool run(const os::Invocation& invocation) {
     bound_log(log_);
-    runtime::UniqueFd output = open_log(log_, O_WRONLY | O_APPEND);
-    if (!output)
-      output = runtime::UniqueFd(::open("/dev/null", O_WRONLY | O_CLOEXEC));  // a full disk must not stop a run
+    os::UniqueFd output = open_log(log_, O_WRONLY | O_APPEND);
+    if (!output) output = os::UniqueFd(::open("/dev/null", O_WRONLY | O_CLOEXEC));  // a full disk must not stop a run
     const off_t log_start = ::lseek(output.get(), 0, SEEK_END);
-    const runtime::Child process(invocation, output.get(), supervisor_.lock_descriptor_);
+    const os::Child process(invocation, output.get(), supervisor_.lock_descriptor_);
     if (!record_child(&process)) process.signal(SIGKILL);
-    std::optional<runtime::Exit> exit;
+    std::optional<os::Exit> exit;
     while (!(exit = process.wait(kCheckEvery))) check(process);
     if (exit->status.value_or(0) != 0) exit->output = read_log_from(log_, log_start);
     service_->ended(*exit);
@@ -125,7 +124,7 @@ class Supervisor::Supervised {
     return true;
   }
 
-  void check(const runtime::Child& process) {
+  void check(const os::Child& process) {
     bound_log(log_);
     try {
       if (!service_->check()) process.signal(SIGKILL);
@@ -135,7 +134,7 @@ class Supervisor::Supervised {
   }
 
   /// Returns whether the service is still wanted.
-  bool record_child(const runtime::Child* process, bool drained = false) {
+  bool record_child(const os::Child* process, bool drained = false) {
     const std::lock_guard guard(supervisor_.mutex_);
     child = process;
     retired |= drained;
@@ -157,9 +156,9 @@ class Supervisor::Supervised {
   std::jthread thread_;
 };
 
-Supervisor::Supervisor(Path folder, const runtime::FolderLock& lock, Notify notify)
+Supervisor::Supervisor(Path folder, const os::FolderLock& lock, Notify notify)
     : folder_(std::move(folder)), lock_descriptor_(lock.descriptor()), notify_(std::move(notify)) {
-  runtime::create_writable_folder(folder_ / "logs");
+  os::create_writable_folder(folder_ / "logs");
   write_process_list();
 }
 
@@ -244,14 +243,13 @@ void Supervisor::write_process_list() {
     if (!info.url.empty()) processes.back().as_object()["url"] = info.url;
   }
   try {
-    runtime::replace_file(folder_ / "processes.json", boost::json::serialize(processes) + "\n",
-                          runtime::Durability::transient);
+    os::replace_file(folder_ / "processes.json", boost::json::serialize(processes) + "\n", os::Durability::transient);
   } catch (const std::exception& error) {
     notify_(error.what());
   }
 }
 
-std::unique_ptr<Service> plain_service(runtime::Invocation invocation) {
+std::unique_ptr<Service> plain_service(os::Invocation invocation) {
   return std::make_unique<PlainService>(std::move(invocation));
 }
 

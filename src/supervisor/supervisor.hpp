@@ -6,8 +6,8 @@
 #include <mutex>
 #include <stop_token>
 
+#include "os/child.hpp"
 #include "protocol/ids.hpp"
-#include "runtime/process/child.hpp"
 
 namespace tickgrid::supervisor {
 
@@ -29,16 +29,16 @@ class Service {
   virtual ~Service() = default;
 
   /// Returns the command to run, or nothing if the process must not start yet.
-  virtual std::optional<runtime::Invocation> prepare(const std::stop_token& stop) = 0;
+  virtual std::optional<os::Invocation> prepare(const std::stop_token& stop) = 0;
   /// A health check, called several times a second while the process runs. If it returns false, the process is killed,
   /// and prepare() is called again.
   virtual bool check() { return true; }
   /// Called when the process has ended, before the next prepare(). It must not throw.
-  virtual void ended(const runtime::Exit& /*exit*/) {}
+  virtual void ended(const os::Exit& /*exit*/) {}
 };
 
 /// A service that is always started in the same way.
-std::unique_ptr<Service> plain_service(runtime::Invocation invocation);
+std::unique_ptr<Service> plain_service(os::Invocation invocation);
 
 /// Tells the operator something. It is called from any thread.
 using Notify = std::function<void(const std::string&)>;
@@ -47,7 +47,7 @@ using Notify = std::function<void(const std::string&)>;
 /// process's output, up to a bound, in FOLDER/logs. Its destructor kills them all, and waits until they are gone.
 class Supervisor {
  public:
-  Supervisor(Path folder, const runtime::FolderLock& lock, Notify notify);
+  Supervisor(Path folder, const os::FolderLock& lock, Notify notify);
   ~Supervisor();
 
   void start(ProcessInfo info, std::unique_ptr<Service> service);

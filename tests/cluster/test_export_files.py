@@ -34,7 +34,7 @@ def test_a_field_that_has_no_layer_is_exported(tmp_path):
     place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
     model = dict(place=place, fields=[dict(name="depth", type="uint32", unit="m")], layers=[], tick_s=None)
     records = [json.dumps(model).encode(), np.array([1, 2, 77], "<u4").tobytes(), b""]
-    command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, ROOT / "src/cli/write_rasters.py", "0", "1"]
+    command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, ROOT / "src/data/write_rasters.py", "0", "1"]
     framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
     subprocess.run(command, input=framed, cwd=tmp_path, check=True, timeout=TIMEOUT_S)
     assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
@@ -47,7 +47,16 @@ def test_a_perimeter_that_cannot_be_written_whole_replaces_nothing(tmp_path):
     islands = [(x, y, 1) for x in range(0, 64, 2) for y in range(0, 64, 2)]
     records = [json.dumps(model).encode(), np.array(islands, "<u4").tobytes(), b""]
     # The raster fits in 32 KiB, and the perimeter does not.
-    command = ["sh", "-c", 'ulimit -f 64; "$@" 3<&0', "sh", sys.executable, ROOT / "src/cli/write_rasters.py", "0", "1"]
+    command = [
+        "sh",
+        "-c",
+        'ulimit -f 64; "$@" 3<&0',
+        "sh",
+        sys.executable,
+        ROOT / "src/data/write_rasters.py",
+        "0",
+        "1",
+    ]
     framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
     (tmp_path / "perimeter.geojson").write_text("{}")
     done = subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
@@ -60,7 +69,7 @@ def test_two_exports_into_one_folder_leave_the_files_of_one(tmp_path):
         model = dict(place=place, fields=[dict(name=name, type="uint32", unit="") for name in "ab"], layers=[])
         records = [json.dumps(model | dict(tick_s=None)).encode(), np.array([0, 0, value, value], "<u4").tobytes(), b""]
         (tmp_path / str(value)).write_bytes(b"".join(struct.pack("<I", len(record)) + record for record in records))
-        program = prelude + (ROOT / "src/cli/write_rasters.py").read_text()
+        program = prelude + (ROOT / "src/data/write_rasters.py").read_text()
         command = ["sh", "-c", f'exec "$@" 3<../{value}', "sh", sys.executable, "-c", program, str(value), "1"]
         return subprocess.Popen(command, cwd=out, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
@@ -93,7 +102,7 @@ def test_the_smoke_is_labelled_with_the_time_that_it_shows(up, tmp_path):
 def test_a_raster_is_whole_and_synced_before_it_replaces_another(tmp_path):
     def write(*faults):
         tracer = ["strace", "-qq", "-o", trace, "-e", "trace=write,fsync,/^rename", *faults]
-        writer = [sys.executable, "-B", ROOT / "src/cli/write_rasters.py", "0", "1"]
+        writer = [sys.executable, "-B", ROOT / "src/data/write_rasters.py", "0", "1"]
         command = ["sh", "-c", '"$@" 3<&0', "sh", *tracer, *writer]
         return subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
 

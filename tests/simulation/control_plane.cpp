@@ -4,7 +4,7 @@
 
 #include "base/hash.hpp"
 #include "checkers/promise.hpp"
-#include "protocol/coordinator/log_copy.hpp"
+#include "protocol/log/log_copy.hpp"
 #include "simulation.hpp"
 
 namespace tickgrid::sim {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/coordinator/etcd_scrub.hpp"
+#include "protocol/log/etcd_scrub.hpp"
 #include "world/process.hpp"
 
 namespace tickgrid::sim {

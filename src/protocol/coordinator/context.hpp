@@ -1,11 +1,11 @@
 #pragma once
 
-#include "protocol/coordinator/census.hpp"
-#include "protocol/coordinator/downlink.hpp"
-#include "protocol/coordinator/etcd_quorum.hpp"
+#include "protocol/coordinator/durability/chunk_copy_counts.hpp"
 #include "protocol/coordinator/failure_detector.hpp"
-#include "protocol/coordinator/quarantine.hpp"
-#include "protocol/coordinator/stored_log.hpp"
+#include "protocol/coordinator/health/quarantine.hpp"
+#include "protocol/coordinator/ticks/downlink.hpp"
+#include "protocol/log/etcd_quorum.hpp"
+#include "protocol/log/stored_log.hpp"
 #include "protocol/roles.hpp"
 
 namespace tickgrid::protocol {
@@ -23,7 +23,7 @@ struct LeaderContext {
   /// lost may have sealed that far.
   Tick inherited_seal_limit = metadata().seal_limit;
   Quarantine quarantine{effects};
-  Census census{};
+  ChunkCopyCounts copy_counts{};
 
   const RunState& state() const { return log.state(); }
   const Schedule& schedule() const { return state().schedule(); }
@@ -40,12 +40,12 @@ struct LeaderContext {
   /// Until the saved tick is witnessed, etcd could lose it unnoticed, so the previous checkpoint must be kept.
   bool saved_is_witnessed() const { return metadata().witnessed.checkpoint == state().saved_order(); }
   /// Whether the tick that clients are told is saved still has its copies.
-  bool saved_is_held() const { return census.vouches_for(metadata().witnessed.checkpoint); }
+  bool saved_is_held() const { return copy_counts.vouches_for(metadata().witnessed.checkpoint); }
   /// Whether the saved tick is known to have lost them, so that the workers' own state is not to be thrown away.
-  bool saved_is_in_danger() const { return !census.danger().empty(); }
+  bool saved_is_in_danger() const { return !copy_counts.danger().empty(); }
   /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.
   Tick must_reach() const {
-    return std::max(metadata().replay_through, std::min(inherited_seal_limit, metadata().impasse.tick) - 1);
+    return std::max(metadata().replay_through, std::min(inherited_seal_limit, metadata().overflowed_tick.tick) - 1);
   }
   /// The same, with the ticks that may yet be published without another seal.
   Tick last_owed_tick() const { return std::max(must_reach(), state().last_reachable_tick()); }

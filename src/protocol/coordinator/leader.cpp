@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/coordinator/copysets.hpp"
+#include "protocol/coordinator/durability/copysets.hpp"
 
 namespace tickgrid::protocol {
 
@@ -10,7 +10,7 @@ Leader::Leader(LeaderContext context, Instant now)
     : context_(std::move(context)),
       publisher_(context_, now),
       loss_guard_(context_, now),
-      placement_(context_, context_.census, loss_guard_),
+      placement_(context_, context_.copy_counts, loss_guard_),
       model_(context_),
       inputs_(context_, loss_guard_, model_),
       replica_monitor_(context_, context_.quarantine, publisher_, now),
@@ -112,7 +112,7 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   broadcaster_.answer(now, heartbeat, sent_at);
   checkpoints_.hear(heartbeat);
   recovery_.hear(now, heartbeat);
-  holdups_.hear(now, heartbeat);
+  path_waits_.hear(now, heartbeat);
   rollback_limit_.hear(heartbeat);
   const auto send_leave = [&](bool at_once) {
     context_.downlink.send(heartbeat.member.address, Leave{heartbeat.member.incarnation, context_.log.term(), at_once});
@@ -219,13 +219,13 @@ Instant Leader::advance(Instant now) {
     reviewed_at_ = now;
     weigh_strangers();
     if (!conflict_) loss_guard_.trusts_log();
-    context_.census.take(now, context_.metadata(), context_.detector);
+    context_.copy_counts.take(now, context_.metadata(), context_.detector);
     if (sealer_.workers_needed() > 0)
       context_.quarantine.note_halt_for_memory();
     else if (checkpoints_.arrears(now) >= kLongArrears)
       context_.quarantine.note_arrears(now);
     context_.quarantine.review(now, context_.detector, context_.schedule(), sealer_.is_short_of_memory());
-    if (const std::optional<Holdups::Verdict> verdict = holdups_.judge(now)) recovery_.do_without(now, *verdict);
+    if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
     if (!loss_guard_.awaits_answers(now)) {
@@ -385,7 +385,7 @@ void Leader::committed(Instant now, const Entry& entry) {
     sealer_.restart(recovery_.load_of_cut(), recovery_.barrier().has_value());
     rollback_limit_.restart();
     checkpoints_.restart(now);
-    holdups_.restart();
+    path_waits_.restart();
   }
   // On resuming, the pace starts again, so that the run does not try to make up the time of the pause.
   const auto* intent = find_change<Intent>(entry.metadata);

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "protocol/coordinator/archiver.hpp"
-#include "protocol/coordinator/checkpoints.hpp"
-#include "protocol/coordinator/chunk_placement.hpp"
-#include "protocol/coordinator/input_queue.hpp"
-#include "protocol/coordinator/intent_keeper.hpp"
-#include "protocol/coordinator/log_broadcaster.hpp"
-#include "protocol/coordinator/log_loss_guard.hpp"
-#include "protocol/coordinator/recovery.hpp"
-#include "protocol/coordinator/replica_monitor.hpp"
-#include "protocol/coordinator/rollback_limit.hpp"
+#include "protocol/coordinator/commands/input_queue.hpp"
+#include "protocol/coordinator/commands/intent_keeper.hpp"
+#include "protocol/coordinator/durability/archiver.hpp"
+#include "protocol/coordinator/durability/checkpoints.hpp"
+#include "protocol/coordinator/durability/chunk_placement.hpp"
+#include "protocol/coordinator/durability/log_loss_guard.hpp"
+#include "protocol/coordinator/health/replica_monitor.hpp"
+#include "protocol/coordinator/recovery/recovery.hpp"
+#include "protocol/coordinator/recovery/rollback_limit.hpp"
+#include "protocol/coordinator/ticks/log_broadcaster.hpp"
 
 namespace tickgrid::protocol {
 
@@ -177,7 +177,7 @@ class Leader {
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;
-  Holdups holdups_{context_, checkpoints_};
+  PathWaits path_waits_{context_, checkpoints_};
   Archiver archiver_;
   LogBroadcaster broadcaster_;
   HealthMonitor health_monitor_{context_.detector, context_.options.period};

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/coordinator/activation_lookahead.hpp"
 #include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/ticks/activation_lookahead.hpp"
 
 namespace tickgrid::protocol {
 

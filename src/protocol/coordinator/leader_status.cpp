@@ -1,8 +1,8 @@
 // How the run is doing, and why, in words for its operator.
 #include <fmt/format.h>
 
+#include "protocol/coordinator/health/stall.hpp"
 #include "protocol/coordinator/leader.hpp"
-#include "protocol/coordinator/stall.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -57,7 +57,7 @@ std::string describe_replay(const LeaderContext& context) {
 Status Leader::status(Instant now) const {
   auto [run_phase, reason] = diagnose(now);
   if (context_.saved_is_in_danger() && !alarmed() && loss_guard_.has_witnesses())
-    reason = joined(reason, {Kind::copies_lost, context_.census.danger()});
+    reason = joined(reason, {Kind::copies_lost, context_.copy_counts.danger()});
   if (!reason) reason = reason_if_any(Kind::etcd_damaged, context_.etcd.describe_damage());
   if (!reason) reason = reason_if_any(Kind::foreign_store, describe_strangers());
   if (!reason && run_phase == RunPhase::running)
@@ -74,7 +74,7 @@ Status Leader::status(Instant now) const {
                 .missing_etcd_members = context_.etcd.missing_members(),
                 .slow_machines = slow_machines(context_.quarantine, context_.etcd),
                 .cores_needed = health_.too_small ? health_.threads_needed : 0,
-                .missing_copies = context_.census.missing_copies(),
+                .missing_copies = context_.copy_counts.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),
                 .everyone_is_leaving = context_.detector.everyone_is_leaving(),
                 .credit = credit(),

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
-#include "protocol/coordinator/downlink.hpp"
+#include "protocol/coordinator/ticks/downlink.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/coordinator/etcd_quorum.hpp"
 #include "protocol/coordinator/failure_detector.hpp"
-#include "protocol/coordinator/stored_log.hpp"
+#include "protocol/log/etcd_quorum.hpp"
+#include "protocol/log/stored_log.hpp"
 #include "protocol/roles.hpp"
 
 namespace tickgrid::protocol {

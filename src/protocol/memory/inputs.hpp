@@ -2,8 +2,8 @@
 // alone, so the leader, which refuses an input, and the workers, which set memory aside for it, always agree on it.
 #pragma once
 
+#include "protocol/log/schedule.hpp"
 #include "protocol/memory/margins.hpp"
-#include "protocol/schedule.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid::protocol {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/job_handle.hpp"
-#include "protocol/schedule.hpp"
+#include "protocol/log/schedule.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid::protocol {

@@ -481,7 +481,7 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.activity.awaited_reporters = reporter_.awaited();
   if (const auto* overflowed = std::get_if<Overflowed>(&phase_)) {
     heartbeat.overflow = overflowed->load;
-    heartbeat.impasse = {last_outcome_.overflowed ? tick_ : tick_ + 1};
+    heartbeat.overflowed_tick = {last_outcome_.overflowed ? tick_ : tick_ + 1};
   }
 }
 

@@ -2,7 +2,7 @@
 // and whether their checksums are put right first.
 #include "base/hash.hpp"
 #include "fuzz/fuzz.hpp"
-#include "runtime/links/wire.hpp"
+#include "net/links/wire.hpp"
 
 namespace tickgrid::fuzz {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 /// Hardly any mutation would get past the checksums by itself.
 std::string with_right_checksums(std::string_view messages) {
   std::string mended;
-  for (runtime::Envelope envelope; messages.size() >= sizeof envelope;) {
+  for (net::Envelope envelope; messages.size() >= sizeof envelope;) {
     std::memcpy(&envelope, messages.data(), sizeof envelope);
     messages.remove_prefix(sizeof envelope);
     const std::string_view head = messages.substr(0, envelope.head_bytes);
@@ -19,7 +19,7 @@ std::string with_right_checksums(std::string_view messages) {
     const std::array both{hash_text(head), hash_text(body)};
     envelope.contents_checksum = hash_bytes(std::as_bytes(std::span(both)));
     envelope.own_checksum =
-        hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(runtime::Envelope, own_checksum)));
+        hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(net::Envelope, own_checksum)));
     mended.append(reinterpret_cast<const char*>(&envelope), sizeof envelope).append(head).append(body);
   }
   return mended.append(messages);
@@ -28,11 +28,11 @@ std::string with_right_checksums(std::string_view messages) {
 }  // namespace
 
 std::vector<std::string> seeds() {
-  runtime::SendQueue queue;
+  net::SendQueue queue;
   queue.push_hello(
       {.build = "0123abcd", .cluster = 1, .scenario = 2, .lane = protocol::Lane::tick, .address = "[::1]:9000"});
-  queue.push(runtime::put_in_envelope(protocol::Frame{.tick = 5, .batches = Bytes::copy_of("some batches")}));
-  queue.push(runtime::put_in_envelope(protocol::Receipt{.tick = 4}));
+  queue.push(net::put_in_envelope(protocol::Frame{.tick = 5, .batches = Bytes::copy_of("some batches")}));
+  queue.push(net::put_in_envelope(protocol::Receipt{.tick = 4}));
   std::array<iovec, 8> pieces{};
   std::string seed = "\7";
   for (const iovec& piece : queue.gather(pieces, SIZE_MAX))
@@ -45,11 +45,11 @@ void try_input(std::string_view input) try {
   const std::size_t read_size = 1 + u8(input.front());
   std::span<const std::byte> rest = std::as_bytes(std::span(input.substr(1)));
 
-  const std::optional<runtime::Hello> hello = runtime::HelloReader().feed(rest);
+  const std::optional<net::Hello> hello = net::HelloReader().feed(rest);
   if (!hello || hello->version != protocol::kWireVersion) return;
   const std::string mended = with_right_checksums(input.substr(input.size() - rest.size()));
   if (read_size % 4 != 1) rest = std::as_bytes(std::span(mended));
-  for (runtime::MessageReader reader; !rest.empty();) {
+  for (net::MessageReader reader; !rest.empty();) {
     const std::span<std::byte> space = reader.space();
     ensure(!space.empty(), "a reader has no space");
     const std::size_t count = std::min({space.size(), rest.size(), read_size});
@@ -57,7 +57,7 @@ void try_input(std::string_view input) try {
     rest = rest.subspan(count);
     reader.filled(count);
   }
-} catch (const runtime::Refusal&) {
+} catch (const net::Refusal&) {
 }
 
 }  // namespace tickgrid::fuzz

@@ -1,7 +1,7 @@
 #include "checkers/checker.hpp"
 
 #include "checkers/promise.hpp"
-#include "protocol/coordinator/placement.hpp"
+#include "protocol/coordinator/durability/failure_domains.hpp"
 #include "world/describe.hpp"
 
 namespace tickgrid::sim {

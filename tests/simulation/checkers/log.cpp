@@ -1,7 +1,7 @@
 #include "checkers/log.hpp"
 
 #include "checkers/promise.hpp"
-#include "protocol/coordinator/log_copy.hpp"
+#include "protocol/log/log_copy.hpp"
 
 namespace tickgrid::sim {
 

@@ -4,7 +4,7 @@
 
 #include "grid/scenario.hpp"
 #include "grid/window.hpp"
-#include "protocol/schedule.hpp"
+#include "protocol/log/schedule.hpp"
 
 namespace tickgrid::sim {
 

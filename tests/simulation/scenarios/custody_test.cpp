@@ -407,7 +407,7 @@ TEST_F(Custody, OtherStoresDoNotStandInForTheLastingOnes) {
   start(9);
   for (const u32 away : {0U, 1U}) store(StoreId{away}).process.pause(30s);
   pass(10s);
-  EXPECT_THAT(status().reason, testing::HasSubstr("the lasting machines are too few"));
+  EXPECT_THAT(status().reason.text, testing::HasSubstr("the lasting machines are too few"));
 }
 
 TEST_F(Custody, StoresThatCeaseToBeLastingAreSoonNotNeeded) {
@@ -452,7 +452,7 @@ TEST_F(Custody, NobodyWaitsForAChunkFromMachinesThatAreGoneForGood) {
   pass(40s);
   ASSERT_EQ(status().given_up_tick, kNoTick);
   command(forget);
-  EXPECT_TRUE(within(10s, [&] { return answered && status().given_up_tick == resting_tick; })) << status().reason;
+  EXPECT_TRUE(within(10s, [&] { return answered && status().given_up_tick == resting_tick; })) << status().reason.text;
 }
 
 TEST_F(Custody, AMachineThatIsUpIsNotForgotten) {

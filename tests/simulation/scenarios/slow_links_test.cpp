@@ -75,7 +75,7 @@ TEST(FullLinks, OfTheLastingMachinesAreSaidToBeTooFew) {
   CappedRun run(plan);
   for (NodeId node = 0; node < 3; ++node) run.cap(node, 1e6);
   const auto says_so = [gateway = run.cluster().posts_of(Role::gateway).front()->gateway] {
-    return gateway->overview().status.reason.starts_with("the saving is late; the lasting machines are too few");
+    return gateway->overview().status.reason.text.starts_with("the saving is late; the lasting machines are too few");
   };
   EXPECT_FALSE(says_so());
   for (int tick = 0; tick < 300 && !says_so(); ++tick) run.run_ticks(1);

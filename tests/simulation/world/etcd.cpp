@@ -1,6 +1,6 @@
 #include "world/etcd.hpp"
 
-#include "protocol/coordinator/log_copy.hpp"
+#include "protocol/log/log_copy.hpp"
 
 namespace tickgrid::sim {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "grid/sparse.hpp"
-#include "protocol/coordinator/log_copy.hpp"
+#include "protocol/log/log_copy.hpp"
 #include "protocol/store/files.hpp"
 
 namespace tickgrid::transcript {

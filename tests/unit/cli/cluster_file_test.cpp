@@ -1,8 +1,8 @@
-#include "cli/cluster_file.hpp"
+#include "cluster/cluster_file.hpp"
 
 #include <gmock/gmock.h>
 
-namespace tickgrid::cli {
+namespace tickgrid::cluster {
 namespace {
 
 using testing::AllOf;
@@ -89,4 +89,4 @@ TEST(WorkerMemory, HasUnitsAndALeast) {
 }
 
 }  // namespace
-}  // namespace tickgrid::cli
+}  // namespace tickgrid::cluster

@@ -1,13 +1,13 @@
-#include "cli/worker_layout.hpp"
+#include "cluster/worker_layout.hpp"
 
 #include <gmock/gmock.h>
 #include <sched.h>
 
 #include <thread>
 
-#include "runtime/process/resources.hpp"
+#include "os/resources.hpp"
 
-namespace tickgrid::cli {
+namespace tickgrid::cluster {
 namespace {
 
 using testing::ElementsAre;
@@ -34,22 +34,21 @@ TEST(WorkerLayout, LittleMemoryMeansFewerThreadsUnlessTheyAreAskedFor) {
 }
 
 TEST(NumaNodes, OnlyThoseWithOurCoresCountAndBindingKeepsToThem) {
-  const Path sysfs = Path(testing::TempDir()) / ("numa-" + std::to_string(runtime::random_word()));
+  const Path sysfs = Path(testing::TempDir()) / ("numa-" + std::to_string(os::random_word()));
   const std::string own = std::to_string(::sched_getcpu());
   for (const auto& [name, cores] : std::map<std::string, std::string>{
            {"node0", "\n"}, {"node1", "2000-2003," + own + "\n"}, {"node12", "0-1023\n"}, {"power", "0-1023\n"}}) {
-    runtime::replace_file(runtime::create_writable_folder(sysfs / name) / "cpulist", cores,
-                          runtime::Durability::transient);
+    os::replace_file(os::create_writable_folder(sysfs / name) / "cpulist", cores, os::Durability::transient);
   }
-  EXPECT_THAT(runtime::usable_numa_nodes(sysfs), ElementsAre(1, 12));
-  EXPECT_THAT(runtime::usable_numa_nodes(sysfs / "absent"), ElementsAre(0));
+  EXPECT_THAT(os::usable_numa_nodes(sysfs), ElementsAre(1, 12));
+  EXPECT_THAT(os::usable_numa_nodes(sysfs / "absent"), ElementsAre(0));
   std::thread([&] {
-    EXPECT_THROW(runtime::bind_to_numa_node(0, sysfs), UserError);
-    runtime::bind_to_numa_node(1, sysfs);
-    EXPECT_EQ(runtime::usable_cores(), 1);
+    EXPECT_THROW(os::bind_to_numa_node(0, sysfs), UserError);
+    os::bind_to_numa_node(1, sysfs);
+    EXPECT_EQ(os::usable_cores(), 1);
   }).join();
   std::filesystem::remove_all(sysfs);
 }
 
 }  // namespace
-}  // namespace tickgrid::cli
+}  // namespace tickgrid::cluster

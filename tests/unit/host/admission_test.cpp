@@ -1,4 +1,4 @@
-#include "runtime/admission.hpp"
+#include "net/admission.hpp"
 
 #include <gmock/gmock.h>
 
@@ -8,7 +8,7 @@ namespace {
 using testing::ElementsAre;
 
 TEST(Source, IsAnIpv4AddressOrAnIpv6Network) {
-  const auto source = [](const char* address) { return source_of(asio::ip::make_address(address)); };
+  const auto source = [](const char* address) { return net::source_of(asio::ip::make_address(address)); };
   EXPECT_EQ(source("2001:db8:0:1::1"), source("2001:db8:0:1:ffff::2"));
   EXPECT_NE(source("2001:db8:0:1::1"), source("2001:db8:0:2::1"));
   EXPECT_EQ(source("::ffff:10.0.0.1"), source("10.0.0.1"));
@@ -28,8 +28,8 @@ struct ConnectionTableTest : testing::Test {
     }
   }
 
-  ConnectionTable table{4};
-  std::map<std::string, ConnectionTable::Slot> slots;
+  net::ConnectionTable table{4};
+  std::map<std::string, net::ConnectionTable::Slot> slots;
   std::vector<std::string> evicted;
 };
 
@@ -52,7 +52,7 @@ TEST_F(ConnectionTableTest, ATrustedSourceKeepsAFewConnectionsAgainstManyOthers)
 struct AdmissionTest : testing::Test {
   static constexpr Duration kHandshake = 500us;
 
-  bool connect(const Source& source, bool authenticates = false) {
+  bool connect(const net::Source& source, bool authenticates = false) {
     auto ticket = admission.admit(now, source, [] {});
     if (!ticket) return false;
     admission.charge(*ticket, now, kHandshake);
@@ -69,7 +69,7 @@ struct AdmissionTest : testing::Test {
     return double(spent.count()) / double(length.count());
   }
 
-  Admission admission{100};
+  net::Admission admission{100};
   Instant now{1h};
   u64 attempts = 0;
 };

@@ -23,7 +23,7 @@ class EtcdOnItsOwnDisk : public testing::Test {
     if (!shell(fmt::format("truncate -s 16M {0} && mkfs.ext4 -q -b 4096 {0}", image_.string())) || !mount())
       GTEST_SKIP() << "this needs root, mkfs.ext4 and a loop device";
     fs::create_directories(database_.parent_path());
-    replace_file(database_, contents_, Durability::durable);
+    os::replace_file(database_, contents_, os::Durability::durable);
   }
 
   void TearDown() override { ::umount2(folder_.c_str(), MNT_DETACH); }
@@ -33,29 +33,31 @@ class EtcdOnItsOwnDisk : public testing::Test {
   bool mount() const { return shell(fmt::format("mount -o loop {} {}", image_.string(), folder_.string())); }
 
   TemporaryFolder root_;
-  Path image_ = root_.path() / "image";
-  Path folder_ = root_.path() / "etcd";
-  Path database_ = folder_ / "member/snap/db";
+  os::Path image_ = root_.path() / "image";
+  os::Path folder_ = root_.path() / "etcd";
+  os::Path database_ = folder_ / "member/snap/db";
   std::string contents_ = std::string(20 * KiB, 'x');
   etcd::EtcdDisk disk_{folder_};
 };
 
 TEST_F(EtcdOnItsOwnDisk, ACopyThatIsSetAsideSurvivesAPowerCut) {
   disk_.copy_data_aside();
-  disk_.stamp(Durability::durable);
+  disk_.stamp(os::Durability::durable);
   constexpr unsigned long kShutDown = 0x8004587d;
   u32 without_flush = 2;
-  ASSERT_EQ(::ioctl(open_to_read(folder_).get(), kShutDown, &without_flush), 0);
+  ASSERT_EQ(::ioctl(os::open_to_read(folder_).get(), kShutDown, &without_flush), 0);
   ASSERT_EQ(::umount(folder_.c_str()), 0);
   ASSERT_TRUE(mount());
-  EXPECT_TRUE(read_file(folder_ / "set-aside-1/snap/db") == contents_);
+  EXPECT_TRUE(os::read_file(folder_ / "set-aside-1/snap/db") == contents_);
 }
 
 TEST_F(EtcdOnItsOwnDisk, RotIsFoundBeneathADatabaseThatIsMapped) {
-  const Bytes mapped = map_file(open_to_read(database_));
+  const Bytes mapped = os::map_file(os::open_to_read(database_));
   EXPECT_EQ(disk_.find_rot(), "");
-  std::fstream(image_).seekp(std::streamoff(read_required_file(image_).find(contents_.substr(0, 4 * KiB)))).put('y');
-  ASSERT_TRUE(read_file(database_) == contents_);
+  std::fstream(image_)
+      .seekp(std::streamoff(os::read_required_file(image_).find(contents_.substr(0, 4 * KiB))))
+      .put('y');
+  ASSERT_TRUE(os::read_file(database_) == contents_);
   EXPECT_NE(disk_.find_rot(), "");
 }
 

@@ -8,8 +8,8 @@
 #include <fstream>
 
 #include "etcd/wal.hpp"
-#include "protocol/coordinator/etcd_quorum.hpp"
-#include "runtime/sockets.hpp"
+#include "net/sockets.hpp"
+#include "protocol/log/etcd_quorum.hpp"
 #include "unit/host/harness.hpp"
 
 namespace tickgrid::etcd {
@@ -18,7 +18,7 @@ namespace {
 using Outcome = protocol::TransactionResult::Outcome;
 
 bool eventually(auto holds) {
-  for (const Instant deadline = runtime::clock_now() + kTestTimeout; runtime::clock_now() < deadline;
+  for (const Instant deadline = net::clock_now() + kTestTimeout; net::clock_now() < deadline;
        std::this_thread::sleep_for(20ms)) {
     if (holds()) return true;
   }
@@ -106,12 +106,12 @@ protocol::TransactionResult transact(TestHost& client, const protocol::Transacti
 /// Through a quorum of the members, as a coordinator makes each try.
 protocol::TransactionResult transact_once(TestHost& client, protocol::EtcdQuorum& quorum, protocol::Effects& effects,
                                           const protocol::Transaction& transaction) {
-  for (quorum.submit(runtime::clock_now(), transaction);; std::this_thread::sleep_for(1ms)) {
+  for (quorum.submit(net::clock_now(), transaction);; std::this_thread::sleep_for(1ms)) {
     client.act([requests = std::exchange(effects.transactions, {})](protocol::Effects& hosts) {
       hosts.transactions.insert(hosts.transactions.end(), requests.begin(), requests.end());
     });
     auto result = client.has_events() ? quorum.handle(client.next<protocol::TransactionResult>())
-                                      : quorum.advance(runtime::clock_now());
+                                      : quorum.advance(net::clock_now());
     if (result) return *result;
   }
 }
@@ -184,15 +184,15 @@ TEST(Etcd, AReadMayLeaveOutEarlierAndLaterKeysButNotTheHead) {
 
 TEST(Etcd, AnAnswerThatIsStillArrivingIsWaitedFor) {
   asio::io_context context;
-  runtime::Tcp::acceptor member(context, {asio::ip::address_v4::loopback(), 0});
+  net::Tcp::acceptor member(context, {asio::ip::address_v4::loopback(), 0});
   TestHost client({.etcd = EtcdOptions{.endpoints = {fmt::format("127.0.0.1:{}", member.local_endpoint().port())}}});
   const protocol::Transaction poll{.expected_head = ""};
   client.act([&](protocol::Effects& effects) { effects.transactions.push_back(poll); });
 
-  runtime::Tcp::socket socket = member.accept();
+  net::Tcp::socket socket = member.accept();
   const std::string body = R"({"header":{},"responses":[{"response_range":{}}]})";
   const std::string answer = fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n ", body.size() + 1);
-  runtime::ErrorCode ignored;
+  net::ErrorCode ignored;
   socket.write_some(asio::buffer(answer), ignored);
   for (const char& letter : body) {
     std::this_thread::sleep_for(poll.timeout() * 3 / 2 / body.size());
@@ -384,7 +384,7 @@ TEST_F(EtcdWal, ALengthWordThatAPowerCutKeptFromItsSectorIsOnlyAGap) {
     append_to_wal(folder_.path(), std::array{entry_at(last.term + later_terms, last.index + 1, command_bytes)});
   };
   const auto without_word_at = [&](u64 frame) {
-    return read(runtime::read_required_file(copy_).replace(frame, 8, 8, '\0'));
+    return read(os::read_required_file(copy_).replace(frame, 8, 8, '\0'));
   };
   // Entries are added until the next length word is the last of a sector.
   WalSummary before = read(bytes_);
@@ -395,7 +395,7 @@ TEST_F(EtcdWal, ALengthWordThatAPowerCutKeptFromItsSectorIsOnlyAGap) {
     before = read_wal(folder_.path());
   }
   add(0, 50);
-  const std::string last_write = runtime::read_required_file(copy_);
+  const std::string last_write = os::read_required_file(copy_);
   const WalSummary torn = without_word_at(before.end.frame);
   EXPECT_EQ(torn.damage, "");
   EXPECT_TRUE(torn.has_gap);

@@ -6,8 +6,8 @@
 #include <future>
 
 #include "base/hash.hpp"
-#include "runtime/process/ports.hpp"
-#include "runtime/sockets.hpp"
+#include "net/ports.hpp"
+#include "net/sockets.hpp"
 
 namespace tickgrid {
 
@@ -84,9 +84,9 @@ std::filesystem::path TemporaryFolder::add_file(const std::string& name, std::st
   return path_ / name;
 }
 
-runtime::Credentials TemporaryFolder::add_credentials() const {
-  const runtime::KeyPair authority = runtime::create_authority("test");
-  const runtime::KeyPair machine = runtime::issue_certificate(authority, "machine", {});
+net::Credentials TemporaryFolder::add_credentials() const {
+  const net::KeyPair authority = net::create_authority("test");
+  const net::KeyPair machine = net::issue_certificate(authority, "machine", {});
   return {add_file("authority.pem", authority.certificate), add_file("machine.pem", machine.certificate),
           add_file("machine.key", machine.key)};
 }
@@ -97,9 +97,9 @@ Stranger::Stranger(const Address& address, const std::string& source) : socket_(
   // Leaves the choice of port to connect(), as if the socket had not been bound.
   const int yes = 1;
   ::setsockopt(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
-  const runtime::Tcp::endpoint from(asio::ip::make_address(source), 0);
+  const net::Tcp::endpoint from(asio::ip::make_address(source), 0);
   ensure(::bind(socket_, from.data(), from.size()) == 0, "cannot bind");
-  const runtime::Tcp::endpoint endpoint(asio::ip::address_v4::loopback(), runtime::split_address(address)->port);
+  const net::Tcp::endpoint endpoint(asio::ip::address_v4::loopback(), net::split_address(address)->port);
   ensure(::connect(socket_, endpoint.data(), endpoint.size()) == 0, "cannot connect");
 }
 
@@ -117,7 +117,7 @@ std::string Stranger::listen() const {
 }
 
 Address free_address() {
-  static runtime::PortReservations ports;
+  static net::PortReservations ports;
   return ports.reserve_any();
 }
 

@@ -69,7 +69,7 @@ class TemporaryFolder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path add_file(const std::string& name, std::string_view contents) const;
   /// For a machine on loopback, from a new authority.
-  runtime::Credentials add_credentials() const;
+  net::Credentials add_credentials() const;
 
  private:
   std::filesystem::path path_;

@@ -3,9 +3,9 @@
 
 #include <csignal>
 
-#include "runtime/failpoint.hpp"
-#include "runtime/log.hpp"
-#include "runtime/sockets.hpp"
+#include "net/sockets.hpp"
+#include "os/failpoint.hpp"
+#include "os/log.hpp"
 #include "tickgrid/settings.hpp"
 #include "unit/host/harness.hpp"
 
@@ -38,7 +38,7 @@ TEST(Host, AnAddressThatCannotBeHadIsTheUsersMistake) {
   for (const Address& address : {first.address(), Address("8700"), Address("127.0.0.1:70000")}) {
     EXPECT_THROW(Host({.listen = address}), UserError) << address;
   }
-  EXPECT_THROW(Host({.credentials = runtime::Credentials{"no", "such", "files"}}), UserError);
+  EXPECT_THROW(Host({.credentials = net::Credentials{"no", "such", "files"}}), UserError);
 }
 
 TEST(Host, AdvertisesTheHostThatItIsTold) {
@@ -126,7 +126,7 @@ TEST(Host, AFloodFromOneAddressDoesNotPushOutASlowScrapeFromAnother) {
 
 TEST_F(HostDeathTest, AViolationIsLoggedAndEndsTheProcess) {
   Stepper machine([](Instant, protocol::Effects&) -> Instant { throw Violation("a \"range\" has two owners"); });
-  EXPECT_EXIT((runtime::name_process("worker", 7), std::exit(Host({}).run(machine))), testing::ExitedWithCode(1),
+  EXPECT_EXIT((os::name_process("worker", 7), std::exit(Host({}).run(machine))), testing::ExitedWithCode(1),
               R"(\{"time":"20[-0-9]+T[:.0-9]+Z","level":"error","role":"worker","id":7,"event":"fatal",)"
               R"("text":"a \\"range\\" has two owners"\})");
 }
@@ -146,17 +146,16 @@ TEST_F(HostDeathTest, AStderrThatNobodyReadsStopsNothing) {
   const auto log_into_a_blocked_pipe = [] {
     std::array<int, 2> ends{};
     ensure(::pipe(ends.data()) == 0 && ::dup2(ends[1], STDERR_FILENO) >= 0, "cannot make a pipe");
-    for (int i = 0; i < 5000; ++i)
-      runtime::write_log(protocol::LogEvent::Level::error, "chatter", std::string(KiB, 'x'));
+    for (int i = 0; i < 5000; ++i) os::write_log(protocol::LogEvent::Level::error, "chatter", std::string(KiB, 'x'));
     std::exit(0);
   };
   EXPECT_EXIT(log_into_a_blocked_pipe(), testing::ExitedWithCode(0), "");
 }
 
 TEST(Failpoint, AMistypedOneIsRefusedRatherThanIgnored) {
-  EXPECT_EQ(runtime::parse_failpoint("sealed:stop").signal, SIGSTOP);
+  EXPECT_EQ(os::parse_failpoint("sealed:stop").signal, SIGSTOP);
   for (const char* text : {"sealed", "sealed:0:kill", "sealed:2x:kill", "sealed:2:pause", "a:1:2:kill"}) {
-    EXPECT_THROW(runtime::parse_failpoint(text), UserError) << text;
+    EXPECT_THROW(os::parse_failpoint(text), UserError) << text;
   }
 }
 

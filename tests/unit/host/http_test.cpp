@@ -32,7 +32,7 @@ TEST(Access, AnAbsentTokenIsNotMatchedByAnEmptyOne) {
 
 using Reservations = std::list<ResponseBudget::Reservation>;
 
-void reserve_until_refused(ResponseBudget& budget, const runtime::Source& source, u64 bytes, Reservations& held) {
+void reserve_until_refused(ResponseBudget& budget, const net::Source& source, u64 bytes, Reservations& held) {
   EXPECT_THROW(while (budget.reserved_bytes() <= ResponseBudget::kBytes) held.emplace_back(budget, source, bytes),
                Problem);
 }

@@ -3,9 +3,9 @@
 #include <linux/filter.h>
 
 #include "base/hash.hpp"
-#include "runtime/links/wire.hpp"
-#include "runtime/process/build.hpp"
-#include "runtime/sockets.hpp"
+#include "net/links/wire.hpp"
+#include "net/sockets.hpp"
+#include "os/build.hpp"
 #include "unit/host/harness.hpp"
 
 namespace tickgrid::runtime {
@@ -19,7 +19,7 @@ class LinksTest : public testing::TestWithParam<bool> {
   }
 
   TemporaryFolder folder_;
-  Credentials credentials_ = folder_.add_credentials();
+  net::Credentials credentials_ = folder_.add_credentials();
 };
 
 INSTANTIATE_TEST_SUITE_P(, LinksTest, testing::Bool(), [](const auto& test) { return test.param ? "tls" : "plain"; });
@@ -84,7 +84,7 @@ TEST_P(LinksTest, AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve) {
 TEST_P(LinksTest, AnotherMemberAtTheAddressThatACallCameFromGetsNothing) {
   TestHost bystander(options());
   // Its calls come from 127.0.0.1, as they might from a proxy or from another of its machine's addresses.
-  host::HostOptions nameless = options(fmt::format("127.0.0.2:{}", split_address(bystander.address())->port));
+  host::HostOptions nameless = options(fmt::format("127.0.0.2:{}", net::split_address(bystander.address())->port));
   nameless.advertised_host = "no..such..name";
   TestHost caller(nameless);
   TestHost standby(options());
@@ -98,7 +98,7 @@ TEST_P(LinksTest, AnotherMemberThatANameLeadsToGetsNothingUnlessTheNameMayBeAnAl
   host::HostOptions of_other = options();
   of_other.advertised_host = "other.invalid";
   TestHost other(of_other);
-  const Address stale = fmt::format("localhost:{}", split_address(other.address())->port);
+  const Address stale = fmt::format("localhost:{}", net::split_address(other.address())->port);
   TestHost sender(options());
   sender.send(stale, protocol::Lane::control, protocol::Receipt{.tick = 1});
   EXPECT_EQ(sender.next<protocol::LinkBroken>().peer, stale);
@@ -158,7 +158,7 @@ TEST_P(LinksTest, StrangersHarmNothing) {
   std::deque<Stranger> silent;
   for (int i = 0; i < 200; ++i) silent.emplace_back(receiver.address());
   for (const Bytes& garbage : {patterned(100'000), Bytes::copy_of("GET / HTTP/1.1\r\n\r\n"),
-                               Bytes::copy_of("tickgrid " + std::string(kMaxHelloBytes, '1'))}) {
+                               Bytes::copy_of("tickgrid " + std::string(net::kMaxHelloBytes, '1'))}) {
     const Stranger stranger(receiver.address());
     stranger.say(garbage.text());
     EXPECT_EQ(stranger.listen().find("tickgrid"), std::string::npos);
@@ -172,17 +172,17 @@ TEST(Links, AFloodFromOneAddressDoesNotPushOutAMemberThatIsSlowToGreet) {
   std::deque<Stranger> flood;
   for (int i = 0; i < 4200; ++i) flood.emplace_back(receiver.address(), "127.0.0.66");
   EXPECT_EQ(flood.front().listen(), "");
-  member.say(hello_line({.build = build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
-  member.say(put_in_envelope(protocol::Receipt{.tick = 7}).head);
+  member.say(net::hello_line({.build = os::build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
+  member.say(net::put_in_envelope(protocol::Receipt{.tick = 7}).head);
   EXPECT_EQ(receiver.next_message<protocol::Receipt>().tick, 7);
 }
 
 TEST(Links, AMessageThatIsSlowToArriveIsReported) {
   TestHost receiver;
   const Stranger member(receiver.address());
-  member.say(hello_line(
-      {.build = build_id(), .cluster = hash_text(""), .lane = protocol::Lane::tick, .address = "somewhere:1"}));
-  const protocol::EncodedMessage message = put_in_envelope(protocol::Probe{1, patterned(3000)});
+  member.say(net::hello_line(
+      {.build = os::build_id(), .cluster = hash_text(""), .lane = protocol::Lane::tick, .address = "somewhere:1"}));
+  const protocol::EncodedMessage message = net::put_in_envelope(protocol::Probe{1, patterned(3000)});
   const std::string bytes = message.head + std::string(message.body.text());
   std::size_t said = 0;
   for (; said + 1 < bytes.size() && !receiver.last_receiving(); std::this_thread::sleep_for(10ms))
@@ -196,8 +196,8 @@ TEST(Links, AMessageThatIsSlowToArriveIsReported) {
 TEST(Links, AnotherAuthorityIsRefused) {
   const TemporaryFolder ours;
   const TemporaryFolder theirs;
-  const Credentials member = ours.add_credentials();
-  Credentials impostor = theirs.add_credentials();
+  const net::Credentials member = ours.add_credentials();
+  net::Credentials impostor = theirs.add_credentials();
   impostor.authority = member.authority;
   TestHost inside({.credentials = member});
   TestHost outside({.credentials = impostor});
@@ -220,17 +220,17 @@ TEST(Links, ARightHelloInTheClearGetsNothingFromAHostWithTls) {
 TEST(Links, AMalformedMessageEndsOnlyItsLink) {
   TestHost receiver;
   const Stranger member(receiver.address());
-  member.say(hello_line({.build = build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
-  member.say(put_in_envelope(protocol::EncodedMessage{"\xc1"}).head);
+  member.say(net::hello_line({.build = os::build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
+  member.say(net::put_in_envelope(protocol::EncodedMessage{"\xc1"}).head);
   EXPECT_TRUE(member.listen().starts_with("tickgrid"));
   TestHost sender;
   expect_link_works(sender, receiver);
 }
 
 TEST(Links, NoChangedBitOfAMessageIsPassedOnOrWaitedFor) {
-  const protocol::EncodedMessage sent = put_in_envelope(protocol::QueryPart{.request = 7, .rows = patterned(40)});
+  const protocol::EncodedMessage sent = net::put_in_envelope(protocol::QueryPart{.request = 7, .rows = patterned(40)});
   const auto read = [](std::string_view bytes) {
-    MessageReader reader;
+    net::MessageReader reader;
     std::optional<protocol::Message> message;
     for (const char byte : bytes) {
       reader.space().front() = std::byte(byte);
@@ -243,42 +243,44 @@ TEST(Links, NoChangedBitOfAMessageIsPassedOnOrWaitedFor) {
   for (std::size_t bit = 0; bit < 8 * intact.size(); ++bit) {
     std::string changed = intact;
     changed[bit / 8] = char(changed[bit / 8] ^ 1 << bit % 8);
-    EXPECT_THROW(read(changed), Refusal) << bit;
+    EXPECT_THROW(read(changed), net::Refusal) << bit;
   }
 }
 
 TEST(Links, NoChangedBitOfAHelloGivesAMemberAnotherAddressOrLane) {
-  const Hello ours{.build = "0123abcd", .cluster = 1, .scenario = 2, .address = "10.0.0.2:8710"};
-  const std::string intact = hello_line(ours);
+  const net::Hello ours{.build = "0123abcd", .cluster = 1, .scenario = 2, .address = "10.0.0.2:8710"};
+  const std::string intact = net::hello_line(ours);
   for (std::size_t bit = 0; bit < 8 * intact.size(); ++bit) {
     std::string changed = intact;
     changed[bit / 8] = char(changed[bit / 8] ^ 1 << bit % 8);
-    changed += put_in_envelope(protocol::Receipt{}).head;
+    changed += net::put_in_envelope(protocol::Receipt{}).head;
     std::span<const std::byte> bytes = std::as_bytes(std::span(changed));
-    EXPECT_THROW(require_alike(ours, HelloReader().feed(bytes).value()), Refusal) << bit;
+    EXPECT_THROW(net::require_alike(ours, net::HelloReader().feed(bytes).value()), net::Refusal) << bit;
   }
 }
 
 TEST(Links, AnImpossibleSizeIsRefusedUnderARightChecksum) {
-  for (Envelope envelope : {Envelope{0, 0}, Envelope{kMaxPartBytes + 1, 0}, Envelope{1, kMaxPartBytes + 1}}) {
-    envelope.own_checksum = hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(Envelope, own_checksum)));
-    MessageReader reader;
+  for (net::Envelope envelope :
+       {net::Envelope{0, 0}, net::Envelope{net::kMaxPartBytes + 1, 0}, net::Envelope{1, net::kMaxPartBytes + 1}}) {
+    envelope.own_checksum =
+        hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(net::Envelope, own_checksum)));
+    net::MessageReader reader;
     std::memcpy(reader.space().data(), &envelope, sizeof envelope);
-    EXPECT_THROW(reader.filled(sizeof envelope), Refusal);
+    EXPECT_THROW(reader.filled(sizeof envelope), net::Refusal);
   }
 }
 
 TEST(Links, APeerOutOfReachIsDialledAtMostTenTimesASecond) {
   TestHost sender;
   for (const Address& nowhere : {free_address(), Address("no port")}) {
-    const Instant began = clock_now();
+    const Instant began = net::clock_now();
     for (int i = 0; i < 4; ++i) {
       sender.send(nowhere, protocol::Lane::tick, protocol::Receipt{});
       const auto broken = sender.next<protocol::LinkBroken>();
       EXPECT_EQ(broken.peer, nowhere);
       EXPECT_EQ(broken.lane, protocol::Lane::tick);
     }
-    EXPECT_GE(clock_now() - began, 300ms);
+    EXPECT_GE(net::clock_now() - began, 300ms);
   }
 }
 
@@ -293,8 +295,8 @@ bool deafen(int socket) {
 
 TEST(Links, ASilentPathIsReportedAsStalledAndGetsNoBestEffortMessages) {
   asio::io_context context;
-  Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
-  const Address peer = join_address({"127.0.0.1", acceptor.local_endpoint().port()});
+  net::Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  const Address peer = net::join_address({"127.0.0.1", acceptor.local_endpoint().port()});
   TestHost sender;
   const auto offer = [&] {
     sender.act([&](protocol::Effects& effects) {
@@ -303,8 +305,8 @@ TEST(Links, ASilentPathIsReportedAsStalledAndGetsNoBestEffortMessages) {
   };
   offer();
   sender.send(peer, protocol::Lane::tick, protocol::Ping{});
-  Tcp::socket socket = acceptor.accept();
-  socket.wait(Tcp::socket::wait_read);
+  net::Tcp::socket socket = acceptor.accept();
+  socket.wait(net::Tcp::socket::wait_read);
   if (!deafen(socket.native_handle())) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
 
   sender.send(peer, protocol::Lane::tick, protocol::Frame{.batches = patterned(1000)});
@@ -317,22 +319,22 @@ TEST(Links, ASilentPathIsReportedAsStalledAndGetsNoBestEffortMessages) {
 
 TEST(Links, SilenceBreaksALinkWhetherItIsIdleOrBusyOrBeingMade) {
   asio::io_context context;
-  Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
-  const Address peer = join_address({"127.0.0.1", acceptor.local_endpoint().port()});
+  net::Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  const Address peer = net::join_address({"127.0.0.1", acceptor.local_endpoint().port()});
   TestHost sender;
-  std::vector<Tcp::socket> sockets;
+  std::vector<net::Tcp::socket> sockets;
   for (const protocol::Lane lane : {protocol::Lane::control, protocol::Lane::tick}) {
     sender.send(peer, lane, protocol::Receipt{});
-    Tcp::socket& socket = sockets.emplace_back(acceptor.accept());
-    socket.wait(Tcp::socket::wait_read);
-    socket.send(asio::buffer(hello_line({.build = build_id(), .cluster = hash_text(""), .address = peer})));
+    net::Tcp::socket& socket = sockets.emplace_back(acceptor.accept());
+    socket.wait(net::Tcp::socket::wait_read);
+    socket.send(asio::buffer(net::hello_line({.build = os::build_id(), .cluster = hash_text(""), .address = peer})));
     if (!deafen(socket.native_handle())) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
   }
   ASSERT_TRUE(deafen(acceptor.native_handle()));
   sender.send(peer, protocol::Lane::tick, protocol::Receipt{});
   sender.send(peer, protocol::Lane::bulk, protocol::Receipt{});
   std::vector<protocol::Lane> broken;
-  while (broken.size() < kLanes) broken.push_back(sender.next<protocol::LinkBroken>().lane);
+  while (broken.size() < net::kLanes) broken.push_back(sender.next<protocol::LinkBroken>().lane);
   EXPECT_THAT(broken,
               testing::UnorderedElementsAre(protocol::Lane::control, protocol::Lane::tick, protocol::Lane::bulk));
 }
@@ -341,22 +343,22 @@ TEST(Links, AnotherVersionOrBuildIsToldWhatOursIs) {
   TestHost receiver;
   for (const std::string& hello :
        {std::string("tickgrid 999 whatever may follow\n"),
-        hello_line({.build = "0ther", .cluster = hash_text(""), .address = "somewhere:1"})}) {
+        net::hello_line({.build = "0ther", .cluster = hash_text(""), .address = "somewhere:1"})}) {
     const Stranger other(receiver.address());
     other.say(hello);
-    EXPECT_THAT(other.listen(), testing::HasSubstr(build_id()));
+    EXPECT_THAT(other.listen(), testing::HasSubstr(os::build_id()));
   }
   EXPECT_EQ(receiver.metric("tickgrid_link_refusals_total"), 2);
 }
 
 TEST(Links, AMoveOfAnySizeMayWaitForItsLink) {
   asio::io_context context;
-  const Listener never_reads(context, "127.0.0.1:0");
+  const net::Listener never_reads(context, "127.0.0.1:0");
   TestHost sender;
   const Bytes shared = patterned(MiB);
   sender.act([&](protocol::Effects& effects) {
     for (int i = 0; i < 4200; ++i)
-      effects.send(join_address(never_reads.bound()), protocol::Lane::tick, protocol::Frame{.batches = shared});
+      effects.send(net::join_address(never_reads.bound()), protocol::Lane::tick, protocol::Frame{.batches = shared});
   });
   while (sender.metric("tickgrid_link_sent_messages_total{lane=\"tick\"}") == 0) std::this_thread::yield();
   EXPECT_GT(sender.metric("tickgrid_link_waiting_bytes{lane=\"tick\"}"), 4096.0 * MiB);
@@ -364,12 +366,12 @@ TEST(Links, AMoveOfAnySizeMayWaitForItsLink) {
 
 TEST(Links, ALinkBreaksRatherThanQueueWithoutBound) {
   asio::io_context context;
-  const Listener never_reads(context, "127.0.0.1:0");
+  const net::Listener never_reads(context, "127.0.0.1:0");
   TestHost sender;
   const Bytes shared = patterned(MiB);
   sender.act([&](protocol::Effects& effects) {
     for (int i = 0; i < 200; ++i)
-      effects.send(join_address(never_reads.bound()), protocol::Lane::control, protocol::Frame{.batches = shared});
+      effects.send(net::join_address(never_reads.bound()), protocol::Lane::control, protocol::Frame{.batches = shared});
   });
   sender.next<protocol::LinkBroken>();
   EXPECT_LT(sender.metric("tickgrid_link_waiting_bytes{lane=\"control\"}"), 128.0 * MiB);

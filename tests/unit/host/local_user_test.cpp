@@ -1,4 +1,4 @@
-#include "runtime/local_user.hpp"
+#include "net/local_user.hpp"
 
 #include <gtest/gtest.h>
 
@@ -12,27 +12,27 @@ struct LocalUser : testing::Test {
   }
 
   asio::io_context context;
-  runtime::Tcp::acceptor acceptor{context, {asio::ip::address_v4::loopback(), 0}};
-  runtime::Tcp::socket client{context};
-  runtime::Tcp::socket accepted{context};
+  net::Tcp::acceptor acceptor{context, {asio::ip::address_v4::loopback(), 0}};
+  net::Tcp::socket client{context};
+  net::Tcp::socket accepted{context};
 };
 
-TEST_F(LocalUser, IsWhoeverDialled) { EXPECT_EQ(runtime::local_user_of(accepted), ::geteuid()); }
+TEST_F(LocalUser, IsWhoeverDialled) { EXPECT_EQ(net::local_user_of(accepted), ::geteuid()); }
 
 TEST_F(LocalUser, IsKnownWhileTheAnswerIsAwaited) {
-  client.shutdown(runtime::Tcp::socket::shutdown_send);
-  EXPECT_EQ(runtime::local_user_of(accepted), ::geteuid());
+  client.shutdown(net::Tcp::socket::shutdown_send);
+  EXPECT_EQ(net::local_user_of(accepted), ::geteuid());
 }
 
 TEST_F(LocalUser, IsNotRootOnceItHasHungUp) {
   client.close();
-  EXPECT_EQ(runtime::local_user_of(accepted), std::nullopt);
+  EXPECT_EQ(net::local_user_of(accepted), std::nullopt);
 }
 
 TEST_F(LocalUser, IsNobodyAfterAReset) {
   client.set_option(asio::socket_base::linger(true, 0));
   client.close();
-  EXPECT_EQ(runtime::local_user_of(accepted), std::nullopt);
+  EXPECT_EQ(net::local_user_of(accepted), std::nullopt);
 }
 
 }  // namespace

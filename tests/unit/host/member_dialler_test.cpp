@@ -5,8 +5,8 @@
 #include <boost/asio/write.hpp>
 
 #include "etcd/member_proxy.hpp"
-#include "runtime/process/ports.hpp"
-#include "runtime/sockets.hpp"
+#include "net/ports.hpp"
+#include "net/sockets.hpp"
 
 namespace tickgrid::runtime {
 namespace {
@@ -16,21 +16,22 @@ constexpr uid_t kNobody = 65534;
 struct InsecureDialler : testing::Test {
   /// A socket belongs to whoever would own a file that its thread made.
   bool tunnels_for(uid_t user, bool is_bound_to_loopback = false) {
-    Tcp::socket socket(context);
+    net::Tcp::socket socket(context);
     ::setfsuid(user);
-    socket.open(Tcp::v4());
+    socket.open(net::Tcp::v4());
     ::setfsuid(::geteuid());
     if (is_bound_to_loopback) ::setsockopt(socket.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, "lo", sizeof "lo");
-    socket.connect({asio::ip::address_v4::loopback(), parse_address(dialler.url().substr(sizeof "socks5:/")).port});
+    socket.connect(
+        {asio::ip::address_v4::loopback(), net::parse_address(dialler.url().substr(sizeof "socks5:/")).port});
     const std::string request = std::string("\5\1\0\5\1\0\3\11", 8) + "127.0.0.1" + char(port >> 8) + char(port & 255);
-    ErrorCode refused;
+    net::ErrorCode refused;
     asio::write(socket, asio::buffer(request), refused);
     std::array<char, 12> answers{};
     return asio::read(socket, asio::buffer(answers), refused) == answers.size();
   }
 
   asio::io_context context;
-  Tcp::acceptor peer{context, {asio::ip::address_v4::loopback(), 0}};
+  net::Tcp::acceptor peer{context, {asio::ip::address_v4::loopback(), 0}};
   std::uint16_t port = peer.local_endpoint().port();
   etcd::MemberDialler dialler{std::nullopt, port};
 };

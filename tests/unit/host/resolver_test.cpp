@@ -1,4 +1,4 @@
-#include "runtime/resolver.hpp"
+#include "net/resolver.hpp"
 
 #include <gtest/gtest.h>
 
@@ -20,18 +20,18 @@ class ResolverTest : public testing::Test {
 
   ResolverTest() {
     server->test_over = test_over.get_future();
-    lookups = std::make_shared<Lookups>([server = server](const std::string& host) -> Resolver::Addresses {
+    lookups = std::make_shared<net::Lookups>([server = server](const std::string& host) -> net::Resolver::Addresses {
       if (host != "lost" || !server->is_silent) return {asio::ip::make_address("192.0.2.1")};
       ++server->silent_lookups;
       server->test_over.wait();
       return {};
     });
-    asio::use_service<Resolver>(context).lookups = lookups;
+    asio::use_service<net::Resolver>(context).lookups = lookups;
   }
 
-  std::vector<Tcp::endpoint> endpoints_of(const Address& address) {
-    std::optional<std::vector<Tcp::endpoint>> found;
-    resolve(context, address, [&](std::vector<Tcp::endpoint> endpoints) { found = std::move(endpoints); });
+  std::vector<net::Tcp::endpoint> endpoints_of(const Address& address) {
+    std::optional<std::vector<net::Tcp::endpoint>> found;
+    net::resolve(context, address, [&](std::vector<net::Tcp::endpoint> endpoints) { found = std::move(endpoints); });
     context.restart();
     while (!found && context.run_one_for(std::chrono::minutes(1)) > 0) {
     }
@@ -41,21 +41,21 @@ class ResolverTest : public testing::Test {
   /// Timers fire in the order of their deadlines, however busy the machine is.
   void expect_soon(const bool& is_answered) {
     asio::steady_timer limit(context, std::chrono::milliseconds(250));
-    limit.async_wait([&](ErrorCode) { EXPECT_TRUE(is_answered); });
+    limit.async_wait([&](net::ErrorCode) { EXPECT_TRUE(is_answered); });
     context.restart();
     context.run();
   }
 
   std::promise<void> test_over;
   std::shared_ptr<NameServer> server = std::make_shared<NameServer>();
-  std::shared_ptr<Lookups> lookups;
+  std::shared_ptr<net::Lookups> lookups;
   asio::io_context context;
-  const std::vector<Tcp::endpoint> expected{{asio::ip::make_address("192.0.2.1"), 80}};
+  const std::vector<net::Tcp::endpoint> expected{{asio::ip::make_address("192.0.2.1"), 80}};
 };
 
 TEST_F(ResolverTest, ANameThatDoesNotAnswerHoldsUpNoOther) {
   server->is_silent = true;
-  for (int request = 0; request < 100; ++request) resolve(context, "lost:80", [](const auto&) {});
+  for (int request = 0; request < 100; ++request) net::resolve(context, "lost:80", [](const auto&) {});
   EXPECT_EQ(endpoints_of("well:80"), expected);
   EXPECT_LE(server->silent_lookups, 1);
 }
@@ -67,10 +67,10 @@ TEST_F(ResolverTest, TheLastAddressServesWhileALookupHangs) {
 }
 
 TEST_F(ResolverTest, ALookupThatHangsCostsADialLittleOfATakeoversTime) {
-  asio::use_service<Resolver>(context).note_caller("lost", expected.front().address());
+  asio::use_service<net::Resolver>(context).note_caller("lost", expected.front().address());
   server->is_silent = true;
   bool is_answered = false;
-  resolve(context, "lost:80", [&](const auto&) { is_answered = true; });
+  net::resolve(context, "lost:80", [&](const auto&) { is_answered = true; });
   expect_soon(is_answered);
 }
 
@@ -78,8 +78,8 @@ TEST_F(ResolverTest, ALinkSoonTriesTheLastAddressAsAGuess) {
   EXPECT_EQ(endpoints_of("lost:80"), expected);
   server->is_silent = true;
   bool has_guessed = false;
-  resolve(context, "lost:80", Haste::may_guess,
-          [&](const auto& found, bool is_guess) { has_guessed = is_guess && found == expected; });
+  net::resolve(context, "lost:80", net::Haste::may_guess,
+               [&](const auto& found, bool is_guess) { has_guessed = is_guess && found == expected; });
   expect_soon(has_guessed);
 }
 
@@ -88,26 +88,27 @@ TEST_F(ResolverTest, ALookupThatHangsIsWaitedForOnlyOnce) {
   server->is_silent = true;
   EXPECT_EQ(endpoints_of("lost:80"), expected);
   bool is_answered = false;
-  resolve(context, "lost:80", [&](const auto& found) { is_answered = found == expected; });
+  net::resolve(context, "lost:80", [&](const auto& found) { is_answered = found == expected; });
   expect_soon(is_answered);
 }
 
 TEST_F(ResolverTest, ABlockingCallKnowsWhatAnEarlierOneFound) {
   asio::io_context earlier, later;
-  resolve(earlier, "localhost:80", [](const auto&) {});
+  net::resolve(earlier, "localhost:80", [](const auto&) {});
   earlier.run();
-  EXPECT_FALSE(asio::use_service<Resolver>(later).lookups->known("localhost").last_found.empty());
+  EXPECT_FALSE(asio::use_service<net::Resolver>(later).lookups->known("localhost").last_found.empty());
 }
 
 TEST_F(ResolverTest, ACallersAddressServesThoseWhoWaitForItsName) {
   server->is_silent = true;
-  asio::post(context, [&] { asio::use_service<Resolver>(context).note_caller("lost", expected.front().address()); });
+  asio::post(context,
+             [&] { asio::use_service<net::Resolver>(context).note_caller("lost", expected.front().address()); });
   EXPECT_EQ(endpoints_of("lost:80"), expected);
 }
 
 TEST_F(ResolverTest, ALookupCountsForMoreThanACallersAddress) {
   const auto call = [&] {
-    asio::use_service<Resolver>(context).note_caller("lost", asio::ip::make_address("192.0.2.9"));
+    asio::use_service<net::Resolver>(context).note_caller("lost", asio::ip::make_address("192.0.2.9"));
   };
   call();
   EXPECT_EQ(endpoints_of("lost:80"), expected);

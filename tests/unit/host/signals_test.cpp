@@ -1,4 +1,4 @@
-#include "runtime/process/signals.hpp"
+#include "os/signals.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>
@@ -16,7 +16,7 @@ TEST(StopSignals, APauseDoesNotCutAWaitShort) {
   ASSERT_GE(child, 0);
   if (child == 0) {
     const Instant began = std::chrono::steady_clock::now();
-    StopSignals().wait(300ms);
+    os::StopSignals().wait(300ms);
     ::_exit(std::chrono::steady_clock::now() - began >= 300ms ? 0 : 1);
   }
   int status = 0;

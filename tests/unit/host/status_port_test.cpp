@@ -1,6 +1,6 @@
 #include "etcd/status_port.hpp"
 
-#include "runtime/sockets.hpp"
+#include "net/sockets.hpp"
 #include "unit/host/harness.hpp"
 
 #include <boost/asio/write.hpp>
@@ -11,13 +11,13 @@ namespace {
 /// What is read from a beacon that says these parts, with a pause after each, and then stalls.
 std::string read_in_parts(const std::vector<std::string>& parts, Duration pause) {
   asio::io_context context;
-  Tcp::acceptor acceptor(context, {asio::ip::make_address("127.0.0.1"), 0});
+  net::Tcp::acceptor acceptor(context, {asio::ip::make_address("127.0.0.1"), 0});
   const Address address = "127.0.0.1:" + std::to_string(acceptor.local_endpoint().port());
-  Tcp::socket caller(context);
+  net::Tcp::socket caller(context);
   const std::jthread speaker([&] {
     acceptor.accept(caller);
     for (const std::string& part : parts) {
-      ErrorCode hung_up;
+      net::ErrorCode hung_up;
       asio::write(caller, asio::buffer(part), hung_up);
       std::this_thread::sleep_for(pause);
     }

@@ -1,4 +1,4 @@
-#include "runtime/token_bucket.hpp"
+#include "net/token_bucket.hpp"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@ namespace {
 
 TEST(TokenBucket, GivesABurstAndThenOnlyItsShareUnlessRefunded) {
   for (const bool refunded : {false, true}) {
-    TokenBucket<10, 100> allowance;
+    net::TokenBucket<10, 100> allowance;
     Duration served{};
     const Instant began(1h);
     for (Instant now = began; now < began + 10s; now += 1ms) {

@@ -1,9 +1,9 @@
 // Damage to the databases of etcd's members, as a coordinator and a supervisor see it.
 #include <gmock/gmock.h>
 
-#include "protocol/coordinator/etcd_quorum.hpp"
-#include "protocol/coordinator/etcd_scrub.hpp"
-#include "protocol/coordinator/stored_log.hpp"
+#include "protocol/log/etcd_quorum.hpp"
+#include "protocol/log/etcd_scrub.hpp"
+#include "protocol/log/stored_log.hpp"
 
 namespace tickgrid::protocol {
 namespace {

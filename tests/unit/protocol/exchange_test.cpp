@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "bundled.hpp"
-#include "protocol/coordinator/checkpoints.hpp"
+#include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
 #include "protocol/worker/frame_receiver.hpp"
 #include "protocol/worker/link_warmer.hpp"

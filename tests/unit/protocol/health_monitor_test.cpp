@@ -1,4 +1,4 @@
-#include "protocol/coordinator/health_monitor.hpp"
+#include "protocol/coordinator/health/health_monitor.hpp"
 
 #include <gmock/gmock.h>
 

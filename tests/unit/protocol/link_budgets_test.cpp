@@ -1,4 +1,4 @@
-#include "protocol/coordinator/link_budgets.hpp"
+#include "protocol/coordinator/balance/link_budgets.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "protocol/log.hpp"
+#include "protocol/log/log.hpp"
 
 #include <gtest/gtest.h>
 
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
-#include "protocol/coordinator/stored_log.hpp"
+#include "protocol/log/stored_log.hpp"
 
 namespace tickgrid::protocol {
 namespace {

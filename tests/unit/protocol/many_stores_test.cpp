@@ -1,8 +1,8 @@
 // How a leader uses its stores when they are in zones, beside pairs of replicas, and behind aggregators.
 #include <gmock/gmock.h>
 
-#include "protocol/coordinator/chunk_placement.hpp"
-#include "protocol/coordinator/copysets.hpp"
+#include "protocol/coordinator/durability/chunk_placement.hpp"
+#include "protocol/coordinator/durability/copysets.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -138,10 +138,10 @@ TEST_F(ManyStores, ANewHomeIsInAFurtherZoneAndNotBesideAPartner) {
   for (const auto& [holders, home] : right_homes)
     commit({.metadata = {ArchiveRef{{{ChunkName::Kind::archive, LogIndex{++entry}}, 1, 1, holders}}}});
   LogLossGuard guard(context, now);
-  ChunkPlacement placement(context, context.census, guard);
+  ChunkPlacement placement(context, context.copy_counts, guard);
   for (StoreHeartbeat& store : stores) store.assignment = context.state().position().index;
   hear_stores();
-  context.census.take(now, context.metadata(), detector);
+  context.copy_counts.take(now, context.metadata(), detector);
 
   Entry next;
   placement.propose(next, {});

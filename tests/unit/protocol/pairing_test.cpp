@@ -1,4 +1,4 @@
-#include "protocol/coordinator/pairing.hpp"
+#include "protocol/coordinator/recovery/pairing.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

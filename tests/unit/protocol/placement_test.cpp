@@ -1,4 +1,4 @@
-#include "protocol/coordinator/placement.hpp"
+#include "protocol/coordinator/durability/failure_domains.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/quarantine.hpp"
+#include "protocol/coordinator/health/quarantine.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/sample_collector.hpp"
+#include "protocol/coordinator/balance/sample_collector.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/spares.hpp"
+#include "protocol/coordinator/balance/spares.hpp"
 
 #include <gmock/gmock.h>
 

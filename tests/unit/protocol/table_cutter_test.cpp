@@ -1,5 +1,5 @@
 // The load with which a generation is expected to start, and the least that it could have.
-#include "protocol/coordinator/table_cutter.hpp"
+#include "protocol/coordinator/recovery/table_cutter.hpp"
 
 #include <gtest/gtest.h>
 

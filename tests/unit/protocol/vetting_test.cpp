@@ -7,7 +7,7 @@
 #include "grid/activation_trial.hpp"
 #include "grid/shard_stepper.hpp"
 #include "grid/tiles.hpp"
-#include "protocol/coordinator/vetting.hpp"
+#include "protocol/coordinator/commands/vetting.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "tickgrid/model.hpp"
 

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/tls.hpp"
+#include "os/files.hpp"
+
+namespace tickgrid::cluster {
+
+/// Where a cluster's secrets are. Only this folder's path is ever on a command line.
+struct CredentialsFolder {
+  Path path;
+
+  net::Credentials tls() const { return {path / "authority.pem", path / "member.pem", path / "member.key"}; }
+  Path read_token() const { return path / "read.token"; }
+  Path operator_token() const { return path / "operator.token"; }
+
+  /// Creates the TLS files. `servers` are the machines whose names clients will check. The authority's private key is
+  /// used once and never stored, so it cannot be stolen.
+  void create_tls(const std::string& cluster, const std::vector<std::string>& servers) const;
+  /// Creates the TLS files and the gateways' tokens.
+  void create(const std::string& cluster, const std::vector<std::string>& servers) const;
+};
+
+/// Nothing if `folder` is empty.
+std::optional<net::Credentials> tls_from(const Path& folder);
+
+std::string read_token(const Path& file);
+
+}  // namespace tickgrid::cluster

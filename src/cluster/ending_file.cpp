@@ -1,0 +1,50 @@
+#include "cluster/ending_file.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <sstream>
+
+#include "os/log.hpp"
+#include "tickgrid/settings.hpp"
+
+namespace tickgrid::cluster {
+namespace {
+
+std::string text_of(const protocol::Ending& ending) {
+  constexpr std::array kWords{"resumed", "stopped", "finished"};
+  if (ending.kind == protocol::Ending::Kind::goes_on && ending.stop == 0 &&
+      ending.leavers == protocol::Ending::Leavers::none)
+    return {};
+  return fmt::format("{} {} {} {}\n", kWords.at(raw(ending.kind)), ending.saved_tick, ending.stop, raw(ending.leavers));
+}
+
+}  // namespace
+
+protocol::Ending read_ending(const Path& file) {
+  std::istringstream words(os::read_file(file).value_or(""));
+  std::string kind;
+  protocol::Ending ending;
+  if (!(words >> kind >> ending.saved_tick >> ending.stop)) return {};
+  if (int leavers = 0; words >> leavers) ending.leavers = protocol::Ending::Leavers(leavers);
+  if (kind == "finished") ending.kind = protocol::Ending::Kind::finished;
+  if (kind == "stopped") ending.kind = protocol::Ending::Kind::stopped;
+  return ending;
+}
+
+bool is_lifted(const Path& file, u64 stop) {
+  const protocol::Ending ending = read_ending(file);
+  return ending.kind == protocol::Ending::Kind::goes_on && stop != 0 && ending.stop == stop;
+}
+
+void EndingWriter::operator()(protocol::Ending ending) try {
+  term_ = std::max(term_, ending.term);
+  if (ending.kind == protocol::Ending::Kind::goes_on) ending.stop = written_.stop;
+  if (ending.term < term_ || text_of(ending) == text_of(written_)) return;
+  os::replace_file(file_, text_of(ending), os::Durability::transient);
+  written_ = ending;
+} catch (const UserError& error) {
+  os::write_log_rate_limited(protocol::LogEvent::Level::warning, "ending_unwritten", error.what());
+}
+
+}  // namespace tickgrid::cluster

@@ -1,0 +1,28 @@
+// How a machine's roles tell their `node` that the run is over. The word waits there if the node is not listening.
+#pragma once
+
+#include "os/files.hpp"
+#include "protocol/messages.hpp"
+
+namespace tickgrid::cluster {
+
+/// The run goes on unless the file says otherwise. The term is not kept.
+protocol::Ending read_ending(const Path& file);
+
+/// Whether the roles have heard of this stop, and then that the run goes on.
+bool is_lifted(const Path& file, u64 stop);
+
+/// Keeps the file up to date with the latest leader's word, and writes only when that changes.
+class EndingWriter {
+ public:
+  explicit EndingWriter(Path file) : file_(std::move(file)), written_(read_ending(file_)) {}
+
+  void operator()(protocol::Ending ending);
+
+ private:
+  Path file_;
+  protocol::Ending written_;
+  protocol::Term term_{};
+};
+
+}  // namespace tickgrid::cluster

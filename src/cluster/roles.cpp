@@ -1,0 +1,190 @@
+#include "cluster/roles.hpp"
+#include "base/hash.hpp"
+
+#include <fmt/format.h>
+
+#include <sys/prctl.h>
+#include <unistd.h>
+#include <csignal>
+
+#include <cerrno>
+
+#include "cluster/begun_mark.hpp"
+#include "cluster/credentials_folder.hpp"
+#include "cluster/ending_file.hpp"
+#include "cluster/store_folder.hpp"
+#include "cluster/worker_layout.hpp"
+#include "host/host.hpp"
+#include "http/server.hpp"
+#include "net/ports.hpp"
+#include "os/build.hpp"
+#include "os/child.hpp"
+#include "os/log.hpp"
+#include "os/process.hpp"
+#include "os/resources.hpp"
+#include "os/threads.hpp"
+#include "protocol/memory/margins.hpp"
+#include "protocol/store/store.hpp"
+#include "runtime/spare_memory.hpp"
+
+namespace tickgrid::cluster {
+namespace {
+
+Scenario set_up_process(std::string_view name, const RoleArguments& role, scenario::Models models) {
+  // A Launcher's child would be called "exe" in lists of processes.
+  ::prctl(PR_SET_NAME, program_invocation_short_name);
+  os::tune_allocator();
+  os::name_process(name, role.id);
+  Scenario scenario = scenario::load_scenario(role.scenario, models);
+  os::write_log(protocol::LogEvent::Level::info, "build", os::build_id() + os::list_build_libraries());
+  if (!role.build.empty() && role.build != os::build_id()) {
+    throw UserError(
+        fmt::format("a library of the model has been replaced, so this is build {} and not the run's {}; "
+                    "put the old one back, or start the whole run again",
+                    os::build_id(), role.build));
+  }
+  return scenario;
+}
+
+void refuse_unprotected(const Address& address, const Path& credentials, std::string_view option, bool insecure) {
+  if (insecure || !credentials.empty() || net::is_loopback(net::parse_address(address).host)) return;
+  throw UserError(fmt::format("{} is not on loopback; give {}, or --insecure to do without TLS", address, option));
+}
+
+host::HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
+  refuse_unprotected(role.listen, role.credentials, "--credentials", role.insecure);
+  host::HostOptions options{.listen = role.listen,
+                            .advertised_host = role.advertise,
+                            .cluster = role.cluster,
+                            .scenario_fingerprint = scenario.fingerprint,
+                            .credentials = tls_from(role.credentials),
+                            .ports_are_kept = role.ports_are_kept};
+  // A supervisor gives each coordinator the name by which the others are told to dial it.
+  if (!role.ports_are_kept) options.aliases = role.coordinators;
+  if (!role.metrics.empty()) options.metrics_listen = role.metrics;
+  if (!role.ending_file.empty()) {
+    options.on_ending = EndingWriter(role.ending_file);
+    options.coordinators = role.coordinators;
+  }
+  return options;
+}
+
+/// For a role that every worker dials, and all of them at the same moment after it has started or taken over.
+host::HostOptions crowded_host_options(const RoleArguments& role, const Scenario& scenario) {
+  host::HostOptions options = host_options(role, scenario);
+  options.most_handshakes = 2048;
+  return options;
+}
+
+std::string machine_of(const RoleArguments& role) { return role.machine.empty() ? os::host_name() : role.machine; }
+
+protocol::Incarnation new_incarnation() { return protocol::Incarnation{os::random_word()}; }
+
+/// It is empty at first. Only the first write can fail, and that leaves it so.
+void use_supervisors_memory(protocol::StoreOptions& store) {
+  std::ignore = ::pread(os::kSharedDescriptor, &store.remembered, sizeof store.remembered, 0);
+  store.remember = [](protocol::LogIndex index) {
+    std::ignore = ::pwrite(os::kSharedDescriptor, &index, sizeof index, 0);
+  };
+}
+
+}  // namespace
+
+int run(const WorkerArguments& worker, scenario::Models models) {
+  const RoleArguments& role = worker.role;
+  const Scenario scenario = set_up_process("worker", role, models);
+  host::HostOptions hosting = host_options(role, scenario);
+  const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
+  require_room_for_threads(memory_bytes, worker.threads);
+  hosting.threads = worker.threads;
+  // One core is left to the other roles.
+  hosting.cores = (os::usable_cores() - 1) / worker.sharers;
+  if (worker.numa_node) os::bind_to_numa_node(*worker.numa_node);
+  runtime::SpareMemory spare(memory_bytes, worker.threads, os::resident_bytes);
+  hosting.shed_memory = [&] { spare.shed(); };
+  const u64 connection_bytes = hosting.credentials ? protocol::kTlsConnectionBytes : protocol::kPlainConnectionBytes;
+  host::Host host(hosting);
+  return host.run(
+      *protocol::make_worker(scenario, {.self = {protocol::WorkerId{role.id}, new_incarnation(), host.address(),
+                                                 machine_of(role), worker.threads, role.zone},
+                                        .coordinators = role.coordinators,
+                                        .memory_bytes = memory_bytes,
+                                        .connection_bytes = connection_bytes,
+                                        .bulk_sharers = worker.sharers,
+                                        .stopwatch = [] { return std::chrono::steady_clock::now(); },
+                                        .time_not_running = os::time_not_running,
+                                        .resident_bytes = os::resident_bytes,
+                                        .expect_memory = [&](u64 bytes) { spare.expect(bytes); }}));
+}
+
+int run(const CoordinatorArguments& coordinator, scenario::Models models) {
+  const RoleArguments& role = coordinator.role;
+  const Scenario scenario = set_up_process("coordinator", role, models);
+  if (const auto& imported = scenario.kernel->imported; imported && imported->lacks_pages()) {
+    throw UserError(fmt::format("{}.pages is missing; a coordinator's machine needs it", imported->files().name));
+  }
+  for (const Address& endpoint : coordinator.etcd) {
+    refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
+  }
+  host::HostOptions hosting = crowded_host_options(role, scenario);
+  hosting.threads = protocol::kCoordinatorThreads;
+  hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials),
+                  coordinator.etcd_sockets};
+  host::Host host(hosting);
+  protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
+  options.id = protocol::CoordinatorId{role.id};
+  options.incarnation = new_incarnation();
+  options.address = host.address();
+  options.run_name = supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
+  options.build = os::build_id();
+  options.etcd_members = coordinator.etcd;
+  options.expected_workers = coordinator.workers;
+  options.refusal_to_begin = refusal_to_begin(coordinator.begun_marks);
+  return host.run(*protocol::make_coordinator(scenario, options));
+}
+
+int run(const StoreArguments& store, scenario::Models models) {
+  // A node repeats its request to drain, which must not kill a store that is still starting.
+  std::signal(SIGUSR1, SIG_IGN);
+  const RoleArguments& role = store.role;
+  host::HostOptions hosting = crowded_host_options(role, set_up_process("store", role, models));
+  const supervisor::FolderOwner owner =
+      store_owner(role.id, supervisor::RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
+  check_store_folder(store.data, owner);
+  hosting.folder = os::create_private_folder(store.data);
+  host::Host host(hosting);
+  // Only now is the folder locked against other stores.
+  supervisor::claim_folder(store.data, owner, [](const std::string& text) {
+    os::write_log(protocol::LogEvent::Level::warning, "owner_damaged", text);
+  });
+  protocol::StoreOptions options{
+      .self = {protocol::StoreId{role.id}, host.address(), machine_of(role), store.is_lasting, role.zone},
+      .incarnation = new_incarnation(),
+      .coordinators = role.coordinators,
+      .files = host.files()};
+  if (store.is_supervised) use_supervisors_memory(options);
+  return host.run(*make_store(std::move(options)));
+}
+
+int run(const GatewayArguments& gateway, scenario::Models models) {
+  const RoleArguments& role = gateway.role;
+  const Scenario scenario = set_up_process("gateway", role, models);
+  http::HttpOptions http{.listen = gateway.http,
+                         .owner_only = gateway.owner_only,
+                         .port_is_kept = role.ports_are_kept,
+                         .insecure = role.insecure,
+                         .other_gateways = gateway.other_gateways};
+  if (!role.credentials.empty() && !gateway.owner_only) {
+    const CredentialsFolder secrets{role.credentials};
+    http.certificate_file = secrets.tls().certificate;
+    http.key_file = secrets.tls().key;
+    http.read_token = read_token(secrets.read_token());
+    http.operator_token = read_token(secrets.operator_token());
+  }
+  host::Host host(crowded_host_options(role, scenario));
+  return http::run_gateway(
+      host, scenario,
+      {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)}, http);
+}
+
+}  // namespace tickgrid::cluster

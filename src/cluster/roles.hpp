@@ -1,0 +1,80 @@
+// The commands that each run one role. `up` and `node` launch them, and so can anybody by hand.
+#pragma once
+
+#include "cluster/run_options.hpp"
+#include "scenario/scenario_files.hpp"
+
+namespace tickgrid::cluster {
+
+struct RoleArguments {
+  Path scenario;
+  u32 id = 0;
+  std::string cluster = "tickgrid";
+  Address listen = "127.0.0.1:0";
+  std::string advertise;
+  Address metrics;
+  /// Copies of a chunk never share one.
+  std::string machine;
+  /// A shard's replicas never share one. It is empty if the cluster names no zones.
+  std::string zone;
+  std::vector<Address> coordinators;
+  Path credentials;
+  /// As ClusterFile::insecure, and for the same reasons (journal/transport.md).
+  bool insecure = false;
+  /// If not empty, the process refuses to run as any other build.
+  std::string build;
+  /// The supervisor keeps all its ports from other users, even while it is down.
+  /// It gains safety, and no speed. Off, since a process that is started by hand has no such supervisor; `up` and
+  /// `node` turn it on (journal/bug-taken-ports.md).
+  bool ports_are_kept = false;
+  /// Where to tell the supervisor that the run is over, if anywhere.
+  Path ending_file;
+};
+
+struct WorkerArguments {
+  RoleArguments role;
+  u64 memory_bytes = 0;  ///< 0: a share of the machine's
+  u32 sharers = 1;
+  u32 threads = 1;
+  std::optional<u32> numa_node;
+};
+
+struct CoordinatorArguments {
+  RoleArguments role;
+  std::vector<Address> etcd;
+  std::map<Address, Path> etcd_sockets;
+  std::string etcd_prefix = "/tickgrid/";
+  Path etcd_credentials;
+  u32 workers = 1;
+  RunOptions run;
+  /// If one of these files is there, it begins no new log.
+  std::vector<Path> begun_marks;
+};
+
+struct StoreArguments {
+  RoleArguments role;
+  Path data;
+  /// kSharedDescriptor is a few bytes of its supervisor's memory.
+  /// It gains a restart without a wait for the other stores, which was not timed. Off, since a store that is started by
+  /// hand has no such memory; `up` and `node` turn it on (journal/bug-two-of-three-wait.md).
+  bool is_supervised = false;
+  /// See StoreLocation.
+  bool is_lasting = true;
+};
+
+struct GatewayArguments {
+  RoleArguments role;
+  Address http = "127.0.0.1:8700";
+  /// Clients need no token, and the credentials are only for the links.
+  /// It gains plain `curl` and the map for the owner, and no speed that was measured. Off, since it serves only one
+  /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
+  bool owner_only = false;
+  std::vector<std::string> other_gateways;
+};
+
+int run(const WorkerArguments& worker, scenario::Models models);
+int run(const CoordinatorArguments& coordinator, scenario::Models models);
+int run(const StoreArguments& store, scenario::Models models);
+int run(const GatewayArguments& gateway, scenario::Models models);
+
+}  // namespace tickgrid::cluster

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/roles.hpp"
+
+namespace tickgrid::cluster {
+
+/// The options of a run, in the units that the operator uses. None of them affects the published results.
+struct RunOptions {
+  std::optional<Tick> ticks;
+  u32 replicas = 1;
+  double tick_ms = in_ms(protocol::CoordinatorOptions().period);
+  /// `pause` gains quicker drains: 2.0 s against 4.6 on 24 workers with capped links, in one run each of two different
+  /// builds. It is off, since the worst gap was then 1,314 ms against 120. Turn it on if a move must end soon and ticks
+  /// may wait (journal/cutover.md). The third mode in that entry, `shadow`, is not in this program.
+  protocol::CutoverMode cutover = protocol::CoordinatorOptions().cutover;
+  bool balance = true;
+  /// Spreads the grid before it has grown. On 300 workers that moved 3.0 times the state against 4.2, in one run each
+  /// of two different builds. Off, since a small grid is not worth spreading and spares replace lost workers. Turn it
+  /// on if the fire will soon need every worker, or to measure them all (journal/relief.md).
+  bool use_all_workers = false;
+  /// Forces needless moves, so that they can be tested and measured. It gains a run nothing and costs traffic, so it is
+  /// off (0). Turn it on only for such trials (journal/cutover.md).
+  double repartition_every_s = 0;
+  double checkpoint_every_s = in_ms(protocol::CoordinatorOptions().checkpoint_every) / 1000;
+
+  static constexpr u32 kMostReplicas = 2;
+  static constexpr double kMostMs = 3'600'000;
+  static constexpr double kMostSeconds = 30 * 86'400;
+
+  /// These options as arguments of the `coordinator` command.
+  std::vector<std::string> arguments() const;
+  protocol::CoordinatorOptions for_coordinator(const Scenario& scenario) const;
+};
+
+Duration from_seconds(double seconds);
+
+const std::map<std::string, protocol::CutoverMode>& cutover_modes();
+std::string name_of(protocol::CutoverMode mode);
+
+/// How many ticks to run. Throws a UserError if more are asked for than the scenario has.
+Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked);
+
+/// Reads a size such as "256MiB". Throws a UserError if it is not one, or is too small for a worker.
+u64 parse_worker_memory(const std::string& text);
+
+/// A worker's share of this machine's memory.
+u64 default_worker_memory(u32 workers);
+
+}  // namespace tickgrid::cluster

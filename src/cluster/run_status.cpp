@@ -1,0 +1,77 @@
+#include "cluster/run_status.hpp"
+
+#include <boost/json.hpp>
+
+namespace tickgrid::cluster {
+namespace {
+
+namespace json = boost::json;
+
+/// Nothing if the member is missing or null.
+template <class T>
+std::optional<T> optional_member(const json::value& object, std::string_view key) {
+  const json::value* value = object.as_object().if_contains(key);
+  if (value == nullptr || value->is_null()) return std::nullopt;
+  return json::value_to<T>(*value);
+}
+
+template <class T>
+T member(const json::value& object, std::string_view key, T otherwise = {}) {
+  return optional_member<T>(object, key).value_or(std::move(otherwise));
+}
+
+WorkerStatus worker_from(const json::value& worker) {
+  return {.id = member<u32>(worker, "id"),
+          .machine = member<std::string>(worker, "machine"),
+          .cells = member<u64>(worker, "cells"),
+          .busy_ms = member<double>(worker, "busy_ms"),
+          .memory_bytes = member<u64>(worker, "memory_bytes"),
+          .leaving = member<bool>(worker, "leaving"),
+          .shard = optional_member<u32>(worker, "shard")};
+}
+
+}  // namespace
+
+std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
+  const json::value root = json::parse(text);
+  RunStatus status{.state = json::value_to<std::string>(root.at("state")),
+                   .reason = member<std::string>(root, "reason"),
+                   .reason_kind = member<std::string>(root, "reason_kind"),
+                   .run = member<std::string>(root, "run"),
+                   .tick = member(root, "current_tick", kNoTick),
+                   .saved_tick = member(root, "saved_tick", kNoTick),
+                   .save_pending = member<bool>(root, "save_pending"),
+                   .last_tick = member(root, "last_tick", kNoTick),
+                   .ticks_needed = member<Tick>(root, "ticks_needed"),
+                   .cells = member<u64>(root, "cells"),
+                   .epoch = member<u64>(root, "epoch"),
+                   .generation = member<u64>(root, "generation"),
+                   .leader = optional_member<u32>(root, "leader"),
+                   .at_rest = member<bool>(root, "at_rest"),
+                   .intent = member<std::string>(root, "intent"),
+                   .stop_id = member<u64>(root, "stop_id"),
+                   .alarm = member<std::string>(root, "alarm"),
+                   .missing_copies = member<u64>(root, "missing_copies"),
+                   .saved_tick_is_held = member(root, "saved_tick_is_held", true),
+                   .given_up_tick = member(root, "given_up_tick", kNoTick),
+                   .everyone_is_leaving = member<bool>(root, "everyone_is_leaving"),
+                   .gateway_build = member<std::string>(root, "gateway_build"),
+                   .replicas = member<u32>(root, "replicas", 1),
+                   .unprotected_shards = member<u32>(root, "unprotected_shards"),
+                   .other_gateways = member<std::vector<std::string>>(root, "other_gateways"),
+                   .busy_ms = member<double>(root, "busy_ms"),
+                   .balance = member(root, "balance", 1.0),
+                   .worker_count = member<u32>(root, "worker_count"),
+                   .leaving_count = member<u32>(root, "leaving_count")};
+  if (const Tick highest = member(root, "tick", kNoTick); highest != kNoTick) status.highest_tick = highest;
+  if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {
+    status.upgrade = {member<std::string>(*upgrade, "from"), member<std::string>(*upgrade, "to"),
+                      member(*upgrade, "through_tick", kNoTick)};
+  }
+  for (const json::value& worker : root.at("workers").as_array()) status.workers.push_back(worker_from(worker));
+  return status;
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
+}  // namespace tickgrid::cluster

@@ -1,0 +1,128 @@
+#include "protocol/coordinator/balance/spares.hpp"
+
+#include <cmath>
+#include <ranges>
+#include "protocol/memory/margins.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+/// Another worker is worth the extra frames once each worker steps for this share of the period, which leaves room for
+/// sudden growth. memory/margins.hpp has the corresponding limits for memory.
+constexpr double kEnoughOfPeriod = 0.1;
+/// In an unpaced run, workers are added until the exchange of frames takes this many times as long as a step. If the
+/// exchange grows in proportion to the workers, a tick is then 6% longer than at best. If it does not grow at all, more
+/// workers could save at most a third.
+constexpr double kExchangePerStep = 2;
+constexpr double kGain = 1.0 / 8;
+
+/// Releasing workers means shipping their tiles, so the load must stay low for this long first.
+constexpr Duration kLongLull = 10s;
+
+}  // namespace
+
+void WorkerDemand::observe(Instant now, std::span<const WorkerTick> reports) {
+  const std::optional<Instant> before = std::exchange(published_at_, now);
+  if (!before || reports.empty()) return;
+  Duration work{};
+  for (const WorkerTick& report : reports) work += report.work;
+  work_ns_ = std::lerp(work_ns_, double(work.count()), kGain);
+  const Duration exchange = now - *before - std::ranges::max(reports, {}, &WorkerTick::busy).busy;
+  const double sample_ns = std::max(double(exchange.count()) / double(reports.size()), 1000.0);
+  // A pause or a stall is not what the exchange costs, so one tick can raise the mean only a little.
+  const double mean_ns = exchange_ns_per_worker_.value_or(sample_ns);
+  exchange_ns_per_worker_ = std::lerp(mean_ns, std::min(sample_ns, 4 * mean_ns), kGain);
+}
+
+std::size_t WorkerDemand::workers_worth_using(RangeLoad load,
+                                              std::span<const partition::WorkerCapacity> workers) const {
+  return std::max<std::size_t>(options_.always_used_workers, workers_that_help(load, workers));
+}
+
+std::size_t WorkerDemand::workers_that_help(RangeLoad load, std::span<const partition::WorkerCapacity> workers) const {
+  if (options_.use_all_workers || !options_.balance) return SIZE_MAX;
+  double staying = 0;
+  double threads = 0;
+  for (const partition::WorkerCapacity& worker : workers) {
+    if (worker.leaving) continue;
+    staying += 1;
+    threads += worker.threads;
+  }
+  if (staying == 0) return options_.always_used_workers;
+  const double bytes_each = std::min(kBytesPerThreadToAddWorker * threads,
+                                     kCapacityShareToAddWorker * double(total_capacity_bytes(workers))) /
+                            staying;
+  const double by_bytes = double(load.bytes) / (bytes_each + 1);
+
+  // With n workers, a step takes step_ns / n, and the exchange takes up to n times its cost for each worker.
+  double by_time = 0;
+  if (options_.period > Duration{})
+    by_time = workers_kept_busy(load, workers) / kEnoughOfPeriod;
+  else if (exchange_ns_per_worker_)
+    by_time = std::sqrt(kExchangePerStep * step_ns(load, workers) / *exchange_ns_per_worker_);
+  return std::size_t(std::max(by_bytes, by_time)) + 1;
+}
+
+double WorkerDemand::step_ns(RangeLoad load, std::span<const partition::WorkerCapacity> workers) const {
+  double staying = 0;
+  double threads = 0;
+  for (const partition::WorkerCapacity& worker : workers) {
+    staying += worker.leaving ? 0 : 1;
+    threads += worker.leaving ? 0 : worker.threads;
+  }
+  return std::max(double(load.cost_ns) * staying / std::max(threads, 1.0), work_ns_);
+}
+
+double WorkerDemand::workers_kept_busy(RangeLoad load, std::span<const partition::WorkerCapacity> workers) const {
+  return options_.period > Duration{} ? step_ns(load, workers) / double(options_.period.count()) : 0;
+}
+
+void WorkerDemand::review(const Roster& roster, std::size_t helpful) {
+  const std::size_t worth = std::max<std::size_t>(options_.always_used_workers, helpful);
+  std::erase_if(surplus_, [&](WorkerId worker) { return find_member(roster, worker) == nullptr; });
+  if (worth > roster.size() - surplus_.size()) surplus_.clear();
+  const std::size_t staying = roster.size() - surplus_.size();
+  if (!published_at_ || worth >= staying || helpful >= (staying + 1) / 2) return oversized_since_.reset();
+  if (!oversized_since_) oversized_since_ = published_at_;
+  if (*published_at_ - *oversized_since_ < kLongLull) return;
+  // A quarter more workers are kept than the load needs, so that they are not added again at once.
+  const Roster kept = choose_spares(roster, {}, worth > options_.always_used_workers ? worth + worth / 4 : worth);
+  for (const Member& worker : roster) {
+    if (find_member(kept, worker.id) == nullptr) surplus_.insert(worker.id);
+  }
+}
+
+void propose_spares(const LeaderContext& context, Entry& entry) {
+  const auto is_in = [](const Roster& roster, const Member& worker) {
+    const Member* member = find_member(roster, worker.id);
+    return member != nullptr && member->address == worker.address;
+  };
+  Spares spares;
+  bool any_unknown = false;
+  for (const auto& [id, heard] : context.detector.workers()) {
+    if (is_in(*context.schedule().newest().roster, heard.heartbeat.member) || heard.heartbeat.leaving) continue;
+    spares.workers.push_back(heard.heartbeat.member);
+    any_unknown |= !is_in(context.schedule().spares(), heard.heartbeat.member);
+  }
+  if (any_unknown) entry.schedule.emplace_back(std::move(spares));
+}
+
+std::vector<const Member*> in_turn(const Roster& candidates, const Roster& serving) {
+  std::map<std::string_view, u32> on_machine;
+  for (const Member& member : serving) ++on_machine[member.machine];
+  std::multimap<u32, const Member*> by_turn;
+  for (const Member& candidate : candidates) by_turn.emplace(on_machine[candidate.machine]++, &candidate);
+  const auto members = by_turn | std::views::values;
+  return {members.begin(), members.end()};
+}
+
+Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count) {
+  Roster called;
+  for (const Member* next : in_turn(candidates, serving)) {
+    if (called.size() < count) called.push_back(*next);
+  }
+  std::ranges::sort(called, {}, &Member::id);
+  return called;
+}
+
+}  // namespace tickgrid::protocol

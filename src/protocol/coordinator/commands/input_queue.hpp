@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/coordinator/commands/vetting.hpp"
+#include "protocol/coordinator/durability/log_loss_guard.hpp"
+#include "protocol/coordinator/leader_model.hpp"
+
+namespace tickgrid::protocol {
+
+/// Live inputs on their way into the log. Each is vetted by a job, bound to a tick that nobody can have run, and
+/// acknowledged once it cannot be lost. A refusal goes into the log too before it is told, so that no leader accepts
+/// another attempt at the same input.
+///
+/// Sealing never waits for vetting. A batch is vetted for the very tick that it is to have, since a model may treat an
+/// input differently in another. If that tick has been sealed by the time that the job ends, the batch is vetted again
+/// for a tick twice as far ahead as the horizon moved meanwhile.
+class InputQueue {
+ public:
+  InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model);
+
+  /// The answer, or nothing if it takes longer: ask again later. `log_end` is where the log ended at the first asking.
+  std::optional<CommandReply> submit(const Command::AddInput& input, LogIndex log_end);
+
+  /// Adds the inputs that have been refused to the entry. Call it for every entry.
+  void propose_refusals(Entry& entry);
+  /// Adds the inputs that have been vetted to the entry. Call it before sealing.
+  void propose(Entry& entry);
+  /// Starts to vet the inputs that wait, if it can. Call it when the entry is complete.
+  void vet_next(const Entry& entry);
+
+  void handle(JobOutput& output);
+  void handle(const JobDone& done) { job_.ends(done); }
+
+ private:
+  /// Some inputs that are being vetted, or have been accepted and wait for the next entry.
+  struct Batch {
+    Generation generation{};
+    Tick tick = 0;
+    /// The first tick that they could have had when their vetting began.
+    Tick earliest = 0;
+    std::vector<Input> inputs;
+    std::optional<VettedBatch> vetted;
+  };
+
+  bool is_waiting(const std::string& key) const;
+  /// Whether or not the log has it yet.
+  const RefusedInput* find_refusal(const Command::AddInput& input) const;
+  std::optional<CommandReply> tell(const RefusedInput& refused, LogIndex log_end) const;
+  /// The first tick to which an input could be bound once the horizon is this.
+  Tick earliest_tick(Tick horizon) const;
+  void start_job(Tick earliest, const InputBudget& room);
+  void put_back(Batch batch);
+
+  const LeaderContext& context_;
+  const LogLossGuard& loss_guard_;
+  LeaderModel& model_;
+  /// For each key, its place among the schedule's inputs.
+  std::map<std::string, std::size_t> logged_;
+  std::deque<Command::AddInput> waiting_;
+  std::optional<Batch> batch_;
+  JobHandle job_;
+  /// How many ticks beyond the earliest the next batch aims for.
+  Tick margin_ = 0;
+  /// How far the horizon moved while the last batch was being vetted.
+  Tick sealed_while_vetting_ = 0;
+  /// Refusals that the log did not have when the last entry was drafted. Those that are in no entry name none.
+  std::vector<RefusedInput> refusing_;
+};
+
+}  // namespace tickgrid::protocol

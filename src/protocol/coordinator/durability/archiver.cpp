@@ -1,0 +1,66 @@
+#include "protocol/coordinator/durability/archiver.hpp"
+
+#include <fmt/format.h>
+
+#include "base/hash.hpp"
+#include "protocol/coordinator/durability/copysets.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+/// A new leader reads all of the log that is in etcd before it can do anything.
+constexpr u64 kMostLogBytes = 2 * MiB;
+
+}  // namespace
+
+void Archiver::handle(Instant now, const ChunkAck& ack) {
+  uploader_.handle(now, ack);
+  if (!current_ || ack.name != current_->ref.chunk.name) return;
+  u64& most = current_->received[ack.store];
+  if (ack.received > most) current_->progressed_at = now;
+  most = std::max<u64>(most, ack.received);
+}
+
+Instant Archiver::advance(Instant now) {
+  const StoredLog& log = context_.log;
+  // An upload that makes no progress is begun again, perhaps with other stores.
+  if (current_ && !uploader_.all_durable() && now - current_->progressed_at > kArchiveTimeout) current_.reset();
+  const bool due = log.links().size() >= context_.options.archive_every || log.bytes_after_base() >= kMostLogBytes;
+  if (due && !current_ && !log.writing() && context_.begun()) begin(now);
+  return uploader_.advance(now, false, context_.effects);
+}
+
+void Archiver::begin(Instant now) {
+  const std::vector<Copyset> copysets = choose_copysets(context_, 0);
+  if (copysets.empty()) return;
+  const LogIndex end = context_.state().position().index;
+  const Copyset& copyset = copysets[raw(end) % copysets.size()];
+
+  Archive archive{.before = context_.log.base().schedule};
+  archive.before.inputs.clear();
+  for (const StoredLog::Link& link : context_.log.links()) {
+    archive.entries.push_back(link.entry);
+    std::erase_if(archive.entries.back().metadata,
+                  [](const MetadataChange& change) { return !std::holds_alternative<Records>(change); });
+  }
+  const Bytes bytes = Bytes::copy_of(encode(archive));
+  ChunkRef chunk{.name = {ChunkName::Kind::archive, end}, .size = bytes.size(), .hash = hash_bytes(bytes.span())};
+  for (const StoreLocation& store : copyset) chunk.stores.push_back(store.id);
+
+  uploader_.cancel_all();
+  uploader_.add(chunk, bytes, copyset);
+  current_ = {
+      {chunk, context_.metadata().highest_recorded, context_.schedule().newest().epoch}, context_.state().image(), now};
+}
+
+std::optional<RunImage> Archiver::propose(Entry& entry) {
+  if (!current_ || !uploader_.all_durable()) return std::nullopt;
+  context_.log.prepare_base(current_->image);
+  if (context_.log.preparing_base()) return std::nullopt;
+  context_.effects.debug("archived", fmt::format("through entry {}", raw(current_->ref.chunk.name.entry)));
+  assign_missing_copies(context_, current_->ref.chunk);
+  entry.metadata.emplace_back(current_->ref);
+  return std::move(std::exchange(current_, std::nullopt)->image);
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,390 @@
+#include "protocol/coordinator/durability/checkpoints.hpp"
+
+#include <fmt/format.h>
+
+#include "base/hash.hpp"
+#include "protocol/coordinator/durability/copysets.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+constexpr std::string_view kQuorumLost = "a copyset has lost its quorum";
+constexpr std::string_view kWriterGone = "a worker is gone with its part";
+/// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
+constexpr u64 kLeastProgressBytes = 128 * KiB;
+constexpr Duration kSlow = 30s;
+constexpr Duration kAfterStoresRecover = 5s;
+constexpr u32 kMostDoublings = 6;
+
+Duration spread_of(Duration every) { return every * 3 / 4; }
+
+bool has_bytes(const PartStored& part) {
+  return std::ranges::any_of(part.chunks, [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
+}
+
+std::set<StoreId> stores_in(std::span<const Copyset> copysets) {
+  std::set<StoreId> stores;
+  for (const Copyset& copyset : copysets) {
+    for (const StoreLocation& store : copyset) stores.insert(store.id);
+  }
+  return stores;
+}
+
+}  // namespace
+
+Checkpoints::Checkpoints(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, Instant now)
+    : context_(context),
+      quarantine_(quarantine),
+      publisher_(publisher),
+      ordered_at_(now),
+      progressed_at_(now),
+      due_at_(now) {
+  const std::optional<CheckpointOrder>& order = context.schedule().checkpoint();
+  // An order of storage version 9 names no writers.
+  if (!order || order->id <= context.state().saved_order() || order->writers.empty()) return;
+  if (std::ranges::count(context.metadata().given_up, order->id, &GivenUp::order) > 0) return;
+  current_ = UnderWay{*order};
+  observe_saved_tick();
+  for (const StoredLog::Link& link : context.log.links_after(order->id)) {
+    const Records* logged = find_change<Records>(link.entry.metadata);
+    if (logged != nullptr) std::ranges::for_each(logged->records, [&](const TickRecord& one) { observe(one); });
+  }
+  // The tick's summary cannot be found: it was recorded before the checkpoint was ordered, or its record has been
+  // archived.
+  if (!current_->summary && order->tick <= context.schedule().recorded()) current_.reset();
+  if (current_) owed_at_ = now + order->spread;
+}
+
+void Checkpoints::restart(Instant now) {
+  saved_at_ = now;
+  current_.reset();
+  trial_.clear();
+  blame_.clear();
+  // After a rollback the saved tick is old already, but the run first needs some time to catch up.
+  const Duration every = context_.options.checkpoint_every;
+  due_at_ = now + (context_.schedule().generation() == Generation{1} ? every : every / 2);
+}
+
+void Checkpoints::observe(const TickRecord& record) {
+  if (!current_ || current_->order.tick != record.tick || current_->summary) return;
+  current_->summary = record.summary;
+  current_->epoch = record.epoch;
+}
+
+void Checkpoints::observe_saved_tick() {
+  const std::optional<Manifest>& saved = context_.metadata().saved;
+  if (saved) observe({.tick = saved->tick, .epoch = saved->epoch, .summary = saved->summary});
+}
+
+void Checkpoints::add(PartStored part) {
+  if (!current_ || part.order != current_->order.id) return;
+  if (has_bytes(part)) quarantine_.note_saved(part.worker);
+  current_->parts[part.worker] = std::move(part);
+}
+
+void Checkpoints::handle(Instant now, const ChunkAck& ack) {
+  if (current_ && current_->probe) current_->probe->handle(now, ack);
+}
+
+void Checkpoints::hear(const WorkerHeartbeat& heartbeat) const {
+  if (heartbeat.part_stored && current_ && heartbeat.latest_order == current_->order.id &&
+      !current_->parts.contains(heartbeat.member.id))
+    context_.downlink.send(heartbeat.member.address, PartRequest{});
+}
+
+bool Checkpoints::awaits(WorkerId worker) const {
+  return current_ && current_->summary && std::ranges::binary_search(current_->order.writers, worker) &&
+         !current_->parts.contains(worker);
+}
+
+std::set<StoreId> Checkpoints::receiving_stores() const {
+  return current_ ? stores_in(current_->order.copysets) : std::set<StoreId>{};
+}
+
+const WorkerHeartbeat* Checkpoints::heartbeat_of(WorkerId writer) const {
+  const auto heard = context_.detector.workers().find(writer);
+  return heard != context_.detector.workers().end() ? context_.current_heartbeat(heard->second.heartbeat.member)
+                                                    : nullptr;
+}
+
+bool Checkpoints::has_lost_its_part(WorkerId writer) const {
+  if (!awaits(writer)) return false;
+  const auto heard = context_.detector.workers().find(writer);
+  if (heard == context_.detector.workers().end()) return context_.detector.is_dead({.id = writer});
+  const WorkerHeartbeat& heartbeat = heard->second.heartbeat;
+  if (heartbeat.phase == WorkerHeartbeat::Phase::idle && !context_.is_needed(heartbeat.member)) {
+    // It has left the roster. An evicted machine's upload would take longer than a new checkpoint without it.
+    return heartbeat.latest_order != current_->order.id || quarantine_.is_evicted(heartbeat.member);
+  }
+  // The writer may have been dropped, and have joined again.
+  return heartbeat_of(writer) != nullptr && heartbeat.latest_order != current_->order.id &&
+         heartbeat.activity.stepped > current_->order.tick;
+}
+
+void Checkpoints::save(Instant now, Entry& entry) {
+  if (!current_) return;
+  note_progress(now);
+  if (!stores_keep_up()) stores_troubled_at_ = now;
+  probe_stores(now);
+  if (current_->summary && current_->parts.size() == current_->order.writers.size()) {
+    if (!context_.saved_is_witnessed() || publisher_.recorded() < current_->order.tick) return;
+    entry.metadata.emplace_back(assemble());
+    context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
+    const Duration every = context_.options.checkpoint_every;
+    owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
+    current_.reset();
+    saved_at_ = ordered_at_;
+    failures_ = 0;
+    stores_have_failed_ = false;
+    blame_.clear();
+  } else if (const std::string_view why = hopeless(now); !why.empty()) {
+    context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
+    blame(now, stuck_writers(now));
+    due_at_ = now;
+    current_.reset();
+    ++failures_;
+    stores_have_failed_ |= why != kWriterGone;
+  }
+}
+
+void Checkpoints::note_progress(Instant now) {
+  u64 stored_chunks = 0;
+  u64 arrived_bytes = 0;
+  for (const WorkerId writer : current_->order.writers) {
+    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
+    if (heartbeat == nullptr || heartbeat->latest_order != current_->order.id) continue;
+    stored_chunks += heartbeat->stored_chunks;
+    arrived_bytes += heartbeat->arrived_bytes;
+  }
+  const bool bytes_flow = arrived_bytes >= current_->arrived_bytes + kLeastProgressBytes && stores_keep_up();
+  if (stored_chunks <= current_->stored_chunks && !bytes_flow) return;
+  current_->stored_chunks = std::max(current_->stored_chunks, stored_chunks);
+  current_->arrived_bytes = std::max(current_->arrived_bytes, arrived_bytes);
+  progressed_at_ = now;
+}
+
+bool Checkpoints::stores_keep_up() const {
+  // The order may name the address that a store had before it restarted.
+  const auto is_prompt = [&](const StoreLocation& store) {
+    return context_.detector.is_usable(store) && context_.detector.is_prompt(store.id);
+  };
+  return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
+    return std::cmp_greater_equal(std::ranges::count_if(stores, is_prompt), kQuorum);
+  });
+}
+
+bool Checkpoints::stores_are_proven(Instant now) const {
+  if (!current_ || now < stores_troubled_at_ + kAfterStoresRecover) return false;
+  std::set<StoreId> proven;
+  for (const auto& [worker, part] : current_->parts) {
+    for (const CheckpointChunk& chunk : part.chunks) proven.insert(chunk.ref.stores.begin(), chunk.ref.stores.end());
+  }
+  const auto is_proven = [&](const StoreLocation& store) { return proven.contains(store.id); };
+  return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
+    return std::cmp_greater_equal(std::ranges::count_if(stores, is_proven), kQuorum);
+  });
+}
+
+Roster Checkpoints::stuck_writers(Instant now) const {
+  Roster stuck;
+  // A fault of the stores is never blamed on the workers, whose heartbeats tell of it for a while after its end.
+  if (now < stores_troubled_at_ + kAfterStoresRecover) return stuck;
+  for (const WorkerId writer : current_->order.writers) {
+    if (!awaits(writer)) continue;
+    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
+    if (heartbeat == nullptr || heartbeat->stuck_order != current_->order.id) return {};
+    stuck.push_back(heartbeat->member);
+  }
+  return stuck;
+}
+
+void Checkpoints::probe_stores(Instant now) {
+  std::vector<Copyset> silent;
+  for (const Member& writer : stuck_writers(now)) {
+    const Copyset& stores = current_->order.copyset_of(writer);
+    if (std::ranges::count(silent, stores) == 0) silent.push_back(stores);
+  }
+  if (silent.empty()) return current_->probe.reset();
+  if (!current_->probe) current_->probe.emplace(now, current_->order.id, current_->probes++, std::move(silent));
+  current_->probe->send(now, context_.effects);
+}
+
+std::vector<Copyset> Checkpoints::working_copysets() const {
+  std::vector<Copyset> working;
+  std::ranges::copy_if(current_->order.copysets, std::back_inserter(working), [&](const Copyset& stores) {
+    const auto is_on_them = [&](const CheckpointChunk& chunk) {
+      return std::ranges::equal(chunk.ref.stores, stores, {}, {}, &StoreLocation::id);
+    };
+    return std::ranges::any_of(current_->parts,
+                               [&](const auto& part) { return std::ranges::any_of(part.second.chunks, is_on_them); });
+  });
+  return working;
+}
+
+/// A writer is evicted only if its stores have been seen to work while it was stuck. Even so, if most of all the
+/// workers are stuck, spares included, or if only other stores have taken a part, the fault may be the stores'. The
+/// next attempt then sends all to those that have taken one, which settles the matter.
+void Checkpoints::blame(Instant now, Roster stuck) {
+  if (stuck.empty()) return;
+  std::vector<Copyset> working = working_copysets();
+  const auto took_probe = [&](const Member& worker) {
+    return current_->probe.value().clears(now, current_->order.copyset_of(worker));
+  };
+  const auto took_part = [&](const Member& worker) {
+    return std::ranges::count(working, current_->order.copyset_of(worker)) > 0;
+  };
+  const bool are_few = 2 * stuck.size() <= context_.detector.workers().size();
+  const auto is_excused = [&](const Member& worker) {
+    if (current_->is_trial && took_part(worker)) return false;
+    return !are_few || !took_probe(worker) || (!took_part(worker) && !working.empty());
+  };
+
+  const auto named =
+      std::ranges::find_if(stuck, [&](const Member& one) { return took_probe(one) || !is_excused(one); });
+  blame_ = named != stuck.end()
+               ? fmt::format("nothing is being saved: worker {} cannot reach the stores", raw(named->id))
+               : fmt::format("nothing is being saved: the stores take no chunks from worker {}, nor from the leader",
+                             raw(stuck.front().id));
+  if (std::erase_if(stuck, is_excused) > 0) trial_ = std::move(working);
+  for (const Member& worker : stuck) quarantine_.add_unable_to_save(now, worker);
+}
+
+std::string Checkpoints::problem(Instant now) const {
+  if (!blame_.empty()) return blame_;
+  const bool slow = current_ && age(now) > current_->order.spread + kSlow;
+  return slow || stores_have_failed_ ? "the last checkpoint is not reaching the stores" : "";
+}
+
+bool Checkpoints::is_far_behind(Instant now) const {
+  // A new leader has not seen the older ticks being published.
+  const Duration by_ticks = context_.options.period * (publisher_.tick() - context_.state().saved_tick());
+  const Duration every = context_.options.checkpoint_every;
+  return every > Duration{} && std::max(now - saved_at_, by_ticks) > 2 * every + kReportSlowSavingAfter;
+}
+
+std::string Checkpoints::describe_wait() const {
+  if (!current_) return {};
+  for (const WorkerId writer : current_->order.writers) {
+    if (!awaits(writer)) continue;
+    return fmt::format("the run is waiting for worker {} to send its part of tick {} to the stores", raw(writer),
+                       current_->order.tick);
+  }
+  return {};
+}
+
+std::string_view Checkpoints::hopeless(Instant now) const {
+  for (const Copyset& stores : current_->order.copysets) {
+    if (!has_quorum(context_, stores)) return kQuorumLost;
+  }
+  if (!current_->summary) return {};
+  if (std::ranges::any_of(current_->order.writers, [&](WorkerId writer) { return has_lost_its_part(writer); }))
+    return kWriterGone;
+  if (current_->probe && current_->probe->is_over(now)) return "a worker gets no answer from its stores";
+  const Duration timeout = current_->order.spread + kCheckpointTimeout * (1 << std::min(failures_, kMostDoublings));
+  return now - progressed_at_ > timeout ? "it is making no progress" : "";
+}
+
+Manifest Checkpoints::assemble() const {
+  Manifest manifest{.order = current_->order.id,
+                    .tick = current_->order.tick,
+                    .summary = *current_->summary,
+                    .epoch = current_->epoch};
+  u64 digest = 0;
+  grid::Ledger pending;
+  for (const auto& [worker, part] : current_->parts) {
+    manifest.chunks.insert(manifest.chunks.end(), part.chunks.begin(), part.chunks.end());
+    digest += part.digest;
+    pending += part.pending;
+  }
+  std::ranges::sort(manifest.chunks, {}, &CheckpointChunk::range);
+  TileKey covered = 0;
+  for (CheckpointChunk& chunk : manifest.chunks) {
+    assign_missing_copies(context_, chunk.ref);
+    ensure(std::exchange(covered, chunk.range.end) == chunk.range.from, "a checkpoint's chunks overlap or leave a gap");
+  }
+  ensure(covered == grid::kEndKey, "a checkpoint's chunks do not cover the keys");
+  ensure(digest == manifest.summary.digest, "a checkpoint's tiles are not those of its tick");
+  ensure(pending == manifest.summary.sent, "a checkpoint's messages are not those sent in its tick");
+  return manifest;
+}
+
+bool Checkpoints::holds(WorkerId worker, Tick tick) const {
+  const WorkerHeartbeat* heartbeat = heartbeat_of(worker);
+  return heartbeat != nullptr && heartbeat->whole_tick == tick;
+}
+
+bool Checkpoints::is_waited_for() const {
+  const auto waits_to_exit = [&](const auto& worker) {
+    const WorkerHeartbeat& heartbeat = worker.second.heartbeat;
+    return heartbeat.leaving && !context_.is_needed(heartbeat.member) && awaits(worker.first);
+  };
+  return requested_ > context_.state().saved_tick() || std::ranges::any_of(context_.detector.workers(), waits_to_exit);
+}
+
+void Checkpoints::hurry_if_waited_for(Entry& entry) {
+  if (!current_ || current_->is_hurried || current_->order.spread == Duration{} || !is_waited_for()) return;
+  current_->is_hurried = true;
+  CheckpointOrder at_once = current_->order;
+  at_once.spread = {};
+  entry.schedule.emplace_back(std::move(at_once));
+}
+
+WorkerId Checkpoints::choose_writer(const ReplicaSet& shard, const CheckpointOrder& order) const {
+  const bool saves_again = order.tick == context_.state().saved_tick();
+  const auto drawbacks = [&](const Member* replica) {
+    // Other things being equal, both sides have half of the work, and the replicas take turns.
+    return std::tuple(saves_again && !holds(replica->id, order.tick), !context_.detector.was_heard_lately(*replica),
+                      !publisher_.reports().is_current(*replica),
+                      quarantine_.share_of(*replica) < 1 || quarantine_.avoids_stores_of(replica->machine),
+                      (hash_pair(raw(order.id), raw(shard.shard)) + replica->side) % 2);
+  };
+  return (*std::ranges::min_element(shard.members, {}, drawbacks))->id;
+}
+
+void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry) {
+  hurry_if_waited_for(entry);
+  const Tick saved = context_.state().saved_tick();
+  if (tick <= saved) saved_at_ = now;
+  const Duration every = context_.options.checkpoint_every;
+  const bool awaited = comes_to_rest || requested_ > saved || context_.saved_is_in_danger();
+  const bool is_in_arrears = now - kLongArrears > owed_at_;
+  // Clients are waiting for the first replay after a death, and a checkpoint would slow it. Any further attempt does
+  // save on its way, since faults that recur must not keep the run from ever saving.
+  const bool spares_replay = context_.metadata().failures.count == 1 && !is_in_arrears;
+  const bool due = awaited || (every > Duration{} && now >= due_at_ && !spares_replay);
+  if (!due || current_ || find_change<Manifest>(entry.metadata) != nullptr) return;
+  if (tick <= saved) owed_at_ = kNever;
+  // The saved tick is saved again if it has lost its copies, and the writers still hold it.
+  if (tick < saved || (tick == saved && !context_.saved_is_in_danger())) return;
+
+  // After a failure the saved tick is already older than it should be.
+  const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
+  CheckpointOrder order{.id = successor(context_.state().position().index),
+                        .tick = tick,
+                        .copysets = choose_copysets(context_, failures_),
+                        .spread = is_urgent ? Duration{} : spread_of(every)};
+  for (const ReplicaSet& shard : *next.shards) order.writers.push_back(choose_writer(shard, order));
+  std::ranges::sort(order.writers);
+  if (tick == saved && !std::ranges::all_of(order.writers, [&](WorkerId writer) { return holds(writer, tick); }))
+    return;
+  if (order.copysets.empty()) return;
+  begin(now, std::move(order));
+  entry.schedule.emplace_back(current_->order);
+}
+
+void Checkpoints::begin(Instant now, CheckpointOrder order) {
+  const bool is_trial = !trial_.empty() && std::ranges::includes(stores_in(order.copysets), stores_in(trial_));
+  if (is_trial) order.copysets = trial_;
+  trial_.clear();
+  const Tick tick = order.tick;
+  current_ = UnderWay{.order = std::move(order), .is_trial = is_trial};
+  observe_saved_tick();
+  if (!current_->summary && publisher_.tick() == tick)
+    observe(
+        {.tick = tick, .epoch = context_.schedule().layout_at(tick).epoch, .summary = publisher_.reports().summary()});
+  ordered_at_ = progressed_at_ = now;
+  due_at_ = now + context_.options.checkpoint_every;
+  owed_at_ = std::min(owed_at_, now + current_->order.spread);
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,174 @@
+#include "protocol/coordinator/durability/copysets.hpp"
+
+#include <list>
+
+#include "base/hash.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+PairedMachines paired_machines(const Layout& layout) {
+  PairedMachines pairs;
+  for (const ReplicaSet& shard : *layout.shards) {
+    if (!shard.is_pair()) continue;
+    pairs.emplace(shard.members.front()->machine, shard.members.back()->machine);
+    pairs.emplace(shard.members.back()->machine, shard.members.front()->machine);
+  }
+  return pairs;
+}
+
+/// The listed stores, without those that are leaving unless there would then be no quorum.
+std::vector<StoreLocation> without_leavers(const LeaderContext& context) {
+  const FailureDetector& detector = context.detector;
+  std::vector<StoreLocation> stores = context.metadata().stores;
+  std::set<std::string_view> staying;
+  for (const StoreLocation& store : context.metadata().stores) {
+    if (store.is_lasting && detector.is_usable(store) && !detector.is_leaving(store.id)) staying.insert(store.machine);
+  }
+  std::erase_if(stores, [&](const StoreLocation& store) {
+    return detector.is_leaving(store.id) && (staying.size() >= kQuorum || !store.is_lasting);
+  });
+  return stores;
+}
+
+/// One store for each machine, or none if too few are usable. Slow and silent ones only make up the number.
+std::vector<StoreLocation> stores_to_use(const LeaderContext& context) {
+  const FailureDetector& detector = context.detector;
+  std::vector<StoreLocation> known = without_leavers(context);
+  std::ranges::sort(known, {}, &StoreLocation::id);
+  const auto unusable =
+      std::ranges::stable_partition(known, [&](const StoreLocation& store) { return detector.is_usable(store); });
+  std::set<std::string> machines;
+  const auto on_new_machine = [&](const StoreLocation& store) { return machines.insert(store.machine).second; };
+
+  const auto slow = std::ranges::stable_partition(known.begin(), unusable.begin(), [&](const StoreLocation& store) {
+    return !context.quarantine.avoids_stores_of(store.machine);
+  });
+
+  std::vector<StoreLocation> stores;
+  const auto lasting = [&]() -> std::size_t { return std::ranges::count_if(stores, &StoreLocation::is_lasting); };
+  const auto fill_up_from = [&](const auto& candidates) {
+    for (const StoreLocation& store : candidates) {
+      const bool is_wanted = stores.size() < kCopies || (store.is_lasting && lasting() < kQuorum);
+      if (is_wanted && on_new_machine(store)) stores.push_back(store);
+    }
+  };
+  std::copy_if(known.begin(), slow.begin(), std::back_inserter(stores), on_new_machine);
+  fill_up_from(slow);
+  if (lasting() < kQuorum) return {};
+  // A store that is down is listed if there is no other, and fetches its copies when it is back.
+  fill_up_from(unusable);
+  return stores;
+}
+
+/// Every store is in some copyset. One that would be short is filled up with stores that are in another already.
+/// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone.
+std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const PairedMachines& pairs) {
+  std::vector<Copyset> copysets;
+  for (std::list left(stores.begin(), stores.end()); !left.empty();) {
+    Copyset& copyset = copysets.emplace_back();
+    const auto add = [&](const StoreLocation& store, bool from_new_zone) {
+      if (from_new_zone && std::ranges::count(copyset, store.zone, &StoreLocation::zone) > 0) return false;
+      const auto conflicts = [&](const StoreLocation& member) {
+        return failure_domain(member) == failure_domain(store) || pairs.contains({member.machine, store.machine});
+      };
+      if (std::ranges::any_of(copyset, conflicts)) return false;
+      copyset.push_back(store);
+      return true;
+    };
+    for (const bool from_new_zone : {true, false}) {
+      for (auto at = left.begin(); at != left.end() && copyset.size() < kCopies;)
+        at = add(*at, from_new_zone) ? left.erase(at) : std::next(at);
+    }
+    for (const bool from_new_zone : {true, false}) {
+      for (auto at = stores.begin(); at != stores.end() && copyset.size() < kCopies; ++at) add(*at, from_new_zone);
+    }
+  }
+  return copysets;
+}
+
+}  // namespace
+
+std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation) {
+  std::vector<StoreLocation> stores = stores_to_use(context);
+  if (stores.empty()) return {};
+  if (stores.size() <= kCopies) {
+    std::ranges::rotate(stores, stores.begin() + rotation % std::ssize(stores));
+  } else {
+    // Dealing keeps these copysets, unless zones or pairs stand against them.
+    for (const Copyset& spread : spread_copysets(std::exchange(stores, {}), rotation))
+      stores.insert(stores.end(), spread.begin(), spread.end());
+  }
+  std::vector<Copyset> copysets = deal(stores, paired_machines(context.schedule().newest()));
+  std::erase_if(copysets, [&](const Copyset& copyset) { return !has_quorum(context, copyset); });
+  return copysets.empty() ? deal(stores, {}) : copysets;
+}
+
+bool has_quorum(const LeaderContext& context, const Copyset& copyset) {
+  const auto is_usable = [&](const StoreLocation& store) { return context.detector.is_usable(store); };
+  return std::cmp_greater_equal(std::ranges::count_if(copyset, is_usable), kQuorum);
+}
+
+void assign_missing_copies(const LeaderContext& context, ChunkRef& chunk) {
+  if (chunk.size == 0 || chunk.stores.size() >= kCopies) return;
+  const std::vector<StoreLocation>& known = context.metadata().stores;
+  std::set<std::string> machines;
+  for (const StoreLocation& store : known) {
+    if (std::ranges::count(chunk.stores, store.id) > 0) machines.emplace(failure_domain(store));
+  }
+  for (const StoreLocation& store : stores_to_use(context)) {
+    if (chunk.stores.size() < kCopies && machines.emplace(failure_domain(store)).second)
+      chunk.stores.push_back(store.id);
+  }
+}
+
+HomeFinder::HomeFinder(const Layout& layout, std::span<const StoreLocation> hosts)
+    : hosts_(hosts), pairs_(paired_machines(layout)) {
+  for (const StoreLocation& host : hosts) zones_.insert(host.zone);
+}
+
+void HomeFinder::add_homes(std::vector<const StoreLocation*> homes, std::vector<StoreId>& stores) const {
+  const std::size_t lasting = std::ranges::count_if(hosts_, &StoreLocation::is_lasting);
+  // The chunks of one copyset stay together, and those of different ones go to different stores.
+  const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(lasting, 1);
+  std::set<std::string_view> machines;
+  for (const StoreLocation* home : homes) machines.insert(failure_domain(*home));
+  for (std::size_t count = machines.size(); count < kCopies; ++count) {
+    const StoreLocation* host = best_host(first, homes, stores);
+    if (host == nullptr) return;
+    homes.push_back(host);
+    stores.push_back(host->id);
+  }
+}
+
+const StoreLocation* HomeFinder::best_host(std::size_t first, std::span<const StoreLocation* const> homes,
+                                           std::span<const StoreId> listed) const {
+  const auto has_zone = [&](std::string_view zone) {
+    return std::ranges::count(homes, zone, &StoreLocation::zone) > 0;
+  };
+  const bool has_all_zones = std::ranges::all_of(zones_, has_zone);
+  const StoreLocation* best = nullptr;
+  std::pair<bool, bool> fewest;
+  for (std::size_t tried = 0; tried < hosts_.size(); ++tried) {
+    const StoreLocation& host = hosts_[(first + tried) % hosts_.size()];
+    const auto fails_with_it = [&](const StoreLocation* home) { return failure_domain(*home) == failure_domain(host); };
+    if (std::ranges::count(listed, host.id) > 0 || std::ranges::any_of(homes, fails_with_it)) continue;
+    const auto is_paired = [&](const StoreLocation* home) { return pairs_.contains({home->machine, host.machine}); };
+    const std::pair drawbacks(std::ranges::any_of(homes, is_paired), !has_all_zones && has_zone(host.zone));
+    if (!drawbacks.first && !drawbacks.second) return &host;
+    if (best != nullptr && drawbacks >= fewest) continue;
+    best = &host;
+    fewest = drawbacks;
+  }
+  return best;
+}
+
+bool can_form_copyset(const LeaderContext& context) {
+  std::set<std::string_view> machines;
+  return std::ranges::any_of(context.metadata().stores, [&](const StoreLocation& store) {
+    return store.is_lasting && context.detector.is_usable(store) && machines.insert(store.machine).second &&
+           machines.size() == kQuorum;
+  });
+}
+
+}  // namespace tickgrid::protocol

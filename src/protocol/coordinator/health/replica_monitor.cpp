@@ -1,0 +1,61 @@
+#include "protocol/coordinator/health/replica_monitor.hpp"
+
+#include <fmt/format.h>
+
+namespace tickgrid::protocol {
+
+void drop_replica(const Member& replica, std::string_view why, Entry& entry, Effects& effects) {
+  effects.warn("dropping_replica",
+               fmt::format("worker {} {}; shard {} is unprotected", raw(replica.id), why, raw(replica.shard)));
+  entry.schedule.emplace_back(Drop{replica.id});
+}
+
+bool ReplicaMonitor::propose(Instant now, Entry& entry) {
+  std::set<WorkerId> dropped;
+  const auto drop = [&](const Member& replica, std::string_view why) {
+    if (dropped.insert(replica.id).second) drop_replica(replica, why, entry, context_.effects);
+  };
+  for (const Roster* roster : context_.schedule().rosters()) {
+    for (const Member& replica : *roster) {
+      if (!context_.can_go_on(replica) && context_.has_sound_partner(replica))
+        drop(replica, context_.detector.is_dead(replica) ? "is gone" : "has run out of memory");
+    }
+  }
+  // Others may only be waiting for the one that is furthest behind, so they get their time again once it is dropped.
+  const bool lags = measure_lag(now) > longest_lag();
+  if (const Member* laggard = lags && dropped.empty() ? furthest_behind() : nullptr) {
+    drop(*laggard, "has fallen behind its partner");
+    // A replica that was merely frozen may join again at once. One that is running, but cannot keep up, would only lag
+    // again.
+    if (context_.detector.was_heard_lately(*laggard)) quarantine_.add_laggard(now, *laggard);
+  }
+  if (!dropped.empty()) published_at_.clear();
+  return !dropped.empty();
+}
+
+Duration ReplicaMonitor::measure_lag(Instant now) {
+  running_time_ += std::min(now - std::exchange(looked_at_, now), kHeartbeatInterval);
+  const Generation generation = context_.schedule().generation();
+  published_at_.try_emplace({generation, publisher_.tick()}, running_time_);
+  published_at_.erase(published_at_.begin(), published_at_.upper_bound({generation, publisher_.recorded()}));
+  return published_at_.empty() ? Duration{} : running_time_ - published_at_.begin()->second;
+}
+
+Duration ReplicaMonitor::longest_lag() const {
+  const auto waits = [](const auto& worker) { return worker.second.heartbeat.waits_for_replicas; };
+  const bool holds_up_ticks = std::ranges::any_of(context_.detector.workers(), waits);
+  return (holds_up_ticks ? kDropBlockingLaggardAfter : kDropLaggardAfter) + 2 * publisher_.interval();
+}
+
+const Member* ReplicaMonitor::furthest_behind() const {
+  const auto stepped = [&](const Member* replica) {
+    const WorkerHeartbeat* heartbeat = context_.current_heartbeat(*replica);
+    return heartbeat != nullptr ? heartbeat->activity.stepped : kNoTick;
+  };
+  const std::vector<const Member*> missing = publisher_.reports().missing_replicas(publisher_.recorded() + 1);
+  if (missing.empty()) return nullptr;
+  const Member* last = *std::ranges::min_element(missing, {}, stepped);
+  return context_.has_sound_partner(*last) ? last : nullptr;
+}
+
+}  // namespace tickgrid::protocol

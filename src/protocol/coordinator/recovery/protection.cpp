@@ -1,0 +1,132 @@
+#include "protocol/coordinator/recovery/protection.hpp"
+
+#include <cmath>
+
+#include "protocol/coordinator/health/replica_monitor.hpp"
+#include "protocol/coordinator/recovery/pairing.hpp"
+#include "protocol/memory/margins.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+std::size_t count_staying(std::span<const partition::WorkerCapacity> capacities) {
+  return std::ranges::count(capacities, false, &partition::WorkerCapacity::leaving);
+}
+
+/// Workers that are all in one failure domain cannot pair with each other. Returns a pair from other domains, which
+/// would make two pairs with them.
+std::optional<ShardId> find_partners_for(const Roster& free, const ReplicaSets& shards) {
+  if (free.size() < 2 || most_pairs(free) > 0) return std::nullopt;
+  const auto is_elsewhere = [&](const Member* one) { return one->failure_domain() != free.front().failure_domain(); };
+  for (const ReplicaSet& shard : shards) {
+    if (shard.is_pair() && std::ranges::all_of(shard.members, is_elsewhere)) return shard.shard;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Protection::restart(Instant now, const Layout& layout) {
+  const bool has_declined_pairs = count_unpaired(*layout.shards) > 0 && most_pairs(*layout.roster) > 0;
+  next_attempt_ = has_declined_pairs ? now + kRetryPairsAfter : now;
+  wants_pairs_ = context_.options.replicas > 1 && !has_declined_pairs;
+  pairs_to_split_ = 0;
+  drains_are_blocked_ = needs_restart_ = false;
+  leaving_since_.clear();
+}
+
+bool Protection::is_usable(const Member& worker) const {
+  const WorkerHeartbeat* heartbeat = context_.detector.heartbeat_of(worker);
+  return context_.detector.was_heard_lately(worker) && !heartbeat->leaving && !context_.quarantine.is_evicted(worker);
+}
+
+std::size_t Protection::count_usable_spares() const {
+  return std::ranges::count_if(context_.detector.workers(), [&](const auto& heard) {
+    const Member& worker = heard.second.heartbeat.member;
+    return is_usable(worker) && context_.can_hold_inputs(heard.second.heartbeat) && !context_.is_needed(worker);
+  });
+}
+
+Roster Protection::free_workers(const Layout& layout) const {
+  Roster free;
+  for (const auto& [id, heard] : context_.detector.workers()) {
+    const Member& worker = heard.heartbeat.member;
+    if (is_usable(worker) && context_.can_hold_inputs(heard.heartbeat) && find_member(*layout.roster, id) == nullptr)
+      free.push_back(worker);
+  }
+  return free;
+}
+
+void Protection::observe(Instant now, const ClusterHealth& health) {
+  if (context_.options.replicas == 1 || !health.too_small) return;
+  next_attempt_ = now + kRetryPairsAfter;
+  const std::size_t workers = context_.schedule().newest().roster->size();
+  const double excess = 1 - double(health.threads) / health.threads_needed;
+  // Each pair that is split saves the work of one worker.
+  const auto too_many = std::size_t(std::ceil(excess * double(workers)));
+  if (count_usable_spares() == 0) pairs_to_split_ = std::max(pairs_to_split_, too_many);
+}
+
+void Protection::review(Instant now, const Layout& layout, Load load) {
+  if (context_.options.replicas == 1) return;
+  const Roster free = free_workers(layout);
+  Roster usable = free;
+  std::ranges::copy_if(*layout.roster, std::back_inserter(usable), [&](const Member& one) { return is_usable(one); });
+  possible_pairs_ = most_pairs(usable);
+  const double filled = std::max(load.by_time, load.by_memory);
+  needed_shards_ = std::size_t(std::ceil(filled / kMostLoadToFormPairs));
+  const bool fits = filled <= double(possible_pairs_) * (wants_pairs_ ? kMostLoadToKeepPairs : kMostLoadToFormPairs);
+  wants_pairs_ = possible_pairs_ > 0 && fits && now >= next_attempt_;
+  drains_are_blocked_ = false;
+
+  const std::size_t shards = layout.shards->size();
+  const bool lacks_pairs = wants_pairs_ && shards - count_unpaired(*layout.shards) < needed_shards_;
+  const bool can_spare_one = filled <= kMostLoadToKeepPairs * double(shards - 1);
+  pair_to_drain_ = lacks_pairs && can_spare_one ? find_partners_for(free, *layout.shards) : std::nullopt;
+  if (wants_pairs_ || load.by_memory <= kMostLoadToKeepPairs * double(shards)) return;
+  const auto shards_needed = std::size_t(std::ceil(load.by_memory / kMostLoadToFormPairs));
+  const std::size_t coming = shards + count_usable_spares();
+  pairs_to_split_ = std::max(pairs_to_split_, shards_needed - std::min(shards_needed, coming));
+}
+
+void Protection::drain_unpaired(const ReplicaSets& shards, std::span<partition::WorkerCapacity> capacities) const {
+  if (!wants_pairs_) return;
+  // The last survivor can be paired only once it is free, so the rest may be one shard short meanwhile.
+  const std::size_t enough = std::clamp<std::size_t>(needed_shards_, 1, possible_pairs_) - 1;
+  const std::size_t fewest = std::max({enough, count_staying(capacities) / 2, std::size_t{1}});
+  for (std::size_t at = 0, staying = count_staying(capacities); at < shards.size() && staying > fewest; ++at) {
+    if (!shards[at].is_pair() && !std::exchange(capacities[at].leaving, true)) --staying;
+  }
+  if (count_staying(capacities) < capacities.size()) return;
+  for (partition::WorkerCapacity& shard : capacities) shard.leaving = shard.id == pair_to_drain_;
+}
+
+void Protection::note_blocked_drains(const ReplicaSets& shards) {
+  drains_are_blocked_ = true;
+  const u32 unpaired = count_unpaired(shards);
+  needs_restart_ |= wants_pairs_ && unpaired > 0 && possible_pairs_ > shards.size() - unpaired;
+}
+
+void Protection::propose(Instant now, Entry& entry) {
+  for (const ReplicaSet& shard : *context_.schedule().newest().shards) {
+    if (!shard.is_pair()) continue;
+    const auto may_leave = [&](const Member* replica) {
+      const WorkerHeartbeat* heartbeat = context_.detector.heartbeat_of(*replica);
+      const Member& partner = *shard.partner_of(replica->id);
+      if (!drains_are_blocked_ || heartbeat == nullptr || !heartbeat->leaving || !is_usable(partner)) return false;
+      // The partner may have failed just before the request, so it must be heard again afterwards.
+      const Instant since = leaving_since_.try_emplace(replica->incarnation, now).first->second;
+      return context_.detector.workers().at(partner.id).heartbeat_at > since;
+    };
+    const auto leaver = std::ranges::find_if(shard.members, may_leave);
+    if (leaver != shard.members.end()) {
+      drop_replica(**leaver, "is leaving, and no other shard can take its ranges", entry, context_.effects);
+    } else if (pairs_to_split_ > 0 && is_usable(*shard.members.front()) && is_usable(*shard.members.back())) {
+      drop_replica(*shard.members.back(), "is needed to share the load", entry, context_.effects);
+      --pairs_to_split_;
+    }
+  }
+  pairs_to_split_ = 0;
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,169 @@
+#include "protocol/log/log.hpp"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/hash.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+/// Bounds the fingerprints that are kept for a run that never saves. An error in the replay of an older tick shows in
+/// the later ticks.
+constexpr std::size_t kMostOriginals = 32'768;
+constexpr std::size_t kMostRefusals = 16'384;
+constexpr std::size_t kMostReasons = 512;
+
+void for_each_chunk(RunMetadata& metadata, auto&& visit) {
+  for (auto* manifest : {&metadata.saved, &metadata.previous}) {
+    if (!*manifest) continue;
+    for (CheckpointChunk& chunk : (*manifest)->chunks) visit(chunk.ref);
+  }
+  for (ArchiveRef& archive : metadata.archives) visit(archive.chunk);
+}
+
+}  // namespace
+
+u64 fingerprint(const grid::TickSummary& summary) {
+  static_assert(std::has_unique_object_representations_v<grid::TickSummary>);
+  return hash_bytes(std::as_bytes(std::span(&summary, 1)));
+}
+
+Witnessed Witnessed::within(const Witnessed& other) const {
+  return {std::min(saved_tick, other.saved_tick), std::min(inputs, other.inputs),
+          std::min(seal_limit, other.seal_limit), std::min(checkpoint, other.checkpoint)};
+}
+
+RunState::RunState(RunImage image)
+    : position_(image.position), schedule_(std::move(image.schedule)), metadata_(std::move(image.metadata)) {
+  metadata_.witnessed = metadata_.witnessed.within(facts());
+}
+
+RunImage RunState::image() const { return {position_, schedule_.image(), metadata_}; }
+
+void RunState::apply(const Entry& entry) {
+  ensure(entry.index == successor(position_.index) && entry.previous_hash == position_.hash, "the log has forked");
+  if (entry.author != author_of(position_.index)) metadata_.tenures.push_back({entry.index, entry.author});
+  for (const MetadataChange& change : entry.metadata) apply(change);
+  for (const ScheduleChange& change : entry.schedule) {
+    if (std::holds_alternative<Restart>(change)) note_restart();
+    schedule_.apply(change);
+  }
+  metadata_.witnessed = metadata_.witnessed.within(facts());
+  position_ = {entry.index, entry.stored_hash ? *entry.stored_hash : hash_text(encode(entry))};
+}
+
+Author RunState::author_of(LogIndex index) const {
+  const auto later = std::ranges::upper_bound(metadata_.tenures, index, {}, &Tenure::first);
+  return later == metadata_.tenures.begin() ? Author{} : std::prev(later)->author;
+}
+
+std::optional<u64> RunState::original(Tick tick) const {
+  const Tick age = metadata_.highest_recorded - tick;
+  if (age < 0 || age >= std::ssize(metadata_.originals)) return std::nullopt;
+  return metadata_.originals.rbegin()[age];
+}
+
+void RunState::apply(const MetadataChange& change) {
+  std::visit(Overloaded{
+                 [&](const Records& published) {
+                   for (const TickRecord& one : published.records) record(one);
+                 },
+                 [&](const Manifest& manifest) { save(manifest); },
+                 [&](Previous fate) {
+                   if (fate == Previous::restored) restore_previous();
+                   metadata_.previous.reset();
+                 },
+                 [&](const ArchiveRef& archive) { metadata_.archives.push_back(archive); },
+                 [&](const StoreLocation& store) {
+                   std::erase_if(metadata_.stores, [&](const StoreLocation& known) { return known.id == store.id; });
+                   metadata_.stores.push_back(store);
+                 },
+                 [&](const Rehome& move) { rehome(move); },
+                 [&](const Retirement& gone) { retire(gone); },
+                 [&](Intent intent) {
+                   metadata_.intent = intent;
+                   metadata_.promised_rest = kNoTick;
+                 },
+                 [&](const Commanded& commanded) { metadata_.commanded = commanded; },
+                 [&](const Alarm& alarm) { metadata_.alarm = alarm.reason; },
+                 [&](SealLimit seal_limit) { metadata_.seal_limit = seal_limit.tick; },
+                 [&](Replay replay) { metadata_.replay_through = std::max(metadata_.replay_through, replay.through); },
+                 [&](OverflowedTick overflowed_tick) { note_overflowed_tick(overflowed_tick); },
+                 [&](const Witnessed& witnessed) { metadata_.witnessed = witnessed; },
+                 [&](const SlowMachines& slow) { metadata_.slow_machines = slow.machines; },
+                 [&](Repartition asked) { metadata_.owes_repartition = asked.is_owed; },
+                 [&](const Build& build) { metadata_.builds.push_back(build); },
+                 [&](Reservation reservation) { metadata_.reservations.push_back(reservation); },
+                 [&](const RefusedInput& refused) { remember(refused); },
+                 [&](const FailedAttempts& failures) { metadata_.failures = failures; },
+             },
+             change);
+}
+
+void RunState::record(const TickRecord& record) {
+  metadata_.last_summary = record.summary;
+  if (record.tick <= metadata_.highest_recorded) return;
+  ensure(record.tick == metadata_.highest_recorded + 1, "a tick's record is missing");
+  metadata_.highest_recorded = record.tick;
+  metadata_.originals.push_back(fingerprint(record.summary));
+  if (metadata_.originals.size() > 2 * kMostOriginals) {
+    metadata_.originals.erase(metadata_.originals.begin(), metadata_.originals.end() - kMostOriginals);
+  }
+}
+
+void RunState::save(const Manifest& manifest) {
+  ensure(manifest.tick <= metadata_.highest_recorded, "a tick is saved before it is recorded");
+  metadata_.previous = std::exchange(metadata_.saved, manifest);
+  std::erase_if(metadata_.reservations, [&](const Reservation& one) { return one.tick <= manifest.tick; });
+  const Tick oldest_needed = metadata_.previous ? metadata_.previous->tick : kNoTick;
+  const Tick needed = std::min<Tick>(metadata_.highest_recorded - oldest_needed, std::ssize(metadata_.originals));
+  metadata_.originals.erase(metadata_.originals.begin(), metadata_.originals.end() - needed);
+}
+
+void RunState::restore_previous() {
+  const std::optional<Manifest> lost = std::exchange(metadata_.saved, metadata_.previous);
+  if (lost && lost->tick > saved_tick()) metadata_.given_up.push_back({lost->order, lost->tick});
+}
+
+void RunState::remember(const RefusedInput& refused) {
+  std::vector<RefusedInput>& all = metadata_.refused_inputs;
+  all.push_back(refused);
+  if (all.size() > kMostReasons) all.rbegin()[kMostReasons].reason = std::string();
+  if (all.size() > 2 * kMostRefusals) all.erase(all.begin(), all.end() - kMostRefusals);
+}
+
+void RunState::rehome(const Rehome& rehome) {
+  std::map<ChunkName, const std::vector<StoreId>*> homes;
+  for (const Rehome::Chunk& chunk : rehome.chunks) homes[chunk.name] = &chunk.stores;
+  for_each_chunk(metadata_, [&](ChunkRef& chunk) {
+    if (const auto moved = homes.find(chunk.name); moved != homes.end()) chunk.stores = *moved->second;
+  });
+}
+
+void RunState::retire(Retirement gone) {
+  std::erase_if(metadata_.stores, [&](const StoreLocation& known) { return known.id == gone.store; });
+  if (gone.is_gone_for_good) for_each_chunk(metadata_, [&](ChunkRef& chunk) { std::erase(chunk.stores, gone.store); });
+}
+
+/// A pause or a stop lowers the ceiling to just above the tick that it names. After a takeover that is beyond the
+/// horizon.
+void RunState::note_overflowed_tick(OverflowedTick overflowed_tick) {
+  const Tick named =
+      std::max(last_reachable_tick(), std::min(metadata_.seal_limit, metadata_.overflowed_tick.tick) - 1);
+  if (metadata_.intent != Intent::run) metadata_.promised_rest = std::max(metadata_.promised_rest, named);
+  metadata_.overflowed_tick = overflowed_tick;
+}
+
+void RunState::note_restart() {
+  metadata_.replay_through = highest_runnable();
+  metadata_.overflowed_tick = {};
+  // Nothing runs until a new seal limit is witnessed. So if etcd loses this entry and the generation's number is used
+  // again, no tick has been published under it.
+  metadata_.seal_limit = kNoTick;
+  metadata_.last_summary = metadata_.saved ? metadata_.saved->summary : grid::TickSummary{};
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "grid/scenario.hpp"
+#include "os/files.hpp"
+
+namespace tickgrid::scenario {
+
+/// The scenario's model, given every input in a log: lines of {"tick": T, "input": {...}}, as GET /v1/inputs has them.
+/// An empty path is an empty log. The inputs count as accepted already if the scenario does.
+std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log);
+/// The same for a log's text. `source` names it in a UserError.
+std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log);
+
+}  // namespace tickgrid::scenario

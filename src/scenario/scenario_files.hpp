@@ -1,0 +1,29 @@
+// A scenario on disk is either the user's TOML file, or the copy that a run keeps. The copy ensures that all processes
+// read the same scenario, even if the user edits the original.
+#pragma once
+
+#include "grid/scenario.hpp"
+#include "os/files.hpp"
+#include "scenario/import.hpp"
+
+namespace tickgrid::scenario {
+
+using Models = std::span<const ModelEntry>;
+
+/// `path` is a TOML file, or the folder of a copy. For a TOML file it prints the import's notes and the model's
+/// warnings.
+Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = Acceptance::offered,
+                       Notes notes = Notes::show);
+
+/// Where a run's folder, or a cluster's, has its copy.
+Path scenario_copy_in(const Path& folder);
+
+/// That of a scenario for the run in `folder`, which holds_scenario() must then find to be the run's own.
+Acceptance acceptance_in(const Path& folder);
+
+/// Whether `folder` has a copy. Throws a UserError if that is of another scenario.
+bool holds_scenario(const Path& folder, const Scenario& scenario);
+
+void copy_scenario(const Scenario& scenario, const Path& folder);
+
+}  // namespace tickgrid::scenario
