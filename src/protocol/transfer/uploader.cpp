@@ -12,26 +12,42 @@ u64 reached_by_quorum(const std::map<StoreId, u64>& received) {
   return lengths.size() >= kQuorum ? lengths[kQuorum - 1] : 0;
 }
 
+/// Null if the quorum needs every store. The quorum spans two zones if it can, and has the copy on this machine, which
+/// costs no network. Otherwise the stores take turns.
+const StoreLocation* store_of_last_copy(const Copyset& copyset, std::string_view machine, std::size_t turn) {
+  if (copyset.size() <= kQuorum) return nullptr;
+  const auto worth = [&](const StoreLocation& store) {
+    return std::pair(std::ranges::count(copyset, store.zone, &StoreLocation::zone) == 1,
+                     !machine.empty() && store.machine == machine);
+  };
+  const auto least = worth(*std::ranges::min_element(copyset, {}, worth));
+  std::vector<const StoreLocation*> candidates;
+  for (const StoreLocation& store : copyset) {
+    if (worth(store) == least) candidates.push_back(&store);
+  }
+  return candidates[turn % candidates.size()];
+}
+
 }  // namespace
 
 Uploader::Uploader(u32 sharers, std::string machine)
     : budget_bytes_(kMachineBulkBytes / std::max(sharers, 1u)), machine_(std::move(machine)) {}
 
-void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset) {
+void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Instant last_copy_at) {
   ensure(bytes.size() == ref.size, "a chunk has the wrong size");
-  const auto upload = uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copyset.size()});
-  // A copy on this machine costs no network, so it is always one of the quorum. The other stores take turns.
-  std::vector<StoreId> remote;
+  const auto upload =
+      uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copyset.size(), last_copy_at});
+  const StoreLocation* last = store_of_last_copy(copyset, machine_, raw(ref.name.worker) + ref.name.part);
   for (const StoreLocation& store : copyset) {
-    if (machine_.empty() || store.machine != machine_) remote.push_back(store.id);
-  }
-  const std::size_t turn = raw(ref.name.worker) + ref.name.part;
-  for (const StoreLocation& store : copyset) {
-    const bool is_last = copyset.size() > kQuorum && !remote.empty() && store.id == remote[turn % remote.size()];
+    const bool is_last = &store == last;
     Route& route = routes_[store.id];
     route.address = store.address;
     route.copies.insert(std::ranges::upper_bound(route.copies, is_last, {}, &Copy::is_last), {upload, is_last});
   }
+}
+
+void Uploader::hurry() {
+  for (Upload& upload : uploads_) upload.last_copy_at.reset();
 }
 
 void Uploader::cancel_all() {
@@ -64,6 +80,7 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
       route.window.forget(ack.name);
       route.resume_at = now + kResendUploadAfterFailure;
       *copy = {upload, copy->is_last};
+      do_without(route);
       break;
     case ChunkAck::State::synced:
       route.window.forget(ack.name);
@@ -82,7 +99,7 @@ void Uploader::note_waiting(Instant now, Route& route) {
   for (const Copy& copy : route.copies) {
     Upload& upload = *copy.upload;
     if (copy.is_last && !copy.finished && upload.began != kNever)
-      upload.kept_until = now + (now - upload.began) + kLeaveCopyToRepairAfter;
+      upload.kept_until = std::max(upload.kept_until, now + (now - upload.began) + kLeaveCopyToRepairAfter);
   }
 }
 
@@ -103,7 +120,11 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   for (auto each = uploads_.begin(); each != uploads_.end();) {
     const auto upload = each++;
     upload->began = std::min(upload->began, now);
-    if (const Instant release_at = std::max(upload->release_at, upload->kept_until); now < release_at) {
+    if (upload->last_copy_at <= now) upload->last_copy_at.reset();
+    if (upload->last_copy_at) {
+      next = std::min(next, *upload->last_copy_at);
+      upload->kept_until = *upload->last_copy_at + kLeaveCopyToRepairAfter;
+    } else if (const Instant release_at = std::max(upload->release_at, upload->kept_until); now < release_at) {
       next = std::min(next, release_at);
     } else {
       effects.debug("copy_left_to_repair", "a store lags behind the quorum, and will fetch its copy itself");
@@ -112,12 +133,14 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   }
   if (uploads_.empty()) return kNever;
 
+  for (auto& [id, route] : routes_) {
+    if (!route.copies.empty() && now >= route.timeout_at) enquire(now, route, effects);
+  }
   const auto active = std::ranges::count_if(routes_, [](const auto& each) { return !each.second.copies.empty(); });
   const u64 cap_bytes = budget_bytes_ / std::max<u64>(kCopies, static_cast<u64>(active));
   for (auto& [id, route] : routes_) {
     if (route.copies.empty()) continue;
     route.window.set_overdue(overdue_);
-    if (now >= route.timeout_at) enquire(now, route, effects);
     if (now < route.resume_at)
       next = std::min(next, route.resume_at);
     else if (!yield)
@@ -130,7 +153,7 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
 std::size_t Uploader::unsent_chunks() const {
   std::size_t most = 0;
   for (const auto& [id, route] : routes_)
-    most = std::max<std::size_t>(most, std::ranges::count(route.copies, false, &Copy::finished));
+    most = std::max<std::size_t>(most, std::ranges::count_if(route.copies, &Copy::is_due));
   return most;
 }
 
@@ -138,10 +161,18 @@ bool Uploader::all_durable() const {
   return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= kQuorum; });
 }
 
+/// The last copies may have to stand in for this store's.
+void Uploader::do_without(Route& route) {
+  for (const Copy& copy : route.copies) {
+    if (!copy.is_last) copy.upload->last_copy_at.reset();
+  }
+}
+
 /// A link loses nothing unless it breaks, so the parts are still on their way, or else their answers were lost. To send
 /// them again would only lengthen the queue of a slow link. An empty part asks the store what it has.
 void Uploader::enquire(Instant now, Route& route, Effects& effects) {
   effects.debug("upload_resent", "the store at " + route.address + " is silent");
+  do_without(route);
   for (const Copy& copy : route.copies) {
     if (copy.sent == copy.received && !copy.finished) continue;
     const Upload& upload = *copy.upload;
@@ -152,6 +183,7 @@ void Uploader::enquire(Instant now, Route& route, Effects& effects) {
 
 /// A copy that has arrived whole is followed by an empty part, which asks the store what became of it.
 void Uploader::rewind(Route& route, Instant resume_at) {
+  do_without(route);
   for (Copy& copy : route.copies) {
     copy.sent = copy.received;
     copy.finished = false;
@@ -166,7 +198,7 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
   for (Copy& copy : route.copies) {
     const Upload& upload = *copy.upload;
     const u64 size = upload.bytes.size();
-    while (!copy.finished) {
+    while (copy.is_due()) {
       const u64 room = route.window.next_part_bytes(cap_bytes, route.silent ? 0 : least_window_bytes_);
       if (room == 0) return;
       const u64 length = std::min(room, size - copy.sent);

@@ -15,8 +15,11 @@ class Uploader {
   /// `sharers` processes on this `machine` share its budget for bulk bytes.
   explicit Uploader(u32 sharers, std::string machine = {});
 
-  /// `ref.stores` names the copyset's stores, and `ref.hash` is hash_bytes() of `bytes`.
-  void add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset);
+  /// `ref.stores` names the copyset's stores, and `ref.hash` is hash_bytes() of `bytes`. The copy that the quorum can
+  /// do without is not begun before `last_copy_at`, unless another store fails or falls silent.
+  void add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Instant last_copy_at = Instant::min());
+  /// The last copies no longer wait for their time.
+  void hurry();
   void cancel_all();
 
   void handle(Instant now, const ChunkAck& ack);
@@ -38,7 +41,7 @@ class Uploader {
   u32 durable_chunks() const { return durable_chunks_; }
   /// How many of their bytes have reached kQuorum stores. Those that must be sent again count only once.
   u64 arrived_bytes() const { return arrived_bytes_; }
-  /// How many chunks are not wholly sent to the store that is furthest behind.
+  /// How many chunks are due and not wholly sent to the store that is furthest behind.
   std::size_t unsent_chunks() const;
   /// Whether it still holds any chunk.
   bool busy() const { return !uploads_.empty(); }
@@ -49,6 +52,8 @@ class Uploader {
     u64 hash = 0;
     Bytes bytes;
     std::size_t copies = 0;
+    /// Set while the last copy waits for its time.
+    std::optional<Instant> last_copy_at;
     std::size_t synced = 0;
     /// The most that each store has had of it.
     std::map<StoreId, u64> received;
@@ -67,6 +72,8 @@ class Uploader {
     u64 received = 0;
     /// The store has been sent the last part, which may be empty, and owes an answer.
     bool finished = false;
+
+    bool is_due() const { return !finished && (!is_last || !upload->last_copy_at); }
   };
 
   /// Each store has a queue and a window of its own, so that a slow one holds up no other.
@@ -82,6 +89,7 @@ class Uploader {
 
   void note_received(Upload& upload, StoreId store, u64 bytes);
   static void note_waiting(Instant now, Route& route);
+  static void do_without(Route& route);
   static void enquire(Instant now, Route& route, Effects& effects);
   static void rewind(Route& route, Instant resume_at);
   void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);

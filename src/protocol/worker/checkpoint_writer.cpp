@@ -113,6 +113,8 @@ void CheckpointWriter::handle(const JobDone& done) {
 }
 
 Instant CheckpointWriter::release_chunks(Instant now) {
+  const bool hurry = is_awaited() || spread_ == Duration{};
+  if (hurry) uploader_.hurry();
   if (snapshot_ || queued_.empty()) return kNever;
   const auto time_for = [&](const Queued& chunk) {
     return Duration(i64(double(chunk.ref.size) * release_ns_per_byte_));
@@ -120,13 +122,14 @@ Instant CheckpointWriter::release_chunks(Instant now) {
   if (!next_release_) {
     u64 bytes = 0;
     for (const Queued& chunk : queued_) bytes += chunk.ref.size;
-    release_ns_per_byte_ = double(spread_.count()) / double(std::max(bytes, kLeastSpreadBytes));
+    release_ns_per_byte_ = double(spread_.count()) / 2 / double(std::max(bytes, kLeastSpreadBytes));
+    last_copies_after_ = Duration(i64(double(bytes) * release_ns_per_byte_));
     // Workers take turns, rather than all sending their first chunk at once.
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
   }
-  const bool hurry = is_awaited() || spread_ == Duration{};
   for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
-    uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_);
+    uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_,
+                  hurry ? now : *next_release_ + last_copies_after_);
     *next_release_ += time_for(queued_.front());
   }
   return queued_.empty() ? kNever : *next_release_;

@@ -11,8 +11,9 @@
 namespace tickgrid::protocol {
 
 /// A worker's part of a checkpoint. A snapshot freezes it at a tick boundary, jobs pack its chunks while the ticks go
-/// on, and the chunks are then uploaded evenly over the time that the order allows. It outlives a tick loop, since a
-/// worker that has handed over its ranges may still have chunks to deliver.
+/// on, and the chunks are then uploaded evenly over the time that the order allows: the copies that make a quorum in
+/// its first half, and the last copies in the second. It outlives a tick loop, since a worker that has handed over its
+/// ranges may still have chunks to deliver.
 class CheckpointWriter {
  public:
   CheckpointWriter(const WorkerContext& context, const MemoryBudget& budget, Effects& effects)
@@ -85,9 +86,10 @@ class CheckpointWriter {
   /// For how much longer the links have been crowded than free, since the part began to press.
   Duration pressure_{};
   Instant advanced_at_;
-  /// Both are set once all chunks are packed.
+  /// These three are set once all chunks are packed.
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;
+  Duration last_copies_after_{};
   bool stored_ = false;
   /// Since when it has been owed an answer, and has had none.
   std::optional<Instant> unanswered_since_;

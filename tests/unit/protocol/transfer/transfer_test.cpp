@@ -35,6 +35,32 @@ TEST_F(UploaderTest, YieldsThenCountsOnAQuorumAndLetsALaggardGo) {
   EXPECT_FALSE(uploader.busy());
 }
 
+TEST_F(UploaderTest, KeepsTheLastCopyUntilItsTimeThoughTheQuorumIsLongSynced) {
+  uploader.add(chunk.ref, chunk.bytes, kStores, now + 10s);
+  EXPECT_EQ(after(0ms), (Lines{"s1: part 0+10", "s2: part 0+10"}));
+  EXPECT_EQ(uploader.unsent_chunks(), 0);
+  for (const u32 store : {1, 2}) uploader.handle(now, chunk.ack(store, synced));
+  EXPECT_TRUE(uploader.all_durable());
+  EXPECT_EQ(after(9s), Lines{});
+  EXPECT_EQ(after(1s), Lines{"s0: part 0+10"});
+}
+
+TEST_F(UploaderTest, SendsTheLastCopyEarlyIfAStoreOfTheQuorumIsSilent) {
+  uploader.add(chunk.ref, chunk.bytes, kStores, now + 10s);
+  after(0ms);
+  uploader.handle(now, chunk.ack(1, synced));
+  EXPECT_EQ(after(kUploadAckTimeout), (Lines{"s2: part 10+0", "s0: part 0+10"}));
+}
+
+TEST_F(UploaderTest, GivesTheQuorumToTwoZones) {
+  Copyset stores = kStores;
+  stores[0].zone = "another";
+  uploader.add(chunk.ref, chunk.bytes, stores, now + 10s);
+  EXPECT_EQ(after(0ms), (Lines{"s0: part 0+10", "s2: part 0+10"}));
+  uploader.hurry();
+  EXPECT_EQ(after(0ms), Lines{"s1: part 0+10"});
+}
+
 TEST_F(UploaderTest, ResumesAfterABreakStartsOverAfterAFailureAndAsksAfterASilence) {
   uploader.add(chunk.ref, chunk.bytes, kStores);
   after(0ms);
