@@ -26,6 +26,7 @@ struct ManyStores : testing::Test {
     for (StoreHeartbeat& store : stores) {
       store.witnessed = context.state().position();
       store.provenance = context.log.provenance();
+      store.keeps_catalogue = true;
     }
     hear_stores();
   }
@@ -114,10 +115,28 @@ TEST_F(ManyStores, ABurstOfNewStoresWithdrawsTrustAtOnceAndSharesOneRollCall) {
 
 TEST_F(ManyStores, NoCopysetHasAStoreThatIsLeaving) {
   stores[4].leaving = true;
-  hear_stores();
+  // It counts as leaving only once it is clear that the other stores are not all being stopped with it.
+  for (const Instant asked_at = now; now < asked_at + 3s; now += kHeartbeatInterval) hear_stores();
   const std::vector<Copyset> copysets = choose_copysets(context, 0);
   ASSERT_EQ(copysets.size(), 2);
   for (const Copyset& copyset : copysets) EXPECT_EQ(std::ranges::count(copyset, stores[4].location), 0);
+}
+
+TEST_F(ManyStores, EveryCopysetSpansTwoZonesThoughOneZoneHasMostStores) {
+  Entry entry;
+  for (StoreHeartbeat& store : stores) {
+    store.location.zone = store.location.id == StoreId{1} ? "small" : "large";
+    entry.metadata.emplace_back(store.location);
+  }
+  commit(entry);
+  hear_stores();
+  std::set<StoreId> used;
+  for (const Copyset& copyset : choose_copysets(context, 0)) {
+    EXPECT_EQ(copyset.size(), kCopies);
+    EXPECT_EQ(std::ranges::count(copyset, "small", &StoreLocation::zone), 1);
+    for (const StoreLocation& store : copyset) used.insert(store.id);
+  }
+  EXPECT_EQ(used.size(), kMachines);
 }
 
 TEST_F(ManyStores, WorkersOfAMachineThatIsInTwoCopysetsUseBoth) {

@@ -62,10 +62,15 @@ std::vector<StoreLocation> stores_to_use(const LeaderContext& context) {
 }
 
 /// Every store is in some copyset. One that would be short is filled up with stores that are in another already.
-/// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone.
+/// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone. If none
+/// is left, one is used again, so that no copyset is lost with a zone.
 std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const PairedMachines& pairs) {
   std::vector<Copyset> copysets;
-  for (std::list left(stores.begin(), stores.end()); !left.empty();) {
+  // A store may be in the list several times.
+  std::set<StoreId> unused;
+  for (const StoreLocation& store : stores) unused.insert(store.id);
+  std::size_t searched = 0;
+  for (std::list left(stores.begin(), stores.end()); !unused.empty();) {
     Copyset& copyset = copysets.emplace_back();
     const auto add = [&](const StoreLocation& store, bool from_new_zone) {
       if (from_new_zone && std::ranges::count(copyset, store.zone, &StoreLocation::zone) > 0) return false;
@@ -74,15 +79,20 @@ std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const Paired
       };
       if (std::ranges::any_of(copyset, conflicts)) return false;
       copyset.push_back(store);
+      unused.erase(store.id);
       return true;
+    };
+    // Each search goes on where the last one ended, so that the stores share the extra load.
+    const auto use_again = [&](std::size_t up_to, bool from_new_zone) {
+      for (std::size_t tried = 0; tried < stores.size() && copyset.size() < up_to; ++tried)
+        add(stores[searched++ % stores.size()], from_new_zone);
     };
     for (const bool from_new_zone : {true, false}) {
       for (auto at = left.begin(); at != left.end() && copyset.size() < kCopies;)
         at = add(*at, from_new_zone) ? left.erase(at) : std::next(at);
+      use_again(kQuorum, true);
     }
-    for (const bool from_new_zone : {true, false}) {
-      for (auto at = stores.begin(); at != stores.end() && copyset.size() < kCopies; ++at) add(*at, from_new_zone);
-    }
+    for (const bool from_new_zone : {true, false}) use_again(kCopies, from_new_zone);
   }
   return copysets;
 }
