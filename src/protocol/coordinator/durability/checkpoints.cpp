@@ -14,6 +14,8 @@ constexpr std::string_view kWriterGone = "a worker is gone with its part";
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
 constexpr Duration kAfterStoresRecover = 5s;
+/// A replay may put the saving this far in arrears before a checkpoint is ordered.
+constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
 constexpr u32 kMostDoublings = 6;
 
 Duration spread_of(Duration every) { return every * 3 / 4; }
@@ -60,9 +62,16 @@ void Checkpoints::restart(Instant now) {
   current_.reset();
   trial_.clear();
   blame_.clear();
-  // After a rollback the saved tick is old already, but the run first needs some time to catch up.
   const Duration every = context_.options.checkpoint_every;
+  // A death does not put off the save that is owed, even if this leader has had no chance to order one.
+  if (context_.metadata().failures.count > 0) owed_at_ = next_owed_at();
+  // After a rollback the saved tick is old already, but the run first needs some time to catch up.
   due_at_ = now + (context_.schedule().generation() == Generation{1} ? every : every / 2);
+}
+
+Instant Checkpoints::next_owed_at() const {
+  const Duration every = context_.options.checkpoint_every;
+  return std::min(owed_at_, every > Duration{} ? due_at_ + spread_of(every) : kNever);
 }
 
 void Checkpoints::observe(const TickRecord& record) {
@@ -349,8 +358,9 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   const bool awaited = comes_to_rest || requested_ > saved || context_.saved_is_in_danger();
   const bool is_in_arrears = now - kLongArrears > owed_at_;
   // Clients are waiting for the first replay after a death, and a checkpoint would slow it. Any further attempt does
-  // save on its way, since faults that recur must not keep the run from ever saving.
-  const bool spares_replay = context_.metadata().failures.count == 1 && !is_in_arrears;
+  // save on its way, since faults that recur must not keep the run from ever saving. So does a replay that outlasts
+  // its delay: only while a checkpoint is under way does PathWaits look for the machine that holds it up.
+  const bool spares_replay = context_.metadata().failures.count == 1 && now - kLongestDelayForReplay < next_owed_at();
   const bool due = awaited || (every > Duration{} && now >= due_at_ && !spares_replay);
   if (!due || current_ || find_change<Manifest>(entry.metadata) != nullptr) return;
   if (tick <= saved) owed_at_ = kNever;

@@ -68,6 +68,8 @@ class Checkpoints {
     u32 probes = 0;
   };
 
+  /// Like `owed_at_`, but counting the checkpoint that is due next even before it is ordered.
+  Instant next_owed_at() const;
   /// Whether the worker rests on this tick, so that it could save it again.
   bool holds(WorkerId worker, Tick tick) const;
   /// Whether a save, or a worker that could otherwise exit, is waiting for the checkpoint under way.

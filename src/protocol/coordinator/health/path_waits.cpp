@@ -72,7 +72,9 @@ void PathWaits::hear(Instant now, const WorkerHeartbeat& heartbeat) {
 
   const Member& self = heartbeat.member;
   const bool uploads = heartbeat.upload_lags && checkpoints_.awaits(self.id);
-  if (heartbeat.position.index < context_.state().position().index && heartbeat.is_receiving(Lane::control)) {
+  const bool awaits_news =
+      heartbeat.position.index < context_.state().position().index && heartbeat.is_receiving(Lane::control);
+  if (awaits_news || (heartbeat.needs_load_order && !heartbeat.activity.awaits_stores)) {
     Wait& wait = waits_[{self.id, self.id}];
     wait = {{self.machine}, wait.length + passed, wait.blamed + passed};
   }

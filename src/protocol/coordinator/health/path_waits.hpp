@@ -28,7 +28,7 @@ class PathWaits {
  private:
   using Machines = std::set<std::string>;
   /// A worker, and the worker whose frames it has waited for. Without one, it has waited for the stores, and with
-  /// itself, for large news of the log.
+  /// itself, for large news of the log or for its load order.
   using Path = std::pair<WorkerId, std::optional<WorkerId>>;
   struct Wait {
     Machines ends;
