@@ -69,6 +69,7 @@ void Leader::handle(Instant now, Received received) {
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
                  [&](GatewayHeartbeat& heartbeat) {
                    cross_check(heartbeat.position);
+                   if (broadcaster_.is_new(received.from, heartbeat)) published_before_ = context_.last_owed_tick();
                    broadcaster_.hear(received.from, heartbeat);
                  },
                  [&](Command& command) { accept(now, received.from, command); },
@@ -379,6 +380,7 @@ void Leader::committed(Instant now, const Entry& entry) {
                  fmt::format("generation {} starts with tick {}, on {} workers", raw(restart->generation),
                              restart->first_tick, restart->roster.size()));
     context_.inherited_seal_limit = kNoTick;
+    published_before_ = context_.must_reach();
     publisher_.restart(now);
     protection_.restart(now, context_.schedule().newest());
     recovery_.restart();

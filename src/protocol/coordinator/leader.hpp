@@ -206,8 +206,9 @@ class Leader {
   u64 awaited_write_ = 0;
   /// What there was to save when the last worker began to leave.
   std::optional<Tick> parting_tick_;
-  /// The highest tick that an earlier leader may have published.
-  const Tick published_before_ = std::max(context_.must_reach(), context_.metadata().highest_recorded);
+  /// The highest tick that may have been published under an earlier leader, in an earlier generation, or by an earlier
+  /// process of a gateway. Nobody may remember that it was.
+  Tick published_before_ = std::max(context_.must_reach(), context_.metadata().highest_recorded);
 };
 
 }  // namespace tickgrid::protocol

@@ -185,10 +185,14 @@ void LogBroadcaster::answer(Instant now, const WorkerHeartbeat& heartbeat, Insta
   }
 }
 
+bool LogBroadcaster::is_new(const Address& gateway, const GatewayHeartbeat& heartbeat) const {
+  const auto reader = readers_.find(gateway);
+  return reader == readers_.end() || reader->second.incarnation != heartbeat.incarnation;
+}
+
 void LogBroadcaster::hear(const Address& gateway, const GatewayHeartbeat& heartbeat) {
-  Reader& reader = readers_[gateway];
-  if (reader.after_write == 0 || reader.incarnation != heartbeat.incarnation)
-    reader = {heartbeat.incarnation, context_.log.writes_begun() + 1};
+  if (is_new(gateway, heartbeat)) readers_[gateway] = {heartbeat.incarnation, context_.log.writes_begun() + 1};
+  Reader& reader = readers_.at(gateway);
   if (!std::exchange(reader.unbroken, true) ||
       update_bytes(heartbeat.position.index, reader.sent) <= kMostRepeatedBytes)
     reader.sent = heartbeat.position.index;

@@ -19,6 +19,8 @@ class LogBroadcaster {
   void answer(Instant now, const WorkerHeartbeat& heartbeat, Instant sent_at);
   void handle(const LinkBroken& broken);
 
+  /// Whether this process of a gateway has yet to be heard.
+  bool is_new(const Address& gateway, const GatewayHeartbeat& heartbeat) const;
   void hear(const Address& gateway, const GatewayHeartbeat& heartbeat);
   void publish(const Published& published);
   /// Sends each gateway whatever it has not been sent yet.
