@@ -221,8 +221,8 @@ TEST(ManyMachines, AHundredStartMoveSaveTakeOverAndRollBack) {
   for (const u32 replicas : {1, 2}) start_move_save_take_over_and_roll_back(100, replicas);
 }
 
-/// This takes minutes, so it runs only with --gtest_also_run_disabled_tests.
-TEST(ManyMachines, DISABLED_AThousandStartMoveSaveTakeOverAndRollBack) {
+/// This takes minutes, so ctest leaves it to `ninja -C build test_a_thousand_machines`.
+TEST(AThousandMachines, StartMoveSaveTakeOverAndRollBack) {
   for (const u32 replicas : {1, 2}) start_move_save_take_over_and_roll_back(1000, replicas);
 }
 

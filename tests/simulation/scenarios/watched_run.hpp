@@ -1,8 +1,18 @@
 #pragma once
 
+#include <cstdlib>
+
 #include "simulation.hpp"
 
 namespace tickgrid::sim {
+
+/// TICKGRID_TRACE=events or TICKGRID_TRACE=messages prints a scenario's transcript, as `simulate --replay` does a
+/// seed's.
+inline Timeline::Detail detail_asked_for() {
+  const char* asked = std::getenv("TICKGRID_TRACE");
+  if (asked == nullptr) return Timeline::Detail::none;
+  return std::string_view(asked) == "messages" ? Timeline::Detail::messages : Timeline::Detail::log_events;
+}
 
 /// A simulated cluster under all the checkers, and the ticks that its leader publishes. Ticks may be late, since the
 /// test judges that for itself.
@@ -16,7 +26,7 @@ class WatchedRun {
     std::size_t workers = 0;
   };
 
-  explicit WatchedRun(Plan plan) : simulation_(std::move(plan), 1, Timeline::Detail::none) {
+  explicit WatchedRun(Plan plan) : simulation_(std::move(plan), 1, detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     watch_sends([this](const Process&, const Send& send) {
       const auto* tick = std::get_if<Published>(&send.message);
