@@ -1,5 +1,5 @@
 // Whole simulated clusters with two replicas, as a gateway's client sees them. All times are simulated. The runs are
-// calm as far as the checkers know, so any rollback fails them.
+// calm as far as the checkers know, so a rollback fails them unless the test allows it.
 #include <gmock/gmock.h>
 
 #include "scenarios/watched_run.hpp"
@@ -168,6 +168,31 @@ TEST(Replicas, AreNeverTheQuorumOfAnyChunkWhichStillGetsThreeCopies) {
       const auto has_a_copy = [&](const Member* replica) { return nodes.contains(run.worker(replica).node()); };
       for (const ReplicaSet& shard : run.shards()) EXPECT_FALSE(std::ranges::all_of(shard.members, has_a_copy));
     }
+  }
+}
+
+TEST(Replicas, MayBothBeLostWithTheirDisksJustAfterASave) {
+  for (const u32 machines : {6, 8, 12}) {
+    SCOPED_TRACE(machines);
+    ReplicatedRun run(light_plan(machines, 0));
+    const RunState& log = run.checker().state();
+    const auto comes = [&](auto&& is_done) { return run.world().timeline.run_until(run.now() + 10s, is_done); };
+    ASSERT_TRUE(comes([&] { return log.saved_tick() != kNoTick; }));
+    const Tick saved = log.saved_tick();
+    const Tick sealed = log.schedule().horizon();
+
+    run.plan().severity = Severity::rough;
+    const ReplicaSet shard = run.shards().back();
+    ASSERT_TRUE(shard.is_pair());
+    const std::set lost{run.worker(shard.members.front()).node(), run.worker(shard.members.back()).node()};
+    for (Post& post : run.cluster().posts()) {
+      if (!lost.contains(post.process.node())) continue;
+      post.retired = post.role == Role::worker || post.role == Role::store;
+      post.process.kill(true);
+    }
+    ASSERT_TRUE(comes([&] { return run.checker().highest_published() > sealed; }));
+    EXPECT_EQ(log.schedule().generation(), Generation{2});
+    EXPECT_EQ(log.schedule().generation_first_tick(), saved + 1);
   }
 }
 

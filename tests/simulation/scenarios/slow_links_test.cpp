@@ -326,6 +326,28 @@ TEST(SharedSlowLink, IsLeftToFinishItsCheckpoint) {
   EXPECT_EQ(run.events["checkpoint_abandoned"], 0);
 }
 
+/// Each part is large enough to be spread over all the time that its order allows.
+TEST(FreeLinks, CarryTheQuorumInTheFirstHalfOfTheSpreadAndTheLastCopiesInTheSecond) {
+  WatchedRun run(steady_plan(3, 1000, 50));
+  const RunState& log = run.checker().state();
+  Timeline& timeline = run.world().timeline;
+  ASSERT_TRUE(timeline.run_until(10s, [&] { return log.schedule().checkpoint().has_value(); }));
+  const CheckpointOrder order = log.schedule().checkpoint().value();
+  int copies = 0;
+  run.watch_sends([&](const Process&, const Send& send) {
+    EXPECT_FALSE(std::holds_alternative<ChunkRequest>(send.message)) << "a copy was left to repair";
+    const auto* ack = std::get_if<ChunkAck>(&send.message);
+    if (ack != nullptr && ack->name.entry == order.id && ack->state == ChunkAck::State::synced) ++copies;
+  });
+  run.run_ticks(order.tick + 1 - run.ticks.size());
+  const Duration began = run.now();
+  ASSERT_TRUE(timeline.run_until(began + order.spread * 6 / 10, [&] { return log.saved_tick() == order.tick; }));
+  const auto chunks = std::ranges::count_if(log.metadata().saved.value().chunks,
+                                            [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
+  EXPECT_LT(copies, chunks * 5 / 2);
+  EXPECT_TRUE(timeline.run_until(began + order.spread * 11 / 10, [&] { return copies == 3 * chunks; }));
+}
+
 /// A part takes a quarter of a minute, and the messages need little of the links.
 TEST(FreeLinks, KeepTheTicksOnTimeThoughACheckpointIsOverdue) {
   Plan plan = steady_plan(4, 600, 50);

@@ -123,6 +123,15 @@ TEST_F(Exchange, AWorkerHoldsOnlyAsMuchForOthersAsItHasRoomFor) {
   EXPECT_EQ(pass_on(8 * MiB).size(), 1);
 }
 
+TEST_F(Exchange, TheSubframesOfARelayedMarkerTakeRoomToo) {
+  const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
+  const Frame marker{.last = true, .subframes = {{.batches = std::string(1 * MiB, 'x')}}};
+  for (int n = 0; n < 50; ++n) worker->handle(now, Received{"1", Relay{"2", marker}});
+  const std::size_t queued = worker->take_effects().sends.size();
+  EXPECT_GE(queued, 2);
+  EXPECT_LE(queued, 5);
+}
+
 TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   context.schedule.apply(CheckpointOrder{LogIndex{1}, 4, {stores}, 1h, {context.id()}});
@@ -388,6 +397,15 @@ TEST_F(Exchange, AProfileTakesASecondWayIfTheLinkToTheLeaderStalls) {
   relay.advance(now += kStalledAfter);
   ASSERT_EQ(effects.sends.size(), 1);
   EXPECT_EQ(std::get<ProfileReport>(std::get<Relay>(effects.sends.front().message).message).tick, 2);
+}
+
+TEST_F(Exchange, AProfileGoesByTheAggregatorAndIsStillKeptForASecondWay) {
+  context.uplink.handle(now, "aggregator", {.reached = {"leader"}, .origin = "leader", .invites = true});
+  take_sends();
+  reporter.send({.tick = 2});
+  ASSERT_EQ(effects.sends.size(), 1);
+  EXPECT_EQ(effects.sends.front().to, "aggregator");
+  EXPECT_NE(reporter.profile_sent_to("leader"), nullptr);
 }
 
 TEST_F(Exchange, CopiesOfAReportBecomeRarerWhileItsLinkStaysStalled) {
